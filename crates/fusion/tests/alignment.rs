@@ -6,6 +6,8 @@ mod attribution;
 mod persistence;
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
+#[path = "alignment/sweep.rs"]
+mod sweep;
 
 use std::ops::Range;
 

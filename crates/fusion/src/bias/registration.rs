@@ -11,7 +11,7 @@ use trackmesh_types::Estimate;
 use super::{
     parameters::PRIOR_HEADING_SIGMA_DEG,
     references::References,
-    rigid::{PairFit, Point, RigidTransform, measure_squared_m2},
+    rigid::{INLIER_GATE, PairFit, Point, REFINEMENT_COUNT, RigidTransform, measure_squared_m2},
 };
 
 /// The search covers references up to this far beyond the range of the radar.
@@ -27,6 +27,13 @@ const MIN_ROTATION_ODDS: f64 = 50.0;
 const MAX_DEVIATION_DEG: f64 = 20.0;
 /// Tracks that a second transform matches with this share of the evidence form a regular pattern.
 const MIN_RIVAL_SHARE: f64 = 0.4;
+/// A result is compared with the shifts from this many of its references to this many neighbours each.
+const SHIFT_ORIGIN_COUNT: usize = 4;
+const SHIFTS_PER_ORIGIN: usize = 6;
+/// That a point is nearer to the reference of its target than to another one of a loose pattern.
+const NEARER_MATCH_PROBABILITY: f64 = 0.85;
+/// The only rotations that can map a lattice onto itself.
+const GRID_SYMMETRIES_DEG: [f64; 4] = [60.0, 90.0, 120.0, 180.0];
 /// Any two matches fit some transform.
 pub const MIN_MATCH_COUNT: usize = 3;
 const MAX_HYPOTHESIS_COUNT: usize = 16;
@@ -54,6 +61,7 @@ pub struct Match {
     pub point_index: usize,
     pub reference_index: usize,
     evidence: f64,
+    distance_m: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -67,8 +75,31 @@ pub struct Hypothesis {
 
 impl Hypothesis {
     pub fn find_reference(&self, point_index: usize) -> Option<usize> {
+        Some(self.find_match(point_index)?.reference_index)
+    }
+
+    fn find_match(&self, point_index: usize) -> Option<&Match> {
         let index = self.matches.binary_search_by_key(&point_index, |m| m.point_index).ok()?;
-        Some(self.matches[index].reference_index)
+        Some(&self.matches[index])
+    }
+
+    /// Leaves out the misses, and the share of the matches that any transform can be fitted to.
+    fn sum_match_evidence(&self) -> f64 {
+        let fitted_share = ((MIN_MATCH_COUNT - 1) as f64 / self.matches.len() as f64).min(1.0);
+        (1.0 - fitted_share) * self.matches.iter().map(|m| m.evidence.max(0.0)).sum::<f64>()
+    }
+
+    /// Returns the log-likelihood ratio of a sign test on the distances of the points that `rival` also
+    /// matches. If both only superpose two patterns, each is as likely to be the nearer.
+    fn compute_residual_evidence(&self, rival: &Self) -> f64 {
+        let compare_distances = |m: &Match| {
+            let probability = match m.distance_m < rival.find_match(m.point_index)?.distance_m {
+                true => NEARER_MATCH_PROBABILITY,
+                false => 1.0 - NEARER_MATCH_PROBABILITY,
+            };
+            Some(libm::log(2.0 * probability))
+        };
+        self.matches.iter().filter_map(compare_distances).sum()
     }
 
     fn is_variant_of(&self, other: &Self) -> bool {
@@ -116,6 +147,7 @@ impl Registration<'_> {
                 try_seed(&mut search, seed);
             }
         }
+        search.try_pattern_shifts(&search.find_result()?.clone());
         search.find_result().cloned()
     }
 
@@ -131,7 +163,10 @@ impl Registration<'_> {
             let probability = (self.get_match_probability)(&point.estimate);
             let evidence = libm::log(1.0 - probability + probability * ratio);
             hypothesis.evidence += evidence;
-            let to_match = |reference_index| Match { point_index, reference_index, evidence };
+            let to_match = |reference_index| {
+                let distance_m = point.measure_distance_m(&self.references.points[reference_index]);
+                Match { point_index, reference_index, evidence, distance_m }
+            };
             hypothesis.matches.extend(index.map(to_match));
         }
         hypothesis
@@ -229,6 +264,38 @@ impl Search<'_> {
         }
     }
 
+    /// Tries `result` with each shift from one of its references to a neighbour. A bounded search can
+    /// miss every rival, but a regular pattern has rivals among these.
+    fn try_pattern_shifts(&mut self, result: &Hypothesis) {
+        let &Registration { points, references, .. } = self.registration;
+        let stride = result.matches.len().div_ceil(SHIFT_ORIGIN_COUNT).max(1);
+        for origin in result.matches.iter().step_by(stride) {
+            let reference = &references.points[origin.reference_index];
+            let mut neighbours: Vec<_> = (references.points.iter().enumerate())
+                .filter(|&(i, p)| i != origin.reference_index && reference.has_same_motion(p))
+                .map(|(_, neighbour)| neighbour)
+                .collect();
+            neighbours.sort_by_cached_key(|point| point.measure_distance_m(reference).to_bits());
+            let start_m = result.transform.invert().apply(reference.estimate.position_m);
+            for neighbour in neighbours.into_iter().take(SHIFTS_PER_ORIGIN) {
+                let centres_m = [start_m, neighbour.estimate.position_m];
+                let shifted = RigidTransform::new(centres_m, result.transform.get_rotation_deg());
+                // The two references have their own offsets from the pattern, which the fit removes.
+                let refined = (0..REFINEMENT_COUNT).try_fold(shifted, |transform, _| {
+                    let (mut fit, mut match_count) = (PairFit::default(), 0);
+                    for point in points {
+                        if let Some(i) = references.find_match(&transform.transform_point(point)) {
+                            fit.add_pair(point, &references.points[i]);
+                            match_count += 1;
+                        }
+                    }
+                    (match_count >= MIN_MATCH_COUNT).then(|| fit.to_transform())
+                });
+                refined.into_iter().for_each(|transform| self.add_hypothesis(transform));
+            }
+        }
+    }
+
     /// Adds `first_pairs` of a point and a reference to `fit`, and then the matches of the points in
     /// `order`. Gives up once most of the points that should have a reference lack one.
     fn grow_hypothesis(
@@ -284,9 +351,13 @@ impl Search<'_> {
     fn find_result(&self) -> Option<&Hypothesis> {
         let ((score, best), others) = self.hypotheses.split_first()?;
         // A second row of buoys or a second formation would match as well, so a pattern is no evidence.
-        let rivals = others.iter().filter(|(_, h)| h.evidence > MIN_RIVAL_SHARE * best.evidence);
+        let is_rival = |other: &&Hypothesis| {
+            other.sum_match_evidence() > MIN_RIVAL_SHARE * best.sum_match_evidence()
+                && score - best.evidence + best.compute_residual_evidence(other) < MIN_EVIDENCE
+        };
+        let rivals: Vec<_> = others.iter().map(|(_, other)| other).filter(is_rival).collect();
         let is_in_pattern =
-            |m: &&Match| rivals.clone().any(|(_, h)| h.find_reference(m.point_index).is_some());
+            |m: &&Match| rivals.iter().any(|h| h.find_match(m.point_index).is_some());
         let pattern_evidence: f64 =
             best.matches.iter().filter(is_in_pattern).map(|m| m.evidence.max(0.0)).sum();
         let rival_score = others.first().map_or(0.0, |other| other.0.max(0.0));
@@ -294,9 +365,15 @@ impl Search<'_> {
             rival_score <= 0.0
                 && self.registration.compute_deviation_score(best.transform) >= MIN_EVIDENCE
         };
-        // No pattern explains that the centre of the rotation is the radar.
+        let is_symmetry = |angle_deg: &f64| {
+            (best.transform.get_rotation_deg().abs() - angle_deg).to_radians().powi(2)
+                < INLIER_GATE * (best.transform.variance_rad2 + RESIDUAL_VARIANCE_RAD2)
+        };
+        // A symmetry maps a grid onto a parallel one about many centres. No other pattern explains that
+        // the centre of the rotation is the radar.
         let is_clear_rotation =
             is_rotation_about(&best.transform, self.registration.radar_position_m)
+                && (rivals.is_empty() || !GRID_SYMMETRIES_DEG.iter().any(is_symmetry))
                 && (score - rival_score >= MIN_EVIDENCE || is_clear_deviation());
         (score - pattern_evidence >= MIN_EVIDENCE || is_clear_rotation).then_some(best)
     }

@@ -15,6 +15,8 @@ const JUMP_GATE: f64 = 25.0;
 const MAX_ACCELERATION_MPS2: f64 = 90.0;
 /// A manoeuvre can begin this long before a tracker shows it.
 const MAX_TRACKER_LAG_S: f64 = 2.0;
+/// How often a transform is fitted again to its inliers.
+pub const REFINEMENT_COUNT: usize = 3;
 
 pub fn measure_squared_m2(a: [f64; 2], b: [f64; 2]) -> f64 {
     dot(subtract(a, b), subtract(a, b))
@@ -184,7 +186,6 @@ impl PairFit {
 /// Returns the transform that maps the first point of the most `pairs` onto the second, and those pairs.
 pub fn find_common_transform(pairs: &[[Point; 2]]) -> Option<(RigidTransform, Vec<&[Point; 2]>)> {
     const MAX_SAMPLE_COUNT: usize = 32;
-    const REFINEMENT_COUNT: usize = 3;
     let fit_pairs = |pairs: &[&[Point; 2]]| {
         let mut fit = PairFit::default();
         pairs.iter().for_each(|[from, to]| fit.add_pair(from, to));

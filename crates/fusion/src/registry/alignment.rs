@@ -32,8 +32,8 @@ const MAX_SEARCHES_PER_CYCLE: usize = 4;
 const RETRY_CYCLES: u32 = 4;
 /// Without a contradiction, the period doubles up to this value.
 const MAX_RETRY_CYCLES: u32 = 32;
-/// Noise does not outweigh this log-likelihood ratio, but a rotation of well-spread targets does.
-const MAX_TRANSLATION_EVIDENCE: f64 = 15.0;
+/// Bounds the evidence of earlier searches against a rotation, so that a new fault can outweigh it.
+const MIN_ROTATION_EVIDENCE_SUM: f64 = -10.0;
 
 /// The result of a search that has found a gross transform.
 enum Finding {
@@ -130,7 +130,7 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         expire_corroboration(radar, cycle);
         let state = &mut radar.alignment;
         if state.doubt_cycles == 0 {
-            state.translation_evidence = 0.0;
+            state.rotation_evidence = 0.0;
         }
         state.has_bias_estimate = solver.get_estimate(id).is_some();
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
@@ -256,8 +256,10 @@ fn search_transforms(
 /// Raises the alarm for `id` and its witness, once other radars have had time to decide between them.
 fn mark_undecided(store: &mut Store, id: NodeId, finding: &Finding) {
     if let (&Finding::Undecided(_, evidence), Some(radar)) = (finding, store.radars.get_mut(&id)) {
-        let sum = &mut radar.alignment.translation_evidence;
-        *sum = (*sum - evidence.min(0.0)).min(MAX_TRANSLATION_EVIDENCE);
+        let AlignmentState { rotation_evidence: sum, doubt_cycles, .. } = &mut radar.alignment;
+        // The first searches are one cycle apart, and so have nearly the same noise.
+        let weight = if *doubt_cycles < RETRY_CYCLES { 1.0 / f64::from(RETRY_CYCLES) } else { 1.0 };
+        *sum = (*sum + weight * evidence).max(MIN_ROTATION_EVIDENCE_SUM);
     }
     if let Finding::Undecided(witness_id, _) = *finding
         && store.radars[&id].alignment.doubt_cycles >= 2 * RETRY_CYCLES

@@ -55,6 +55,7 @@ pub struct EarlierTrack {
     pub data: TrackData,
     /// The cycles in which the radar has held tracks since.
     pub tested_cycles: u64,
+    pub is_of_earlier_boot: bool,
 }
 
 /// The position that a working feed has stated, with the correction that it includes.
@@ -142,8 +143,8 @@ pub struct AlignmentState {
     pub gross_bias: Option<Alignment>,
     /// The solver has an estimate, which a new boot gets. Otherwise only the radar has `gross_bias`.
     pub has_bias_estimate: bool,
-    /// The sum of the log-likelihood ratios of its undecided searches that favoured a translation.
-    pub translation_evidence: f64,
+    /// The sum of the log-likelihood ratios of a rotation and a translation in its undecided searches.
+    pub rotation_evidence: f64,
     /// Data before this cycle was made with another correction.
     pub applied_since: Cycle,
     pub jumps: FxHashMap<TrackNumber, Jump>,
@@ -277,7 +278,11 @@ impl AlignmentState {
 
     pub fn add_earlier_track(&mut self, data: TrackData) {
         self.earlier_tracks.truncate(MAX_EARLIER_TRACK_COUNT - 1);
-        self.earlier_tracks.push_front(EarlierTrack { data, tested_cycles: 0 });
+        self.earlier_tracks.push_front(EarlierTrack {
+            data,
+            tested_cycles: 0,
+            is_of_earlier_boot: false,
+        });
     }
 
     /// Returns the earlier tracks that are recent enough to show a sudden fault in `cycle`.
@@ -288,6 +293,7 @@ impl AlignmentState {
 
     pub fn record_boot(&mut self, boot: Boot) {
         if std::mem::replace(&mut self.boot, boot) != boot {
+            self.earlier_tracks.iter_mut().for_each(|track| track.is_of_earlier_boot = true);
             // A radar keeps no correction across a restart.
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
             if let Some(bias) = self.gross_bias.take_if(|_| !self.has_bias_estimate) {

@@ -24,6 +24,8 @@ use crate::{
 
 /// A radar that holds tracks has found its earlier targets again after this many cycles.
 const REACQUISITION_CYCLES: u64 = 30;
+/// A fault can change unnoticed during a restart. Only the tracks from before then show its repair.
+const EARLIER_BOOT_CYCLES: u64 = 600;
 const MAX_POINT_COUNT: usize = 256;
 /// That the target of a track is among the earlier tracks, and has kept its velocity.
 const MATCH_PROBABILITY: f64 = 0.3;
@@ -60,7 +62,8 @@ pub fn detect_repairs(store: &mut Store, cycle: Cycle) {
         let is_tracking = radar.is_active(cycle) && radar.bindings.len() >= MIN_COMMON_TRACK_COUNT;
         radar.alignment.earlier_tracks.retain_mut(|track| {
             track.tested_cycles += u64::from(is_tracking);
-            track.tested_cycles <= REACQUISITION_CYCLES
+            track.tested_cycles
+                <= if track.is_of_earlier_boot { EARLIER_BOOT_CYCLES } else { REACQUISITION_CYCLES }
         });
     }
     let repaired = store.radars.iter().filter(|(_, r)| is_refuted_by_own_tracks(store, r, cycle));

@@ -35,6 +35,8 @@ pub const MIN_COMMON_TRACK_COUNT: usize = 2;
 const MAX_PLATFORM_LENGTH_M: f64 = 400.0;
 /// The matches must be this many times likelier with a rotation than with a translation alone.
 const MIN_ROTATION_LIKELIHOOD_RATIO: f64 = 50.0;
+/// The log-likelihood ratio that all searches together must reach. Noise has given 9.4 in one.
+const MIN_TOTAL_ROTATION_EVIDENCE: f64 = 14.0;
 
 /// Why the error is that of the radar and not of its witnesses, the strongest reason first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -189,9 +191,10 @@ impl<'a> Comparison<'a> {
     /// Returns whether the matches fit `hypothesis` clearly better than any translation. Over a compact
     /// group, a position error of one radar resembles a rotation about another.
     fn excludes_translation(&self, hypothesis: &Hypothesis) -> bool {
-        // Searches repeat without limit, so one of them must also outweigh the earlier ones.
-        self.compute_rotation_evidence(hypothesis) - self.radar.alignment.translation_evidence
-            > libm::log(MIN_ROTATION_LIKELIHOOD_RATIO)
+        // Searches repeat without limit, so they form one sequential test.
+        let evidence = self.compute_rotation_evidence(hypothesis);
+        evidence > libm::log(MIN_ROTATION_LIKELIHOOD_RATIO)
+            && evidence + self.radar.alignment.rotation_evidence > MIN_TOTAL_ROTATION_EVIDENCE
     }
 
     /// Returns the log-likelihood ratio of `hypothesis` and the best translation of its matches.

@@ -5,7 +5,7 @@ use trackmesh_types::GeoPoint;
 use super::*;
 
 /// Returns ships in a square of 2 × `half_width_m` around `east_m`.
-fn create_group(seed: u64, count: usize, east_m: f64, half_width_m: f64) -> Vec<Target> {
+pub fn create_group(seed: u64, count: usize, east_m: f64, half_width_m: f64) -> Vec<Target> {
     let convert_ship = |Target { position_m, velocity_mps, .. }| {
         let [x, y] = position_m.map(|value| value * half_width_m / 10e3);
         Target::new([x + east_m, y], velocity_mps.map(|value| value / 6.0))
@@ -169,9 +169,8 @@ fn a_position_error_near_a_compact_group_rotates_no_healthy_radar() {
     assert_no_rotation_for_position_error(0..8);
 }
 
-/// In 2 of 100 seeds, the noise of the tracks resembles the rotation.
+/// In 2 of 100 seeds, the noise of one search resembles the rotation.
 #[test]
-#[should_panic(expected = "false correction")]
 fn noise_does_not_turn_a_position_error_into_a_rotation() {
     assert_no_rotation_for_position_error(8..100);
 }

@@ -131,9 +131,7 @@ fn a_correction_goes_after_a_repair_during_an_outage_in_which_all_targets_change
     assert_accurate_tracks(&mut sector, false);
 }
 
-/// The second fault begins unnoticed, so the repair is taken for a third one.
 #[test]
-#[should_panic(expected = "mean_error_m")]
 fn a_correction_goes_after_the_repair_of_a_fault_that_changed_during_a_restart() {
     let mut sector = create_corrected_sector(HEADING_ERROR);
     sector.radars[0].true_bias = BOTH_ERRORS;

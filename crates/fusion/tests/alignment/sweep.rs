@@ -1,0 +1,205 @@
+//! Random layouts, with and without a misaligned radar. No healthy radar may get a correction.
+//!
+//! `ALIGNMENT_SEED_COUNT` sets the layouts of each kind, and `--nocapture` prints the outcomes.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
+use super::{attribution::create_group, sector::Radar, *};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Corrected,
+    AlarmOnly,
+    NoAlarm,
+    InaccurateCorrection,
+    /// By over 100 m at a target, through its bias estimate.
+    HealthyRadarDisplaced,
+    HealthyRadarCorrected,
+}
+
+/// Returns a square grid around `centre_m`, with each coordinate displaced by up to `jitter_m`.
+fn create_loose_grid(
+    rng: &mut Pcg64,
+    row_count: u32,
+    centre_m: [f64; 2],
+    jitter_m: f64,
+) -> Vec<Target> {
+    let corner_m = centre_m.map(|value| value - 400.0 * f64::from(row_count - 1));
+    let mut targets = create_grid([row_count; 2], corner_m, [800.0, 0.0]);
+    for value in targets.iter_mut().flat_map(|target| &mut target.position_m) {
+        *value += rng.random_range(-jitter_m..jitter_m);
+    }
+    targets
+}
+
+/// The first radar sees only the first of `groups`, and the others only the second.
+fn create_disjoint_sector(seed: u64, groups: [Vec<Target>; 2]) -> Sector {
+    let mut sector = Sector::new(seed, 3, groups.concat());
+    hide_targets(&mut sector, 1..3, 0..groups[0].len());
+    hide_targets(&mut sector, 0..1, groups[0].len()..groups[0].len() + groups[1].len());
+    sector
+}
+
+fn draw_error(rng: &mut Pcg64) -> Bias {
+    let sign = if rng.random() { 1.0 } else { -1.0 };
+    let heading_deg = sign * 5.0 * 36_f32.powf(rng.random());
+    let (sin, cos) = rng.random_range(0.0..std::f32::consts::TAU).sin_cos();
+    let offset_m = rng.random_range(1e3..5e3);
+    let position_m = [offset_m * cos, offset_m * sin];
+    let (heading_deg, position_m) =
+        [(heading_deg, [0.0; 2]), (0.0, position_m), (heading_deg, position_m)]
+            [rng.random_range(0..3)];
+    Bias { heading_deg, position_m, clock_s: 0.0 }
+}
+
+fn run_layout(mut sector: Sector) -> Outcome {
+    for _ in 0..40 {
+        sector.run_cycle();
+        if sector.radars.iter().any(|r| r.true_bias == Bias::default() && r.alignment.is_some()) {
+            return Outcome::HealthyRadarCorrected;
+        }
+    }
+    let picture = sector.run_cycle();
+    let accurate_tracks = picture.tracks.iter().filter(|t| sector.compute_error_m(t) < 250.0);
+    let is_accurate = 10 * accurate_tracks.count() >= 9 * picture.tracks.len();
+    let status = &sector.registry.list_radar_statuses(sector.cycle)[0];
+    let is_displaced = |radar: &Radar| {
+        let (Bias { heading_deg, position_m, .. }, target) = (radar.bias.mean, sector.targets[0]);
+        let turn_rad = f64::from(heading_deg).to_radians();
+        let [x, y] = [0, 1].map(|i| turn_rad * (target.position_m[i] - radar.position_m[i]));
+        (f64::from(position_m[0]) + y).hypot(f64::from(position_m[1]) - x) > 100.0
+    };
+    match status.misalignment {
+        _ if sector.radars[1..].iter().any(is_displaced) => Outcome::HealthyRadarDisplaced,
+        Some(_) if is_accurate => Outcome::Corrected,
+        Some(_) => Outcome::InaccurateCorrection,
+        None if status.contradicted => Outcome::AlarmOnly,
+        None => Outcome::NoAlarm,
+    }
+}
+
+/// Returns the share of the layouts in which the first radar is corrected accurately.
+fn run_sweep(seed_count: u64, create_sector: impl Fn(u64, &mut Pcg64) -> Sector + Sync) -> f64 {
+    let seed_count =
+        std::env::var("ALIGNMENT_SEED_COUNT").map_or(seed_count, |s| s.parse().unwrap());
+    let run_seed = |seed| run_layout(create_sector(seed, &mut Pcg64::seed_from_u64(!seed)));
+    let outcomes: Vec<_> = (0..seed_count).into_par_iter().map(run_seed).collect();
+    let mut seeds = BTreeMap::<_, Vec<_>>::new();
+    outcomes.iter().zip(0..).for_each(|(&key, seed)| seeds.entry(key).or_default().push(seed));
+    let counts: BTreeMap<_, _> = seeds.iter().map(|(key, seeds)| (key, seeds.len())).collect();
+    println!("{counts:?}");
+    assert_eq!(seeds.get(&Outcome::HealthyRadarCorrected), None, "seeds with a false correction");
+    seeds.get(&Outcome::Corrected).map_or(0, Vec::len) as f64 / seed_count as f64
+}
+
+#[test]
+fn distinct_loose_grids_give_no_correction() {
+    run_sweep(6, |seed, rng| {
+        let (row_count, jitter_m) = (rng.random_range(3..28), rng.random_range(20.0..350.0));
+        let centres_m = [-12e3, 12e3].map(|east_m| [east_m, rng.random_range(-5e3..5e3)]);
+        create_disjoint_sector(
+            seed,
+            centres_m.map(|c| create_loose_grid(rng, row_count, c, jitter_m)),
+        )
+    });
+}
+
+/// A rotation of 180° about the first radar maps its grid onto the other, except for the jitter.
+#[test]
+fn loose_grids_on_opposite_sides_of_a_radar_give_no_correction() {
+    run_sweep(6, |seed, rng| {
+        let (row_count, jitter_m) = (rng.random_range(2..16), rng.random_range(20.0..350.0));
+        let centres_m = [-7e3, 7e3].map(|east_m| [east_m, 6e3 + rng.random_range(-200.0..200.0)]);
+        create_disjoint_sector(
+            seed,
+            centres_m.map(|c| create_loose_grid(rng, row_count, c, jitter_m)),
+        )
+    });
+}
+
+#[test]
+fn small_grids_at_equal_ranges_give_no_correction() {
+    run_sweep(20, |seed, rng| {
+        let (row_count, jitter_m) = (rng.random_range(2..6), rng.random_range(1.0..300.0));
+        let east_m = rng.random_range(2e3..6e3);
+        let centres_m = [[-east_m, -12e3], [east_m, -12e3]];
+        create_disjoint_sector(
+            seed,
+            centres_m.map(|c| create_loose_grid(rng, row_count, c, jitter_m)),
+        )
+    });
+}
+
+#[test]
+fn distinct_random_groups_give_no_correction() {
+    run_sweep(6, |seed, rng| {
+        let count = (4.0 * 50_f64.powf(rng.random())) as usize;
+        let half_width_m = rng.random_range(500.0..8e3);
+        let groups = [-9e3, 9e3].map(|x| create_group(rng.random(), count, x, half_width_m));
+        create_disjoint_sector(seed, groups)
+    });
+}
+
+#[test]
+fn a_random_error_is_corrected_in_random_traffic() {
+    let corrected_share = run_sweep(10, |seed, rng| {
+        let count = (4.0 * 75_f64.powf(rng.random())) as usize;
+        let ships = create_group(seed, count, 0.0, rng.random_range(2e3..10e3));
+        let mut sector = Sector::new(seed, 3, ships);
+        sector.radars[0].true_bias = draw_error(rng);
+        sector
+    });
+    assert!(corrected_share >= 0.8, "corrected_share={corrected_share}");
+}
+
+#[test]
+fn a_random_error_is_corrected_on_a_shared_loose_grid() {
+    let corrected_share = run_sweep(6, |seed, rng| {
+        let (row_count, jitter_m) = (rng.random_range(3..20), rng.random_range(100.0..350.0));
+        let mut sector =
+            Sector::new(seed, 3, create_loose_grid(rng, row_count, [0.0; 2], jitter_m));
+        sector.radars[0].true_bias = draw_error(rng);
+        sector
+    });
+    assert!(corrected_share >= 0.5, "corrected_share={corrected_share}");
+}
+
+fn create_compact_pair(seed: u64, rng: &mut Pcg64) -> Sector {
+    let (count, east_m) = (rng.random_range(5..12), rng.random_range(-5e3..5e3));
+    let ships = create_group(seed, count, east_m, rng.random_range(500.0..1500.0));
+    let mut sector = Sector::new(seed, 2, ships);
+    (sector.radars[0].position_m, sector.radars[1].position_m) = ([-8e3, 0.0], [8e3, 0.0]);
+    sector
+}
+
+#[test]
+fn a_random_position_error_of_one_of_two_radars_never_rotates_the_other() {
+    run_sweep(20, |seed, rng| {
+        let mut sector = create_compact_pair(seed, rng);
+        sector.radars[0].true_bias.position_m = [0.0, rng.random_range(800.0..2500.0)];
+        sector
+    });
+}
+
+#[test]
+fn a_random_heading_error_of_one_of_two_radars_is_corrected() {
+    let corrected_share = run_sweep(20, |seed, rng| {
+        let mut sector = create_compact_pair(seed, rng);
+        sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
+        sector
+    });
+    assert!(corrected_share >= 0.5, "corrected_share={corrected_share}");
+}
+
+#[test]
+fn a_small_heading_error_over_a_compact_group_moves_no_healthy_radar() {
+    run_sweep(20, |seed, rng| {
+        let ships = create_group(seed, 6, 5e3, rng.random_range(300.0..600.0));
+        let mut sector = Sector::new(seed, rng.random_range(2..4), ships);
+        sector.radars[0].position_m = [-8e3, 0.0];
+        sector.radars[0].true_bias.heading_deg = 3.0;
+        sector
+    });
+}
