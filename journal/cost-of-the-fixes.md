@@ -12,3 +12,5 @@ The two commits ran alternately, three times each. Every run kept every promise.
 
 The cause of the 80 ms is not traced. In a run this short, one slow cycle sets the p99. The searches for a
 misalignment after a picture are the first suspect: on `field` they raised the slowest root input from 96 to 142 ms.
+But they do not run on `reference`: in a CPU profile of `simulate reference --seed 9100 --duration-s 20` (dev build), none of about 4,500 samples
+was in the search. The largest function of the bias estimation had 0.27%, and no function over 3.1%.
