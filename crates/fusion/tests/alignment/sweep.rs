@@ -81,6 +81,7 @@ fn run_layout(mut sector: Sector) -> Outcome {
 }
 
 /// Returns the share of the layouts in which the first radar is corrected accurately.
+#[expect(clippy::disallowed_methods, reason = "the variable only sets the size of a test")]
 fn run_sweep(seed_count: u64, create_sector: impl Fn(u64, &mut Pcg64) -> Sector + Sync) -> f64 {
     let seed_count =
         std::env::var("ALIGNMENT_SEED_COUNT").map_or(seed_count, |s| s.parse().unwrap());
