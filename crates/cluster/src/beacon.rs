@@ -17,6 +17,8 @@ const MAX_SAMPLED_AGE: Duration = Duration::from_secs(2);
 const RECEPTION_WEIGHT: f32 = 0.35;
 const FULL_WEIGHT_PEER_COUNT: f32 = 8.0;
 const MIN_RECEPTION: f32 = 0.74;
+/// At a lower speed, a link takes over 25 cycles from its first weakness to its end.
+const MIN_FAST_HOPS_PER_S: f64 = 0.008;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Beacon {
@@ -38,6 +40,11 @@ pub(crate) struct Beacon {
 }
 
 impl Beacon {
+    /// Returns whether the links of the radar can end faster than a zone adapts.
+    pub fn is_fast(&self, hop_length_m: f64) -> bool {
+        f64::from(self.speed_mps) >= MIN_FAST_HOPS_PER_S * hop_length_m
+    }
+
     /// Returns the score less twice the radar's own tracks, which already occupy its radio.
     pub fn get_spare_score(&self) -> u32 {
         self.score.saturating_sub(self.track_count.saturating_mul(2))

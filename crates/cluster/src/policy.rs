@@ -13,9 +13,6 @@ use crate::{
     region::LoadTarget,
 };
 
-/// At a lower speed, a link takes over 25 cycles from its first weakness to its end.
-const MIN_FAST_HOPS_PER_S: f64 = 0.008;
-
 /// What a node knows under every policy.
 pub(crate) struct LocalState {
     pub id: NodeId,
@@ -61,9 +58,7 @@ impl LocalState {
     /// Returns whether this radar can lose the root majority faster than its zone adapts. In a
     /// partition, the mesh gives up a fading link earlier.
     pub fn may_depart(&self) -> bool {
-        self.partition_root.is_none()
-            && f64::from(self.beacon.speed_mps)
-                >= MIN_FAST_HOPS_PER_S * self.estimate_hop_length_m()
+        self.partition_root.is_none() && self.beacon.is_fast(self.estimate_hop_length_m())
     }
 
     pub fn find_peer(&self, id: NodeId) -> Option<&Peer> {

@@ -9,9 +9,10 @@ use super::{
     coverage::{Coverage, UNDERLOAD_THRESHOLD},
     detachment::{Detachment, move_site},
     founding::prefers_detours,
-    limits::{LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES},
+    limits::{LEAD_CYCLES, MAX_REPORT_COUNT, MAX_SEARCH_HOPS, SETTLING_CYCLES},
     messages::{MessageBody, Phase, ZoneRecord},
     sizing::{JumpFilter, Sizing, compute_ideal_count, needs_urgent_resize},
+    transfers::PendingTransfers,
     zone::Zone,
 };
 use crate::region::{
@@ -27,6 +28,8 @@ const ZONE_TOLERANCE: f64 = 1.05;
 const NETWORK_TOLERANCE: f64 = 1.18;
 /// Or this multiple of the first alone, because the totals follow a change of the network late.
 const MAX_ZONE_RATIO: f64 = 1.3;
+/// With a range above this multiple of the zone's mean head load, the new table applies at once.
+const URGENT_ZONE_RATIO: f64 = 1.5;
 /// The advertised load is updated when the measured load differs from it by this factor.
 const LOAD_UPDATE_RATIO: f64 = 1.3;
 /// A zone with fewer nominal loads than this ends, if a heavier zone can take its area. A whole
@@ -39,7 +42,6 @@ const MAX_SUCCESSOR_HOPS: u8 = 8;
 const LIGHT_CYCLES: u32 = 3;
 /// Totals are outdated if one zone has more than this multiple of their tracks.
 const MAX_LOAD_OVER_TOTALS: f64 = 2.0;
-const MAX_REPORT_COUNT: usize = 2048;
 /// How many hops nearer to a range another radar must be to replace a working head.
 const SETTLING_INCUMBENCY: f64 = 0.4;
 const SETTLED_INCUMBENCY: f64 = 2.5;
@@ -55,6 +57,7 @@ pub(super) struct Coordinator {
     reported_table: Option<RangeTable>,
     /// The load as of the last revision.
     profile: Option<LoadProfile>,
+    transfers: PendingTransfers,
     resigned: BTreeSet<NodeId>,
     sizing: Sizing,
     jumps: JumpFilter,
@@ -71,6 +74,7 @@ impl Coordinator {
             missed_cycles: predecessor.map(|id| (id, DEAD_CYCLES)).into_iter().collect(),
             reported_table: None,
             profile: None,
+            transfers: PendingTransfers::default(),
             resigned: BTreeSet::new(),
             sizing: Sizing::default(),
             jumps: JumpFilter::default(),
@@ -83,8 +87,11 @@ impl Coordinator {
     pub fn handle_message(&mut self, origin: NodeId, body: MessageBody) {
         match body {
             MessageBody::Load(report) if self.reports.len() < MAX_REPORT_COUNT => {
+                // A report that has missed its revision still shows that the head runs.
+                self.missed_cycles.entry(origin).and_modify(|count| *count = 0);
                 self.reports.insert(origin, report);
             }
+            MessageBody::Transfer(transfer) => self.transfers.add_transfer(origin, transfer),
             MessageBody::Resignation if self.resigned.len() < MAX_REPORT_COUNT => {
                 self.resigned.insert(origin);
             }
@@ -99,6 +106,7 @@ impl Coordinator {
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
+        self.transfers.remove_expired(cycle);
         // A successor that is only silent may already have cut for this zone's load.
         let is_successor =
             |zone: &Zone| zone.record.site != record.site && !zone.record.is_ending();
@@ -121,7 +129,11 @@ impl Coordinator {
         } else if self.check_reports(context) {
             self.revise_table(context, &mut record);
         }
-        self.resigned.clear();
+        // A head that has left may be unable to repeat its resignation.
+        self.resigned.retain(|&id| {
+            context.zone.get_table(cycle + 1).has_head(id)
+                && (!record.table.has_head(id) || self.missed_cycles.contains_key(&id))
+        });
         move_site(context, &mut record);
         record
     }
@@ -149,7 +161,9 @@ impl Coordinator {
         if !self.missed_cycles.is_empty() {
             tracing::debug!(missed_cycles = ?self.missed_cycles, "load reports of the zone are missing");
         }
-        let is_accounted = |head| self.reports.contains_key(&head) || self.is_dead(head);
+        let is_accounted = |head| {
+            self.reports.contains_key(&head) || self.is_dead(head) || self.resigned.contains(&head)
+        };
         // An overload can itself be what delays a report, so it is acted on without waiting.
         let reported_load: f64 = self.reports.values().map(|report| f64::from(report.load)).sum();
         let capacity = context.mean_load * context.zone.record.table.get_head_count() as f64;
@@ -169,15 +183,14 @@ impl Coordinator {
         let mean_load = correct_mean_load(context, load);
         // The load of a dead head returns when its radars turn to substitutes.
         let has_dead_head = self.missed_cycles.keys().any(|&head| self.is_dead(head));
-        let expects_jump = is_first
-            || has_dead_head
-            || cycle < record.settled_cycle
-            || context.view.has_border_change(cycle);
+        let transfer_cycle = self.transfers.find_effective_cycle();
+        let expects_jump =
+            is_first || has_dead_head || cycle < record.settled_cycle || transfer_cycle.is_some();
         let has_fallen = self.jumps.has_doubted_fall();
         if self.jumps.is_doubtful(load, expects_jump) {
             return;
         }
-        if has_fallen {
+        if has_fallen || transfer_cycle.is_some() {
             self.sizing.skip_delay();
         }
         let is_urgent =
@@ -212,15 +225,17 @@ impl Coordinator {
         let zone_mean = load / head_count as f64;
         let max_load = (NETWORK_TOLERANCE * mean_load)
             .clamp(ZONE_TOLERANCE * zone_mean, MAX_ZONE_RATIO * zone_mean);
-        let is_recut = profile.compute_peak_load(&record.table) > max_load
+        let peak_load = profile.compute_peak_load(&record.table);
+        let is_recut = peak_load > max_load
+            || profile.get_grid() != record.table.grid
             || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
         if is_recut {
             record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
             // Radars that lack a route to a new head spread its range, which already relieves the old.
-            // The load of a border change is in the reports, but arrives only after `LEAD_CYCLES`.
-            let is_immediate =
-                is_first || (is_urgent && !context.view.has_border_change(cycle + 1));
-            record.effective_cycle = cycle + if is_immediate { 1 } else { LEAD_CYCLES };
+            let is_overloaded =
+                peak_load * record.table.get_head_count() as f64 > URGENT_ZONE_RATIO * load;
+            let regular_cycle = cycle + if is_urgent || is_overloaded { 1 } else { LEAD_CYCLES };
+            record.effective_cycle = transfer_cycle.filter(|_| !is_first).unwrap_or(regular_cycle);
         }
         if cycle >= record.start_cycle {
             record.coordinator = choose_coordinator(context, &record.table, &candidates);
@@ -236,9 +251,9 @@ impl Coordinator {
 
     fn build_profile(&mut self, context: &Context) -> LoadProfile {
         let (record, table) = (&context.zone.record, context.zone.get_table(context.local.cycle));
-        let reports: Vec<_> = self.reports.values().collect();
+        let samples = self.transfers.predict_samples(&self.reports, table);
         let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
-        let mut profile = LoadProfile::new(&reports, kept_grid);
+        let mut profile = LoadProfile::new(&samples, kept_grid);
         // A reachable head whose reports are lost may still take in its range, which no other head then
         // reports. If most reports are lost, it is this node that has lost the zone.
         let unreported: Vec<_> =
@@ -246,9 +261,9 @@ impl Coordinator {
         if let Some(last) = self.profile.take()
             && 2 * unreported.len() <= table.get_head_count()
         {
-            for (_, keys) in
-                unreported.into_iter().filter(|(head, _)| context.view.is_reachable(*head))
-            {
+            for (_, keys) in unreported.into_iter().filter(|(head, _)| {
+                context.view.is_reachable(*head) && !self.resigned.contains(head)
+            }) {
                 profile.fill_range(&last, table.grid, keys);
             }
         }
@@ -272,6 +287,7 @@ impl Coordinator {
         let has_successor = others.any(|other| {
             other.hop_count <= max_hop_count
                 && !other.is_route_weak
+                && !other.is_fading()
                 && (other.record.load, other.record.site) > rank
         });
         let is_absorbed = self.detachment.record_contact(has_successor) && record.is_detached;
@@ -315,6 +331,7 @@ impl Coordinator {
             }
         };
         let nominated = self.reports.values().flat_map(|report| &report.candidates);
+        let nominated = nominated.chain(self.transfers.get_candidates());
         let unique: BTreeMap<_, _> =
             nominated.map(|candidate| (candidate.id, *candidate)).collect();
         unique.into_values().filter_map(|c| Some((c, get_cost(&c)?))).collect()
@@ -346,16 +363,17 @@ fn end_zone(record: &mut ZoneRecord, cycle: Cycle) {
     record.end(if is_first_round { record.start_cycle } else { cycle + LEAD_CYCLES + 1 });
 }
 
-/// Keeps this node as long as it is a head, and otherwise names the most central head.
+/// Keeps this node as long as it is a head, and otherwise names the most central head. A fast
+/// radar ranks last, because it can take the record out of reach of the zone.
 fn choose_coordinator(
     context: &Context,
     table: &RangeTable,
     candidates: &[(Candidate, f64)],
 ) -> NodeId {
-    let own_id = context.local.id;
+    let (own_id, hop_length_m) = (context.local.id, context.local.estimate_hop_length_m());
     let get_rank = |head: &Candidate| {
         let distance_m = compute_distance(head.get_position(), table.grid.get_centre()) as u64;
-        (head.id != own_id, distance_m)
+        (head.beacon.is_fast(hop_length_m), head.id != own_id, distance_m)
     };
     let heads = candidates.iter().map(|(candidate, _)| candidate).filter(|c| table.has_head(c.id));
     heads.min_by_key(|head| get_rank(head)).map_or(own_id, |head| head.id)

@@ -4,7 +4,7 @@
 //! move much load, at a different time for each radar. Instead each zone keeps its own radars, until
 //! the lighter one advertises the cycle of its end (`journal/clustering-marginal-links.md`).
 
-use super::{context::Context, messages::ZoneRecord};
+use super::{context::Context, limits::LEAD_CYCLES, messages::ZoneRecord};
 use crate::region::{RangeTable, Site};
 
 /// A zone with more heads is never detached, because no neighbour should absorb that much load.
@@ -48,7 +48,8 @@ impl Detachment {
     /// Returns whether the zone is detached. Call it once a cycle.
     pub fn revise_state(&mut self, context: &Context) -> bool {
         let (record, cycle) = (&context.zone.record, context.local.cycle);
-        let has_border = context.view.get_other_zones(record.site).any(|z| z.has_entered(cycle));
+        let has_border =
+            context.view.get_other_zones(record.site).any(|z| z.has_entered(cycle + LEAD_CYCLES));
         let is_only_zone = context.local.target.get_recent_totals(cycle).is_some_and(|totals| {
             f64::from(record.load) >= MIN_TRACK_SHARE * f64::from(totals.track_count)
         });

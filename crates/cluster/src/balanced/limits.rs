@@ -1,4 +1,4 @@
-//! The delays and hop limits on which all nodes of a zone must agree.
+//! The delays and limits on which all nodes of a zone must agree.
 
 /// A table applies this many cycles after the measurement, when it and the routes have spread.
 pub(super) const LEAD_CYCLES: u64 = 2;
@@ -8,3 +8,5 @@ pub(super) const SETTLING_CYCLES: u64 = 4;
 pub(super) const BASE_HOP_LIMIT: u8 = 6;
 /// No zone gives way to one that is farther away, whose tables would not arrive in time.
 pub(super) const MAX_SEARCH_HOPS: u8 = 12;
+/// A coordinator keeps the messages of at most this many nodes, for each kind of message.
+pub(super) const MAX_REPORT_COUNT: usize = 2048;

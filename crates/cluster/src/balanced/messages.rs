@@ -79,10 +79,22 @@ pub(super) struct ZoneMessage {
 pub(super) enum MessageBody {
     /// From a head, or from any radar during the survey.
     Load(LoadReport),
-    /// Another zone has recruited the sender as well, and keeps it.
+    /// The sender cannot be a head: it does not use the zone, or is a head of another.
     Resignation,
     /// A radar with tracks in the zone needs at least these values in the record.
-    Coverage { hop_limit: u8, sensor_range_km: u16 },
+    Coverage {
+        hop_limit: u8,
+        sensor_range_km: u16,
+    },
+    Transfer(Transfer),
+}
+
+/// The tracks of one radar that enter and leave a zone in `effective_cycle`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Transfer {
+    pub effective_cycle: Cycle,
+    pub added: LoadReport,
+    pub removed: LoadReport,
 }
 
 impl Payload for ZoneMessage {
@@ -91,6 +103,9 @@ impl Payload for ZoneMessage {
     fn is_valid(&self) -> bool {
         match &self.body {
             MessageBody::Load(report) => report.is_valid(),
+            MessageBody::Transfer(transfer) => {
+                transfer.added.is_valid() && transfer.removed.is_valid()
+            }
             MessageBody::Resignation | MessageBody::Coverage { .. } => true,
         }
     }

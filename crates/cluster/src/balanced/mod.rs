@@ -17,6 +17,7 @@ mod messages;
 mod reporting;
 mod routing;
 mod sizing;
+mod transfers;
 mod view;
 mod zone;
 
@@ -270,12 +271,15 @@ impl Policy for BalancedPolicy {
         let mut messages = reporting::build_surveys(local, &self.view, &self.tracks);
         messages.extend(reporting::build_coverage_requests(local, &self.view, &self.track_sites));
         self.send_messages(local, network, address_messages(messages), false);
+        let mut messages = Vec::new();
         if self.disc.is_some() || self.coordinator.is_some() {
-            let (mut messages, region) = reporting::build_load_reports(local, &self.view, arrivals);
-            messages.extend(reporting::build_resignations(local, &self.view));
-            self.region = region;
-            self.send_messages(local, network, address_messages(messages), true);
+            (messages, self.region) = reporting::build_load_reports(local, &self.view, arrivals);
         }
+        messages.extend(transfers::build_transfers(local, &self.view, &self.tracks));
+        if local.position.is_some() {
+            messages.extend(reporting::build_resignations(local, &self.view));
+        }
+        self.send_messages(local, network, address_messages(messages), true);
         if local.position.is_some() && self.view.has_survey(local.cycle) {
             self.poll_time.get_or_insert(local.now + FIRST_TABLE_DELAY);
         }
@@ -332,6 +336,9 @@ impl Policy for BalancedPolicy {
         let surveys = reporting::build_surveys(local, &self.view, positions);
         self.track_sites.extend(surveys.iter().map(|(zone, _)| zone.record.site));
         self.send_messages(local, network, address_messages(surveys), false);
+        // Over many hops, the transfers of `handle_cycle` take longer than `REPORT_TIMEOUT`.
+        let transfers = transfers::build_transfers(local, &self.view, positions);
+        self.send_messages(local, network, address_messages(transfers), false);
         if self.published.as_ref().is_some_and(|record| record.is_surveyed_in(local.cycle)) {
             self.revision_time = Some(local.now + REPORT_TIMEOUT);
         }

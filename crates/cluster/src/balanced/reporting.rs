@@ -28,24 +28,32 @@ const HOP_MARGIN: u8 = 2;
 /// A message for the coordinator of a zone.
 pub(super) type Outgoing<'a> = (&'a Zone, MessageBody);
 
-/// Divides `positions` among the zones that will own them, each in the plane of its zone.
+/// Divides `positions` among `zones` by their indices, each in the plane of its zone.
 fn group_by_zone<'a>(
-    local: &LocalState,
-    view: &'a View,
-    positions: impl Iterator<Item = Ecef>,
+    zones: &[&'a Zone],
+    positions: impl Iterator<Item = (usize, Ecef)>,
 ) -> impl Iterator<Item = (&'a Zone, Vec<[f64; 2]>)> {
-    let zones = view.get_owning_zones(local, local.cycle + LEAD_CYCLES);
     let mut groups = vec![Vec::new(); zones.len()];
-    for position in positions {
-        if let Some(index) = find_nearest_zone(&zones, position) {
-            groups[index].push(zones[index].plane.project(position));
-        }
+    for (index, position) in positions {
+        groups[index].push(zones[index].plane.project(position));
     }
-    zones.into_iter().zip(groups)
+    zones.iter().copied().zip(groups)
 }
 
 fn get_target_load(local: &LocalState) -> f64 {
     local.target.get_nominal_load().unwrap_or_else(|| estimate_mean_load(local.list_track_counts()))
+}
+
+/// Returns a report of this radar's own tracks at `positions`, which nominates this radar alone.
+pub(super) fn sample_own_tracks(
+    local: &LocalState,
+    zone: &Zone,
+    mut positions: Vec<[f64; 2]>,
+) -> LoadReport {
+    let mut candidates = list_candidates(local, &zone.plane);
+    candidates.truncate(1);
+    let (grid, load) = (zone.record.table.grid, get_target_load(local));
+    LoadReport::new(local.cycle, &mut positions, grid, load, candidates)
 }
 
 /// Returns samples of this radar's own `tracks` for each zone that starts in the next cycle.
@@ -59,22 +67,20 @@ pub(super) fn build_surveys<'a>(
     if !view.has_survey(local.cycle) {
         return Vec::new();
     }
-    group_by_zone(local, view, tracks.iter().copied())
+    let zones = view.get_owning_zones(local, local.cycle + LEAD_CYCLES);
+    let locate_track = |&position| Some((find_nearest_zone(&zones, position)?, position));
+    group_by_zone(&zones, tracks.iter().filter_map(locate_track))
         .filter(|(zone, positions)| {
             zone.record.is_surveyed_in(local.cycle) && !positions.is_empty()
         })
-        .map(|(zone, mut positions)| {
-            let mut candidates = list_candidates(local, &zone.plane);
-            candidates.truncate(1);
-            let (grid, load) = (zone.record.table.grid, get_target_load(local));
-            let report = LoadReport::new(local.cycle, &mut positions, grid, load, candidates);
-            (zone, MessageBody::Load(report))
+        .map(|(zone, positions)| {
+            (zone, MessageBody::Load(sample_own_tracks(local, zone, positions)))
         })
         .collect()
 }
 
 /// Returns a report for each zone in which the `arrivals` of this head will lie when the next
-/// table applies, and boxes around them.
+/// table applies, and boxes around them. It uses the current borders: radars announce new ones.
 pub(super) fn build_load_reports<'a>(
     local: &LocalState,
     view: &'a View,
@@ -87,10 +93,25 @@ pub(super) fn build_load_reports<'a>(
         !arrival.is_late || find_head() == Some(local.id)
     };
     let plane = LocalPlane::new(local.position.unwrap_or_default());
-    let predicted = predict_positions(arrivals.iter().filter(is_counted), &plane, LEAD_CYCLES);
+    let arrivals = Vec::from_iter(arrivals.iter().filter(is_counted));
+    let own_index = owners.iter().position(|zone| zone.get_table(local.cycle).has_head(local.id));
+    let locate_arrival = |(predicted, arrival): (Ecef, &&Arrival)| {
+        let index = find_nearest_zone(&owners, predicted)?;
+        // A track from beyond the border that lies in this head's range shows that its radar does
+        // not use that border.
+        let ignores_border = |&own_index: &usize| {
+            index != own_index
+                && find_nearest_zone(&owners, arrival.position) != Some(own_index)
+                && find_owner(&[owners[own_index]], local.cycle, arrival.position)
+                    .is_some_and(|owner| owner.head == local.id)
+        };
+        Some((own_index.filter(ignores_border).unwrap_or(index), predicted))
+    };
+    let predicted = predict_positions(arrivals.iter().copied(), &plane, LEAD_CYCLES);
+    let predicted = predicted.zip(&arrivals).filter_map(locate_arrival);
     let target_load = get_target_load(local);
     let (mut messages, mut region) = (Vec::new(), Vec::new());
-    for (zone, mut positions) in group_by_zone(local, view, predicted) {
+    for (zone, mut positions) in group_by_zone(&owners, predicted) {
         let is_own = zone.record.coordinator == local.id
             || zone.get_tables().any(|table| table.has_head(local.id));
         let share = positions.len() as f64 / target_load;
@@ -109,15 +130,23 @@ pub(super) fn build_load_reports<'a>(
     (messages, region)
 }
 
-/// Resigns from all but one of the zones that have recruited this node.
+/// Resigns from the zones that this node is leaving, and from all but one of those that have
+/// recruited it.
 pub(super) fn build_resignations<'a>(local: &LocalState, view: &'a View) -> Vec<Outgoing<'a>> {
-    let mut zones: Vec<_> = view
-        .get_zones()
-        .filter(|zone| zone.is_live() && zone.record.table.has_head(local.id))
-        .collect();
-    zones.sort_by_key(|zone| (zone.record.coordinator == local.id, zone.record.load));
-    zones.pop();
-    zones.into_iter().map(|zone| (zone, MessageBody::Resignation)).collect()
+    let [current, planned] =
+        [0, LEAD_CYCLES].map(|offset| view.get_owning_zones(local, local.cycle + offset));
+    let is_recruited = |zone: &Zone| zone.record.table.has_head(local.id);
+    let kept_zone = (planned.iter().filter(|zone| zone.is_live() && is_recruited(zone)))
+        .max_by_key(|zone| (zone.record.coordinator == local.id, zone.record.load));
+    let needs_resignation = |zone: &&Zone| {
+        let is_same = |other: &&Zone| other.record.site == zone.record.site;
+        let is_leaving = current.iter().any(is_same) && !planned.iter().any(is_same);
+        zone.is_live() && (is_leaving || (is_recruited(zone) && !kept_zone.is_some_and(is_same)))
+    };
+    view.get_zones()
+        .filter(needs_resignation)
+        .map(|zone| (zone, MessageBody::Resignation))
+        .collect()
 }
 
 /// Returns a request for each zone whose record or routes barely reach this radar.

@@ -19,6 +19,8 @@ const ZONE_TIMEOUT: Duration = Duration::from_millis(1900);
 /// A zone with less than this share of the target load owns nothing while a heavier zone is
 /// known. So a radar that founded a zone in isolation takes no load from others on its return.
 const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
+/// A running zone takes its area this many cycles after it is first heard over a good route.
+const ENTRY_DELAY_CYCLES: u64 = LEAD_CYCLES + 2;
 
 #[derive(Default)]
 pub(super) struct View {
@@ -57,6 +59,9 @@ impl View {
             candidacies.iter().map(|candidacy| (candidacy.origin, candidacy.record.site)).collect();
         for zone in self.zones.values_mut() {
             zone.silent_since.get_or_insert(local.now);
+            if zone.exit_cycle.take_if(|exit_cycle| *exit_cycle <= local.cycle).is_some() {
+                zone.entry_cycle = None;
+            }
         }
         let (has_zones, is_detached) = (!self.zones.is_empty(), self.is_detached(local.cycle));
         for candidacy in self.select_candidacies(candidacies, local.cycle) {
@@ -86,10 +91,22 @@ impl View {
             self.zones.values_mut().partition(|zone| is_refuge(zone));
         if let Some(refuge) = refuges.into_iter().next()
             && !others.is_empty()
-            && others.iter().all(|zone| zone.is_fading() || zone.record.is_ending())
+            && others.iter().all(|zone| {
+                // The founder is only the first of its group whose link estimates show the fading.
+                let is_in_group =
+                    cycle < refuge.record.start_cycle && refuge.route_cost < zone.route_cost;
+                is_in_group || zone.is_route_weak || zone.is_fading() || zone.record.is_ending()
+            })
         {
-            refuge.entry_cycle = Some(refuge.entry_cycle.map_or(cycle, |entry| entry.min(cycle)));
-            others.into_iter().for_each(|zone| zone.entry_cycle = None);
+            let start_cycle = refuge.record.start_cycle;
+            let transfer_cycle =
+                if cycle < start_cycle { start_cycle } else { cycle + LEAD_CYCLES };
+            refuge.entry_cycle =
+                Some(refuge.entry_cycle.map_or(transfer_cycle, |entry| entry.min(transfer_cycle)));
+            for zone in others {
+                zone.entry_cycle.take_if(|entry_cycle| *entry_cycle > cycle);
+                zone.exit_cycle = zone.exit_cycle.or(zone.entry_cycle.and(Some(transfer_cycle)));
+            }
         }
     }
 
@@ -99,9 +116,12 @@ impl View {
     fn schedule_entries(&mut self, cycle: Cycle) {
         let has_owner = self.get_entered_zones(cycle).next().is_some();
         let is_detached = self.is_detached(cycle);
-        for zone in self.zones.values_mut().filter(|zone| !zone.has_entered(cycle)) {
+        // An entry within `LEAD_CYCLES` has been announced, and the tables are being cut for it.
+        let is_revocable =
+            |zone: &&mut Zone| zone.entry_cycle.is_none_or(|entry| entry > cycle + LEAD_CYCLES);
+        for zone in self.zones.values_mut().filter(is_revocable) {
             let is_separate = is_detached || zone.record.is_detached || zone.is_route_weak;
-            let entry_cycle = zone.entry_cycle.unwrap_or(cycle + LEAD_CYCLES + 1);
+            let entry_cycle = zone.entry_cycle.unwrap_or(cycle + ENTRY_DELAY_CYCLES);
             zone.entry_cycle = (!is_separate || !has_owner).then_some(entry_cycle);
         }
     }
@@ -176,15 +196,6 @@ impl View {
             .filter(|zone| !has_significant || is_significant(zone))
             .filter(|zone| !has_entered || zone.has_entered(cycle))
             .collect()
-    }
-
-    /// Returns whether a zone will take area or give it up after `cycle`.
-    pub fn has_border_change(&self, cycle: Cycle) -> bool {
-        self.get_zones().any(|zone| {
-            let record = &zone.record;
-            (record.is_ending() && record.effective_cycle > cycle)
-                || zone.entry_cycle.is_some_and(|entry| entry.max(record.start_cycle) > cycle)
-        })
     }
 
     pub fn has_survey(&self, cycle: Cycle) -> bool {

@@ -24,6 +24,8 @@ pub(super) struct Zone {
     pub plane: LocalPlane,
     pub site_ecef: Ecef,
     pub hop_count: u8,
+    /// The cost of the route to the coordinator.
+    pub route_cost: f32,
     /// The route to the coordinator has a link that loses most frames.
     pub is_route_weak: bool,
     /// The route has been good at some time.
@@ -36,6 +38,8 @@ pub(super) struct Zone {
     /// The first cycle in which the zone may take area from the zones that were known before it.
     /// `None` while the two share no border.
     pub entry_cycle: Option<Cycle>,
+    /// The first cycle in which this node no longer uses the zone, if it is leaving.
+    pub exit_cycle: Option<Cycle>,
     /// The newest record of each effective cycle, ascending. Never empty.
     schedule: Vec<ZoneRecord>,
 }
@@ -56,12 +60,14 @@ impl Zone {
             plane: record.site.to_plane(),
             site_ecef: record.site.to_geo_point().to_ecef(),
             hop_count: 0,
+            route_cost: 0.0,
             is_route_weak: false,
             has_had_good_route: false,
             fading_cycle: None,
             silent_since: None,
             rival: None,
             entry_cycle,
+            exit_cycle: None,
             schedule: vec![record.clone()],
         }
     }
@@ -83,6 +89,7 @@ impl Zone {
 
     pub fn has_entered(&self, cycle: Cycle) -> bool {
         self.entry_cycle.is_some_and(|entry_cycle| entry_cycle <= cycle)
+            && self.exit_cycle.is_none_or(|exit_cycle| cycle < exit_cycle)
     }
 
     /// Returns whether a route that was good has lately been weak.
@@ -121,6 +128,7 @@ impl Zone {
     }
 
     pub fn adopt(&mut self, candidacy: Candidacy, cycle: Cycle) {
+        self.route_cost = candidacy.cost;
         self.is_route_weak = candidacy.is_route_weak();
         self.has_had_good_route |= !self.is_route_weak;
         self.fading_cycle =

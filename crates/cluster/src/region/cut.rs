@@ -1,8 +1,10 @@
 //! The load along the curve of a grid, and its division into equal ranges.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
-use super::{Grid, LoadReport, RangeTable, Vacancy};
+use trackmesh_types::NodeId;
+
+use super::{Grid, RangeTable, Vacancy};
 
 /// A grid is fitted anew when this share of the load lies outside it.
 const MAX_OUTSIDE_SHARE: f64 = 0.03;
@@ -28,9 +30,8 @@ pub(crate) struct LoadProfile {
 
 impl LoadProfile {
     /// Keeps `grid` if it still suits the samples, because another grid changes every region.
-    pub fn new(reports: &[&LoadReport], grid: Option<Grid>) -> Self {
-        let samples = reports.iter().flat_map(|report| report.get_samples());
-        let samples = samples.filter(|&(_, load)| load > 0.0);
+    pub fn new(samples: &[([f64; 2], f64)], grid: Option<Grid>) -> Self {
+        let samples = samples.iter().copied().filter(|&(_, load)| load > 0.0);
         let load: f64 = samples.clone().map(|(_, load)| load).sum();
         let fitted = Grid::fit(samples.clone().map(|(position, _)| position));
         let is_suitable = |grid: &Grid| {
@@ -80,13 +81,15 @@ impl LoadProfile {
         self.load
     }
 
-    /// Returns the largest load of a range of `table`, or infinity if it is on another grid.
+    /// Returns the largest load of a range of `table`, which may be on another grid.
     pub fn compute_peak_load(&self, table: &RangeTable) -> f64 {
-        if table.grid != self.grid {
-            return f64::INFINITY;
+        let mut loads = BTreeMap::<NodeId, f64>::new();
+        for sample in &self.samples {
+            if let Some((head, _)) = table.find_range(table.grid.to_key(sample.position)) {
+                *loads.entry(head).or_default() += sample.load;
+            }
         }
-        let loads = table.get_ranges().map(|(_, keys)| self.sum_load(keys));
-        loads.fold(0.0, f64::max)
+        loads.into_values().fold(0.0, f64::max)
     }
 
     /// Returns the first key of each but the first of `range_count` ranges of equal load.
@@ -118,10 +121,6 @@ impl LoadProfile {
         &self.samples[find_index(keys.start)..find_index(keys.end)]
     }
 
-    fn sum_load(&self, keys: Range<u32>) -> f64 {
-        self.slice_samples(keys).iter().map(|sample| sample.load).sum()
-    }
-
     /// Returns the key below which the load is `cumulative_load`.
     fn find_key(&self, cumulative_load: f64) -> u32 {
         let index = self.samples.partition_point(|s| s.cumulative_load < cumulative_load);
@@ -142,9 +141,10 @@ impl LoadProfile {
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_pcg::Pcg64Mcg;
-    use trackmesh_types::{Cycle, NodeId};
+    use trackmesh_types::Cycle;
 
     use super::*;
+    use crate::region::LoadReport;
 
     #[test]
     fn a_range_is_filled_only_with_the_load_that_no_other_head_reports() {
@@ -153,7 +153,7 @@ mod tests {
         let mut create_profile = |count: usize| {
             let report =
                 LoadReport::new(Cycle(1), &mut positions[..count], grid, 100.0, Vec::new());
-            LoadProfile::new(&[&report], Some(grid))
+            LoadProfile::new(&Vec::from_iter(report.get_samples()), Some(grid))
         };
         let earlier = create_profile(400);
         for count in [100, 400] {
@@ -172,7 +172,7 @@ mod tests {
         positions.extend((0..20_000).map(|_| draw(20e3, 2e3)));
         let grid = Grid::fit(positions.iter().copied());
         let report = LoadReport::new(Cycle(1), &mut positions, grid, 3000.0, Vec::new());
-        let profile = LoadProfile::new(&[&report], Some(grid));
+        let profile = LoadProfile::new(&Vec::from_iter(report.get_samples()), Some(grid));
         let heads: Vec<_> = (0..10).map(NodeId).collect();
         let table = RangeTable::new(grid, &heads, &profile.cut(heads.len()));
 

@@ -107,13 +107,14 @@ impl Splitter {
         };
         let is_complete = split.table.get_heads().all(|head| reports.contains_key(&head));
         self.incomplete_cycles = if is_complete { 0 } else { self.incomplete_cycles + 1 };
-        let profile = LoadProfile::new(&Vec::from_iter(reports.values()), Some(split.table.grid));
+        let samples = Vec::from_iter(reports.values().flat_map(LoadReport::get_samples));
+        let profile = LoadProfile::new(&samples, Some(split.table.grid));
         let cluster_load = profile.get_load() / load;
         let head_count = split.table.get_head_count();
         let is_in_band = match head_count {
             1 => cluster_load <= HIGH_LOAD,
             _ => {
-                profile.compute_peak_load(&split.table) <= HIGH_LOAD * load
+                profile.get_grid() == split.table.grid && profile.compute_peak_load(&split.table) <= HIGH_LOAD * load
                     && cluster_load >= LOW_LOAD * head_count as f64
             }
         };
