@@ -22,6 +22,8 @@ use crate::region::{
 
 /// A head whose report is missing in this many successive cycles is replaced.
 const DEAD_CYCLES: u32 = 3;
+/// After a late report, this many revisions wait longer for the reports.
+const LATE_CYCLES: u64 = 10;
 /// The ranges are cut anew when one exceeds both of these multiples: of the zone's mean head load,
 /// and of the network's.
 const ZONE_TOLERANCE: f64 = 1.05;
@@ -57,6 +59,9 @@ pub(super) struct Coordinator {
     reported_table: Option<RangeTable>,
     /// The load as of the last revision.
     profile: Option<LoadProfile>,
+    /// The cycle of the last revision, and the last cycle in which a head's report missed it.
+    revised_cycle: Cycle,
+    late_cycle: Option<Cycle>,
     transfers: PendingTransfers,
     resigned: BTreeSet<NodeId>,
     sizing: Sizing,
@@ -74,6 +79,8 @@ impl Coordinator {
             missed_cycles: predecessor.map(|id| (id, DEAD_CYCLES)).into_iter().collect(),
             reported_table: None,
             profile: None,
+            revised_cycle: Cycle::default(),
+            late_cycle: None,
             transfers: PendingTransfers::default(),
             resigned: BTreeSet::new(),
             sizing: Sizing::default(),
@@ -88,7 +95,11 @@ impl Coordinator {
         match body {
             MessageBody::Load(report) if self.reports.len() < MAX_REPORT_COUNT => {
                 // A report that has missed its revision still shows that the head runs.
-                self.missed_cycles.entry(origin).and_modify(|count| *count = 0);
+                if self.missed_cycles.remove(&origin).is_some()
+                    && report.cycle == self.revised_cycle
+                {
+                    self.late_cycle = Some(report.cycle);
+                }
                 self.reports.insert(origin, report);
             }
             MessageBody::Transfer(transfer) => self.transfers.add_transfer(origin, transfer),
@@ -102,11 +113,17 @@ impl Coordinator {
         }
     }
 
+    /// Returns whether a head's report has missed a revision in the `LATE_CYCLES` before `cycle`.
+    pub fn has_late_reports(&self, cycle: Cycle) -> bool {
+        self.late_cycle.is_some_and(|late_cycle| cycle <= late_cycle + LATE_CYCLES)
+    }
+
     /// Returns the record to advertise, after the reports of this cycle have arrived.
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
         self.transfers.remove_expired(cycle);
+        self.revised_cycle = cycle;
         // A successor that is only silent may already have cut for this zone's load.
         let is_successor =
             |zone: &Zone| zone.record.site != record.site && !zone.record.is_ending();
@@ -118,7 +135,9 @@ impl Coordinator {
             record.effective_cycle = cycle + 1;
             return record;
         }
-        if record.is_ending() || cycle + 1 < record.start_cycle {
+        // A side whose coordinator is joining the other keeps its table until then.
+        let is_joining = context.zone.find_rival(cycle + LEAD_CYCLES).is_some();
+        if record.is_ending() || cycle + 1 < record.start_cycle || is_joining {
             return record;
         }
         self.coverage.revise_record(context, &mut record);
@@ -290,7 +309,10 @@ impl Coordinator {
                 && !other.is_fading()
                 && (other.record.load, other.record.site) > rank
         });
-        let is_absorbed = self.detachment.record_contact(has_successor) && record.is_detached;
+        // A zone whose tracks still surround its site can share a border.
+        let is_absorbed = self.detachment.record_contact(has_successor)
+            && record.is_detached
+            && (is_light || !record.table.grid.contains([0.0; 2]));
         let is_dispensable = self.light_cycles >= LIGHT_CYCLES
             && prefers_detours(context.local, load, record.table.get_head_count());
         let is_too_light = self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES };
@@ -315,6 +337,8 @@ impl Coordinator {
             let position = zone.plane.unproject(candidate.get_position());
             let get_distance = |zone: &Zone| zone.site_ecef.distance_m(position);
             let is_foreign = others.clone().any(|other| get_distance(other) < get_distance(zone));
+            // Several zones succeed an ending one, and only the nearest may recruit each of its heads.
+            let is_taken = is_taken || (is_released && is_foreign && !has_id(zone));
             // Across a weak link a radar may follow another side of this zone, and miss its recruitment.
             let is_foreign = is_foreign
                 || candidate.beacon.coordinator.is_some_and(|coordinator| {

@@ -74,8 +74,10 @@ fn is_departing(local: &LocalState, view: &View) -> bool {
 /// `head_count` heads of the network carry it now.
 pub(super) fn prefers_detours(local: &LocalState, load: f64, head_count: usize) -> bool {
     local.target.get_recent_totals(local.cycle).is_some_and(|totals| {
-        let other_count = f64::from(totals.head_count) - head_count as f64;
         let other_load = f64::from(totals.track_count) - load;
+        // For some cycles the totals also count the heads of a zone that has ended as too light.
+        let needed_count = (other_load / local.target.get_mean_load().unwrap_or(1.0)).ceil();
+        let other_count = (f64::from(totals.head_count) - head_count as f64).min(needed_count);
         // The totals lack the heads whose summaries are lost, so `other_count` can be too low.
         let max_load = local.target.get_nominal_load().unwrap_or(0.0);
         other_count >= 1.0 && load < max_load.min(MAX_DETOURED_SHARE * other_load / other_count)
@@ -131,7 +133,12 @@ pub(super) fn is_outranked(record: &ZoneRecord, view: &View) -> bool {
         return false;
     }
     // A departing group founds its zone beside those that it is leaving.
-    let is_relevant = |zone: &&Zone| zone.is_live() && !(record.is_detached && zone.is_fading());
+    let is_relevant = |zone: &&Zone| {
+        zone.is_live()
+            && !(record.is_detached
+                && (zone.is_fading()
+                    || (zone.exit_cycle.is_some() && zone.record.phase != Phase::Founded)))
+    };
     let mut zones: Vec<_> = view.get_zones().filter(is_relevant).collect();
     zones.sort_by_key(|Zone { record, .. }| {
         (Reverse(record.phase), record.start_cycle, Reverse(record.load), record.site)

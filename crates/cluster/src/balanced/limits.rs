@@ -2,6 +2,9 @@
 
 /// A table applies this many cycles after the measurement, when it and the routes have spread.
 pub(super) const LEAD_CYCLES: u64 = 2;
+/// A node turns to a running zone, or to the other side of its own, this many cycles after it first
+/// hears it over a good route. In the last `LEAD_CYCLES` the change is announced, and irrevocable.
+pub(super) const ENTRY_DELAY_CYCLES: u64 = LEAD_CYCLES + 2;
 /// After its founding or a sudden change, a zone is sized and staffed freely for this long.
 pub(super) const SETTLING_CYCLES: u64 = 4;
 /// The least hop limit of a zone record.

@@ -28,7 +28,7 @@ use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
 use self::{
     context::Context,
     coordinator::Coordinator,
-    messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
+    messages::{HeadAdvertisement, Phase, ZoneMessage, ZoneRecord},
     view::{View, find_nearest_zone},
     zone::Zone,
 };
@@ -48,6 +48,8 @@ const HANDOVER_CYCLES: u64 = 2;
 const HEAD_HOP_LIMIT: u8 = 2;
 /// How long a coordinator waits for the reports of a cycle.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(220);
+/// The same, in a zone whose reports have lately taken longer.
+const LATE_REPORT_TIMEOUT: Duration = Duration::from_millis(380);
 /// Each report is sent again after this delay, because a zone is cut only on complete reports.
 const REPEAT_DELAY: Duration = Duration::from_millis(90);
 /// A new radar computes its score this long after its start, in time for its next beacon.
@@ -237,22 +239,14 @@ impl BalancedPolicy {
     }
 }
 
-/// Addresses each message to the coordinator of its zone, unless the zone is silent. A rival that
-/// is about to take the zone gets the load reports too.
+/// Addresses each message to the coordinator of its zone, unless the zone is silent.
 fn address_messages(messages: Vec<reporting::Outgoing>) -> Vec<(NodeId, ZoneMessage)> {
     let messages = messages.into_iter().filter(|(zone, _)| zone.silent_since.is_none());
-    let mut addressed = Vec::new();
-    for (zone, body) in messages {
-        let site = zone.record.site;
-        if let (Some(rival), MessageBody::Load(report)) = (zone.rival, &body) {
-            addressed.push((
-                rival.coordinator,
-                ZoneMessage { site, body: MessageBody::Load(report.clone()) },
-            ));
-        }
-        addressed.push((zone.record.coordinator, ZoneMessage { site, body }));
-    }
-    addressed
+    messages
+        .map(|(Zone { record, .. }, body)| {
+            (record.coordinator, ZoneMessage { site: record.site, body })
+        })
+        .collect()
 }
 
 impl Policy for BalancedPolicy {
@@ -275,15 +269,23 @@ impl Policy for BalancedPolicy {
         if self.disc.is_some() || self.coordinator.is_some() {
             (messages, self.region) = reporting::build_load_reports(local, &self.view, arrivals);
         }
-        messages.extend(transfers::build_transfers(local, &self.view, &self.tracks));
         if local.position.is_some() {
             messages.extend(reporting::build_resignations(local, &self.view));
         }
-        self.send_messages(local, network, address_messages(messages), true);
+        let mut messages = address_messages(messages);
+        messages.extend(transfers::build_transfers(local, &self.view, &self.tracks));
+        self.send_messages(local, network, messages, true);
         if local.position.is_some() && self.view.has_survey(local.cycle) {
             self.poll_time.get_or_insert(local.now + FIRST_TABLE_DELAY);
         }
-        self.revision_time = self.coordinator.is_some().then(|| local.now + REPORT_TIMEOUT);
+        self.revision_time = self.coordinator.as_ref().map(|coordinator| {
+            local.now
+                + if coordinator.has_late_reports(local.cycle) {
+                    LATE_REPORT_TIMEOUT
+                } else {
+                    REPORT_TIMEOUT
+                }
+        });
     }
 
     fn handle_timeout(&mut self, local: &mut LocalState, network: &mut dyn Network) {
@@ -338,7 +340,7 @@ impl Policy for BalancedPolicy {
         self.send_messages(local, network, address_messages(surveys), false);
         // Over many hops, the transfers of `handle_cycle` take longer than `REPORT_TIMEOUT`.
         let transfers = transfers::build_transfers(local, &self.view, positions);
-        self.send_messages(local, network, address_messages(transfers), false);
+        self.send_messages(local, network, transfers, false);
         if self.published.as_ref().is_some_and(|record| record.is_surveyed_in(local.cycle)) {
             self.revision_time = Some(local.now + REPORT_TIMEOUT);
         }

@@ -140,7 +140,9 @@ pub(super) fn build_resignations<'a>(local: &LocalState, view: &'a View) -> Vec<
         .max_by_key(|zone| (zone.record.coordinator == local.id, zone.record.load));
     let needs_resignation = |zone: &&Zone| {
         let is_same = |other: &&Zone| other.record.site == zone.record.site;
-        let is_leaving = current.iter().any(is_same) && !planned.iter().any(is_same);
+        let is_leaving = current.iter().any(is_same)
+            && (!planned.iter().any(is_same)
+                || zone.find_rival(local.cycle + LEAD_CYCLES).is_some());
         zone.is_live() && (is_leaving || (is_recruited(zone) && !kept_zone.is_some_and(is_same)))
     };
     view.get_zones()

@@ -9,8 +9,8 @@ use trackmesh_types::{Cycle, Ecef, NodeId};
 
 use super::{
     limits::{LEAD_CYCLES, MAX_REPORT_COUNT},
-    messages::{MessageBody, Transfer},
-    reporting::{Outgoing, sample_own_tracks},
+    messages::{MessageBody, Transfer, ZoneMessage},
+    reporting::sample_own_tracks,
     view::{View, find_nearest_zone},
     zone::Zone,
 };
@@ -19,42 +19,65 @@ use crate::{
     region::{Candidate, LoadReport, RangeTable, Site, compute_distance},
 };
 
-/// Returns a transfer for each zone that gains or loses some of `tracks` within `LEAD_CYCLES`.
-pub(super) fn build_transfers<'a>(
+/// Returns a transfer for the coordinator of each zone, or side of a zone, that gains or loses some
+/// of `tracks` within `LEAD_CYCLES`.
+pub(super) fn build_transfers(
     local: &LocalState,
-    view: &'a View,
+    view: &View,
     tracks: &[Ecef],
-) -> Vec<Outgoing<'a>> {
-    let [current, next, planned] =
-        [0, 1, LEAD_CYCLES].map(|offset| view.get_owning_zones(local, local.cycle + offset));
-    let list_sites = |zones: &[&Zone]| Vec::from_iter(zones.iter().map(|zone| zone.record.site));
-    if list_sites(&current) == list_sites(&planned) {
+) -> Vec<(NodeId, ZoneMessage)> {
+    let [current, next, planned] = [0, 1, LEAD_CYCLES].map(|offset| {
+        let cycle = local.cycle + offset;
+        let zones = view.get_owning_zones(local, cycle);
+        let sides =
+            zones.iter().map(|zone| (zone.record.site, zone.get_coordinator(cycle))).collect();
+        Owners { zones, sides }
+    });
+    if current.sides == planned.sides {
         return Vec::new();
     }
-    let effective_cycle =
-        local.cycle + if list_sites(&next) == list_sites(&planned) { 1 } else { LEAD_CYCLES };
-    // The added and the removed positions of each zone.
-    let mut changes = BTreeMap::<Site, [Vec<[f64; 2]>; 2]>::new();
+    let effective_cycle = local.cycle + if next.sides == planned.sides { 1 } else { LEAD_CYCLES };
+    // The zone of each side, with its added and its removed positions.
+    let mut changes = BTreeMap::new();
     for &position in tracks {
-        let find_zone = |zones: &[&'a Zone]| Some(zones[find_nearest_zone(zones, position)?]);
-        if let (Some(destination), Some(source)) = (find_zone(&planned), find_zone(&current))
-            && destination.record.site != source.record.site
+        if let (Some(destination), Some(source)) =
+            (planned.find_side(position), current.find_side(position))
+            && destination.0 != source.0
         {
-            for (index, zone) in [destination, source].into_iter().enumerate() {
-                changes.entry(zone.record.site).or_default()[index]
-                    .push(zone.plane.project(position));
+            for (index, (side, zone)) in [destination, source].into_iter().enumerate() {
+                let (_, positions) =
+                    changes.entry(side).or_insert((zone, [Vec::new(), Vec::new()]));
+                positions[index].push(zone.plane.project(position));
             }
         }
     }
-    // A zone that has yet to start learns its load from the survey.
-    let is_running = |zone: &&Zone| zone.is_live() && zone.record.start_cycle <= local.cycle;
-    let build_transfer = |zone: &'a Zone| {
-        let [added, mut removed] = (changes.remove(&zone.record.site)?)
-            .map(|positions| sample_own_tracks(local, zone, positions));
-        removed.candidates.clear();
-        Some((zone, MessageBody::Transfer(Transfer { effective_cycle, added, removed })))
-    };
-    view.get_zones().filter(is_running).filter_map(build_transfer).collect()
+    let mut messages = Vec::new();
+    for ((site, coordinator), (zone, positions)) in changes {
+        // A zone that has yet to start learns its load from the survey.
+        let is_running = zone.is_live() && zone.record.start_cycle <= local.cycle;
+        if is_running || coordinator != zone.record.coordinator {
+            let [added, mut removed] =
+                positions.map(|positions| sample_own_tracks(local, zone, positions));
+            removed.candidates.clear();
+            let body = MessageBody::Transfer(Transfer { effective_cycle, added, removed });
+            messages.push((coordinator, ZoneMessage { site, body }));
+        }
+    }
+    messages
+}
+
+/// The zones that a radar uses in one cycle.
+struct Owners<'a> {
+    zones: Vec<&'a Zone>,
+    /// The site and the coordinator of each of `zones`.
+    sides: Vec<(Site, NodeId)>,
+}
+
+impl<'a> Owners<'a> {
+    fn find_side(&self, position: Ecef) -> Option<((Site, NodeId), &'a Zone)> {
+        let index = find_nearest_zone(&self.zones, position)?;
+        Some((self.sides[index], self.zones[index]))
+    }
 }
 
 /// The newest transfer of each radar, until the load reports of the heads reflect it.

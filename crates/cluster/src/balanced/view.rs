@@ -8,7 +8,7 @@ use std::{
 use trackmesh_types::{Cycle, Ecef, NodeId};
 
 use super::{
-    limits::{LEAD_CYCLES, MAX_SEARCH_HOPS},
+    limits::{ENTRY_DELAY_CYCLES, LEAD_CYCLES, MAX_SEARCH_HOPS},
     messages::{HeadAdvertisement, ZoneRecord},
     zone::{Candidacy, Zone},
 };
@@ -19,8 +19,6 @@ const ZONE_TIMEOUT: Duration = Duration::from_millis(1900);
 /// A zone with less than this share of the target load owns nothing while a heavier zone is
 /// known. So a radar that founded a zone in isolation takes no load from others on its return.
 const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
-/// A running zone takes its area this many cycles after it is first heard over a good route.
-const ENTRY_DELAY_CYCLES: u64 = LEAD_CYCLES + 2;
 
 #[derive(Default)]
 pub(super) struct View {
@@ -79,6 +77,10 @@ impl View {
         self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));
         if local.may_depart() {
             self.leave_fading_zones(local.cycle);
+        }
+        if self.get_entered_zones(local.cycle + LEAD_CYCLES).next().is_none() {
+            // The zone for which this node was leaving the others has withdrawn.
+            self.zones.values_mut().for_each(|zone| zone.exit_cycle = None);
         }
         self.schedule_entries(local.cycle);
     }
@@ -187,7 +189,7 @@ impl View {
         let zones = self.get_zones().filter(|zone| {
             zone.record.start_cycle <= cycle && zone.get_table(cycle).get_head_count() > 0
         });
-        let is_significant = |zone: &&Zone| f64::from(zone.get_record(cycle).load) >= min_load;
+        let is_significant = |zone: &&Zone| f64::from(zone.get_load(cycle)) >= min_load;
         let mut significant =
             zones.clone().filter(is_significant).filter(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
         let has_significant = significant.clone().next().is_some();

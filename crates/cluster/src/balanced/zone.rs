@@ -2,7 +2,10 @@
 
 use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
 
-use super::messages::{Phase, ZoneRecord};
+use super::{
+    limits::{ENTRY_DELAY_CYCLES, LEAD_CYCLES},
+    messages::{Phase, ZoneRecord},
+};
 use crate::region::RangeTable;
 
 /// The cost of a hop that loses a fifth of its frames, and the excess that marks a weak link.
@@ -10,9 +13,7 @@ const HOP_COST: f32 = 2.1;
 const WEAK_LINK_COST: f32 = 1.0;
 /// Several links between fast radars reach a smaller excess by the noise of their estimates.
 const FADING_LINK_COST: f32 = 2.5;
-/// When two sides of a zone meet, the lighter one keeps its table for at most this many cycles,
-/// unless it has less than `MIN_SIDE_SHARE` of the load of the other.
-const MAX_JOINING_CYCLES: u64 = 5;
+/// A side of a zone with less than this share of the load of the other joins it unannounced.
 const MIN_SIDE_SHARE: f64 = 0.25;
 /// The estimate of a fading link is noisy, so its route can seem good again for this many cycles.
 const FADING_CYCLES: u64 = 3;
@@ -48,9 +49,9 @@ pub(super) struct Zone {
 #[derive(Clone, Copy)]
 pub(super) struct Rival {
     pub coordinator: NodeId,
-    /// The cycle in which it was first heard, and its load then.
-    first_cycle: Cycle,
-    first_load: u32,
+    /// The first cycle in which this node uses it.
+    pub entry_cycle: Cycle,
+    load: u32,
 }
 
 impl Zone {
@@ -78,6 +79,21 @@ impl Zone {
         &self.schedule[count.saturating_sub(1)]
     }
 
+    /// Returns the advertised load of the side that this node uses in `cycle`.
+    pub fn get_load(&self, cycle: Cycle) -> u32 {
+        self.find_rival(cycle).map_or(self.get_record(cycle).load, |rival| rival.load)
+    }
+
+    /// Returns the other side of the zone, if this node uses that in `cycle`.
+    pub fn find_rival(&self, cycle: Cycle) -> Option<Rival> {
+        self.rival.filter(|rival| rival.entry_cycle <= cycle)
+    }
+
+    /// Returns the coordinator of the side that this node uses in `cycle`.
+    pub fn get_coordinator(&self, cycle: Cycle) -> NodeId {
+        self.find_rival(cycle).map_or(self.record.coordinator, |rival| rival.coordinator)
+    }
+
     pub fn get_table(&self, cycle: Cycle) -> &RangeTable {
         &self.get_record(cycle).table
     }
@@ -102,8 +118,8 @@ impl Zone {
         self.silent_since.is_none() && !self.record.is_ending()
     }
 
-    /// Returns the index of this side's candidacy while the first of `candidacies`, that of a
-    /// heavier side, has no table for the load of both. Sets `rival` accordingly.
+    /// Returns the index of the candidacy to use in place of the first of `candidacies`, because a
+    /// change of sides must be announced. Sets `rival` accordingly.
     pub fn find_kept_candidacy(
         &mut self,
         candidacies: &[Candidacy],
@@ -113,18 +129,20 @@ impl Zone {
         let index =
             candidacies.iter().position(|candidacy| candidacy.origin == self.record.coordinator)?;
         let (own, other) = (&candidacies[index].record, &candidacies[0].record);
-        let coordinator = other.coordinator;
-        let rival =
-            known.unwrap_or(Rival { coordinator, first_cycle: cycle, first_load: other.load });
         let is_other_side = own.phase == Phase::Measured
             && !own.is_ending()
-            && f64::from(own.load) >= MIN_SIDE_SHARE * f64::from(other.load)
+            && (known.is_some() || f64::from(own.load) >= MIN_SIDE_SHARE * f64::from(other.load))
             && own.table.get_heads().all(|head| !other.table.has_head(head));
-        let covers_both = other.load.saturating_sub(rival.first_load) >= own.load / 2;
-        let is_due = (covers_both && other.effective_cycle <= cycle)
-            || cycle >= rival.first_cycle + MAX_JOINING_CYCLES;
-        self.rival = (is_other_side && !is_due).then_some(Rival { coordinator, ..rival });
-        self.rival.map(|_| index)
+        let entry_cycle = known.map_or(cycle + ENTRY_DELAY_CYCLES, |rival| rival.entry_cycle);
+        let rival = match is_other_side {
+            true => Rival { coordinator: other.coordinator, entry_cycle, load: other.load },
+            false => known.filter(|_| entry_cycle <= cycle + LEAD_CYCLES)?,
+        };
+        if cycle >= entry_cycle {
+            return candidacies.iter().position(|candidacy| candidacy.origin == rival.coordinator);
+        }
+        self.rival = Some(rival);
+        Some(index)
     }
 
     pub fn adopt(&mut self, candidacy: Candidacy, cycle: Cycle) {
@@ -200,14 +218,14 @@ mod tests {
     }
 
     #[test]
-    fn the_lighter_side_keeps_its_table_until_the_other_is_cut_for_the_load_of_both() {
+    fn a_node_changes_to_the_heavier_side_after_the_entry_delay() {
         let mut zone = Zone::new(&create_candidacy(1, 600, 0).record, None);
-        let steps = [(10, 1400, 11), (11, 1400, 11), (12, 2000, 13), (13, 2000, 13)];
+        let steps = [(10, 1400, 11), (12, 1400, 11), (13, 2000, 14), (14, 2000, 14)];
         let kept_indices = steps.map(|(cycle, load, effective_cycle)| {
             let candidacies =
                 [create_candidacy(2, load, effective_cycle), create_candidacy(1, 600, 0)];
             zone.find_kept_candidacy(&candidacies, Cycle(cycle))
         });
-        assert_eq!(kept_indices, [Some(1), Some(1), Some(1), None]);
+        assert_eq!(kept_indices, [Some(1), Some(1), Some(1), Some(0)]);
     }
 }

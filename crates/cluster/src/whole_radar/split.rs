@@ -114,7 +114,8 @@ impl Splitter {
         let is_in_band = match head_count {
             1 => cluster_load <= HIGH_LOAD,
             _ => {
-                profile.get_grid() == split.table.grid && profile.compute_peak_load(&split.table) <= HIGH_LOAD * load
+                profile.get_grid() == split.table.grid
+                    && profile.compute_peak_load(&split.table) <= HIGH_LOAD * load
                     && cluster_load >= LOW_LOAD * head_count as f64
             }
         };
