@@ -4,7 +4,7 @@
 
 mod model;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use model::{Area, Model, collect_heads};
 use trackmesh_types::ClusteringPolicy;
@@ -155,6 +155,65 @@ fn a_group_that_joins_takes_no_tracks_to_its_outdated_site() {
             assert_eq!(loads.map(|(_, load)| load).sum::<u32>(), group_track_count, "{part:?}");
         }
         assert_balanced(&mut model, 5);
+    }
+}
+
+/// Asserts the promise in each of `cycle_count` cycles, and returns the heads of the last.
+#[track_caller]
+fn assert_always_balanced(model: &mut Model, cycle_count: u64) -> BTreeSet<usize> {
+    let mut heads = BTreeSet::new();
+    for index in 0..cycle_count {
+        let parts = model.run_cycle();
+        assert!(parts.iter().all(model::Part::is_balanced), "cycle {index}: {parts:?}");
+        heads = collect_heads(&parts);
+    }
+    heads
+}
+
+#[test]
+fn two_zones_meet_although_heads_and_radars_accept_the_border_in_different_cycles() {
+    for seed in get_seeds() {
+        let mut model = Model::new(ClusteringPolicy::Balanced, seed);
+        model.add_radars(66, [0.0, 0.0, 50.0, 30.0], 0.0);
+        model.add_radars(66, [20.0, 0.0, 70.0, 30.0], 0.0);
+        model.add_targets(700, [0.0, 0.0, 70.0, 30.0], 0.0);
+        model.radars[66..].iter_mut().for_each(|radar| radar.side = 1);
+        let (heads, _) = assert_balanced(&mut model, 1);
+        model.radars.iter_mut().for_each(|radar| radar.side = 0);
+        for excess_cost in [8.0, 0.0] {
+            heads.range(..66).for_each(|&head| model.radars[head].excess_cost = excess_cost);
+            assert_always_balanced(&mut model, 10);
+        }
+    }
+}
+
+#[test]
+fn a_fast_group_turns_to_its_own_zone_without_a_cycle_of_imbalance() {
+    for seed in get_seeds() {
+        let mut model = Model::new(ClusteringPolicy::Balanced, seed);
+        model.add_radars(24, [0.0, 0.0, 6.0, 6.0], 0.0);
+        model.add_targets(100, [0.0, 0.0, 6.0, 6.0], 0.0);
+        assert_balanced(&mut model, 1);
+        model.add_radars(12, [19.0, 0.0, 21.0, 2.0], 0.0);
+        model.add_targets(100, [19.0, 0.0, 23.0, 6.0], 0.0);
+        model.radars[24..].iter_mut().for_each(|radar| radar.body.velocity = [0.0, 200.0]);
+        assert_balanced(&mut model, 1);
+        model.radars[24..].iter_mut().for_each(|radar| radar.excess_cost = 8.0);
+        assert_always_balanced(&mut model, 6);
+        model.radars[24..].iter_mut().for_each(|radar| radar.side = 1);
+        assert_always_balanced(&mut model, 6);
+    }
+}
+
+#[test]
+fn heads_whose_load_reports_take_300_ms_are_not_replaced() {
+    let mut model = Model::new(ClusteringPolicy::Balanced, 0);
+    model.add_radars(48, [0.0, 0.0, 40.0, 30.0], 0.0);
+    model.add_targets(400, [0.0, 0.0, 40.0, 30.0], 0.0);
+    let (heads, _) = assert_balanced(&mut model, 1);
+    model.message_delay = Duration::from_millis(300);
+    for _ in 0..12 {
+        assert_eq!(assert_always_balanced(&mut model, 1), heads);
     }
 }
 

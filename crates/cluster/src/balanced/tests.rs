@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use rand::SeedableRng;
-use trackmesh_types::GeoPoint;
+use trackmesh_types::{GeoPoint, NetworkTotals};
 
 use super::*;
 use crate::{KnownAdvertisement, Neighbour, beacon::Beacon, region::LoadTarget};
@@ -32,9 +32,8 @@ impl Network for SilentNetwork {
     fn send(&mut self, _: NodeId, _: Vec<u8>) {}
 }
 
-#[test]
-fn a_pending_takeover_leaves_no_expired_deadline() {
-    let mut local = LocalState {
+fn create_local_state() -> LocalState {
+    LocalState {
         id: NodeId(1),
         now: Instant(10_000_000),
         cycle: Cycle(100),
@@ -49,7 +48,24 @@ fn a_pending_takeover_leaves_no_expired_deadline() {
         partition_root: None,
         suspects: BTreeMap::new(),
         rng: SeedableRng::seed_from_u64(1),
-    };
+    }
+}
+
+#[test]
+fn a_zone_that_has_ended_as_too_light_is_not_founded_again() {
+    let mut local = create_local_state();
+    local
+        .target
+        .update(local.cycle, NetworkTotals { radar_count: 18, track_count: 720, head_count: 2 });
+    assert!(founding::prefers_detours(&local, 167.0, 1));
+    // The totals still count the head of that zone.
+    local.beacon.score = 167;
+    assert!(!founding::needs_zone(&local, &View::default()));
+}
+
+#[test]
+fn a_pending_takeover_leaves_no_expired_deadline() {
+    let mut local = create_local_state();
     let mut policy = BalancedPolicy::default();
     let record = founding::found_zone(&local, &policy.view).unwrap();
     let record = ZoneRecord { coordinator: NodeId(2), ..record };

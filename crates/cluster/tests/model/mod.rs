@@ -2,7 +2,10 @@
 
 mod network;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_pcg::Pcg64Mcg;
@@ -33,6 +36,8 @@ pub struct Radar {
     pub is_running: bool,
     /// Radars of different sides do not hear each other.
     pub side: u8,
+    /// The route between two radars costs the difference of their values more than its hops.
+    pub excess_cost: f32,
     clusterer: Clusterer,
     totals: VecDeque<NetworkTotals>,
 }
@@ -65,6 +70,7 @@ pub struct Model {
     pub targets: Vec<Body>,
     pub rng: Pcg64Mcg,
     pub cycle_index: u64,
+    pub message_delay: Duration,
     policy: ClusteringPolicy,
     plane: LocalPlane,
     stations: Vec<Station>,
@@ -80,6 +86,7 @@ impl Model {
             targets: Vec::new(),
             rng: Pcg64Mcg::seed_from_u64(seed),
             cycle_index: 0,
+            message_delay: Duration::ZERO,
             policy,
             plane: LocalPlane::new(GeoPoint { lat_deg: -55.0, lon_deg: 179.0 }),
             stations: Vec::new(),
@@ -103,7 +110,14 @@ impl Model {
             let id = NodeId(self.radars.len() as u16);
             let clusterer = Clusterer::new(id, self.policy, self.rng.random(), false);
             let totals = VecDeque::new();
-            self.radars.push(Radar { body, is_running: true, side: 0, clusterer, totals });
+            self.radars.push(Radar {
+                body,
+                is_running: true,
+                side: 0,
+                excess_cost: 0.0,
+                clusterer,
+                totals,
+            });
             self.stations.push(Station::default());
         }
     }
@@ -191,6 +205,7 @@ impl Model {
             .collect();
         for (index, station) in self.stations.iter_mut().enumerate() {
             station.ecef = self.plane.unproject(radars[index].body.position);
+            station.excess_cost = radars[index].excess_cost;
             station.position = station.ecef.to_geo_point();
             station.neighbours.clone_from(&neighbours[index]);
             station.hop_counts = vec![UNREACHABLE; radars.len()];
@@ -275,7 +290,8 @@ impl Model {
     }
 
     fn deliver_messages(&mut self, now: Instant) {
-        for Message { origin, destination, payload } in std::mem::take(&mut self.messages) {
+        let is_due = |message: &mut Message| now >= message.send_time + self.message_delay;
+        for Message { origin, destination, payload, .. } in self.messages.extract_if(.., is_due) {
             let is_joined = self.stations[origin].hop_counts[destination] != UNREACHABLE;
             if is_joined && !self.rng.random_bool(MESSAGE_LOSS) {
                 let clusterer = &mut self.radars[destination].clusterer;

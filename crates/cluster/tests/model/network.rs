@@ -12,6 +12,7 @@ const DETECTION_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Station {
+    pub excess_cost: f32,
     pub position: GeoPoint,
     pub ecef: Ecef,
     pub neighbours: Vec<usize>,
@@ -25,6 +26,7 @@ pub struct Station {
 }
 
 pub struct Message {
+    pub send_time: Instant,
     pub origin: usize,
     pub destination: usize,
     pub payload: Vec<u8>,
@@ -54,7 +56,8 @@ impl StationNetwork<'_> {
             origin: NodeId(origin as u16),
             payload: &advertisement.payload,
             hop_count,
-            cost: f32::from(hop_count),
+            cost: f32::from(hop_count)
+                + (own.excess_cost - self.stations[origin].excess_cost).abs(),
             age: self.now - heard_time,
             is_reachable: self.now - heard_time < DETECTION_DELAY,
         })
@@ -103,7 +106,12 @@ impl Network for StationNetwork<'_> {
     fn send(&mut self, destination: NodeId, payload: Vec<u8>) {
         let destination = usize::from(destination.0);
         if self.find_advertisement(destination).is_some() {
-            self.messages.push(Message { origin: self.index, destination, payload });
+            self.messages.push(Message {
+                send_time: self.now,
+                origin: self.index,
+                destination,
+                payload,
+            });
         }
     }
 }
