@@ -174,10 +174,14 @@ fn assert_always_balanced(model: &mut Model, cycle_count: u64) -> BTreeSet<usize
 fn two_zones_meet_although_heads_and_radars_accept_the_border_in_different_cycles() {
     for seed in get_seeds() {
         let mut model = Model::new(ClusteringPolicy::Balanced, seed);
-        model.add_radars(66, [0.0, 0.0, 50.0, 30.0], 0.0);
-        model.add_radars(66, [20.0, 0.0, 70.0, 30.0], 0.0);
-        model.add_targets(700, [0.0, 0.0, 70.0, 30.0], 0.0);
+        model.add_radars(66, [0.0, 0.0, 40.0, 30.0], 0.0);
+        model.add_radars(66, [40.0, 0.0, 80.0, 30.0], 0.0);
+        model.add_targets(700, [0.0, 0.0, 80.0, 30.0], 0.0);
         model.radars[66..].iter_mut().for_each(|radar| radar.side = 1);
+        // All move after the founding, so that the border lies among the radars of side 0.
+        (0..3).for_each(|_| drop(model.run_cycle()));
+        let radar_bodies = model.radars.iter_mut().map(|radar| &mut radar.body);
+        radar_bodies.chain(&mut model.targets).for_each(|body| body.position[0] += 20e3);
         let (heads, _) = assert_balanced(&mut model, 1);
         model.radars.iter_mut().for_each(|radar| radar.side = 0);
         for excess_cost in [8.0, 0.0] {
@@ -195,12 +199,13 @@ fn a_fast_group_turns_to_its_own_zone_without_a_cycle_of_imbalance() {
         model.add_targets(100, [0.0, 0.0, 6.0, 6.0], 0.0);
         assert_balanced(&mut model, 1);
         model.add_radars(12, [19.0, 0.0, 21.0, 2.0], 0.0);
-        model.add_targets(100, [19.0, 0.0, 23.0, 6.0], 0.0);
+        model.add_targets(300, [19.0, 0.0, 23.0, 6.0], 0.0);
         model.radars[24..].iter_mut().for_each(|radar| radar.body.velocity = [0.0, 200.0]);
-        assert_balanced(&mut model, 1);
-        model.radars[24..].iter_mut().for_each(|radar| radar.excess_cost = 8.0);
+        let (heads, _) = assert_balanced(&mut model, 1);
+        let group = Vec::from_iter((24..36).filter(|index| !heads.contains(index)));
+        group.iter().for_each(|&index| model.radars[index].excess_cost = 8.0);
         assert_always_balanced(&mut model, 6);
-        model.radars[24..].iter_mut().for_each(|radar| radar.side = 1);
+        group.iter().for_each(|&index| model.radars[index].side = 1);
         assert_always_balanced(&mut model, 6);
     }
 }

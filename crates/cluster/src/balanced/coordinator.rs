@@ -49,6 +49,8 @@ const SETTLING_INCUMBENCY: f64 = 0.4;
 const SETTLED_INCUMBENCY: f64 = 2.5;
 /// The cost of a radar in another zone, which that zone may be recruiting in the same cycle.
 const FOREIGN_COST: f64 = 3.0;
+/// The same for a detached zone, which the radars of other zones do not use at all.
+const NON_MEMBER_COST: f64 = 100.0;
 
 pub(super) struct Coordinator {
     /// The newest report of each head, those of neighbouring zones included.
@@ -256,7 +258,11 @@ impl Coordinator {
             let regular_cycle = cycle + if is_urgent || is_overloaded { 1 } else { LEAD_CYCLES };
             record.effective_cycle = transfer_cycle.filter(|_| !is_first).unwrap_or(regular_cycle);
         }
-        if cycle >= record.start_cycle {
+        // A successor would lack the pending transfers.
+        if cycle >= record.start_cycle
+            && (transfer_cycle.is_none_or(|c| c == cycle + 1)
+                || self.resigned.contains(&context.local.id))
+        {
             record.coordinator = choose_coordinator(context, &record.table, &candidates);
         }
         // The zone of a single radar gives way to any other that it meets.
@@ -340,16 +346,16 @@ impl Coordinator {
             // Several zones succeed an ending one, and only the nearest may recruit each of its heads.
             let is_taken = is_taken || (is_released && is_foreign && !has_id(zone));
             // Across a weak link a radar may follow another side of this zone, and miss its recruitment.
-            let is_foreign = is_foreign
-                || candidate.beacon.coordinator.is_some_and(|coordinator| {
-                    coordinator != context.local.id
-                        && !zone.get_tables().any(|table| table.has_head(coordinator))
-                });
-            match (is_incumbent, is_foreign) {
+            let follows_other = candidate.beacon.coordinator.is_some_and(|coordinator| {
+                coordinator != context.local.id
+                    && !zone.get_tables().any(|table| table.has_head(coordinator))
+            });
+            match (is_incumbent, is_foreign || follows_other) {
                 _ if self.is_dead(id) || self.resigned.contains(&id) => None,
                 (true, _) if candidate.beacon.is_misplaced => Some(0.0),
                 (true, _) => Some(-incumbency),
                 _ if is_taken => None,
+                _ if follows_other && zone.record.is_detached => Some(NON_MEMBER_COST),
                 (false, true) => Some(FOREIGN_COST),
                 (false, false) => Some(if is_released { -incumbency / 2.0 } else { 0.0 }),
             }

@@ -51,7 +51,9 @@ pub(super) fn sample_own_tracks(
     mut positions: Vec<[f64; 2]>,
 ) -> LoadReport {
     let mut candidates = list_candidates(local, &zone.plane);
-    candidates.truncate(1);
+    candidates.truncate(positions.len().min(1));
+    // The beacon names the coordinator that this radar is leaving.
+    candidates.iter_mut().for_each(|candidate| candidate.beacon.coordinator = None);
     let (grid, load) = (zone.record.table.grid, get_target_load(local));
     LoadReport::new(local.cycle, &mut positions, grid, load, candidates)
 }

@@ -56,9 +56,8 @@ pub(super) fn build_transfers(
         // A zone that has yet to start learns its load from the survey.
         let is_running = zone.is_live() && zone.record.start_cycle <= local.cycle;
         if is_running || coordinator != zone.record.coordinator {
-            let [added, mut removed] =
+            let [added, removed] =
                 positions.map(|positions| sample_own_tracks(local, zone, positions));
-            removed.candidates.clear();
             let body = MessageBody::Transfer(Transfer { effective_cycle, added, removed });
             messages.push((coordinator, ZoneMessage { site, body }));
         }
