@@ -202,11 +202,17 @@ impl Coordinator {
         let profile = self.build_profile(context);
         let load = profile.get_load();
         let mean_load = correct_mean_load(context, load);
+        let peak_load = profile.compute_peak_load(&record.table);
+        let is_overloaded =
+            peak_load * record.table.get_head_count() as f64 > URGENT_ZONE_RATIO * load;
         // The load of a dead head returns when its radars turn to substitutes.
         let has_dead_head = self.missed_cycles.keys().any(|&head| self.is_dead(head));
         let transfer_cycle = self.transfers.find_effective_cycle();
-        let expects_jump =
-            is_first || has_dead_head || cycle < record.settled_cycle || transfer_cycle.is_some();
+        let expects_jump = is_first
+            || has_dead_head
+            || is_overloaded
+            || cycle < record.settled_cycle
+            || transfer_cycle.is_some();
         let has_fallen = self.jumps.has_doubted_fall();
         if self.jumps.is_doubtful(load, expects_jump) {
             return;
@@ -246,15 +252,12 @@ impl Coordinator {
         let zone_mean = load / head_count as f64;
         let max_load = (NETWORK_TOLERANCE * mean_load)
             .clamp(ZONE_TOLERANCE * zone_mean, MAX_ZONE_RATIO * zone_mean);
-        let peak_load = profile.compute_peak_load(&record.table);
         let is_recut = peak_load > max_load
             || profile.get_grid() != record.table.grid
             || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
         if is_recut {
             record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
             // Radars that lack a route to a new head spread its range, which already relieves the old.
-            let is_overloaded =
-                peak_load * record.table.get_head_count() as f64 > URGENT_ZONE_RATIO * load;
             let regular_cycle = cycle + if is_urgent || is_overloaded { 1 } else { LEAD_CYCLES };
             record.effective_cycle = transfer_cycle.filter(|_| !is_first).unwrap_or(regular_cycle);
         }
@@ -267,6 +270,9 @@ impl Coordinator {
         }
         // The zone of a single radar gives way to any other that it meets.
         let load = if context.local.peers.is_empty() { 0.0 } else { load };
+        // Retries over a fading link delay the survey, and a negligible zone gets no second round.
+        let is_incomplete = record.phase == Phase::Founded && context.zone.record.is_detached;
+        let load = if is_incomplete { load.max(record.load.into()) } else { load };
         let load_ratio = (load + 1.0) / (f64::from(record.load) + 1.0);
         let is_outdated = load_ratio.max(1.0 / load_ratio) > LOAD_UPDATE_RATIO;
         if is_recut || is_outdated || record.phase != Phase::Measured {

@@ -87,11 +87,15 @@ impl View {
 
     /// Turns to a detached zone with a good route, if the routes to all other zones are fading.
     fn leave_fading_zones(&mut self, cycle: Cycle) {
-        let is_refuge =
-            |zone: &Zone| zone.record.is_detached && zone.is_live() && !zone.is_route_weak;
-        let (refuges, others): (Vec<_>, Vec<_>) =
+        let is_refuge = |zone: &Zone| {
+            zone.record.is_detached && zone.is_live() && !zone.is_route_weak && !zone.is_fading()
+        };
+        let (mut refuges, mut others): (Vec<_>, Vec<_>) =
             self.zones.values_mut().partition(|zone| is_refuge(zone));
-        if let Some(refuge) = refuges.into_iter().next()
+        refuges.sort_by(|a, b| b.route_cost.total_cmp(&a.route_cost));
+        let nearest = refuges.pop();
+        others.extend(refuges.into_iter().filter(|zone| zone.entry_cycle.is_some()));
+        if let Some(refuge) = nearest.filter(|refuge| refuge.exit_cycle.is_none())
             && !others.is_empty()
             && others.iter().all(|zone| {
                 // The founder is only the first of its group whose link estimates show the fading.
