@@ -407,7 +407,9 @@ impl LabelTable {
             if let Some(entry) =
                 self.entries.get_mut(number).filter(|e| e.direct_cycle < next_cycle)
             {
-                entry.is_last_attempt = entry.direct_cycle == self.list_cycle;
+                // A coasting track had no data to lose, so it shows no failure of the detour.
+                entry.is_last_attempt =
+                    entry.direct_cycle == self.list_cycle && !entry.was_coasting;
                 entry.direct_cycle = next_cycle;
             }
         }

@@ -113,3 +113,17 @@ fn a_fast_group_leaves_without_unbalancing_the_heads_ashore() {
     common::assert_only_open_kinds(&failures);
     assert_eq!(report.promises.balance.violations, 0, "{:#?}", report.promises.balance);
 }
+
+#[test]
+fn coasting_tracks_do_not_bypass_the_head() {
+    let text = "duration_s = 60\n[[roots]]\nposition_km = [0, 0]\n\
+        [[radars]]\nkind = 'boat'\ncount = 5\narea_km = [1, 1, 12, 8]\nspeed_mps = [5, 10]\n\
+        sensor_range_km = 5\nscan_period_s = 5\nmiss_probability = 0.2\n\
+        [[targets]]\ndomain = 'surface'\ncount = 100\narea_km = [0, 0, 14, 8]\nspeed_mps = [1, 15]";
+    let scenario = Scenario::parse(text, Path::new("coasting.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let (report, failures) = common::check_run(&scenario, Options::default(), directory.path());
+    common::assert_only_open_kinds(&failures);
+    let balance = &report.promises.balance;
+    assert_eq!((balance.checked, balance.violations), (50, 0), "{balance:#?}");
+}
