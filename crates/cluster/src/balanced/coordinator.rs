@@ -144,6 +144,7 @@ impl Coordinator {
         }
         self.coverage.revise_record(context, &mut record);
         record.is_detached = self.detachment.revise_state(context);
+        record.is_fast = context.local.beacon.is_fast(context.local.estimate_hop_length_m());
         let owners = context.view.get_owning_zones(context.local, cycle + LEAD_CYCLES);
         if owners.iter().all(|zone| zone.record.site != record.site) {
             end_zone(&mut record, cycle);
@@ -319,6 +320,7 @@ impl Coordinator {
             other.hop_count <= max_hop_count
                 && !other.is_route_weak
                 && !other.is_fading()
+                && (record.is_fast || !other.record.is_fast)
                 && (other.record.load, other.record.site) > rank
         });
         // A zone whose tracks still surround its site can share a border.

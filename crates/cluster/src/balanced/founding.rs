@@ -116,6 +116,7 @@ pub(super) fn found_zone(local: &LocalState, view: &View) -> Option<ZoneRecord> 
         phase: Phase::Founded,
         load: local.beacon.score,
         is_detached: is_departing(local, view),
+        is_fast: false,
         start_cycle: local.cycle + LEAD_CYCLES,
         effective_cycle: local.cycle + LEAD_CYCLES,
         settled_cycle: local.cycle,

@@ -28,6 +28,8 @@ pub(super) struct ZoneRecord {
     pub load: u32,
     /// The zone shares no border with a zone that comes into reach. See `detachment.rs`.
     pub is_detached: bool,
+    /// The coordinator is fast, and so are all heads as a rule. They may soon be out of reach.
+    pub is_fast: bool,
     /// The zone owns no position before this cycle. In the cycle before, radars survey its load.
     pub start_cycle: Cycle,
     /// `table` applies from this cycle on. An empty table ends the zone.
@@ -90,7 +92,7 @@ pub(super) enum MessageBody {
 }
 
 /// The tracks of one radar that enter and leave a zone in `effective_cycle`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Transfer {
     pub effective_cycle: Cycle,
     pub added: LoadReport,

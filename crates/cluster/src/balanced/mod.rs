@@ -29,6 +29,7 @@ use self::{
     context::Context,
     coordinator::Coordinator,
     messages::{HeadAdvertisement, Phase, ZoneMessage, ZoneRecord},
+    transfers::Announcements,
     view::{View, find_nearest_zone},
     zone::Zone,
 };
@@ -62,6 +63,7 @@ const RIVAL_CHECK_DELAY: Duration = Duration::from_millis(170);
 #[derive(Default)]
 pub(crate) struct BalancedPolicy {
     view: View,
+    announcements: Announcements,
     /// The record that this node advertises, as coordinator or until its successor does.
     published: Option<ZoneRecord>,
     coordinator: Option<Coordinator>,
@@ -273,7 +275,7 @@ impl Policy for BalancedPolicy {
             messages.extend(reporting::build_resignations(local, &self.view));
         }
         let mut messages = address_messages(messages);
-        messages.extend(transfers::build_transfers(local, &self.view, &self.tracks));
+        messages.extend(self.announcements.build_messages(local, &self.view, &self.tracks));
         self.send_messages(local, network, messages, true);
         if local.position.is_some() && self.view.has_survey(local.cycle) {
             self.poll_time.get_or_insert(local.now + FIRST_TABLE_DELAY);
@@ -339,7 +341,7 @@ impl Policy for BalancedPolicy {
         self.track_sites.extend(surveys.iter().map(|(zone, _)| zone.record.site));
         self.send_messages(local, network, address_messages(surveys), false);
         // Over many hops, the transfers of `handle_cycle` take longer than `REPORT_TIMEOUT`.
-        let transfers = transfers::build_transfers(local, &self.view, positions);
+        let transfers = self.announcements.build_messages(local, &self.view, positions);
         self.send_messages(local, network, transfers, false);
         if self.published.as_ref().is_some_and(|record| record.is_surveyed_in(local.cycle)) {
             self.revision_time = Some(local.now + REPORT_TIMEOUT);

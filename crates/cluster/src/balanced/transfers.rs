@@ -19,13 +19,41 @@ use crate::{
     region::{Candidate, LoadReport, RangeTable, Site, compute_distance},
 };
 
+/// The effective cycle of the last transfer that this radar has sent to each coordinator.
+#[derive(Default)]
+pub(super) struct Announcements(BTreeMap<(NodeId, Site), Cycle>);
+
+impl Announcements {
+    /// Returns the transfers of `tracks`, and an expired one in place of each that no longer applies.
+    pub fn build_messages(
+        &mut self,
+        local: &LocalState,
+        view: &View,
+        tracks: &[Ecef],
+    ) -> Vec<(NodeId, ZoneMessage)> {
+        self.0.retain(|_, effective_cycle| is_pending(*effective_cycle, local.cycle));
+        let mut transfers = build_transfers(local, view, tracks);
+        self.0.extend(transfers.iter().map(|(&key, transfer)| (key, transfer.effective_cycle)));
+        let build_message = |&(coordinator, site): &(NodeId, Site)| {
+            let body =
+                MessageBody::Transfer(transfers.remove(&(coordinator, site)).unwrap_or_default());
+            (coordinator, ZoneMessage { site, body })
+        };
+        self.0.keys().map(build_message).collect()
+    }
+}
+
+fn is_pending(effective_cycle: Cycle, cycle: Cycle) -> bool {
+    (cycle + 1..=cycle + LEAD_CYCLES).contains(&effective_cycle)
+}
+
 /// Returns a transfer for the coordinator of each zone, or side of a zone, that gains or loses some
 /// of `tracks` within `LEAD_CYCLES`.
-pub(super) fn build_transfers(
+fn build_transfers(
     local: &LocalState,
     view: &View,
     tracks: &[Ecef],
-) -> Vec<(NodeId, ZoneMessage)> {
+) -> BTreeMap<(NodeId, Site), Transfer> {
     let [current, next, planned] = [0, 1, LEAD_CYCLES].map(|offset| {
         let cycle = local.cycle + offset;
         let zones = view.get_owning_zones(local, cycle);
@@ -34,7 +62,7 @@ pub(super) fn build_transfers(
         Owners { zones, sides }
     });
     if current.sides == planned.sides {
-        return Vec::new();
+        return BTreeMap::new();
     }
     let effective_cycle = local.cycle + if next.sides == planned.sides { 1 } else { LEAD_CYCLES };
     // The zone of each side, with its added and its removed positions.
@@ -51,18 +79,17 @@ pub(super) fn build_transfers(
             }
         }
     }
-    let mut messages = Vec::new();
+    let mut transfers = BTreeMap::new();
     for ((site, coordinator), (zone, positions)) in changes {
         // A zone that has yet to start learns its load from the survey.
         let is_running = zone.is_live() && zone.record.start_cycle <= local.cycle;
         if is_running || coordinator != zone.record.coordinator {
             let [added, removed] =
                 positions.map(|positions| sample_own_tracks(local, zone, positions));
-            let body = MessageBody::Transfer(Transfer { effective_cycle, added, removed });
-            messages.push((coordinator, ZoneMessage { site, body }));
+            transfers.insert((coordinator, site), Transfer { effective_cycle, added, removed });
         }
     }
-    messages
+    transfers
 }
 
 /// The zones that a radar uses in one cycle.
@@ -92,8 +119,7 @@ impl PendingTransfers {
 
     /// Keeps the transfers that take effect within `LEAD_CYCLES` after `cycle`.
     pub fn remove_expired(&mut self, cycle: Cycle) {
-        let pending_cycles = cycle + 1..=cycle + LEAD_CYCLES;
-        self.0.retain(|_, transfer| pending_cycles.contains(&transfer.effective_cycle));
+        self.0.retain(|_, transfer| is_pending(transfer.effective_cycle, cycle));
     }
 
     /// Returns the cycle in which the most load moves, or `None` if no transfer is pending.

@@ -200,6 +200,7 @@ mod tests {
             phase: Phase::Measured,
             load,
             is_detached: false,
+            is_fast: false,
             start_cycle: Cycle(0),
             effective_cycle: Cycle(effective_cycle),
             settled_cycle: Cycle(0),

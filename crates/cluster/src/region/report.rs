@@ -72,7 +72,7 @@ pub(crate) fn predict_positions<'a>(
 }
 
 /// Positions are in the plane of the receiver's grid.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LoadReport {
     pub cycle: Cycle,
     /// The number of local tracks that the samples stand for, in equal shares.
