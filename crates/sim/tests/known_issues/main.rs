@@ -79,7 +79,7 @@ define_expected_failures! {
     radio_roots {
         headless_tracks: "balance/headless_tracks",
     }
-    departing_group {
+    slow_departing_group {
         head_overloaded: "balance/head_overloaded",
     }
     long_partition {
@@ -103,7 +103,6 @@ define_expected_failures! {
         double: "exactly_once/double",
         id_changed: "stable_ids/id_changed",
         wrong_age: "no_silent_drop/wrong_age",
-        headless_tracks: "balance/headless_tracks",
     }
     harsh_sensors {
         missing_target: "exactly_once/missing_target",

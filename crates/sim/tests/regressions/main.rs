@@ -61,6 +61,7 @@ define_regression_tests! {
     break_before_partition_root_2: "partial_label/id_changed",
     detour_to_jammed_head: "balance/headless_tracks",
     zone_sides_merge: "balance/head_overloaded",
+    departing_group: "balance/head_overloaded",
     read_confirmed_by_partition_root: "simulator",
     two_dead_heads: "exactly_once/track_too_old",
     ends_during_pause: "exactly_once/double",
