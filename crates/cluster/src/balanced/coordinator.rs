@@ -338,6 +338,7 @@ impl Coordinator {
         let Context { zone, view, .. } = context;
         let others = view.get_other_zones(zone.record.site);
         let incumbency = if is_settling { SETTLING_INCUMBENCY } else { SETTLED_INCUMBENCY };
+        let hop_length_m = context.local.estimate_hop_length_m();
         let get_cost = |candidate: &Candidate| {
             let id = candidate.id;
             let is_incumbent = zone.record.table.has_head(id);
@@ -358,7 +359,9 @@ impl Coordinator {
                 coordinator != context.local.id
                     && !zone.get_tables().any(|table| table.has_head(coordinator))
             });
-            match (is_incumbent, is_foreign || follows_other) {
+            // A fast radar may soon be outside a slow zone.
+            let may_leave = !zone.record.is_fast && candidate.beacon.is_fast(hop_length_m);
+            match (is_incumbent, is_foreign || follows_other || may_leave) {
                 _ if self.is_dead(id) || self.resigned.contains(&id) => None,
                 (true, _) if candidate.beacon.is_misplaced => Some(0.0),
                 (true, _) => Some(-incumbency),

@@ -49,7 +49,6 @@ define_regression_tests! {
     unknown_end_in_partition: "partial_label/ghost",
     read_confirmed_by_other_replica: "simulator",
     all_heads_unreachable_1: "balance/headless_tracks",
-    #[should_panic(expected = "partial_label/wrong_observation_age")]
     all_heads_unreachable_2: "balance/headless_tracks",
     jammed_radar_combines_twice_1: "balance/loads_unaccounted",
     jammed_radar_combines_twice_2: "balance/loads_unaccounted",
