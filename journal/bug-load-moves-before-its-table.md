@@ -11,7 +11,7 @@
 | All radars of a group see the link fade together. The old zone also counted as their refuge, so the new one measured a negligible load and ended | The nearest refuge counts, and the fast radars around a new one follow it | `departing_group` |
 | A report that misses the revision is from a dead head. Over 13 slow hops it takes more than 220 ms | It counts as a sign of life, and the next revisions wait 380 ms | `heads_whose_load_reports_take_300_ms_are_not_replaced` |
 | The totals count only working heads. With the head of an ended zone in them, that zone was founded again every 4 cycles | The head count is limited to what the load needs | `a_zone_that_has_ended_as_too_light_is_not_founded_again` |
-| Any nearby radar can be a head of a detached zone, and any heavier zone a successor. Drones then left with every head of the shore | A detached zone recruits its own radars. A slow zone does not end in favour of a fast one | sweeps only |
+| Any nearby radar can be a head of a detached zone, and any heavier zone a successor. Drones then left with every head of the shore | A detached zone recruits its own radars. A slow zone does not end in favour of a fast one, and prefers slow radars as new heads | sweeps only |
 
 ## Measurements
 
@@ -26,6 +26,9 @@ landed between the two builds. The withdrawal of transfers and the rule about fa
 | `slow_departing_group`, 16 from 1 | 5 | 5, one also with `loads_unaccounted` | 211, 210 | 22, 22 | 460, 458 |
 
 Seeds that pass every promise, in the same order: 36 to 46, 42 to 42, 37 to 58, and 11 to 11.
+
+With the withdrawal and that rule, `rejoin` broke `balance` on 1 of 20 seeds from 1,001, against 3 (548 to 551 kB; 8 to 12 seeds pass).
+Of search seeds 700,000 to 700,199, 189 passed against 186; `head_overloaded` stayed at 2, and `headless_tracks` went from 1 to 3.
 
 On the traced seeds of `departing_group`, 17 of 40 failed at first, 5 of 24 with transfers alone, 5 of 80 with the nearest refuge,
 and 0 of 40 once a ratio over 1.5 was neither doubted nor left for two cycles.
