@@ -30,6 +30,8 @@ Seeds that pass every promise, in the same order: 36 to 46, 42 to 42, 37 to 58, 
 With the withdrawal and that rule, `rejoin` broke `balance` on 1 of 20 seeds from 1,001, against 3 (548 to 551 kB; 8 to 12 seeds pass).
 Of search seeds 700,000 to 700,199, 189 passed against 186; `head_overloaded` stayed at 2, and `headless_tracks` went from 1 to 3.
 
+The final build kept `balance` on 24 seeds of `departing_group` and 16 of `convoy-rendezvous`, each from 2,001.
+
 On the traced seeds of `departing_group`, 17 of 40 failed at first, 5 of 24 with transfers alone, 5 of 80 with the nearest refuge,
 and 0 of 40 once a ratio over 1.5 was neither doubted nor left for two cycles.
 
@@ -49,3 +51,6 @@ and 0 of 40 once a ratio over 1.5 was neither doubted nor left for two cycles.
 - **A zone spans a weak link between two parts that each reach a root** (`rejoin`). Tracks take detours, but reports and tables cannot,
   so each side cuts on loads that include the other's. No short scenario shows it.
 - **Transfers and surveys use present positions.** The first table for a fast group can be off by a fifth of a head's load.
+- **The only head of a small network loses its link** (search seeds 700,006, 700,021 and 700,052). The root combines tracks itself for a cycle.
+  No fix was tried, nor for the cold start of `radio_roots`.
+- **A light second head beside the only one** (search seeds 700,013 and 700,104), for one cycle.
