@@ -31,6 +31,8 @@ pub struct ControlState {
     pub transponders: Table<SavedTransponder>,
     /// One for each track that shows a callsign or a squawk.
     pub statements: Table<SavedStatements>,
+    /// The newest observation of each stale track whose `observation_age_s` is that of older sources.
+    pub last_observations: Table<TrackEvent<()>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -83,6 +83,12 @@ impl Picture {
         chain.take(self.ended.len() + 1).last().unwrap_or(id)
     }
 
+    /// Returns the age of the observation from which `track` is predicted, even if its source has ended.
+    pub fn find_observation_age_s(&self, track: &Track) -> u32 {
+        let record = self.control_state.last_observations.find_record(track.id.0);
+        record.map_or(track.observation_age_s, |last| self.cycle.cycles_since(last.cycle) as u32)
+    }
+
     /// Returns whether a barometric altitude may have entered that of `track`.
     pub fn is_altitude_barometric(&self, track: &Track) -> bool {
         track.is_self_reported()

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
+use trackmesh_types::{
+    Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackEvent, TrackId,
+};
 
 use super::{
     prefetch::{iterate_in_batches, prefetch_tracks},
@@ -36,6 +38,8 @@ const MAX_INHERITED_AGE_CYCLES: u64 = 4;
 const COMMON_ERROR_M: f64 = 5.0;
 /// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
 const ALTITUDE_HOLD_CYCLES: u64 = 10;
+/// If `observation_age_s` exceeds the age of the data by more than this, the picture saves both.
+const MAX_AGE_EXCESS_S: u64 = 3;
 /// The tracks of one parallel task.
 const CHUNK_TRACK_COUNT: usize = 1024;
 
@@ -89,6 +93,9 @@ pub fn build_picture(
                     store.tracks[handle].origin = None;
                 }
                 picture.ending.extend(end_cycle.map(|end_cycle| (id, end_cycle)));
+                if let Some(record) = find_newer_observation(store, handle, &track) {
+                    picture.control_state.last_observations.insert_record(record);
+                }
                 picture.tracks.push(track);
                 store.tracks.set_awaited(handle, is_awaited);
                 store.tracks.published.push((id, handle));
@@ -257,6 +264,18 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         sources,
         origin: track.origin,
         identity: None,
+    })
+}
+
+/// Returns the last observation of a stale `track`, if `bound_observation_age_s` has hidden it.
+fn find_newer_observation(store: &Store, handle: Handle, track: &Track) -> Option<TrackEvent<()>> {
+    let data = track.is_stale().then(|| store.tracks[handle].data)??;
+    let cycle = data.cycle - data.fused.estimate.observation_age_s.round() as u64;
+    let max_age_s = store.open_cycle.cycles_since(cycle) + MAX_AGE_EXCESS_S;
+    (u64::from(track.observation_age_s) > max_age_s).then_some(TrackEvent {
+        track: track.id,
+        cycle,
+        value: (),
     })
 }
 

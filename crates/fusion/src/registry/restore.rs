@@ -133,8 +133,11 @@ fn prepare_chunk(
     for (index, track) in (0..).zip(tracks.iter().filter(|track| !track.sources.is_empty())) {
         let ending = saved.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
         let end_cycle = ending.map(|index| saved.ending[index].1);
-        let radar_track =
-            track.is_self_reported().then(|| assume_radar_ages(saved, track, end_cycle));
+        let radar_track = match saved.find_observation_age_s(track) {
+            _ if track.is_self_reported() => Some(assume_radar_ages(saved, track, end_cycle)),
+            age_s if age_s == track.observation_age_s => None,
+            observation_age_s => Some(Track { observation_age_s, ..track.clone() }),
+        };
         let track = radar_track.as_ref().unwrap_or(track);
         let known = earlier.and_then(|earlier| earlier.find_track(track.id));
         for &source in track.sources.iter().filter(|_| ending.is_none()) {

@@ -155,3 +155,26 @@ fn a_distress_beacon_without_a_fresh_position_has_one_stale_track() {
         (0..57).for_each(|_| assert!(harbour.run_cycles(1)[0].is_stale()));
     }
 }
+
+#[test]
+fn the_source_of_a_dead_radar_does_not_hide_the_last_observation_of_another() {
+    for is_restarted in [false, true] {
+        let mut harbour = Harbour::create_with_ship(1);
+        harbour.run_cycles(25);
+        harbour.sector.radars[0].is_silent = true;
+        harbour.run_cycles(10);
+        harbour.receivers[0] = None;
+        harbour.run_cycles(22);
+        harbour.set_visible(false);
+        for age_cycles in 1..20 {
+            if is_restarted && age_cycles == 8 {
+                harbour.restart_root_merge();
+            }
+            let track = harbour.run_cycles(1)[0].clone();
+            assert_eq!(
+                [track.age_cycles, harbour.picture.find_observation_age_s(&track)],
+                [age_cycles; 2]
+            );
+        }
+    }
+}

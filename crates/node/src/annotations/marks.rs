@@ -103,5 +103,5 @@ fn merge_mark(annotations: &mut Annotations, mark: &Mark, into: TrackId, sightin
 
 /// The position of a stale track in the picture is dead reckoning, and can be miles from this.
 fn find_last_observation(picture: &Picture, track: &Track) -> Sighting {
-    create_sighting(picture, track, track.observation_age_s)
+    create_sighting(picture, track, picture.find_observation_age_s(track))
 }

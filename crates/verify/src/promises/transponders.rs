@@ -111,7 +111,8 @@ impl TransponderChecker {
             target.into_iter().for_each(|target| tracks.entry(target).or_default().push(index));
             let mut record = target.and_then(|target| self.records.get_mut(&target));
             if let Some(record) = record.as_mut().filter(|_| !track.is_self_reported()) {
-                record.observed_step = scene.step.saturating_sub(track.observation_age_s);
+                record.observed_step =
+                    scene.step.saturating_sub(matched.picture.find_observation_age_s(track));
             }
             if let Some(problem) = find_untrue_statement(scene, track, target, record.as_deref()) {
                 let case = Case::new(ViolationKind::UntrueTransponder, scene.step, track.id.0);

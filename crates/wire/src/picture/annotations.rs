@@ -95,9 +95,13 @@ pub fn write_control_state(writer: &mut BitWriter, state: &ControlState, base: &
         writer,
         &(state.expired_outcome_cycle, state.changed_zone_bits, state.skipped_cycle_counts, deltas),
     );
-    if !state.transponders.is_empty() || !state.statements.is_empty() {
+    if !state.transponders.is_empty()
+        || !state.statements.is_empty()
+        || !state.last_observations.is_empty()
+    {
         write_postcard(writer, &compute_delta(&state.transponders, &base.transponders));
         write_postcard(writer, &compute_delta(&state.statements, &base.statements));
+        write_postcard(writer, &compute_delta(&state.last_observations, &base.last_observations));
     }
 }
 
@@ -105,11 +109,16 @@ pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlSt
     let convert_error = |_| DecodeError::InvalidField("control state");
     let ((expired_outcome_cycle, changed_zone_bits, skipped_cycle_counts, deltas), rest) =
         postcard::take_from_bytes(bytes).map_err(convert_error)?;
-    let (transponders, statements) = if rest.is_empty() {
+    let (transponders, statements, last_observations) = if rest.is_empty() {
         Default::default()
     } else {
-        let (transponders, statements) = postcard::from_bytes(rest).map_err(convert_error)?;
-        (apply_delta(transponders, &base.transponders)?, apply_delta(statements, &base.statements)?)
+        let (transponders, statements, last_observations) =
+            postcard::from_bytes(rest).map_err(convert_error)?;
+        (
+            apply_delta(transponders, &base.transponders)?,
+            apply_delta(statements, &base.statements)?,
+            apply_delta(last_observations, &base.last_observations)?,
+        )
     };
     let (outcomes, merges, mark_removals, fresh_positions, zone_crossings, corrections) = deltas;
     Ok(ControlState {
@@ -124,5 +133,6 @@ pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlSt
         corrections: apply_delta(corrections, &base.corrections)?,
         transponders,
         statements,
+        last_observations,
     })
 }

@@ -126,6 +126,9 @@ prop_compose! {
             state.zone_crossings.insert_record(TrackEvent { track, cycle, value });
             (state.expired_outcome_cycle, state.changed_zone_bits) = (Some(Cycle(key)), value);
             state.corrections.insert_record(trackmesh_types::SavedCorrection { radar: origin, boot: value as u32, applied_since: (lat_e5 < 0).then_some(cycle), codes: Some([lat_e5, !lat_e5, 0]), bias_codes: (lat_e5 > 0).then_some([0, lat_e5, 1]), displaced_from: (lat_e5 % 2 == 0).then_some((Default::default(), cycle)) });
+            if lat_e5 % 3 == 1 {
+                state.last_observations.insert_record(TrackEvent { track, cycle, value: () });
+            }
             if lat_e5 % 3 == 0 {
                 state.transponders.insert_record(trackmesh_types::SavedTransponder { track, interval_s: value as u8, fix_cycle: (lat_e5 < 0).then_some(cycle) });
             }

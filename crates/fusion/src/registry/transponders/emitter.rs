@@ -151,7 +151,9 @@ impl Emitter {
         let (identity, cycle) = (track.identity.as_ref()?, saved.cycle);
         let transponder = identity.transponder?;
         let record = saved.control_state.transponders.find_record(track.id.0);
-        let (mut fix, time) = compute_last_observation(track, cycle);
+        let observation_age_s = saved.find_observation_age_s(track);
+        let (mut fix, time) =
+            compute_last_observation(&Track { observation_age_s, ..track.clone() }, cycle);
         fix.interval_s =
             record.map_or_else(|| infer_interval_s(track, transponder, fix), |r| r.interval_s);
         let is_silent =

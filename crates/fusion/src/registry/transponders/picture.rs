@@ -180,6 +180,7 @@ impl Transponders {
         picture: &mut Picture,
     ) -> Option<ShownEmitter> {
         let index = picture.tracks.binary_search_by_key(&label, |track| track.id).ok()?;
+        let radar_age_s = picture.find_observation_age_s(&picture.tracks[index]);
         let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
         let is_duplicate = self.has_duplicate(key);
         let others = aircraft_keys.get(&label).into_iter().flatten().filter(|&&other| other != key);
@@ -195,7 +196,10 @@ impl Transponders {
             return None;
         }
         emitter.origin = None;
-        carry_track(track, emitter, store, cycle);
+        carry_track(track, radar_age_s, emitter, store, cycle);
+        if emitter.is_position_shown {
+            picture.control_state.last_observations.remove_record(label.0);
+        }
         let departure_m = association::measure_departure_m(emitter, track, store, cycle);
         emitter.offset_m = departure_m.unwrap_or(emitter.offset_m);
         let status = match () {
@@ -383,8 +387,14 @@ fn rename_tracks(picture: &mut Picture, renamed: &FxHashMap<TrackId, TrackId>) {
 
 /// Shows the fix of `emitter` on its radar `track` while that has no data. A fix from before the
 /// radars' last observation is shown only if it is still fresh, and that observation agrees with it.
-fn carry_track(track: &mut Track, emitter: &mut Emitter, store: &Store, cycle: Cycle) {
-    let lag_s = emitter.compute_age_s(cycle) - f64::from(track.observation_age_s);
+fn carry_track(
+    track: &mut Track,
+    radar_age_s: u32,
+    emitter: &mut Emitter,
+    store: &Store,
+    cycle: Cycle,
+) {
+    let lag_s = emitter.compute_age_s(cycle) - f64::from(radar_age_s);
     let is_outdated = track.is_stale()
         && (emitter.radar_observation.is_some()
             || match emitter.is_position_shown {
@@ -395,7 +405,8 @@ fn carry_track(track: &mut Track, emitter: &mut Emitter, store: &Store, cycle: C
                             || association::contradicts_fix(emitter, store))
                 }
             });
-    emitter.newer_track = is_outdated.then(|| Box::new((track.clone(), cycle)));
+    emitter.newer_track = is_outdated
+        .then(|| Box::new((Track { observation_age_s: radar_age_s, ..track.clone() }, cycle)));
     let max_age_cycles = if emitter.is_position_shown { 0 } else { MAX_LATE_CYCLES };
     emitter.is_position_shown =
         emitter.is_trusted() && !is_outdated && u64::from(track.age_cycles) > max_age_cycles;
