@@ -6,7 +6,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use trackmesh_types::{Changes, Cycle, Duty, MAX_SKIPPED_CYCLES, Picture, Scope, TrackOrigin};
+use trackmesh_types::{Changes, Cycle, MAX_SKIPPED_CYCLES, Picture, Scope, TrackOrigin};
 
 use crate::encodings::Format;
 
@@ -34,8 +34,8 @@ impl ScopeHistory {
         self.served_scopes.truncate(MAX_SKIPPED_CYCLES as usize);
         self.delivered_cycles
             .retain(|_, cycle| picture.cycle.cycles_since(*cycle) <= MAX_SKIPPED_CYCLES);
-        let mut on_duty = picture.radars.iter().filter(|radar| radar.duty == Duty::OnDuty);
-        if picture.scope == Scope::Global && on_duty.any(|radar| radar.age_cycles > 0) {
+        let mut radars = picture.radars.iter().chain(&picture.roster.retired);
+        if picture.scope == Scope::Global && radars.any(|radar| radar.age_cycles > 0) {
             self.last_silent_cycle = Some(picture.cycle);
         }
     }
@@ -63,5 +63,27 @@ impl ScopeHistory {
             || self.last_silent_cycle.is_some_and(|cycle| cycle + REJOIN_CYCLE_COUNT >= after)
             || changes.origins.iter().any(|(_, origin)| matches!(origin, TrackOrigin::Replaces(_)));
         may_have_partition && self.delivered_cycles.get(&client) < Some(&after)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Duty, NodeId, RadarCoverage};
+
+    use super::*;
+
+    #[test]
+    fn a_silent_radar_may_serve_a_partition_also_while_it_is_off_duty() {
+        for (age_cycles, expected) in [(0, false), (5, true)] {
+            let watching = RadarCoverage::create_watching(NodeId(7), Default::default(), 1000);
+            let mut picture = Picture::create_empty(Cycle(100), Scope::Global);
+            picture.radars.push(RadarCoverage { age_cycles, duty: Duty::OffDuty, ..watching });
+            let mut history = ScopeHistory::default();
+            history.record_picture(&picture);
+            let (client, changes) = (([127, 0, 0, 1].into(), Format::Json), Changes::default());
+            let actual =
+                history.may_come_from_other_scope(client, Cycle(99), Scope::Global, &changes);
+            assert_eq!(actual, expected);
+        }
     }
 }

@@ -68,6 +68,8 @@ pub struct Feed {
     last_current_report: Option<Instant>,
     driver_fault: Option<FeedFault>,
     standstill_duration: Duration,
+    /// The network time minus the wall clock, at the last `record_standstills`.
+    wall_lag_s: f64,
 }
 
 impl Feed {
@@ -77,11 +79,17 @@ impl Feed {
     }
 
     /// Takes the sum of the standstills of the monotonic clock, in which the held list has aged too.
-    pub fn record_standstills(&mut self, now: Now, duration: Duration) {
+    pub fn record_standstills(&mut self, now: Now, network_time: UnixTime, duration: Duration) {
         let increase = duration - std::mem::replace(&mut self.standstill_duration, duration);
+        let wall_lag_s = network_time.seconds_since(now.wall);
+        let wall_standstill_s = (wall_lag_s - std::mem::replace(&mut self.wall_lag_s, wall_lag_s))
+            .clamp(0.0, increase.as_secs_f64());
+        // If the wall clock has stood still too, the oldest queued list looks new.
+        self.list_ages.record_clock_step(now, wall_standstill_s);
         if let Some(held) = &mut self.held {
             // Only its time stamp tells whether the list is from before a standstill.
-            let uncounted_s = now.wall.seconds_since(held.list.time) - held.compute_age_s(now);
+            let uncounted_s = now.wall.seconds_since(held.list.time) + wall_standstill_s
+                - held.compute_age_s(now);
             held.arrival_age_s += uncounted_s.clamp(0.0, increase.as_secs_f64());
         }
     }
@@ -400,7 +408,7 @@ mod tests {
         let mut driver = Driver::default();
         driver.send_list(1000, 1000, &[1]);
         let now = Now { monotonic: to_now(1100).monotonic, wall: to_now(4100).wall };
-        driver.feed.record_standstills(now, Duration::from_secs(3));
+        driver.feed.record_standstills(now, now.wall, Duration::from_secs(3));
         let report = driver.feed.handle_timeout(now, now.wall).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 3.0);
     }
@@ -438,5 +446,22 @@ mod tests {
         driver.send_list(4000, 4000, &[1, 2]);
         let numbers: Vec<_> = driver.reports.into_iter().map(|report| report.3).collect();
         assert_eq!(numbers, [vec![1, 2], vec![1, 2], vec![1], vec![1, 2]]);
+    }
+
+    #[test]
+    fn a_queued_list_is_not_new_after_a_standstill_of_both_clocks() {
+        for (is_read_first, expected_age_s) in [(true, 2.0), (false, 3.0)] {
+            let mut driver = Driver::default();
+            driver.send_list(1000, 1000, &[1]);
+            let (now, network_time) = (to_now(1950), to_now(4100).wall);
+            let queued = TrackList { time: to_now(2000).wall, ..driver.last_list.unwrap() };
+            if is_read_first {
+                driver.feed.add_list(now, now.wall, queued.clone());
+            }
+            driver.feed.record_standstills(now, network_time, Duration::from_millis(2150));
+            assert!(driver.feed.add_list(now, network_time, queued).is_none());
+            let report = driver.feed.handle_timeout(now, network_time).unwrap();
+            assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), expected_age_s);
+        }
     }
 }

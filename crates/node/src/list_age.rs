@@ -22,6 +22,13 @@ pub struct ListAges {
 }
 
 impl ListAges {
+    /// Takes the error that the wall clock has gained in a pause which has just ended.
+    pub fn record_clock_step(&mut self, now: Now, step_s: f64) {
+        if step_s.abs() > TOLERANCE_S {
+            self.distrusted_until = now.monotonic + BACKLOG_TIME;
+        }
+    }
+
     /// Returns how long ago the sensor took the list with `stamp`, or `None` if that is unknown.
     ///
     /// A time stamp in the past is trusted, because a clock that is behind cannot be told from a
@@ -33,8 +40,8 @@ impl ListAges {
         if let Some((last, last_age_s)) = self.last_list.replace((now, age_s)) {
             let interval = now.monotonic - last.monotonic;
             let step_s = now.wall.seconds_since(last.wall) - interval.as_secs_f64();
-            if interval >= STEADY_INTERVALS.end && step_s.abs() > TOLERANCE_S {
-                self.distrusted_until = now.monotonic + BACKLOG_TIME;
+            if interval >= STEADY_INTERVALS.end {
+                self.record_clock_step(now, step_s);
             }
             is_steady =
                 STEADY_INTERVALS.contains(&interval) && (age_s - last_age_s).abs() < TOLERANCE_S;

@@ -78,7 +78,11 @@ impl Roles {
     ) {
         let network_time = context.mesh.get_network_time(context.now);
         let Some(radar) = &mut self.radar else { return };
-        radar.feed.record_standstills(context.now, context.mesh.get_standstill_duration());
+        radar.feed.record_standstills(
+            context.now,
+            network_time,
+            context.mesh.get_standstill_duration(),
+        );
         let Some(list) = action(&mut radar.feed, network_time) else { return };
         self.pictures.record_track_list(context.now.monotonic, &list.list);
         match self.clustering.compute_report_delay(context.now, context.mesh) {

@@ -11,7 +11,7 @@ use std::{
         },
     },
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -30,6 +30,8 @@ use crate::{
 };
 
 const MAX_REQUEST_BYTES: u64 = 4096;
+/// Each serves one command at a time, and an edit occupies it until a picture is saved.
+const THREAD_COUNT: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ANSWER_TIMEOUT: Duration = EDIT_TIMEOUT.saturating_add(Duration::from_secs(1));
 
@@ -83,7 +85,7 @@ fn send_operation<T: DeserializeOwned>(
     })
 }
 
-/// Removes the socket file when dropped. The thread ends with the process.
+/// Removes the socket file when dropped. The threads end with the process.
 pub(crate) struct AdminServer {
     path: PathBuf,
 }
@@ -97,17 +99,12 @@ impl AdminServer {
         let listener = UnixListener::bind(&path)
             .with_context(|| format!("cannot open the admin socket {}", path.display()))?;
         fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-        thread::Builder::new().name("admin".into()).spawn(move || {
-            loop {
-                let connection = listener.accept().map_err(anyhow::Error::from);
-                if let Err(error) = connection.and_then(|(stream, _)| serve_stream(stream, &sender))
-                {
-                    tracing::warn!("admin request failed: {error:#}");
-                    // Keeps a lasting error of `accept`, such as EMFILE, from using a whole core.
-                    thread::sleep(Duration::from_millis(100));
-                }
-            }
-        })?;
+        let listener = Arc::new(listener);
+        for _ in 0..THREAD_COUNT {
+            let (listener, sender) = (listener.clone(), sender.clone());
+            let builder = thread::Builder::new().name("admin".into());
+            builder.spawn(move || serve_connections(&listener, &sender))?;
+        }
         Ok(Self { path })
     }
 }
@@ -115,6 +112,17 @@ impl AdminServer {
 impl Drop for AdminServer {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn serve_connections(listener: &UnixListener, sender: &RequestSender) {
+    loop {
+        let connection = listener.accept().map_err(anyhow::Error::from);
+        if let Err(error) = connection.and_then(|(stream, _)| serve_stream(stream, sender)) {
+            tracing::warn!("admin request failed: {error:#}");
+            // Keeps a lasting error of `accept`, such as EMFILE, from using a whole core.
+            thread::sleep(Duration::from_secs(1));
+        }
     }
 }
 
@@ -147,4 +155,26 @@ fn ask_node<T: Serialize>(
     let (reply_sender, reply_receiver) = mpsc::channel();
     sender.send_request(build_request(reply_sender));
     Ok(serde_json::to_string(&reply_receiver.recv_timeout(ANSWER_TIMEOUT)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::request::RequestQueue;
+
+    #[test]
+    fn an_unanswered_command_delays_no_other() {
+        let (directory, queue) = (tempfile::tempdir().unwrap(), RequestQueue::new().unwrap());
+        let _server = AdminServer::start(directory.path(), queue.create_sender()).unwrap();
+        for _ in 0..8 {
+            let path = directory.path().to_owned();
+            thread::spawn(move || drop(fetch_roster(&path)));
+        }
+        let mut requests = Vec::new();
+        while requests.len() < 8 {
+            let mut descriptors = [PollFd::new(queue.get_descriptor(), PollFlags::POLLIN)];
+            assert_eq!(poll(&mut descriptors, 7000u16), Ok(1), "{} requests", requests.len());
+            requests.extend(queue.take_requests());
+        }
+    }
 }

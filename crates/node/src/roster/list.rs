@@ -75,7 +75,13 @@ impl RadarList {
         }
     }
 
-    fn apply_action(&mut self, action: RosterAction, id: NodeId) -> Result<(), String> {
+    /// `gap_cycles` is the number of cycles without a picture just before this list.
+    fn apply_action(
+        &mut self,
+        action: RosterAction,
+        id: NodeId,
+        gap_cycles: u64,
+    ) -> Result<(), String> {
         if !self.contains(id) {
             return Err(format!("radar {id} is not in the roster"));
         }
@@ -86,6 +92,13 @@ impl RadarList {
             }
             (RosterAction::Retire, Some(radar)) if radar.age_cycles < SILENT_AGE_CYCLES => {
                 return Err(format!("radar {id} is running; stop it first, or mark it off duty"));
+            }
+            (RosterAction::Retire, Some(radar))
+                if u64::from(radar.age_cycles - SILENT_AGE_CYCLES) < gap_cycles =>
+            {
+                return Err(format!(
+                    "radar {id} was running until an outage of the roots; try again"
+                ));
             }
             (RosterAction::Retire, _) => self.retired.extend(self.listed.remove_entry(&id)),
             (RosterAction::Reinstate, _) => self.listed.extend(self.retired.remove_entry(&id)),
@@ -101,7 +114,9 @@ pub fn apply_action(
     radars: &[NodeId],
 ) -> Result<(), String> {
     let mut list = RadarList::from_picture(picture);
-    radars.iter().try_for_each(|&id| list.apply_action(action, id))?;
+    let gap_cycles =
+        picture.previous_cycle.map_or(0, |cycle| picture.cycle.cycles_since(cycle + 1));
+    radars.iter().try_for_each(|&id| list.apply_action(action, id, gap_cycles))?;
     list.write_to_picture(picture);
     Ok(())
 }

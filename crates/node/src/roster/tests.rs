@@ -31,7 +31,18 @@ fn build_after_failover(saved: Option<&Picture>, cycle: u64, heard: &[RadarCover
 
 /// Returns the picture of cycle 110, in which `RADAR` has been silent for 10 cycles.
 fn build_silent_picture() -> Picture {
-    build_after_failover(Some(&build_after_failover(None, 100, &[create_radar()])), 110, &[])
+    build_after_failover(Some(&build_picture_after_outage()), 110, &[])
+}
+
+/// Returns the picture of cycle 109. Its predecessor is of cycle 100, in which `RADAR` was heard.
+fn build_picture_after_outage() -> Picture {
+    build_after_failover(Some(&build_after_failover(None, 100, &[create_radar()])), 109, &[])
+}
+
+#[test]
+fn an_outage_of_the_roots_does_not_permit_retiring_a_radar() {
+    let result = apply_action(&mut build_picture_after_outage(), RosterAction::Retire, &[RADAR]);
+    assert!(result.unwrap_err().contains("outage"));
 }
 
 #[test]
