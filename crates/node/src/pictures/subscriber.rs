@@ -103,7 +103,8 @@ impl Subscriber {
         let base = self.base.as_ref();
         let after = self
             .after
-            .filter(|&after| context.get_cycle().cycles_since(after) <= MAX_SKIPPED_CYCLES);
+            .filter(|&after| context.get_cycle().cycles_since(after) <= MAX_SKIPPED_CYCLES)
+            .map(|after| after.max(get_first_cycle(scope)));
         // A client may have taken `base` since its last subscription.
         let after = after.into_iter().chain(base.map(|base| base.picture.cycle)).min();
         let is_new = self.pending.is_none();
@@ -151,13 +152,23 @@ impl Subscriber {
         for entry in &reply.changes {
             change_log.insert_entry(picture.scope, entry.clone());
         }
+        // A request can outlast its scope.
+        let after = reply.request.after.filter(|&after| after >= get_first_cycle(picture.scope));
         self.base = Some(Publication {
-            pulled_after: reply.request.after.or(Some(picture.cycle)),
+            pulled_after: after.or(Some(picture.cycle)),
             picture,
             area: request.area,
             change_log: change_log.clone(),
         });
         Some((self.base.clone(), token))
+    }
+}
+
+/// A sink has no changes since an earlier cycle, so such a request would serve no other client.
+fn get_first_cycle(scope: Scope) -> Cycle {
+    match scope {
+        Scope::Global => Cycle(0),
+        Scope::Partial { since, .. } => since,
     }
 }
 
@@ -173,5 +184,29 @@ mod tests {
             subscriber.subscribe(now, Some(requested));
         }
         assert!(subscriber.area == Some(area) && subscriber.whole_picture_until < now);
+    }
+
+    #[test]
+    fn a_cycle_before_the_partition_does_not_count_as_a_pull_of_its_changes() {
+        let scope = Scope::Partial { root: trackmesh_types::NodeId(9), since: Cycle(100) };
+        let request = PictureRequest {
+            sequence: 1,
+            area: None,
+            base: None,
+            after: Some(Cycle(90)),
+            has_changes_to_base: false,
+            needs_confirmation: false,
+        };
+        let pending =
+            PendingRequest { request: request.clone(), scope, token: 0, retry_time: Instant(0) };
+        let mut subscriber = Subscriber { pending: Some(pending), ..Subscriber::default() };
+        let picture = Picture {
+            previous_cycle: Some(Cycle(119)),
+            ..Picture::create_empty(Cycle(120), scope)
+        };
+        let picture = Some(trackmesh_wire::encode_picture(&picture, None));
+        let reply = PictureReply { request, picture, changes: Vec::new() };
+        let (publication, _) = subscriber.handle_reply(&reply, &mut ChangeLog::default()).unwrap();
+        assert!(publication.unwrap().needs_pull(Cycle(106)));
     }
 }
