@@ -99,18 +99,17 @@ fn compute_phase(position: GeoPoint, period: u64) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use trackmesh_types::*;
 
     use super::*;
 
-    /// Returns the numbers that pass of a row of 1,000 new tracks 96 m apart, and the waiting count
-    /// that a head derives from the samples.
-    fn admit_tracks(admission: &mut Admission, cycle: u64, period: u64) -> (Vec<u16>, usize) {
-        let create_track = |number| ReportedTrack {
-            key: TrackKey::Unlabelled(number),
+    /// Returns a row of tracks 96 m apart.
+    pub fn create_report(cycle: Cycle, keys: impl Iterator<Item = TrackKey>) -> RadarReport {
+        let create_track = |(index, key)| ReportedTrack {
+            key,
             domain: Domain::Surface,
-            position_m: [96.0 * f64::from(number), 100.0],
+            position_m: [96.0 * index as f64, 100.0],
             velocity_mps: [0.0; 2],
             altitude_m: None,
             prediction_s: 0.0,
@@ -122,16 +121,22 @@ mod tests {
             velocity_sigma_mps: 1.0,
             altitude_sigma_m: 1.0,
         };
-        let mut report = RadarReport {
-            cycle: Cycle(cycle),
+        RadarReport {
+            cycle,
             reporter: Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) },
             origin: FixedPoint::default(),
             bias: BiasEstimate::default(),
             tracker_lag_s: 0.0,
             has_slant_velocities: false,
             is_realigned: false,
-            tracks: (0..1000).map(create_track).collect(),
-        };
+            tracks: keys.enumerate().map(create_track).collect(),
+        }
+    }
+
+    /// Returns the numbers that pass of 1,000 new tracks, and the waiting count that a head derives
+    /// from the samples.
+    fn admit_tracks(admission: &mut Admission, cycle: u64, period: u64) -> (Vec<u16>, usize) {
+        let mut report = create_report(Cycle(cycle), (0..1000).map(TrackKey::Unlabelled));
         let samples = admission.limit_report(&mut report, Some(period));
         let mut absences = samples.into_iter().map(|(absence, _)| absence).collect();
         let numbers = report.tracks.iter().filter_map(|track| track.key.get_number()).collect();

@@ -103,6 +103,10 @@ impl Dispatcher {
     ) {
         let ResendRequest { cycle, sequence } = request;
         if let Some((Some(head), message)) = self.encoder.take_for_resend(cycle, sequence) {
+            if cycle < context.get_cycle() {
+                // Those tracks are outdated, and each later report depends on the same missing base.
+                return self.encoder.suspend_bases(Some(head), context.get_cycle() + 1);
+            }
             let last = Transmission { head, attempt: Attempt::None, sequence: Some(sequence) };
             self.send_shares(
                 context,
@@ -225,4 +229,50 @@ pub fn rotate_for_cycle<T>(messages: &mut [T], cycle: Cycle) {
     // Multiples of the golden ratio spread evenly over any number of consecutive cycles.
     let fraction = cycle.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48;
     messages.rotate_left((fraction as usize * messages.len()) >> 16);
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent};
+    use trackmesh_types::*;
+
+    use super::*;
+    use crate::{head::Head, message::Payload};
+
+    const NODE: NodeId = NodeId(1);
+
+    fn encode_report(dispatcher: &mut Dispatcher, cycle: Cycle) -> Vec<u8> {
+        let tracks = (0..20).map(|label| TrackKey::Labelled(TrackId(label)));
+        let report = crate::admission::tests::create_report(cycle, tracks);
+        let message = RadarMessage { report, absences: Vec::new() };
+        dispatcher.encoder.encode(Some(NODE), &message, 1200).remove(0)
+    }
+
+    #[test]
+    fn reports_that_arrive_a_cycle_late_recover_from_a_lost_base() {
+        let cycle = Cycle(1_800_000_000);
+        let now = Now { monotonic: Instant(0), wall: cycle.start_time().add_seconds(0.2) };
+        let radio = LinkConfig { rate_bit_s: 1e6, mtu_bytes: 1200 };
+        let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
+        let config =
+            MeshConfig { id: NODE, seed: [0; 32], keys, radio, backbone: None, is_replica: false };
+        let (mesh, outputs) = (&mut Mesh::new(config, now), &mut Default::default());
+        let context = &mut Context { id: NODE, now, mesh, outputs };
+        let (mut dispatcher, mut head) = (Dispatcher::new(NODE), Head::new(NODE, radio.rate_bit_s));
+        let [_lost, late, _queued] =
+            [2, 1, 0].map(|age| encode_report(&mut dispatcher, cycle - age));
+        assert!(head.decode_report(context, &late).is_none());
+
+        let request = std::iter::from_fn(|| context.mesh.poll_event()).find_map(|event| {
+            let MeshEvent::Delivered { payload, .. } = event else { return None };
+            let Payload::Message(Message::ResendRadarReport(request)) = Payload::parse(&payload)?
+            else {
+                return None;
+            };
+            Some(request)
+        });
+        let clustering = Clustering::new(NODE, Default::default(), 0, false);
+        dispatcher.resend_report(context, &clustering, request.unwrap());
+        assert!(head.decode_report(context, &encode_report(&mut dispatcher, cycle + 1)).is_some());
+    }
 }

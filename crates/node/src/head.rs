@@ -151,9 +151,7 @@ impl Head {
     /// Decodes a radar's message, or asks the radar for its tracks in full.
     pub fn decode_report(&mut self, context: &mut Context, bytes: &[u8]) -> Option<RadarMessage> {
         let result = self.decoder.decode(bytes);
-        if let (Err(DecodeError::MissingBase), Ok(id)) = (&result, read_message_id(bytes))
-            && id.cycle >= context.get_cycle()
-        {
+        if let (Err(DecodeError::MissingBase), Ok(id)) = (&result, read_message_id(bytes)) {
             let request = Message::ResendRadarReport(id.into());
             context.send_message(Destination::Node(id.sender), &request);
         }

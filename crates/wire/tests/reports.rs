@@ -320,6 +320,29 @@ fn the_velocity_step_of_a_row_follows_its_own_sigma() {
     }
 }
 
+#[test]
+fn a_message_of_new_tracks_holds_their_neighbours() {
+    let mut report = generate_radar_report(1000);
+    for (number, track) in (0..).zip(&mut report.tracks) {
+        track.key = TrackKey::Unlabelled(number);
+    }
+    let messages = ReportEncoder::new(SENDER).encode(None, &to_message(&report), MAX_BYTES);
+    let decoded: Vec<RadarMessage> = decode_all(&mut ReportDecoder::default(), &messages);
+    let rows: Vec<_> = (decoded.iter().enumerate())
+        .flat_map(|(index, message)| message.report.tracks.iter().map(move |track| (index, track)))
+        .collect();
+    let numbers: std::collections::BTreeSet<_> = rows.iter().map(|row| row.1.key).collect();
+    assert_eq!((rows.len(), numbers.len()), (1000, 1000));
+    let separated = rows.iter().filter(|(index, track)| {
+        let nearest = rows.iter().filter(|row| row.1.key != track.key).min_by_key(|(_, other)| {
+            let [east_m, north_m] = [0, 1].map(|i| other.position_m[i] - track.position_m[i]);
+            east_m.hypot(north_m) as u32
+        });
+        nearest.unwrap().0 != *index
+    });
+    assert!(messages.len() > 5 && separated.count() < 100);
+}
+
 /// Decodes `first`, and then `second` with `mutations` applied to its encoding.
 fn decode_mutated<M: Report>(first: &M, second: &M, mutations: &[(usize, u8)]) -> Option<M> {
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());

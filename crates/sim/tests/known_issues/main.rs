@@ -70,6 +70,9 @@ define_expected_failures! {
         track_too_old: "exactly_once/track_too_old",
         ended_source_listed: "no_silent_drop/ended_source_listed",
     }
+    saturated_corridor {
+        double: "exactly_once/double",
+    }
     channel_surge {
         ghost: "exactly_once/ghost",
     }

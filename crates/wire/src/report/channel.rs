@@ -14,6 +14,7 @@ use super::{
     fields::{read_absences, read_predictions, write_absences},
     header::{Header, MessageId},
     kinematics::BaseRow,
+    radar::RADAR_REPORT_TAG,
     row_count::MAX_ROW_COUNT,
 };
 use crate::{
@@ -28,6 +29,7 @@ const MIN_BASE_ROW_COUNT: usize = 12;
 const BACKOFF_CYCLES: u64 = 1;
 /// The receiver keeps this many cycles before the newest one of any sender.
 const RETAINED_CYCLES: u64 = 3;
+const MAX_LEAF_ROW_COUNT: usize = 8;
 
 pub struct ReportDecoder<M> {
     parts: BTreeMap<MessageId, Arc<BasePart>>,
@@ -241,13 +243,38 @@ fn order_tracks<'a, M: Report>(
     (tracks, base_indices, predictions)
 }
 
+/// Orders `tracks` like the leaves of a k-d tree, so that each run of them covers a compact area.
+fn sort_by_position<M: Report>(tracks: &mut [&M::Track]) {
+    if tracks.len() <= MAX_LEAF_ROW_COUNT {
+        return;
+    }
+    let get_coordinate = |track: &M::Track, axis: usize| M::get_kinematics(track).position_m[axis];
+    let [width_m, height_m] = [0, 1].map(|axis| {
+        let values = tracks.iter().map(|track| get_coordinate(track, axis));
+        values.clone().fold(f64::MIN, f64::max) - values.fold(f64::MAX, f64::min)
+    });
+    let (axis, middle) = (usize::from(height_m > width_m), tracks.len() / 2);
+    tracks.select_nth_unstable_by(middle, |a, b| {
+        get_coordinate(a, axis).total_cmp(&get_coordinate(b, axis))
+    });
+    let (lower, upper) = tracks.split_at_mut(middle);
+    sort_by_position::<M>(lower);
+    sort_by_position::<M>(upper);
+}
+
 fn split_into_messages<M: Report>(
     mut header: Header,
     message: &M,
     base: &Base,
     max_bytes: usize,
 ) -> Vec<Vec<u8>> {
-    let (tracks, base_indices, predictions) = order_tracks(message, base);
+    let (mut tracks, base_indices, predictions) = order_tracks(message, base);
+    let labelled_count = tracks.partition_point(|track| M::get_key(track).get_label().is_some());
+    let mut located = tracks[labelled_count..].to_vec();
+    // A new source that arrives without its neighbours can be bound to one of their targets.
+    if M::TAG == RADAR_REPORT_TAG {
+        sort_by_position::<M>(&mut located);
+    }
     let mut absences = message.get_absences().to_vec();
     absences.sort_unstable();
     // The rows are the tracks, followed by the absences.
@@ -260,6 +287,10 @@ fn split_into_messages<M: Report>(
         let clip = |offset: usize, length: usize| {
             start.saturating_sub(offset).min(length)..end.saturating_sub(offset).min(length)
         };
+        let unlabelled = clip(labelled_count, located.len());
+        let rows = &mut tracks[labelled_count..][unlabelled.clone()];
+        rows.copy_from_slice(&located[unlabelled]);
+        rows.sort_by_key(|track| M::get_key(track));
         let member_counts =
             tracks[clip(0, tracks.len())].iter().map(|track| M::count_members(track));
         if member_counts.sum::<usize>() > MAX_ROW_COUNT && end - start > 1 {
