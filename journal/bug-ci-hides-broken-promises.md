@@ -31,6 +31,10 @@ The deleted test had no noise, and its mechanism is gone.
 
 **Still open.** The tests on real processes judge only `saved_cycles`. They depend on the wall clock. Longer runs in `up.rs` were
 undone, because an independent review found that they loosened a fault test.
-Most shipped scenarios do not run in CI.
+Of the scenarios with 600 radars, only the first 20 cycles of `storm` and `shared-channel` run in CI: each takes 57 s of CPU and 1.1 GB.
+
+**The scenarios.** `crates/sim/tests/scenarios.rs` judges 15 audit and 6 shipped scenarios. Only open kinds may occur, each in at most 30 cycles and 40% of the run,
+and a promise's cases are at most 2% of its checks. The worst of about 10 seeds of each small scenario were 16 cycles (`air-raid`) and about 1% (`harbour-restarts`).
+A network on 20 kbit/s exceeds the limits. [The review of the checker](bug-checker-excuses-and-misreadings.md) has its own file.
 
 **Cost.** About 200 s of CPU for the expected failures, 37 s for the replay, and 25 s for the check of interfaces.

@@ -12,6 +12,8 @@ GHOST_CYCLES = 8
 LOST_CYCLES = 5
 EXPIRY_CYCLES = 600
 OBSERVATION_AGE_TOLERANCE_S = 1.001
+# The generator's longest reporting interval is 10 s: stale after 18 s, plus 1 s for rounding.
+MAX_FRESH_FIX_AGE_S = 19
 
 
 class SourceChecks:
@@ -129,7 +131,13 @@ class SourceChecks:
         return np.asarray(np.array(is_silent, bool) & listing.columns["stale"] & has_aged)
 
     def check_self_reports(self) -> None:
-        """The other checks exempt a self-reported track, so its transponder must exist."""
+        """The other checks exempt a self-reported track, so it has limits of its own."""
+        columns = self.listing.columns
+        is_fresh = columns["self_reported"] & (columns["age_cycles"] == 0)
+        is_old = columns["observation_age_s"] > MAX_FRESH_FIX_AGE_S
+        self.add_violations("no_silent_drop", "wrong_age", is_fresh & is_old)
+        is_expired = columns["age_cycles"] >= EXPIRY_CYCLES + GHOST_CYCLES
+        self.add_violations("exactly_once", "ghost", columns["self_reported"] & is_expired)
         groups = self.scene.truth.scenario["targets"]
         if not any(group.get("transponder_share") for group in groups):
             is_invented = self.listing.columns["self_reported"]

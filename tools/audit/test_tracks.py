@@ -33,6 +33,16 @@ class TransponderTest(RecordedRun):
         self.truth.scenario["targets"][0]["transponder_share"] = 0.5
         self.assert_all_held()
 
+    def test_track_of_a_transponder_becomes_stale_and_expires(self) -> None:
+        self.add_track(("mmsi", "257000001"), ("transponder", "unseen"))
+        tracks = self.pictures[20].tracks
+        for age_s, expected_count in ((19, 0), (20, 1)):
+            tracks[-1] = tracks[-1]._replace(observation_age_s=age_s)
+            self.assert_count("no_silent_drop", "wrong_age", expected_count)
+        for age_cycles, expected_count in ((607, 0), (608, 1)):
+            tracks[-1] = tracks[-1]._replace(age_cycles=age_cycles, stale=True)
+            self.assert_count("exactly_once", "ghost", expected_count)
+
     def test_track_without_a_transponder_needs_a_source(self) -> None:
         self.add_track(("callsign", "LA1B"))
         self.assert_count("no_silent_drop", "wrong_age", STEP_COUNT)

@@ -1,5 +1,7 @@
 //! Selects one radar in each partition for a recording client.
 
+use std::collections::BTreeSet;
+
 use petgraph::{algo::kosaraju_scc, graph::DiGraph};
 use trackmesh_types::{NodeId, Role};
 
@@ -16,7 +18,7 @@ pub struct PartitionClients {
 impl PartitionClients {
     /// Returns the radars that have a client in the current step of `network`, sorted.
     ///
-    /// That is one radar in each partition of two or more radars without a root majority. A radar
+    /// That is one radar in each partition without a root majority, also if it is alone. A radar
     /// keeps its client for as long as it qualifies. A paused node is not running.
     pub fn update(
         &mut self,
@@ -32,7 +34,7 @@ impl PartitionClients {
             let (replicas, radars): (Vec<_>, Vec<_>) =
                 component.into_iter().partition(|id| roots.contains(id));
             let voter_count = replicas.into_iter().filter(|&id| !is_disk_full(id)).count();
-            if 2 * voter_count > roots.len() || radars.len() < 2 {
+            if 2 * voter_count > roots.len() {
                 return None;
             }
             radars
@@ -54,7 +56,11 @@ fn find_components(
     is_running: impl Fn(NodeId) -> bool,
 ) -> Vec<Vec<NodeId>> {
     let mut edges = Vec::new();
-    for sender in network.get_nodes().iter().map(|node| node.id).filter(|&id| is_running(id)) {
+    let ids = network.get_nodes().iter().map(|node| node.id);
+    let running: BTreeSet<_> = ids.filter(|&id| is_running(id)).collect();
+    for &sender in &running {
+        // The loop gives a node without links a component.
+        edges.push((u32::from(sender.0), u32::from(sender.0)));
         let receivers = network.list_in_reach(sender).into_iter().chain(roots.iter().copied());
         let linked =
             receivers.filter(|&id| is_running(id) && network.can_deliver(sender, id, faults));
@@ -62,7 +68,11 @@ fn find_components(
     }
     let components = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges));
     let to_ids = |nodes: Vec<petgraph::graph::NodeIndex>| {
-        nodes.into_iter().map(|node| NodeId(node.index() as u16)).collect()
+        nodes
+            .into_iter()
+            .map(|node| NodeId(node.index() as u16))
+            .filter(|id| running.contains(id))
+            .collect()
     };
     components.into_iter().map(to_ids).collect()
 }

@@ -142,7 +142,10 @@ impl Checker<'_> {
         let (checkers, promises) = (&mut self.track_checkers, &mut self.promises);
         checkers.stable_ids.observe_scene(&scene);
         checkers.transponders.observe_scene(&scene);
+        checkers.self_reports.observe_scene(&scene);
         if let Some(matched) = &matched {
+            checkers.self_reports.check_ages(matched, &mut promises.no_silent_drop);
+            checkers.self_reports.check_ghosts(matched, &mut promises.exactly_once);
             rayon::scope(|scope| {
                 scope.spawn(|_| {
                     checkers.no_silent_drop.check_picture(matched, &mut promises.no_silent_drop)
@@ -177,7 +180,8 @@ impl Checker<'_> {
     /// Pictures whose time may be wrong are not judged, so the next one has no predecessor.
     fn restart_track_checks(&mut self) {
         let checkers = &mut self.track_checkers;
-        (self.matcher, checkers.exactly_once, checkers.transponders) = Default::default();
+        (self.matcher, checkers.exactly_once, checkers.transponders, checkers.self_reports) =
+            Default::default();
         checkers.stable_ids.reset_identities();
         self.partitions.clear();
     }

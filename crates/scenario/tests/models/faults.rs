@@ -54,3 +54,14 @@ fn each_partition_without_the_majority_keeps_one_client() {
     network.advance_to(1);
     assert_eq!(clients.update(&network, &faults, |_| true, |_| false), selected);
 }
+
+#[test]
+fn a_radar_that_is_cut_off_alone_has_a_client_while_it_runs() {
+    let network = Network::new(&Scenario::load("small").unwrap());
+    for radar in [10, 63].map(NodeId) {
+        let (mut clients, mut faults) = (PartitionClients::default(), LinkFaults::default());
+        faults.add(&FaultAction::Partition { one_way: false }, &[radar]);
+        assert_eq!(clients.update(&network, &faults, |_| true, |_| false), [radar]);
+        assert!(clients.update(&network, &faults, |id| id != radar, |_| false).is_empty());
+    }
+}

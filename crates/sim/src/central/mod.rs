@@ -1,4 +1,4 @@
-//! The central reference associator: the floor against which the network's quality is measured.
+//! The central reference associator, which separates errors of association from those of the network.
 //!
 //! One registry gets every local track singly and at once, in every cycle, corrected by the true
 //! errors of its radar. There is no radio and no replica. Of the faults, only the kills of radars
@@ -18,6 +18,8 @@ use self::{radar::CentralRadar, recorder::Recorder};
 use crate::options::FIRST_CYCLE;
 
 const STALE_LIMIT_CYCLES: u64 = 600;
+/// The largest valid `radio.range_km`.
+const MAX_RADIO_RANGE_KM: f64 = 2000.0;
 
 /// Runs `scenario` through the central associator, and records it in `run_directory`.
 pub fn simulate_central(
@@ -25,6 +27,7 @@ pub fn simulate_central(
     run_directory: &Path,
     mut report_progress: impl FnMut(u32),
 ) -> anyhow::Result<()> {
+    let scenario = &remove_unsimulated_inputs(scenario);
     let (mut world, mut network) = (World::new(scenario), Network::new(scenario));
     let mut recorder = Recorder::create(scenario, run_directory)?;
     let mut registry = Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES);
@@ -55,6 +58,17 @@ pub fn simulate_central(
         report_progress(step + 1);
     }
     recorder.finish()
+}
+
+/// Returns `scenario` without radio limits and transponders, so that the checker derives its ground
+/// truth from what the central associator is fed.
+fn remove_unsimulated_inputs(scenario: &Scenario) -> Scenario {
+    let mut scenario = scenario.clone();
+    let radio = &mut scenario.radio;
+    (radio.range_km, radio.loss, radio.outage_share) = (MAX_RADIO_RANGE_KM, 0.0, 0.0);
+    scenario.radars.iter_mut().for_each(|group| group.radio_range_km = None);
+    scenario.targets.iter_mut().for_each(|group| group.transponder_share = 0.0);
+    scenario
 }
 
 fn build_picture(

@@ -149,8 +149,8 @@ pub fn list_broken_promises(report: &Report) -> Vec<Failure> {
         }
         if tally.checked == 0 {
             add_failure("unchecked", "nothing was checked".to_owned());
-        } else if tally.exceeds_ambiguous_allowance() {
-            add_failure("ambiguous", format!("{} of {} checks", tally.ambiguous, tally.checked));
+        } else if let Some((ambiguous_count, check_count)) = tally.find_exceeded_allowance() {
+            add_failure("ambiguous", format!("{ambiguous_count} of {check_count} checks"));
         }
     }
     failures

@@ -95,8 +95,11 @@ define_expected_failures! {
         transponder_id_changed: "true_picture/transponder_id_changed",
         partial_id_changed: "partial_label/id_changed",
     }
-    brief_restarts {
-        false_coverage: "true_picture/false_coverage",
+    silent_transponders {
+        untrue_end_reason: "no_silent_drop/untrue_end_reason",
+    }
+    lone_radar {
+        ambiguous_targets: "partial_label/ambiguous",
     }
     long_pause {
         double: "exactly_once/double",
@@ -105,7 +108,6 @@ define_expected_failures! {
     radar_outages {
         double: "exactly_once/double",
         id_changed: "stable_ids/id_changed",
-        wrong_age: "no_silent_drop/wrong_age",
     }
     harsh_sensors {
         missing_target: "exactly_once/missing_target",

@@ -6,6 +6,7 @@ use trackmesh_scenario::{Area, Observation, Scenario, TargetId, TargetState};
 use super::ratio::{compute_ratio, compute_root_ratio};
 use crate::{
     history::Step,
+    promises::find_transponder_target,
     truth::extrapolate_position,
     view::{Candidates, MatchedPicture, Scene},
 };
@@ -170,7 +171,8 @@ impl QualityMeter {
         }
     }
 
-    /// A track that is matched to a target that no established radar holds is not counted.
+    /// The matched track of a target that no established radar holds is not counted, nor is that of
+    /// its transponder.
     fn add_track(&mut self, matched: &MatchedPicture, track_index: usize) {
         let (scene, pairs) = (matched.scene, &matched.matching.pairs);
         let targets = &matched.matching.tracks[track_index].targets;
@@ -184,9 +186,14 @@ impl QualityMeter {
             }
             return;
         }
-        if matched.picture.tracks[track_index].sources.is_empty() {
+        let track = &matched.picture.tracks[track_index];
+        let sender =
+            find_transponder_target(scene.truth, track).filter(|_| track.sources.is_empty());
+        let sender_index = sender.and_then(|id| scene.truth.get_frame().find_index(id));
+        if sender_index.is_some_and(|index| !is_held(index)) {
             return;
         }
+        let targets = if sender.is_some() { sender.as_slice() } else { &targets[..] };
         let duplicated_target = targets.iter().copied().find(|&id| {
             let index = scene.truth.get_frame().find_index(id);
             index.is_some_and(|index| is_held(index) && pairs.track_of_target[index].is_some())

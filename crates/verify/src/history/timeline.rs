@@ -113,13 +113,12 @@ impl NodeTimeline {
         self.boots.iter().any(|(_, interval)| interval.covers(step))
     }
 
-    /// Returns the boot that was last alive in the second up to the start of `step`, or else the
-    /// newest one that began during `step`.
-    pub fn find_reporting_boot(&self, step: Step) -> Option<Boot> {
+    /// Returns the boots that were alive in the second up to the start of `step`, newest first.
+    pub fn list_recent_boots(&self, step: Step) -> impl Iterator<Item = Boot> {
         let start_s = f64::from(step);
-        let is_recent = |span: &Interval| span.start_s <= start_s && start_s - 1.0 < span.end_s;
-        let recent = self.boots.iter().rfind(|(_, interval)| is_recent(interval));
-        recent.map(|&(boot, _)| boot).or_else(|| self.list_fed_boots(step).last())
+        let is_recent =
+            move |span: &Interval| span.start_s <= start_s && start_s - 1.0 < span.end_s;
+        self.boots.iter().rev().filter(move |(_, span)| is_recent(span)).map(|&(boot, _)| boot)
     }
 
     /// Returns the boots that can have received the track list of `step`, oldest first.

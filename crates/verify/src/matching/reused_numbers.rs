@@ -28,9 +28,14 @@ impl ReusedNumbers {
     ) -> Option<SourceRecord> {
         let newest = truth.sources.find(source)?;
         let find_earlier = || {
-            let previous_track =
-                previous.filter(|_| newest.first_step > self.last_step)?.find_track(track.id)?;
-            truth.sources.find_replaced(source).filter(|_| previous_track.sources.contains(&source))
+            let is_listed_before_reuse = match previous
+                .and_then(|picture| picture.find_track(track.id))
+            {
+                Some(old) => newest.first_step > self.last_step && old.sources.contains(&source),
+                // The first picture of a partition inherits tracks whose data precedes the reuse.
+                None => newest.first_step > truth.get_frame().step.saturating_sub(track.age_cycles),
+            };
+            is_listed_before_reuse.then(|| truth.sources.find_replaced(source))?
         };
         if is_established(source.radar) {
             return Some(newest);

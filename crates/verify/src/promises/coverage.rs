@@ -1,12 +1,14 @@
 //! `radars` shows exactly the radars that watch. `kinematics` has the rest of `true_picture`.
 
-use trackmesh_scenario::Observation;
-use trackmesh_types::{NodeId, Picture, Source};
+use std::cell::LazyCell;
+
+use rustc_hash::FxHashSet;
+use trackmesh_types::{Boot, NodeId, Picture, Source};
 
 use super::{Case, Example, Tally, ViolationKind};
 use crate::{
     history::{History, to_index},
-    truth::{GRACE_CYCLES, Truth},
+    truth::{GRACE_CYCLES, SourceRecord, Truth},
     view::{ListingCounts, MatchedPicture, is_watching},
 };
 
@@ -24,7 +26,9 @@ pub fn check_watching_radars(
 ) {
     for radar in picture.radars.iter().filter(|radar| is_watching(radar)).map(|radar| radar.id) {
         tally.checked += 1;
-        let Some(objection) = find_objection(history, truth, radar, listings) else { continue };
+        let Some(objection) = find_objection(history, truth, picture, radar, listings) else {
+            continue;
+        };
         let case = Case::new(ViolationKind::FalseCoverage, truth.get_frame().step, radar.0);
         tally.add_case(case, |case| {
             let message = format!("radar {radar} is shown as watching, but {objection}");
@@ -36,6 +40,7 @@ pub fn check_watching_radars(
 fn find_objection(
     history: &History,
     truth: &Truth,
+    picture: &Picture,
     radar: NodeId,
     listings: &ListingCounts,
 ) -> Option<String> {
@@ -49,22 +54,43 @@ fn find_objection(
     {
         return Some("it has not run in this cycle or the last, so its feed gives no data".into());
     }
-    // A boot that began after the instant of the picture does not replace the one that was heard.
-    let boot = history.get_timeline(radar).find_reporting_boot(step)?;
+    let listed_sources = LazyCell::new(|| {
+        let sources = picture.tracks.iter().flat_map(|track| track.sources.iter().copied());
+        sources.filter(|source| source.radar == radar).collect::<FxHashSet<_>>()
+    });
+    // Until a frame of the new boot arrives, the root cannot tell a restart from a death. So the
+    // picture may describe any boot of that second, and is held to the newest one that it lists.
+    let timeline = history.get_timeline(radar);
+    let recent_boots: Vec<_> = timeline.list_recent_boots(step).collect();
+    let is_listed = |&&boot: &&Boot| listed_sources.iter().any(|source| source.boot == boot);
+    let boot = match recent_boots[..] {
+        [] => timeline.list_fed_boots(step).last()?,
+        [boot] => boot,
+        [newest_boot, ..] => recent_boots.iter().find(is_listed).copied().unwrap_or(newest_boot),
+    };
     let first_list_s = sensor.get_config().start_s + sensor.get_profile().latency_s;
     let start_step = truth.sources.get_boot_step(radar, boot)?.max(first_list_s.ceil() as u32);
-    let is_owed = |observation: &Observation| {
-        let source = Source { radar, boot, number: sensor.get_number(boot, observation) };
-        truth.sources.find(source).is_some_and(|record| {
-            record.last_step == step
-                && (record.first_step + GRACE_CYCLES <= step || record.first_step <= start_step)
-        })
+    let (mut held_count, mut unlisted_count) = (0, 0);
+    let mut count_source = |record: SourceRecord, is_listed: bool| {
+        if record.first_step + GRACE_CYCLES <= record.last_step || record.first_step <= start_step {
+            held_count += 1;
+            unlisted_count += usize::from(!is_listed);
+        }
     };
-    let counts = sensor.get_observations().iter().zip(listings.get_radar_counts(radar));
-    let (held_count, unlisted_count) = (counts.filter(|(observation, _)| is_owed(observation)))
-        .fold((0, 0), |(held, unlisted), (_, &count)| {
-            (held + 1, unlisted + usize::from(count == 0))
-        });
+    if timeline.list_fed_boots(step).any(|fed_boot| fed_boot == boot) {
+        for (observation, &count) in
+            sensor.get_observations().iter().zip(listings.get_radar_counts(radar))
+        {
+            let source = Source { radar, boot, number: sensor.get_number(boot, observation) };
+            if let Some(record) = truth.sources.find(source) {
+                count_source(record, count > 0);
+            }
+        }
+    } else {
+        for (source, record) in truth.sources.list_last_sources(radar, boot) {
+            count_source(record, listed_sources.contains(&source));
+        }
+    }
     (unlisted_count >= MIN_UNLISTED_COUNT && 10 * unlisted_count > held_count).then(|| {
         format!("no track lists {unlisted_count} of the {held_count} local tracks that it has held")
     })

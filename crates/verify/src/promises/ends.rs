@@ -6,9 +6,8 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, Picture, Source, Track, TrackId};
 
 use super::{
-    Case, Example, Tally, ViolationKind, ambiguity,
-    example::format_source,
-    transponder_truth::{find_transponder_target, has_false_position},
+    Case, Example, Tally, ViolationKind, ambiguity, example::format_source,
+    transponder_truth::find_transponder_target,
 };
 use crate::{
     matching::ResolvedTrack,
@@ -224,11 +223,7 @@ fn find_objection(
                     || ambiguity::list_confusable(scene, target, update_step)
                         .any(|confusable| other.contains(&confusable))
             };
-            // A false position can be that of another target.
-            let earlier_survivor = previous.find_track(survivor.id);
-            let mut merged = std::iter::once(track).chain(earlier_survivor);
-            let is_excused = merged.any(|track| has_false_position(scene, track));
-            (!is_excused && !own.iter().any(is_same_or_confusable))
+            (!own.iter().any(is_same_or_confusable))
                 .then(|| format!("track {} is a different target", survivor.id))
         }
     }

@@ -4,9 +4,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::Track;
 
-use super::{
-    Case, Example, Tally, ViolationKind, ambiguity, transponder_truth::has_false_position,
-};
+use super::{Case, Example, Tally, ViolationKind, ambiguity};
 use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
 
 const DUPLICATE_PICTURE_COUNT: u32 = 4;
@@ -72,18 +70,15 @@ impl ExactlyOnceChecker {
 
 /// Returns the number of matched and extra tracks of a target, and how many of them are stale ones
 /// beside which it may have a new track. The tracks of a radar whose fault has just started or
-/// ended do not count, nor does one that shows the false position of a transponder.
+/// ended do not count.
 fn count_tracks(matched: &MatchedPicture, target_index: usize) -> (usize, usize) {
     let (scene, target) = (matched.scene, matched.scene.get_target_id(target_index));
     let is_counted = |&index: &usize| {
         let track = &matched.picture.tracks[index];
-        !has_false_position(scene, track)
-            && track.sources.iter().zip(&matched.matching.tracks[index].sources).any(
-                |(source, record)| {
-                    record.is_some_and(|record| record.target == target)
-                        && !scene.truth.faulty_radars.is_in_transition(source.radar)
-                },
-            )
+        track.sources.iter().zip(&matched.matching.tracks[index].sources).any(|(source, record)| {
+            record.is_some_and(|record| record.target == target)
+                && !scene.truth.faulty_radars.is_in_transition(source.radar)
+        })
     };
     let is_unrecognizable =
         |&index: &usize| matched.unrecognizable.contains(matched.picture.tracks[index].id, target);

@@ -113,25 +113,23 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
     }
 }
 
-/// `transponders` tests the ages of a self-reported position, which the next picture can predict.
+/// `self_reports` tests the ages of a self-reported position.
 fn has_transponder_data(matched: &MatchedPicture, track: &Track) -> bool {
-    let find_previous = || matched.previous.as_ref()?.find_track(track.id);
-    matched.scene.history.scenario.has_transponders()
-        && (track.is_self_reported() || find_previous().is_some_and(Track::is_self_reported))
+    matched.scene.history.scenario.has_transponders() && track.is_self_reported()
 }
 
-/// Returns whether the stale `track` of a silent transponder claims no newer observation than in the
-/// previous picture, which was tested against the sources or the fixes.
+/// Returns whether `track` claims no newer observation than in the previous picture, which was tested
+/// against the sources or the fixes. It must have been self-reported there, or be stale and silent.
 fn continues_last_fix(matched: &MatchedPicture, track: &Track) -> bool {
     let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
-    let find_min_age_s = || {
-        let previous = matched.previous.as_ref()?;
-        let elapsed_s = matched.picture.cycle.cycles_since(previous.cycle) as u32;
-        Some(previous.find_track(track.id)?.observation_age_s + elapsed_s)
-    };
-    track.is_stale()
-        && transponder.is_some_and(|t| t.status == trackmesh_types::TransponderStatus::Silent)
-        && find_min_age_s().is_some_and(|min_age_s| track.observation_age_s >= min_age_s)
+    let is_silent = track.is_stale()
+        && transponder.is_some_and(|t| t.status == trackmesh_types::TransponderStatus::Silent);
+    let Some(previous) = &matched.previous else { return false };
+    let elapsed_s = matched.picture.cycle.cycles_since(previous.cycle) as u32;
+    previous.find_track(track.id).is_some_and(|previous_track| {
+        (is_silent || has_transponder_data(matched, previous_track))
+            && track.observation_age_s >= previous_track.observation_age_s + elapsed_s
+    })
 }
 
 fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
@@ -170,7 +168,10 @@ fn find_age_objection(
         if u64::from(track.age_cycles) == coasting_age {
             return None;
         }
-        if u64::from(track.age_cycles) > coasting_age && previous_track.sources == track.sources {
+        if u64::from(track.age_cycles) > coasting_age
+            && previous_track.sources == track.sources
+            && !has_transponder_data(matched, previous_track)
+        {
             return Some("it was already shown with newer data");
         }
     }
@@ -210,17 +211,23 @@ fn could_have_data(
                 .all(|step| connectivity.is_partition_unchanged(server, step))
     };
     let could_supply = |source: &Source, record: Option<SourceRecord>| {
-        record.is_some_and(|record| record.has_data(data_step)) && could_deliver(source.radar)
+        let has_data = |record: SourceRecord| {
+            record.has_data(data_step) || record.is_last_data_before_listing(data_step)
+        };
+        record.is_some_and(has_data) && could_deliver(source.radar)
     };
     // A source that supplied the data may have ended since, and then need not be listed.
     let previous_track = || matched.previous.as_ref()?.find_track(track.id);
     // A new source may supply data for 3 cycles before it has to be listed.
-    let is_target_held = |&target: &TargetId| {
-        let holdings = truth.find_holdings(target, data_step);
-        holdings
-            .unwrap_or_default()
-            .iter()
-            .any(|holding| !holding.is_coasting() && could_deliver(holding.radar))
+    let is_target_held = |&target: &TargetId| match truth.find_holdings(target, data_step) {
+        Some(holdings) => {
+            holdings.iter().any(|holding| !holding.is_coasting() && could_deliver(holding.radar))
+        }
+        // The first picture of a scope has no predecessor that lists the sources that have ended.
+        None => {
+            matched.previous.is_none()
+                && truth.sources.list_radars_with_data(target, data_step).any(could_deliver)
+        }
     };
     track
         .sources

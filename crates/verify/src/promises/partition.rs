@@ -50,14 +50,21 @@ impl PartitionChecker {
     ) {
         self.checkers.stable_ids.observe_scene(scene);
         self.checkers.transponders.observe_scene(scene);
+        self.checkers.self_reports.observe_scene(scene);
         let Some(matched) = self.matcher.match_picture(scene, picture) else { return };
         kinematics.check_picture(&matched, &mut promises.true_picture);
         let mut discarded = Promises::new(0);
         let Promises { partial_label, true_picture, .. } =
             if is_judged { promises } else { &mut discarded };
-        self.checkers.exactly_once.check_picture(&matched, partial_label);
-        self.checkers.stable_ids.check_picture(&matched, partial_label);
+        partial_label.count_promise("exactly_once", |tally| {
+            self.checkers.exactly_once.check_picture(&matched, tally);
+            self.checkers.self_reports.check_ghosts(&matched, tally);
+        });
+        partial_label.count_promise("stable_ids", |tally| {
+            self.checkers.stable_ids.check_picture(&matched, tally);
+        });
         self.checkers.no_silent_drop.check_picture(&matched, partial_label);
+        self.checkers.self_reports.check_ages(&matched, partial_label);
         self.checkers.not_watching.check_picture(&matched, true_picture);
         self.checkers.transponders.check_picture(&matched, true_picture);
     }

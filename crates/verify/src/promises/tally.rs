@@ -38,6 +38,9 @@ pub struct Tally {
     pub examples: Vec<Example>,
     #[serde(skip)]
     example_limit: usize,
+    /// Only for `partial_label`: the ambiguous cases and the checks of each promise that it includes.
+    #[serde(skip)]
+    promise_counts: BTreeMap<&'static str, (u64, u64)>,
 }
 
 impl Tally {
@@ -51,7 +54,25 @@ impl Tally {
     }
 
     pub fn exceeds_ambiguous_allowance(&self) -> bool {
-        self.ambiguous * AMBIGUOUS_ALLOWANCE_CHECKS > self.checked * AMBIGUOUS_ALLOWANCE
+        self.find_exceeded_allowance().is_some()
+    }
+
+    /// Returns the ambiguous cases and the checks of a promise that has too many of the former.
+    pub fn find_exceeded_allowance(&self) -> Option<(u64, u64)> {
+        let mut counts =
+            self.promise_counts.values().copied().chain([(self.ambiguous, self.checked)]);
+        counts.find(|(ambiguous, checked)| {
+            ambiguous * AMBIGUOUS_ALLOWANCE_CHECKS > checked * AMBIGUOUS_ALLOWANCE
+        })
+    }
+
+    /// Runs `check`, whose ambiguous cases count against the checks of `promise` alone.
+    pub(crate) fn count_promise(&mut self, promise: &'static str, check: impl FnOnce(&mut Self)) {
+        let (old_ambiguous, old_checked) = (self.ambiguous, self.checked);
+        check(self);
+        let (ambiguous, checked) = self.promise_counts.entry(promise).or_default();
+        *ambiguous += self.ambiguous - old_ambiguous;
+        *checked += self.checked - old_checked;
     }
 
     /// Counts `case`. Calls `describe` only if the case becomes an example.
@@ -73,6 +94,21 @@ impl Tally {
             && peers.clone().all(|peer| peer.subject != case.subject)
         {
             self.examples.push(describe(case));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_checks_of_other_promises_do_not_raise_the_ambiguous_allowance() {
+        for (check_count, expected) in [(2000, None), (1999, Some((1, 1999)))] {
+            let mut tally = Tally { checked: 100_000, ..Tally::default() };
+            tally.count_promise("stable_ids", |tally| tally.checked += check_count);
+            tally.count_promise("stable_ids", |tally| tally.ambiguous += 1);
+            assert_eq!(tally.find_exceeded_allowance(), expected);
         }
     }
 }

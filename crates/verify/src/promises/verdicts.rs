@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 
-use super::{coverage, exactly_once, no_silent_drop, stable_ids, tally::Tally, transponders};
+use super::{
+    coverage, exactly_once, no_silent_drop, self_reports, stable_ids, tally::Tally, transponders,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Promises {
@@ -57,4 +59,5 @@ pub struct TrackCheckers {
     pub no_silent_drop: no_silent_drop::NoSilentDropChecker,
     pub not_watching: coverage::NotWatchingChecker,
     pub transponders: transponders::TransponderChecker,
+    pub self_reports: self_reports::SelfReportChecker,
 }

@@ -10,6 +10,8 @@ use crate::history::{History, Step};
 /// An ended source is forgotten after twice the time for which a stale track can list it.
 const RETENTION_CYCLES: Step = 1200;
 const PURGE_INTERVAL_CYCLES: Step = 100;
+/// Covers the rounding of an observation time in a feed, and to `f32`.
+const TIME_TOLERANCE_S: f32 = 0.01;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SourceRecord {
@@ -21,6 +23,8 @@ pub struct SourceRecord {
     pub observation_index: u32,
     /// The scenario time of the last observation.
     pub observation_time_s: f32,
+    /// The scenario time from which the observation in the list of `first_step` is coasting.
+    first_coasting_time_s: f32,
     /// Bit `k` is set if the source was held and not coasting `k` steps before `last_step`.
     data_mask: u32,
 }
@@ -30,6 +34,13 @@ impl SourceRecord {
     pub fn has_data(&self, step: Step) -> bool {
         (self.first_step..=self.last_step).contains(&step)
             && self.data_mask.checked_shr(self.last_step - step).is_none_or(|mask| mask & 1 == 1)
+    }
+
+    /// Returns whether the source was coasting in its first list, as after a boot, and `step` is the
+    /// last one in which that observation was data.
+    pub fn is_last_data_before_listing(&self, step: Step) -> bool {
+        let remaining_s = self.first_coasting_time_s - step as f32;
+        step < self.first_step && (-TIME_TOLERANCE_S..1.0 + TIME_TOLERANCE_S).contains(&remaining_s)
     }
 
     /// Returns for how many successive steps up to `last_step` the source was data, at most 32.
@@ -56,6 +67,7 @@ impl RadarSources {
             _ => self.boots.push((boot, step, step)),
         }
         self.current_records.clear();
+        let coasting_age_s = sensor.get_profile().compute_coasting_age_s();
         for (observation, observation_index) in sensor.get_observations().iter().zip(0..) {
             let new = SourceRecord {
                 target: observation.target,
@@ -63,13 +75,15 @@ impl RadarSources {
                 last_step: step,
                 observation_index,
                 observation_time_s: observation.time_s as f32,
+                first_coasting_time_s: (observation.time_s + coasting_age_s) as f32,
                 data_mask: u32::from(!sensor.is_coasting(observation)),
             };
             let key = (boot, sensor.get_number(boot, observation));
             let record = self.records.entry(key).or_insert(new);
             *record = if record.target == new.target && record.last_step + 1 == step {
                 let data_mask = record.data_mask << 1 | new.data_mask;
-                SourceRecord { first_step: record.first_step, data_mask, ..new }
+                let SourceRecord { first_step, first_coasting_time_s, .. } = *record;
+                SourceRecord { first_step, first_coasting_time_s, data_mask, ..new }
             } else {
                 self.replaced_records.extend((record.first_step < step).then_some((key, *record)));
                 new
@@ -121,6 +135,33 @@ impl SourceTable {
     pub fn get_boot_step(&self, radar: NodeId, boot: Boot) -> Option<Step> {
         let boots = &self.radars.get(self.to_sensor_index(radar))?.boots;
         Some(boots.iter().rfind(|entry| entry.0 == boot)?.1)
+    }
+
+    /// Returns the radar of each source of `target` that was data of `step`. It scans all records.
+    pub fn list_radars_with_data(
+        &self,
+        target: TargetId,
+        step: Step,
+    ) -> impl Iterator<Item = NodeId> {
+        let has_data = move |radar: &RadarSources| {
+            let mut records = radar.records.values().chain(radar.replaced_records.values());
+            records.any(|record| record.target == target && record.has_data(step))
+        };
+        let radars = self.radars.iter().zip(self.first_radar..);
+        radars.filter(move |(radar, _)| has_data(radar)).map(|(_, id)| NodeId(id))
+    }
+
+    /// Returns the sources in the last list that `boot` of `radar` got.
+    pub fn list_last_sources(
+        &self,
+        radar: NodeId,
+        boot: Boot,
+    ) -> impl Iterator<Item = (Source, SourceRecord)> {
+        let sources = &self.radars[self.to_sensor_index(radar)];
+        let last_step = sources.boots.iter().rfind(|entry| entry.0 == boot).map(|entry| entry.2);
+        (sources.records.iter())
+            .filter(move |(key, record)| key.0 == boot && Some(record.last_step) == last_step)
+            .map(move |(&(_, number), &record)| (Source { radar, boot, number }, record))
     }
 
     pub fn find(&self, source: Source) -> Option<SourceRecord> {

@@ -1,6 +1,11 @@
 //! Head loads.
 
-use trackmesh_verify::{ViolationKind::*, recording::Entry};
+use trackmesh_scenario::World;
+use trackmesh_types::NodeId;
+use trackmesh_verify::{
+    ViolationKind::*,
+    recording::{Entry, FaultAction},
+};
 
 use crate::ideal::*;
 
@@ -77,4 +82,31 @@ fn a_recording_without_deliveries_has_the_loads_that_the_heads_logged() {
         }
     }
     assert_violations(&run.verify(), &[("balance", HeadOverloaded)]);
+}
+
+#[test]
+fn a_one_way_split_of_a_partition_allows_one_more_copy_for_ten_cycles() {
+    let partition = Partition { nodes: (14..34).map(NodeId).collect(), steps: 20..70 };
+    let partitioned_run = Run::with_partition(BUSY_SECTOR, &partition);
+    for (one_way, step, heads, is_violation) in [
+        (true, 41, &[14, 16][..], false),
+        (true, 41, &[14, 16, 17], true),
+        (true, 50, &[14, 16], true),
+        (false, 41, &[14, 16], true),
+    ] {
+        let mut run = partitioned_run.clone();
+        run.add_fault(FaultAction::Partition { one_way }, &partition.nodes[..2], 40..70);
+        let mut world = World::new(&run.scenario);
+        (0..=step).for_each(|_| world.advance());
+        let sensors = partition.nodes[2..].iter().filter_map(|&radar| world.get_sensor(radar));
+        let load = sensors.map(|sensor| sensor.get_observations().len() as u32).sum();
+        for (node, cycle) in heads.iter().map(|&head| (NodeId(head), to_cycle(step))) {
+            run.events.extend([
+                (step as f64 + 0.1, Entry::ReportDelivered { node, cycle, track_count: load }),
+                (step as f64 + 1.5, Entry::HeadDeclared { node, cycle, load }),
+            ]);
+        }
+        let kinds = run.verify().promises.balance.kinds;
+        assert_eq!(kinds.contains_key(&LoadsUnaccounted), is_violation, "{step} {heads:?}");
+    }
 }

@@ -214,6 +214,18 @@ fn a_number_that_a_cut_off_radar_reuses_does_not_change_a_stale_track() {
 }
 
 #[test]
+fn a_stale_track_in_the_first_picture_means_the_local_track_before_the_reuse() {
+    let mut run = make_run_with_reused_numbers(20);
+    let new_tracks = &run.partial_pictures[100].tracks;
+    let is_reused = |track: &&Track| new_tracks.iter().any(|new| new.sources == track.sources);
+    let id = run.pictures[100].tracks.iter().find(is_reused).unwrap().id;
+    run.edit_track(id, 120..121, |track| track.observation_age_s = 0);
+    run.pictures.drain(..120);
+    let kinds = run.verify().promises.no_silent_drop.kinds;
+    assert!(kinds[&WrongObservationAge].by_step.keys().eq(&[120]));
+}
+
+#[test]
 fn a_track_of_a_reused_number_may_be_lost_but_not_one_of_a_live_local_track() {
     for (end_s, is_true) in [(20, true), (150, false)] {
         let mut run = make_run_with_reused_numbers(end_s);

@@ -1,5 +1,6 @@
 //! Shows that the checker accepts the recording of an ideal system, and rejects each defect.
 
+mod ages;
 mod balance;
 mod clocks;
 mod defects;
@@ -10,6 +11,7 @@ mod ideal;
 mod identity;
 mod partitions;
 mod recordings;
+mod self_reports;
 mod sensors;
 mod transponders;
 mod true_picture;

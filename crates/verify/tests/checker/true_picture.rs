@@ -1,5 +1,7 @@
 //! The coverage, velocities, altitudes and accuracies of a picture.
 
+use std::sync::Arc;
+
 use trackmesh_types::{NodeId, Picture, Track};
 use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
@@ -92,9 +94,14 @@ fn wrong_velocities_altitudes_and_accuracies_are_caught() {
 #[test]
 fn a_boot_owes_its_tracks_only_to_pictures_of_a_later_instant() {
     // The ideal system goes on listing the sources of the first boot.
-    for (death_s, start_s, expected_step) in
-        [(15.2, 15.5, 16), (14.5, 15.5, 16), (14.5, 15.0, 15), (13.5, 15.5, 15)]
-    {
+    for (death_s, start_s, expected_step) in [
+        (15.2, 15.5, 17),
+        (14.5, 15.5, 16),
+        (14.5, 15.0, 16),
+        (13.5, 14.0, 15),
+        (13.5, 14.5, 15),
+        (13.5, 15.5, 15),
+    ] {
         let mut run = Run::new(&describe_ships(10));
         run.events.push((death_s, Entry::NodeDied { node: RADAR, is_crash: false }));
         run.events.push((start_s, Entry::NodeStarted { node: RADAR, boot: 2 }));
@@ -111,4 +118,28 @@ fn a_boot_that_runs_at_the_instant_of_a_picture_owes_its_tracks_despite_a_restar
     remove_sources(&mut run.pictures[15], 10);
     let kinds = run.verify().promises.true_picture.kinds;
     assert_eq!(kinds[&FalseCoverage].by_step.keys().next(), Some(&15));
+}
+
+#[test]
+fn a_picture_just_after_a_death_owes_the_tracks_of_the_newest_boot_that_it_lists() {
+    for (is_restarted, unlisted_count, new_boot_count, is_violation) in [
+        (true, 0, 0, false),
+        (true, 3, 0, true),
+        (true, 10, 0, true),
+        (true, 0, 1, true),
+        (false, 0, 0, false),
+        (false, 3, 0, true),
+    ] {
+        let mut run = Run::new(&describe_ships(10));
+        run.events.push((14.7, Entry::NodeDied { node: RADAR, is_crash: false }));
+        run.events
+            .extend(is_restarted.then_some((14.9, Entry::NodeStarted { node: RADAR, boot: 2 })));
+        remove_sources(&mut run.pictures[15], unlisted_count);
+        for track in &mut run.pictures[15].tracks[..new_boot_count] {
+            let sources = Arc::make_mut(&mut track.sources).iter_mut();
+            sources.filter(|source| source.radar == RADAR).for_each(|source| source.boot = 2);
+        }
+        let kinds = run.verify().promises.true_picture.kinds;
+        assert_eq!(kinds[&FalseCoverage].by_step.contains_key(&15), is_violation);
+    }
 }
