@@ -16,7 +16,20 @@
 
 Without the limit, the sources of a neighbour 300 m away joined the resumed track. The difference of 8 and 5 is too small to prove a gain.
 
-**Still open.** Seeds 22, 51, 251, 358 and 393 still move an ID, and were not traced. `id_changed` shows on 62 of the 400 seeds, 61 before the fix, and 45 with the release. In seed 45, the root learns of the reboots at 25.4 s, but gets the tracks of four of the radars only at 28.2 s, and the old tracks end as lost.
+**Still open.** Seeds 22, 51, 251, 358 and 393 still move an ID, and were not traced. `id_changed` showed on 62 of the 400 seeds, 61 before the fix, and 45 with the release. In seed 45, the root learns of the reboots at 25.4 s, but gets the tracks of four of the radars only at 28.2 s, and the old tracks end as lost.
+
+**Tracks lost before the first report.** A track ended after 5 cycles once its radars had sent requests for 2. A rebooted radar sends requests before it has a head, so they do not show that it could report a restart. A track that a reboot has ended now waits the full 8 cycles. On seeds 100 to 139, `id_changed` fell from 7 seeds (93 cases) to none, and seeds 1 to 60 have none. The cost is that a target which is not resumed stands stale for 3 more cycles. The test is `a_track_waits_for_the_first_reports_of_a_rebooted_radar`.
+
+**A harbour after a reboot of all radars is still wrong.** Two causes were traced. The first source that reaches an ended track takes its ID, and the rest of its group follows without being compared with that track. And while a boat's sources are still single, each counts the radars of the others as misses, so perfect fits score below zero. Three attempts, on `harbour-restarts` for 28 s with only that reboot, at 14.2 s, seeds 1 to 20:
+
+| | `double` | `track_too_old` | `missing_target` | `untrue_end_reason` | ambiguous |
+|---|---|---|---|---|---|
+| unchanged | 86 | 39 | 9 | 0 | 175 |
+| ended tracks are assigned to the finished groups | 124 | 2 | 8 | 8 | 141 |
+| 8 nats against staying single beside two such sources | 181 | 65 | 9 | 1 | 233 |
+| both, and a source's vote limited by the age of its binding | 52 | 3 | 11 | 4 | 132 |
+
+None is used. The assignment also merges ended clutter into a boat, which is an untrue end; without that it is the best lead. The limit on votes raised `double` in `harsh_sensors` from 135 to 166.
 
 **Test.** `rebooted_radars_join_a_track_that_one_has_resumed_and_not_its_ended_neighbour`, and `lost_end_requests`.
 

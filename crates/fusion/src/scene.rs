@@ -122,6 +122,11 @@ impl ShareModel {
         self.outlier_count += probability / VISIBLE_OUTLIER_SHARE;
     }
 
+    /// Returns the share of long hulls without the prior, which is 0 until ships have been counted.
+    pub fn compute_observed_hull_share(&self) -> f64 {
+        self.long_hull_count / (self.ship_count + PRIOR_HULL_COUNT)
+    }
+
     pub fn compute_shares(&self) -> Shares {
         let long_hull_count = self.long_hull_count + PRIOR_HULL_COUNT * Shares::PRIOR.long_hull;
         let [min_share, max_share] = OUTLIER_SHARE_LIMITS;

@@ -32,6 +32,8 @@ pub struct Associator<K> {
     pub rows: Vec<Row<K>>,
     pub cycle: Cycle,
     shares: Shares,
+    /// Replaces `shares.long_hull` for two tracks that have long stayed two.
+    pub observed_hull_share: f64,
     gater: Gater<usize>,
     /// Some element may be an aircraft that its radar takes for a ship.
     has_uncertain_domain: bool,
@@ -47,6 +49,7 @@ impl<K: Copy + PartialEq> Associator<K> {
         Self {
             cycle,
             shares,
+            observed_hull_share: shares.long_hull,
             elements: Vec::new(),
             groups: Vec::new(),
             rows: Vec::new(),
@@ -226,6 +229,7 @@ impl<K: Copy + PartialEq> Associator<K> {
             groups: &self.groups,
             cycle: self.cycle,
             shares: self.shares,
+            observed_hull_share: self.observed_hull_share,
             is_first_round: self.round == 0,
         };
         context.list_choices(&self.elements[*element], prior, history, &candidates)

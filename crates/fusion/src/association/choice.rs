@@ -1,12 +1,14 @@
 //! Scores the candidate groups of one element.
 
+use std::cmp::Reverse;
+
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain};
 
 use super::{
     element::{Compatibility, Element},
     evidence::{Prior, Scorer},
-    group::{Group, Lineage, Summary},
+    group::{Group, Lineage, OVERLAP_CYCLE_COST, Summary},
     history::History,
 };
 use crate::{
@@ -24,8 +26,6 @@ pub const CROSS_DOMAIN_COST: f64 = 5.0;
 const CANDIDATE_KERNEL_SHARE: f64 = 0.33;
 /// A single source that fits an element at a lower cost may well be of the same target.
 const MAX_FRAGMENT_COST: f64 = 7.0;
-/// The evidence against two tracks being one, for each cycle in which both had data and stayed two.
-const OVERLAP_CYCLE_COST: f64 = 2.5;
 
 /// A doubtful new source waits for more evidence until it has been held for this many cycles.
 pub const MAX_DOUBT_CYCLES: u64 = 2;
@@ -59,6 +59,7 @@ pub struct Context<'a, K> {
     pub groups: &'a [Group<K>],
     pub cycle: Cycle,
     pub shares: Shares,
+    pub observed_hull_share: f64,
     /// The sources of a new target may not all have had their turn yet.
     pub is_first_round: bool,
 }
@@ -77,11 +78,16 @@ impl<K: Copy + PartialEq> Context<'_, K> {
         history: &History<K>,
         candidates: &[(usize, &Summary)],
     ) -> Choices {
-        let long_hull = self.shares.long_hull * compute_hull_weight(candidates.len());
-        let shares = Shares { long_hull, ..self.shares };
-        let fits: SmallVec<[Fit; 8]> = (candidates.iter())
-            .map(|(_, summary)| compute_fit(&element.measurement, &summary.fused, shares))
-            .collect();
+        let compute_candidate_fit = |&(group, summary): &(usize, &Summary)| {
+            // The prior of a new root merge must not overrule what its predecessor had learned.
+            let has_coexisted = (self.groups[group].track.as_ref())
+                .is_some_and(|track| track.compute_coexistence_cost(element, self.cycle) > 0.0);
+            let share =
+                if has_coexisted { self.observed_hull_share } else { self.shares.long_hull };
+            let long_hull = share * compute_hull_weight(candidates.len());
+            compute_fit(&element.measurement, &summary.fused, Shares { long_hull, ..self.shares })
+        };
+        let fits: SmallVec<[Fit; 8]> = candidates.iter().map(compute_candidate_fit).collect();
         let scorer = Scorer::new(prior, element, self.cycle, compute_local_density(&fits));
         // Three sources that agree are no clutter, and the radars of the third do not miss the pair.
         let is_fragment = |((_, summary), fit): &(&(usize, &Summary), &Fit)| {
@@ -92,7 +98,7 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let Group { elements, track, .. } = &self.groups[group];
             let members = elements.iter().map(|&index| &self.elements[index]);
             let compatibility = summary.find_compatibility(element, members.clone());
-            let domain_cost = compute_domain_cost(element, &summary.fused, members)?;
+            let domain_cost = compute_domain_cost(element, &summary.fused, members.clone())?;
             let is_coasting = element.is_coasting || summary.is_coasting;
             let is_new = |track: &Lineage<K>| self.cycle <= track.fresh_since + MAX_DOUBT_CYCLES;
             // After a reboot, a track regains its sources radar by radar, like a new target.
@@ -102,13 +108,18 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let is_forming =
                 has_fragments || (self.is_first_round && track.as_ref().is_none_or(is_resuming));
             let prior_score = if is_coasting {
+                let max_log_density =
+                    bound_resumption_density(element, members, summary, self.shares);
                 self.score_resumption(&scorer, element, group, summary)
+                    - max_log_density.map_or(0.0, |limit| (fit.log_density - limit).max(0.0))
             } else {
                 let score_past = |track: &Lineage<K>| {
                     history.get_score(track.key, track.fresh_since)
                         - track.compute_coexistence_cost(element, self.cycle)
                 };
+                let single = members.clone().find(|m| summary.source_count == 1 && !m.is_coasting);
                 scorer.score_current(summary, track.as_ref(), !is_forming)
+                    - single.map_or(0.0, |s| scorer.compute_reverse_holding_cost(s, track.as_ref()))
                     + track.as_ref().map_or(0.0, score_past)
             };
             let score = (fit.log_density + prior_score - domain_cost).max(-1e3);
@@ -151,6 +162,30 @@ impl<K: Copy + PartialEq> Context<'_, K> {
         stale.map_or_else(|| scorer.score_coasting(summary, track), |s| scorer.score_recognition(s))
             - OVERLAP_CYCLE_COST * overlaps.max().unwrap_or(0) as f64
     }
+}
+
+/// Returns the highest log density of a resumption that is scored after the end of its gap.
+///
+/// A manoeuvre can explain a difference only if it fits into the gap, so it is judged by the data on
+/// both sides of the gap. Newer data counts only as a further sample of the noise.
+fn bound_resumption_density<'a>(
+    element: &Element,
+    members: impl Iterator<Item = &'a Element>,
+    summary: &Summary,
+    shares: Shares,
+) -> Option<f64> {
+    let other = members.max_by_key(|member| (member.data_cycle, Reverse(member.fresh_since)))?;
+    if element.has_long_gap() || other.has_long_gap() {
+        return None;
+    }
+    let at_gap_end = element.predict_to_gap_end(other)?;
+    let without_manoeuvre = [element.measurement, summary.fused].map(|mut measurement| {
+        measurement.estimate.observation_age_s = 0.0;
+        measurement
+    });
+    let [first, current] =
+        [at_gap_end, without_manoeuvre].map(|[a, b]| compute_fit(&a, &b, shares).log_density);
+    Some(first.max(current))
 }
 
 /// Returns the density of targets like an element, from all its candidates but the likeliest.

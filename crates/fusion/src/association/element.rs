@@ -1,9 +1,14 @@
 //! The unit of association: one source, or all confirmed sources of one track.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, NodeId};
 
-use crate::{estimate::Measurement, model::score::MAX_MANOEUVRE_GAP_S};
+use crate::{
+    estimate::Measurement,
+    model::{motion::predict_straight, score::MAX_MANOEUVRE_GAP_S},
+};
 
 /// Two elements that the root has compared in more cycles than this have had their chance to merge.
 const MAX_OVERLAP_CYCLES: u64 = 3;
@@ -46,12 +51,23 @@ pub struct Rival {
     pub density: f64,
 }
 
+/// The data of a track on one side of a gap.
+#[derive(Debug)]
+pub struct BoundaryData {
+    pub cycle: Cycle,
+    pub measurement: Measurement,
+}
+
 #[derive(Clone, Debug)]
 pub struct Element {
     /// Predicted to the cycle of the association.
     pub measurement: Measurement,
+    /// The last data of its track if it is coasting, and otherwise the first, unless that is current.
+    pub boundary_data: Option<Arc<BoundaryData>>,
     /// The radars of its sources.
     pub radars: SmallVec<[NodeId; 8]>,
+    /// The radar and the first cycle of each live source. Empty for several sources of an old track.
+    pub source_starts: SmallVec<[(NodeId, Cycle); 2]>,
     /// From `compute_radar_mask`.
     pub radar_mask: u128,
     /// The sum of the [detection weights](crate::sensor::DetectionModel) of those radars.
@@ -66,6 +82,8 @@ pub struct Element {
     pub data_cycle: Cycle,
     /// Its data has stopped, so `measurement` is a prediction.
     pub is_coasting: bool,
+    /// It is coasting, and no watching radar covers its prediction.
+    pub is_outside_coverage: bool,
     /// Its radars have ended its sources.
     pub has_ended: bool,
     /// Its radars track no aircraft, and report a low one as a ship.
@@ -116,10 +134,34 @@ impl Element {
         if earlier.is_coasting { since_resumption.max(before_absence) } else { 0 }
     }
 
+    /// Returns first the element whose newest data the root has had for longer.
     fn order_by_data<'a>(&'a self, other: &'a Self) -> (&'a Self, &'a Self) {
-        let is_earlier =
-            (self.data_cycle, other.is_coasting) < (other.data_cycle, self.is_coasting);
+        let [own_cycle, other_cycle] = [self, other].map(|e| e.data_cycle.max(e.fresh_since));
+        let is_earlier = (own_cycle, other.is_coasting) < (other_cycle, self.is_coasting);
         if is_earlier { (self, other) } else { (other, self) }
+    }
+
+    /// If one of the two is coasting, and the data of the other began in an earlier cycle, returns
+    /// their measurements at the end of the gap between them.
+    pub fn predict_to_gap_end(&self, other: &Self) -> Option<[Measurement; 2]> {
+        (self.is_coasting != other.is_coasting).then_some(())?;
+        let pair = [self.boundary_data.as_deref()?, other.boundary_data.as_deref()?];
+        let end_cycle = pair[0].cycle.max(pair[1].cycle);
+        Some(pair.map(|&BoundaryData { cycle, measurement }| {
+            let seconds = end_cycle.cycles_since(cycle) as f64;
+            let estimate = predict_straight(&measurement.estimate, seconds);
+            Measurement { estimate, ..measurement }
+        }))
+    }
+
+    /// Returns whether each common radar began its source of `self` after its source of `ended`.
+    fn can_be_restart(&self, ended: &Self) -> bool {
+        self.radars.iter().filter(|radar| ended.radars.contains(radar)).all(|&radar| {
+            let start = self.source_starts.iter().find(|start| start.0 == radar);
+            let first_cycle = start.map_or(self.first_cycle, |start| start.1);
+            first_cycle > ended.data_cycle
+                || ended.vacancies.iter().any(|v| v.radar == radar && v.end_cycle <= first_cycle)
+        })
     }
 
     pub fn find_compatibility(&self, other: &Self) -> Compatibility {
@@ -136,7 +178,7 @@ impl Element {
         }
         match (self.shares_radar(other), earlier.has_ended) {
             (false, _) => Compatibility::Compatible,
-            (true, true) if later.first_cycle > earlier.data_cycle => Compatibility::Compatible,
+            (true, true) if later.can_be_restart(earlier) => Compatibility::Compatible,
             (true, true) => Compatibility::Distinct,
             (true, false) => Compatibility::SameRadar,
         }
@@ -153,6 +195,9 @@ pub(crate) mod tests {
         Element {
             measurement: create_estimate([east_m, 0.0], [8.0, 0.0]).into(),
             radars: [NodeId(radar)].into_iter().collect(),
+            boundary_data: None,
+            source_starts: SmallVec::new(),
+            is_outside_coverage: false,
             radar_mask: compute_radar_mask(&[NodeId(radar)]),
             support: 3.0,
             clutter: ClutterPrior { density: 1e-9, track_density: 1e-9, first_cycle: Cycle(1) },
@@ -206,6 +251,29 @@ pub(crate) mod tests {
         let compatibilities =
             [1, 99].map(|cycle| create_coasting(cycle).find_compatibility(&create_element(2, 0.0)));
         assert_eq!(compatibilities, [Compatibility::Distinct, Compatibility::Compatible]);
+    }
+
+    #[test]
+    fn a_restart_is_judged_by_the_start_and_the_end_at_the_common_radar() {
+        let compatibilities = [(99, 98), (60, 58), (60, 98)].map(|(start, end)| {
+            let (radar, end_cycle) = (NodeId(1), Cycle(end));
+            let ended = Element {
+                data_cycle: Cycle(97),
+                is_coasting: true,
+                has_ended: true,
+                vacancies: [Vacancy { radar, first_cycle: Cycle(1), end_cycle, is_reboot: false }]
+                    .into(),
+                ..create_element(1, 0.0)
+            };
+            ended.find_compatibility(&Element {
+                radars: [radar, NodeId(2)].into_iter().collect(),
+                source_starts: [(radar, Cycle(start)), (NodeId(2), Cycle(1))].into(),
+                fresh_since: Cycle(100),
+                ..create_element(1, 0.0)
+            })
+        });
+        let (compatible, distinct) = (Compatibility::Compatible, Compatibility::Distinct);
+        assert_eq!(compatibilities, [compatible, compatible, distinct]);
     }
 
     #[test]

@@ -95,7 +95,10 @@ impl<'a> Scorer<'a> {
         let is_restart = vacancies.any(|vacancy| self.element.radars[..] == [vacancy.radar]);
         let target_odds =
             if is_restart { 0.0 } else { self.compute_target_odds(support, coasting) };
-        self.compute_holding_odds(track) + target_odds
+        // No radar is expected to detect a target that has left the coverage.
+        let is_outside = group.is_outside_coverage || self.element.is_outside_coverage;
+        let max_holding_odds = if is_outside { 0.0 } else { f64::INFINITY };
+        self.compute_holding_odds(track).min(max_holding_odds) + target_odds
             - libm::log(self.target_density + current.density)
     }
 
@@ -105,12 +108,18 @@ impl<'a> Scorer<'a> {
     /// While its sources last, a false merge hides a target, so it is recognized only near its
     /// prediction. Once they have ended, it would be lost, and its target is most likely seen.
     pub fn score_recognition(&self, stale: &Element) -> f64 {
-        let (own, other) = (&self.element.measurement.estimate, &stale.measurement.estimate);
-        let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
-        let distance_m = split_vector(subtract(own.position_m, other.position_m)).0;
+        let is_distant = |pair: [Measurement; 2]| {
+            let [own, other] = pair.map(|measurement| measurement.estimate);
+            let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
+            let distance_m = split_vector(subtract(own.position_m, other.position_m)).0;
+            distance_m > RECOGNITION_RADIUS_M + 2.0 * sigma_m
+        };
+        // A target that appeared elsewhere only passes the prediction.
+        let is_distant = is_distant([self.element.measurement, stale.measurement])
+            || self.element.predict_to_gap_end(stale).is_some_and(is_distant);
         let (seen_odds, margin) = match stale.has_ended {
             true => (self.prior.detection_odds.min(MAX_RECOGNITION_ODDS), 0.0),
-            false if distance_m > RECOGNITION_RADIUS_M + 2.0 * sigma_m => return f64::NEG_INFINITY,
+            false if is_distant => return f64::NEG_INFINITY,
             false => (0.0, RECOGNITION_MARGIN),
         };
         let is_other = |rival: &&Rival| {
@@ -121,6 +130,21 @@ impl<'a> Scorer<'a> {
         let unseen_density =
             self.target_density * libm::exp(-seen_odds) + stale.clutter.track_density;
         -libm::log(unseen_density + rival_density) - margin
+    }
+
+    /// Returns how much lower the holding odds are if `single`, the only source of `track`, is taken
+    /// to join the track of the element. The evidence must not depend on which of the two moves.
+    pub fn compute_reverse_holding_cost<K>(
+        &self,
+        single: &Element,
+        track: Option<&Lineage<K>>,
+    ) -> f64 {
+        if !self.element.is_whole_track {
+            return 0.0;
+        }
+        let own = Lineage::new((), self.element.fresh_since, &self.element.vacancies, self.cycle);
+        let odds = own.compute_holding_odds(single, self.cycle, self.prior.detection_odds);
+        (self.compute_holding_odds(track) - odds).max(0.0)
     }
 
     fn compute_holding_odds<K>(&self, track: Option<&Lineage<K>>) -> f64 {
@@ -230,6 +254,18 @@ pub(crate) mod tests {
             Scorer::new(&create_prior(7), &own, Cycle(100), 0.0).score_coasting::<()>(&group, None)
         });
         assert!(explained > unexplained + 5.0);
+    }
+
+    #[test]
+    fn no_radar_is_expected_to_detect_a_track_that_has_left_the_coverage() {
+        let (prior, own) = (create_prior(1), create_element(2, 0.0));
+        let [inside, outside] = [false, true].map(|is_outside_coverage| {
+            let stale =
+                Element { is_coasting: true, is_outside_coverage, ..create_element(1, 0.0) };
+            let group = Summary::compute([&stale].into_iter()).unwrap();
+            Scorer::new(&prior, &own, Cycle(100), 0.0).score_coasting::<()>(&group, None)
+        });
+        assert!((inside - outside - prior.detection_odds).abs() < 1e-9, "{inside}, {outside}");
     }
 
     #[test]

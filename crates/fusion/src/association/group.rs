@@ -16,6 +16,8 @@ pub const MIN_SENIORITY_CYCLES: u64 = 3;
 /// The evidence against a source that began while its radar had an older one of the target. An
 /// overlap of one cycle is free, since a tracker may list both numbers when it renumbers a track.
 const OVERLAP_COST: f64 = 25.0;
+/// The evidence against two tracks being one, for each cycle in which both had data and stayed two.
+pub const OVERLAP_CYCLE_COST: f64 = 2.5;
 /// The log odds that a radar begins to detect a target that it has missed, in place of its
 /// detection odds.
 const ACQUISITION_ODDS: f64 = 0.0;
@@ -35,6 +37,12 @@ pub struct Lineage<K> {
 }
 
 impl<K> Lineage<K> {
+    /// Keeps those of `vacancies` that a restart can still fill in `cycle`.
+    pub fn new(key: K, fresh_since: Cycle, vacancies: &[Vacancy], cycle: Cycle) -> Self {
+        let vacancies = vacancies.iter().filter(|v| v.end_cycle + MAX_BREAK_CYCLES > cycle);
+        Self { key, fresh_since, vacancies: vacancies.copied().collect() }
+    }
+
     /// Returns whether the only radar of `element` held this track until it rebooted.
     pub fn has_reboot_vacancy(&self, element: &Element) -> bool {
         self.vacancies.iter().any(|v| v.is_reboot && element.radars[..] == [v.radar])
@@ -68,6 +76,13 @@ impl<K> Lineage<K> {
             {
                 detection_odds - OVERLAP_COST
             }
+            // Either source may have been the wrong one, but each cycle was a chance to exchange them.
+            Some(vacancy) if !vacancy.is_reboot => {
+                let compared_since = element.fresh_since.max(self.fresh_since);
+                let overlap_since = compared_since.max(first_cycle).max(vacancy.first_cycle);
+                let cycle_count = vacancy.end_cycle.cycles_since(overlap_since + 1);
+                detection_odds - (OVERLAP_CYCLE_COST * cycle_count as f64).min(OVERLAP_COST)
+            }
             None if first_cycle > self.fresh_since + MIN_SENIORITY_CYCLES
                 && first_cycle + MAX_BREAK_CYCLES > cycle =>
             {
@@ -90,6 +105,7 @@ pub struct Group<K> {
 pub struct Summary {
     pub fused: Measurement,
     pub is_coasting: bool,
+    pub is_outside_coverage: bool,
     pub support: f64,
     pub source_count: usize,
     /// Without a density unless it is one source.
@@ -106,6 +122,7 @@ impl Summary {
         let mut summary = Self {
             fused: first.measurement,
             is_coasting: first.is_coasting,
+            is_outside_coverage: first.is_outside_coverage,
             support: first.support,
             source_count: first.radars.len(),
             clutter: first.clutter,

@@ -186,6 +186,11 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
 
 fn attach_element(store: &mut Store, change: &Move) {
     if !change.sources.is_empty() {
+        let track = &mut store.tracks[change.destination];
+        if track.has_ended && track.data.is_some_and(|data| data.cycle > change.cycle) {
+            // The ages of a track are those of the sources that it lists.
+            (track.data, track.known_since) = (None, store.open_cycle);
+        }
         store.rebind_sources(change.destination, &change.sources);
     }
     store.tracks[change.destination].keep_altitude(change.altitude);

@@ -18,13 +18,15 @@ use super::{
 const CUT_SHARES: [f64; 2] = [0.5, 0.3];
 
 /// Associates the sources of the `selected` tracks, and then the suspects among those as wholes.
+/// Tracks that have resumed since the survey are selected too.
 pub fn associate_tracks(
     store: &mut Store,
     survey: &mut Survey,
-    selected: Vec<Selection>,
+    mut selected: Vec<Selection>,
     cycle: Cycle,
     adds_history: bool,
 ) {
+    selected.extend(survey.list_resumed_tracks(store, cycle).map(|handle| (handle, true)));
     let mut passes = Passes { store, survey, cycle, adds_history };
     let split_suspects = passes.run_passes(selected, Granularity::Sources);
     passes.run_passes(split_suspects, Granularity::Tracks);

@@ -197,11 +197,16 @@ fn find_end_reason(
 ) -> Option<EndReason> {
     let (data_cycle, cycle) = (track.data?.cycle, store.open_cycle);
     if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle {
-        let mut radars = track.sources.iter().filter_map(|source| store.radars.get(&source.radar));
+        // After a reboot, requests precede the first reports by an unknown time.
+        let could_report_restart = |source: &Source| {
+            store.radars.get(&source.radar).is_none_or(|radar| {
+                let first_cycle = track.end_cycle.max(radar.synced_since);
+                radar.boot == source.boot && radar.sync_cycle >= first_cycle + MIN_RESTART_CYCLES
+            })
+        };
         // A root merge that has skipped cycles may have missed the restart too.
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
-            && radars
-                .all(|r| r.sync_cycle >= track.end_cycle.max(r.synced_since) + MIN_RESTART_CYCLES);
+            && track.sources.iter().all(could_report_restart);
         let cycle_count = match was_heard {
             // The restart of a source that ended so long ago is in the first report of its radar.
             _ if cycle.cycles_since(data_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,

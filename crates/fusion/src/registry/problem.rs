@@ -83,6 +83,7 @@ impl Problem {
             edge_tracks: Vec::new(),
             is_early,
         };
+        problem.associator.observed_hull_share = survey.shares.compute_observed_hull_share();
         let (mut loaded, mut neighbours) = (FxHashSet::default(), Vec::new());
         for &(handle, is_suspect) in selected {
             let parts = split_track(store, handle, cycle, granularity);
@@ -175,9 +176,8 @@ impl Problem {
     }
 
     fn add_group(&mut self, key: Handle, track: &TrackState) -> usize {
-        let vacancies = track.vacancies.iter().copied();
-        let vacancies = vacancies.filter(|v| v.end_cycle + MAX_BREAK_CYCLES > self.cycle).collect();
-        self.associator.add_group(Some(Lineage { key, fresh_since: track.fresh_since, vacancies }))
+        let lineage = Lineage::new(key, track.fresh_since, &track.vacancies, self.cycle);
+        self.associator.add_group(Some(lineage))
     }
 
     /// The element is movable if it has a `history`.
@@ -194,11 +194,13 @@ impl Problem {
         let (track, sources) = (&store.tracks[origin.track], &origin.sources);
         let measurement = data.predict_to(cycle);
         let tentative = origin.tentative.and_then(|source| store.find_binding(source));
-        let first_cycle = tentative.map_or(Cycle(0), Binding::get_earliest_cycle);
+        let first_cycle =
+            tentative.map_or(Cycle(0), Binding::get_earliest_cycle).max(track.known_since);
         // The sources of an old track began too long ago to be the restart of another.
         let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < cycle;
-        let bindings =
-            sources.iter().take_while(|_| !is_old).filter_map(|&s| store.find_binding(s));
+        let find_start = |&s: &Source| Some((s.radar, store.find_binding(s)?.get_earliest_cycle()));
+        let source_starts: SmallVec<[_; 2]> =
+            sources.iter().take_while(|_| !is_old).filter_map(find_start).collect();
         let lacks_air = |source: &Source| {
             let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
             sensor.is_some_and(|sensor| !sensor.domains.air)
@@ -207,7 +209,7 @@ impl Problem {
             !track.has_ended
                 || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
         };
-        let oldest_cycle = bindings.map(Binding::get_earliest_cycle).min();
+        let oldest_cycle = source_starts.iter().map(|start| start.1).min();
         let radar = store.radars.get(&sources[0].radar);
         let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
             let first_cycles =
@@ -217,7 +219,16 @@ impl Problem {
         let radars: SmallVec<_> =
             sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
         let is_whole_track = track.id.is_some() && sources.len() == track.sources.len();
+        let is_coasting = track.is_coasting(cycle);
+        let Estimate { position_m, domain, .. } = measurement.estimate;
         let mut element = Element {
+            boundary_data: match is_coasting {
+                true => Some(data.to_boundary_data()),
+                false => track.first_data.clone(),
+            },
+            source_starts,
+            is_outside_coverage: is_coasting
+                && survey.coverage.list_radars(position_m, domain).next().is_none(),
             clutter: clutter.unwrap_or_default(),
             measurement,
             radar_mask: compute_radar_mask(&radars),
@@ -231,7 +242,7 @@ impl Problem {
             },
             fresh_since: first_cycle.max(track.fresh_since),
             data_cycle: data.cycle,
-            is_coasting: track.is_coasting(cycle),
+            is_coasting,
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
             is_whole_track,

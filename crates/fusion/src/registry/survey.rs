@@ -18,6 +18,7 @@ use crate::{
         element::{ClutterPrior, Element, Rival},
         evidence::Prior,
         gater::{Gate, Gater},
+        group::MAX_BREAK_CYCLES,
     },
     model::score::{MAX_MANOEUVRE_GAP_S, Shares, compute_fit},
     scene::{ClutterModel, ShareModel},
@@ -44,6 +45,8 @@ pub struct Survey {
     pub gater: Gater<Handle>,
     /// The tracks that may be duplicates.
     pub suspects: Vec<Handle>,
+    /// The tracks with live sources and without data for over `MAX_BREAK_CYCLES`.
+    stale_tracks: Vec<Handle>,
     /// Whether some radar reports aircraft as ships.
     pub has_uncertain_domain: bool,
     pub coverage: CoverageMap,
@@ -65,6 +68,7 @@ struct Findings {
     targets: Vec<(u64, Domain)>,
     suspects: Vec<Handle>,
     young_tracks: Vec<Handle>,
+    stale_tracks: Vec<Handle>,
     /// The sources of the current tracks that have several.
     shared_source_count: usize,
 }
@@ -98,6 +102,7 @@ impl Survey {
         (self.cycle, store.has_new_coordinates) = (Some(cycle), false);
         self.gater.clear();
         self.suspects.clear();
+        self.stale_tracks.clear();
         while let Some(&(_, source)) = self.retests.first().filter(|(due, _)| *due <= cycle) {
             self.retests.pop_first();
             store.reopen_source(source);
@@ -128,6 +133,7 @@ impl Survey {
                 self.clutter[domain as usize].count_target(age_cycles);
             }
             self.suspects.append(&mut findings.suspects);
+            self.stale_tracks.append(&mut findings.stale_tracks);
             young_tracks.append(&mut findings.young_tracks);
         }
         let period = young_tracks.len().div_ceil(MAX_YOUNG_TRACK_COUNT).max(1);
@@ -153,6 +159,9 @@ impl Survey {
                 let age_s = measurement.estimate.observation_age_s;
                 let is_suspect = !track.has_ended && age_s <= MAX_MANOEUVRE_GAP_S;
                 findings.suspects.extend(is_suspect.then_some(handle));
+                if track.is_published && !track.has_ended && data.cycle + MAX_BREAK_CYCLES < cycle {
+                    findings.stale_tracks.push(handle);
+                }
                 continue;
             }
             if track.sources.len() > 1 {
@@ -180,6 +189,14 @@ impl Survey {
             }
         }
         findings
+    }
+
+    /// Returns the stale tracks whose data has resumed since `examine_tracks`. Other radars may have
+    /// started a second track of their targets in the gap.
+    pub fn list_resumed_tracks(&self, store: &Store, cycle: Cycle) -> impl Iterator<Item = Handle> {
+        self.stale_tracks.iter().copied().filter(move |&handle| {
+            store.tracks.states.get(handle).is_some_and(|track| !track.is_coasting(cycle))
+        })
     }
 
     /// Adds a track that is new or has moved since `examine_tracks`.

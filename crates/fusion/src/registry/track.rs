@@ -9,7 +9,10 @@ use trackmesh_types::{
 
 use super::atlas::Atlas;
 use crate::{
-    association::{element::Vacancy, history::History},
+    association::{
+        element::{BoundaryData, Vacancy},
+        history::History,
+    },
     estimate::Measurement,
     model::{
         fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, project_plot},
@@ -43,6 +46,10 @@ pub struct TrackData {
 }
 
 impl TrackData {
+    pub fn to_boundary_data(self) -> Arc<BoundaryData> {
+        Arc::new(BoundaryData { cycle: self.cycle, measurement: self.fused })
+    }
+
     pub fn predict_to(&self, cycle: Cycle) -> Measurement {
         let seconds = cycle.0 as f64 - self.cycle.0 as f64;
         Measurement { estimate: predict_straight(&self.fused.estimate, seconds), ..self.fused }
@@ -123,12 +130,17 @@ pub struct TrackState {
     pub has_unlisted_data: bool,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
+    /// The data of `fresh_since`, once `data` is newer.
+    pub first_data: Option<Arc<BoundaryData>>,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
     pub earlier_altitude: Option<MeasuredAltitude>,
     /// What `data` is fused from.
     pub inputs: SmallVec<[Input; 1]>,
     /// The conversion of `data`, made on arrival so that closing the cycle is quick.
     pub geodetic: Option<GeodeticState>,
+    /// The root merge had none of its data before this cycle, which is 0 if unknown. The data of a
+    /// source that is already coasting in its first report has an earlier cycle.
+    pub known_since: Cycle,
     /// Since when it has had data without coasting.
     pub fresh_since: Cycle,
     /// The cycle of its last data before that.
@@ -228,7 +240,9 @@ impl TrackState {
             self.earlier_altitude = self.find_altitude();
             if last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle) {
                 (self.fresh_since, self.history) = (cycle, History::default());
-                self.absent_since = last_cycle.unwrap_or_default();
+                (self.absent_since, self.first_data) = (last_cycle.unwrap_or_default(), None);
+            } else if last_cycle == Some(self.fresh_since) {
+                self.first_data = self.data.map(TrackData::to_boundary_data);
             }
             self.inputs.clear();
             self.ended_sources.retain(|ended| cycle < ended.end_cycle);

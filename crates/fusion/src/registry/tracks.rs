@@ -89,7 +89,8 @@ impl TrackManager {
     }
 
     pub fn create_track(&mut self, cycle: Cycle, origin: Option<TrackOrigin>) -> Handle {
-        self.insert_track(TrackState { origin, end_cycle: cycle, ..TrackState::default() })
+        let (known_since, end_cycle) = (cycle, cycle);
+        self.insert_track(TrackState { origin, known_since, end_cycle, ..TrackState::default() })
     }
 
     pub fn insert_track(&mut self, track: TrackState) -> Handle {

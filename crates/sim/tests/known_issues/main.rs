@@ -87,11 +87,9 @@ define_expected_failures! {
     }
     long_partition {
         double: "exactly_once/double",
-        id_changed: "stable_ids/id_changed",
-        id_moved: "stable_ids/id_moved",
-        untrue_end_reason: "no_silent_drop/untrue_end_reason",
     }
     partition_with_transponders {
+        id_changed: "stable_ids/id_changed",
         transponder_id_changed: "true_picture/transponder_id_changed",
         partial_id_changed: "partial_label/id_changed",
     }
