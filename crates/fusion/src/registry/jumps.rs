@@ -17,7 +17,7 @@ use super::{
 use crate::{
     bias::{
         registration::MAX_OFFSET_M,
-        rigid::{Point, RigidTransform, find_common_transform},
+        rigid::{PairFit, Point, RigidTransform, find_common_transform},
     },
     estimate::Measurement,
 };
@@ -50,7 +50,9 @@ pub fn defer_jump(store: &mut Store, handle: Handle, cycle: Cycle, input: &Input
 pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
     update_corroboration(store, |state| !state.jumps.is_empty());
     let mut accepted = Vec::new();
-    for radar in store.radars.values_mut() {
+    let stepped_radars = store.radars.iter().filter(|(_, r)| r.alignment.position_step.is_some());
+    let stepped_ids: Vec<_> = stepped_radars.map(|(&id, _)| id).collect();
+    for (id, radar) in &mut store.radars {
         if radar.alignment.jumps.is_empty() && radar.alignment.jumping_since.is_none() {
             continue;
         }
@@ -58,7 +60,17 @@ pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
         if radar.alignment.is_removing() {
             continue;
         }
-        if !radar.alignment.is_corroborated || !judge_jumps(radar, &store.tracks, &jumps, cycle) {
+        // A faulty radar displaces the tracks that it shares, and then the healthy sources jump.
+        let displaced = jumps.iter().filter(|jump| {
+            store.tracks[jump.track].sources.iter().any(|s| stepped_ids.contains(&s.radar))
+        });
+        let has_valid_tracks = stepped_ids.contains(id)
+            || radar.alignment.commanded.is_some()
+            || (2 * displaced.count() <= jumps.len() && !radar.alignment.has_undecided_bias);
+        if !radar.alignment.is_corroborated
+            || !has_valid_tracks
+            || !judge_jumps(radar, &store.tracks, &jumps, cycle)
+        {
             (radar.alignment.jumping_since, radar.alignment.jump_count) = (None, 0);
             accepted.extend(jumps);
         }
@@ -114,14 +126,14 @@ fn judge_jumps(
     if radar.alignment.commanded.is_some() {
         return true;
     }
-    let Some((transform, inlier_count)) = explain_jumps(radar, tracks, jumps) else { return false };
+    let Some((fit, inlier_count)) = explain_jumps(radar, tracks, jumps) else { return false };
     let state = &mut radar.alignment;
     // A correction displaces the observations from before the fault, so those must be the minority.
     let is_majority = 2 * inlier_count > radar.bindings.len();
     // A minority that is not growing, or that follows a correction, comes from wrong tracks.
     let is_growing = inlier_count > std::mem::replace(&mut state.jump_count, inlier_count)
         && cycle > state.applied_since + 1;
-    state.jump_transform = is_majority.then_some(transform);
+    state.jump_fit = is_majority.then_some(fit);
     state.jumping_since.get_or_insert(cycle);
     state.is_corroborated = is_majority || is_growing;
     state.is_corroborated
@@ -131,7 +143,7 @@ fn explain_jumps(
     radar: &RadarState,
     tracks: &TrackManager,
     jumps: &[Jump],
-) -> Option<(RigidTransform, usize)> {
+) -> Option<(PairFit, usize)> {
     let min_count = compute_min_jump_count(radar);
     if jumps.len() < min_count {
         return None;
@@ -151,7 +163,7 @@ fn explain_jumps(
         && transform.measure_shift_m(position_m) < MAX_OFFSET_M
         && count_unmoved_tracks(radar, tracks, jumps, &transform)
             <= (inliers.len() / JUMPS_PER_UNMOVED_TRACK).max(1);
-    is_fault.then_some((transform, inliers.len()))
+    is_fault.then(|| (PairFit::from_pairs(&inliers), inliers.len()))
 }
 
 /// Returns how many single-sensor tracks `radar` has observed after the first of `jumps` without a

@@ -174,3 +174,24 @@ fn a_position_error_near_a_compact_group_rotates_no_healthy_radar() {
 fn noise_does_not_turn_a_position_error_into_a_rotation() {
     assert_no_rotation_for_position_error(8..100);
 }
+
+#[test]
+fn an_estimated_position_error_stays_with_its_radar_when_only_one_witness_remains() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.radars[0].true_bias.position_m = [260.0, 0.0];
+    run_without_correction(&mut sector, 30);
+    hide_targets(&mut sector, 2..3, 0..30);
+    run_without_correction(&mut sector, 60);
+    let shift_m = sector.radars[1].bias.mean.position_m[0].abs();
+    assert!(shift_m < 40.0, "the healthy radar is moved by {shift_m} m");
+}
+
+#[test]
+fn a_step_of_the_stated_position_that_moves_no_track_gives_no_correction() {
+    let mut sector = Sector::new(1, 2, create_ships(1, 30));
+    sector.run_cycles(20);
+    sector.radars[0].filter = Box::new(|list| list.sensor_position.lon_deg += 0.004);
+    let picture = run_without_correction(&mut sector, 80);
+    sector.get_pure_ids(&picture);
+    assert_eq!(list_alarms(&sector), [false, false]);
+}

@@ -54,6 +54,16 @@ fn draw_error(rng: &mut Pcg64) -> Bias {
     Bias { heading_deg, position_m, clock_s: 0.0 }
 }
 
+/// Returns an error that leaves many tracks within their gates.
+fn draw_moderate_error(rng: &mut Pcg64) -> Bias {
+    let (sin, cos) = rng.random_range(0.0..std::f32::consts::TAU).sin_cos();
+    let offset_m = rng.random_range(250.0..900.0);
+    match rng.random() {
+        true => Bias { heading_deg: rng.random_range(3.0..6.0), ..Bias::default() },
+        false => Bias { position_m: [offset_m * cos, offset_m * sin], ..Bias::default() },
+    }
+}
+
 fn run_layout(mut sector: Sector) -> Outcome {
     for _ in 0..40 {
         sector.run_cycle();
@@ -69,7 +79,8 @@ fn run_layout(mut sector: Sector) -> Outcome {
         let (Bias { heading_deg, position_m, .. }, target) = (radar.bias.mean, sector.targets[0]);
         let turn_rad = f64::from(heading_deg).to_radians();
         let [x, y] = [0, 1].map(|i| turn_rad * (target.position_m[i] - radar.position_m[i]));
-        (f64::from(position_m[0]) + y).hypot(f64::from(position_m[1]) - x) > 100.0
+        radar.true_bias == Bias::default()
+            && (f64::from(position_m[0]) + y).hypot(f64::from(position_m[1]) - x) > 100.0
     };
     match status.misalignment {
         _ if sector.radars[1..].iter().any(is_displaced) => Outcome::HealthyRadarDisplaced,
@@ -80,9 +91,13 @@ fn run_layout(mut sector: Sector) -> Outcome {
     }
 }
 
-/// Returns the share of the layouts in which the first radar is corrected accurately.
+/// Returns the share of the layouts that have the outcome `expected`.
 #[expect(clippy::disallowed_methods, reason = "the variable only sets the size of a test")]
-fn run_sweep(seed_count: u64, create_sector: impl Fn(u64, &mut Pcg64) -> Sector + Sync) -> f64 {
+fn run_sweep(
+    seed_count: u64,
+    expected: Outcome,
+    create_sector: impl Fn(u64, &mut Pcg64) -> Sector + Sync,
+) -> f64 {
     let seed_count =
         std::env::var("ALIGNMENT_SEED_COUNT").map_or(seed_count, |s| s.parse().unwrap());
     let run_seed = |seed| run_layout(create_sector(seed, &mut Pcg64::seed_from_u64(!seed)));
@@ -92,12 +107,12 @@ fn run_sweep(seed_count: u64, create_sector: impl Fn(u64, &mut Pcg64) -> Sector 
     let counts: BTreeMap<_, _> = seeds.iter().map(|(key, seeds)| (key, seeds.len())).collect();
     println!("{counts:?}");
     assert_eq!(seeds.get(&Outcome::HealthyRadarCorrected), None, "seeds with a false correction");
-    seeds.get(&Outcome::Corrected).map_or(0, Vec::len) as f64 / seed_count as f64
+    seeds.get(&expected).map_or(0, Vec::len) as f64 / seed_count as f64
 }
 
 #[test]
 fn distinct_loose_grids_give_no_correction() {
-    run_sweep(6, |seed, rng| {
+    run_sweep(6, Outcome::AlarmOnly, |seed, rng| {
         let (row_count, jitter_m) = (rng.random_range(3..28), rng.random_range(20.0..350.0));
         let centres_m = [-12e3, 12e3].map(|east_m| [east_m, rng.random_range(-5e3..5e3)]);
         create_disjoint_sector(
@@ -110,7 +125,7 @@ fn distinct_loose_grids_give_no_correction() {
 /// A rotation of 180° about the first radar maps its grid onto the other, except for the jitter.
 #[test]
 fn loose_grids_on_opposite_sides_of_a_radar_give_no_correction() {
-    run_sweep(6, |seed, rng| {
+    run_sweep(6, Outcome::AlarmOnly, |seed, rng| {
         let (row_count, jitter_m) = (rng.random_range(2..16), rng.random_range(20.0..350.0));
         let centres_m = [-7e3, 7e3].map(|east_m| [east_m, 6e3 + rng.random_range(-200.0..200.0)]);
         create_disjoint_sector(
@@ -122,7 +137,7 @@ fn loose_grids_on_opposite_sides_of_a_radar_give_no_correction() {
 
 #[test]
 fn small_grids_at_equal_ranges_give_no_correction() {
-    run_sweep(20, |seed, rng| {
+    run_sweep(20, Outcome::AlarmOnly, |seed, rng| {
         let (row_count, jitter_m) = (rng.random_range(2..6), rng.random_range(1.0..300.0));
         let east_m = rng.random_range(2e3..6e3);
         let centres_m = [[-east_m, -12e3], [east_m, -12e3]];
@@ -135,7 +150,7 @@ fn small_grids_at_equal_ranges_give_no_correction() {
 
 #[test]
 fn distinct_random_groups_give_no_correction() {
-    run_sweep(6, |seed, rng| {
+    run_sweep(6, Outcome::AlarmOnly, |seed, rng| {
         let count = (4.0 * 50_f64.powf(rng.random())) as usize;
         let half_width_m = rng.random_range(500.0..8e3);
         let groups = [-9e3, 9e3].map(|x| create_group(rng.random(), count, x, half_width_m));
@@ -145,7 +160,7 @@ fn distinct_random_groups_give_no_correction() {
 
 #[test]
 fn a_random_error_is_corrected_in_random_traffic() {
-    let corrected_share = run_sweep(10, |seed, rng| {
+    let corrected_share = run_sweep(10, Outcome::Corrected, |seed, rng| {
         let count = (4.0 * 75_f64.powf(rng.random())) as usize;
         let ships = create_group(seed, count, 0.0, rng.random_range(2e3..10e3));
         let mut sector = Sector::new(seed, 3, ships);
@@ -157,7 +172,7 @@ fn a_random_error_is_corrected_in_random_traffic() {
 
 #[test]
 fn a_random_error_is_corrected_on_a_shared_loose_grid() {
-    let corrected_share = run_sweep(6, |seed, rng| {
+    let corrected_share = run_sweep(6, Outcome::Corrected, |seed, rng| {
         let (row_count, jitter_m) = (rng.random_range(3..20), rng.random_range(100.0..350.0));
         let mut sector =
             Sector::new(seed, 3, create_loose_grid(rng, row_count, [0.0; 2], jitter_m));
@@ -177,7 +192,7 @@ fn create_compact_pair(seed: u64, rng: &mut Pcg64) -> Sector {
 
 #[test]
 fn a_random_position_error_of_one_of_two_radars_never_rotates_the_other() {
-    run_sweep(20, |seed, rng| {
+    run_sweep(20, Outcome::AlarmOnly, |seed, rng| {
         let mut sector = create_compact_pair(seed, rng);
         sector.radars[0].true_bias.position_m = [0.0, rng.random_range(800.0..2500.0)];
         sector
@@ -186,7 +201,7 @@ fn a_random_position_error_of_one_of_two_radars_never_rotates_the_other() {
 
 #[test]
 fn a_random_heading_error_of_one_of_two_radars_is_corrected() {
-    let corrected_share = run_sweep(20, |seed, rng| {
+    let corrected_share = run_sweep(20, Outcome::Corrected, |seed, rng| {
         let mut sector = create_compact_pair(seed, rng);
         sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
         sector
@@ -195,12 +210,67 @@ fn a_random_heading_error_of_one_of_two_radars_is_corrected() {
 }
 
 #[test]
+fn a_moderate_error_is_corrected_in_random_traffic() {
+    let corrected_share = run_sweep(20, Outcome::Corrected, |seed, rng| {
+        let ships = create_group(seed, rng.random_range(5..40), 0.0, rng.random_range(1e3..10e3));
+        let mut sector = Sector::new(seed, rng.random_range(3..6), ships);
+        sector.radars[0].true_bias = draw_moderate_error(rng);
+        sector
+    });
+    assert!(corrected_share >= 0.5, "corrected_share={corrected_share}");
+}
+
+#[test]
+fn a_sudden_moderate_error_of_one_of_two_radars_is_corrected() {
+    let corrected_share = run_sweep(20, Outcome::Corrected, |seed, rng| {
+        let ships = create_group(seed, rng.random_range(5..40), 0.0, rng.random_range(1e3..10e3));
+        let mut sector = Sector::new(seed, 2, ships);
+        sector.run_cycles(20);
+        sector.radars[0].true_bias = draw_moderate_error(rng);
+        sector
+    });
+    assert!(corrected_share >= 0.8, "corrected_share={corrected_share}");
+}
+
+/// Each radar has an error below the limits of a misalignment. With an odd seed, the stated
+/// position of the first then has a step that moves no track.
+#[test]
+fn ordinary_biases_of_all_radars_raise_no_alarm() {
+    let share = run_sweep(20, Outcome::NoAlarm, |seed, rng| {
+        let ships = create_group(seed, rng.random_range(5..40), 0.0, rng.random_range(500.0..10e3));
+        let mut sector = Sector::new(seed, rng.random_range(2..5), ships);
+        for radar in &mut sector.radars {
+            radar.true_bias.heading_deg = rng.random_range(-2.0..2.0);
+            radar.true_bias.position_m = [(); 2].map(|()| rng.random_range(-50.0..50.0));
+        }
+        if seed % 2 == 1 {
+            sector.run_cycles(30);
+            sector.radars[0].filter = Box::new(|list| list.sensor_position.lon_deg += 0.002);
+        }
+        sector
+    });
+    assert!(share == 1.0, "share without an alarm: {share}");
+}
+
+#[test]
 fn a_small_heading_error_over_a_compact_group_moves_no_healthy_radar() {
-    run_sweep(20, |seed, rng| {
+    run_sweep(20, Outcome::AlarmOnly, |seed, rng| {
         let ships = create_group(seed, 6, 5e3, rng.random_range(300.0..600.0));
         let mut sector = Sector::new(seed, rng.random_range(2..4), ships);
         sector.radars[0].position_m = [-8e3, 0.0];
         sector.radars[0].true_bias.heading_deg = 3.0;
         sector
     });
+}
+
+/// Sources that the error has moved onto other targets calibrate both radars.
+#[test]
+#[should_panic(expected = "displaced_share")]
+fn chance_bindings_displace_no_healthy_radar() {
+    let displaced_share = run_sweep(20, Outcome::HealthyRadarDisplaced, |seed, rng| {
+        let mut sector = create_compact_pair(seed, rng);
+        sector.radars[0].true_bias.position_m = [0.0, 900.0];
+        sector
+    });
+    assert!(displaced_share == 0.0, "displaced_share={displaced_share}");
 }
