@@ -18,3 +18,4 @@ The last three are open, and no fix was tried. Each is the cost of accepting a s
 - **Rotation.** It is attributed only if the matches are 50 times likelier with it than with a translation. That alone failed: searches repeat, and noise once reached a log-likelihood ratio of 9.4. So a search must also outweigh the earlier ones that favoured a translation. Over 100 seeds of 120 cycles, the healthy radar is rotated in 2 (before: 77), which `noise_does_not_turn_a_position_error` shows. A heading error of 10° with 5 compact ships is corrected in 79, as before. Cost: a rotation that the shape of the group does not show stays uncorrected, with an alarm for both radars.
 - **Long outage.** A track that expires leaves its state as an earlier track.
 - **Repaired position.** A removal clears `gross_bias` with the estimate. That alone failed: `record_boot` dropped `gross_bias`, so a repair in the first request of a boot went unnoticed. It now stays while the solver has an estimate. A radar also ignores an estimate in the reply that removes its correction.
+- **Rotation, again.** The first search could still decide alone. All searches now form one sequential test, which needs 14 nats. The healthy radar is rotated in 0 of the 100 seeds, and in 4 of 900 others (`repeated_noise_does_not_turn_a_position_error`).

@@ -17,8 +17,34 @@ An estimate over 2.5° or 200 m raises the alarm.
 
 **Cost.** Four more solutions while one radar's position stands out.
 
-**Still open.** Two radars alone share such an error, since nothing tells which has it. Tracks are off for the cycles that the
+**Still open.** Tracks are off for the cycles that the
 solver needs, and for longer if few targets are shared.
 With 7 radars and 400 m, every promise holds in 1 of 8 simulated runs
 from the start and in 3 of 8 after a sudden fault, against 1 and 2 before. The expected failure is
 `a_small_sudden_misalignment_displaces_no_shared_track`.
+
+## Two radars
+
+**Found by** the random sweep in `crates/fusion/tests/alignment/sweep.rs`, with sudden errors of 3° to 6° or 250 to 900 m.
+
+**Cause.** The solver split the error, since only a position could be a fault, and only with a third radar. The faulty radar also
+displaced the shared tracks, so the sources of the healthy one jumped, and were corrected.
+
+**Fix.** A heading can be the fault too, and the lead of one fault over another adds up over solutions. If two remain, neither radar is moved, and both
+have the alarm. A known fault keeps its wide prior. A step of the stated position that the radar's earlier speed does not explain gives it that prior
+at once, anchors the fit of its jumps, and keeps the jumps of its neighbours from counting as faults.
+
+| 200 layouts each | before | after |
+|---|---|---|
+| sudden error: corrected | 110 | 187 |
+| sudden error: healthy radar displaced by over 100 m, or given a correction | 69, 8 | 5, 0 |
+| 3 to 5 radars, error from the start: corrected | 197 | 198 |
+
+**What failed.** Moving neither radar, by itself, raised the false corrections from 8 to 13: the tracks stayed displaced for longer. At a gain of 25, it also
+gave 1 of 200 networks with ordinary biases an alarm, so it needs 50 (0 of 1,000). Below that gain, two radars still share an error that one has from its start.
+
+**Cost.** Eight more solutions instead of four while one radar's bias stands out.
+
+**Still open.** In 8 of 1,000 layouts the healthy radar gets a correction (`gives_the_other_radar_no_correction`). The likely cause is that a jump is
+measured against a track that already holds the fault. Sources that are bound by chance calibrate both radars (`chance_bindings_displace_no_healthy_radar`),
+and can hide the error (`over_a_compact_group_raises_an_alarm`). The search lacks their own positions.

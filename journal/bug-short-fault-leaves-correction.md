@@ -12,5 +12,7 @@
 
 **Still open.** After a period without tracks, a jump could be the repair of a fault that began unnoticed, so it is not corrected:
 `a_sudden_fault_is_corrected_after_a_period_without_tracks`.
-If a fault changes during a restart, its repair is taken for another fault:
+
+**A fault that changed during a restart** had its repair taken for another fault, since the tracks from before the restart were dropped after 30 cycles.
+They now stay for 600, in which the test for a repair runs at each close. Repairs after 40 to 440 cycles were found. A later one is still taken for a fault. The test is
 `a_correction_goes_after_the_repair_of_a_fault_that_changed_during_a_restart`.

@@ -195,3 +195,10 @@ fn a_step_of_the_stated_position_that_moves_no_track_gives_no_correction() {
     sector.get_pure_ids(&picture);
     assert_eq!(list_alarms(&sector), [false, false]);
 }
+
+/// This is one of 4 such seeds in 1,000.
+#[test]
+#[should_panic(expected = "false correction")]
+fn repeated_noise_does_not_turn_a_position_error_into_a_rotation() {
+    assert_no_rotation_for_position_error(168..169);
+}

@@ -171,3 +171,15 @@ fn a_repair_removes_the_alarm_of_an_error_that_the_solver_still_estimates() {
         assert_accurate_tracks(&mut sector, false);
     }
 }
+
+/// No track from before the restart is left, so the repair is taken for another fault.
+#[test]
+#[should_panic(expected = "mean_error_m")]
+fn a_correction_goes_after_the_late_repair_of_a_changed_fault() {
+    let mut sector = create_corrected_sector(HEADING_ERROR);
+    sector.radars[0].true_bias = BOTH_ERRORS;
+    restart_first_radar(&mut sector);
+    sector.run_cycles(700);
+    sector.radars[0].true_bias = Bias::default();
+    assert_accurate_tracks(&mut sector, false);
+}
