@@ -16,5 +16,17 @@ make a change fail whenever that replica hangs.
 `a_change_id_reaches_the_node_unless_it_is_malformed`, and "the copies of a change share an ID" in the console.
 
 **Cost and limits.** A new optional header and a new kind of edit between replicas; saved pictures keep their format.
-A console whose picture is over 20 cycles old can get 504. Saving again after "Not confirmed" is a new change, and the
-unconfirmed one may still take effect later, once.
+A console whose picture is over 20 cycles old can get 504.
+
+## An unconfirmed change overwrote the next one
+
+A note went from A to B without confirmation, and the officer then saved A. The late request still met its condition,
+and real replicas ended with B.
+
+Before its next change of a mark, the console sends an empty change under the nonce of each unconfirmed change of a
+mark, and likewise for zones. A nonce has one outcome, so the late request has no effect: real replicas end with A.
+Repeating the change itself would apply what the officer has abandoned. The test is "an unconfirmed change is
+cancelled before the next change of a mark".
+
+**Cost and limits.** One more request, without whose answer the next change is not sent. A reload of the page forgets
+the nonces.

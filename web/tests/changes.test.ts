@@ -233,3 +233,30 @@ void test("the copies of a change share an ID, and the next change has another",
   assert.deepEqual([second, third], [first, first]);
   assert.notEqual(next.split("-")[1], first.split("-")[1]);
 });
+
+void test("an unconfirmed change is cancelled before the next change of a mark", async (t) => {
+  const { page, network } = await openMarkForm(t);
+  const saveNote = async (note: string) => {
+    await page.getByLabel("Note").fill(note);
+    await pressButton(page, "Save");
+  };
+  const answerRequest = async (status: number) => {
+    const { target, body, answer } = await network.waitForChange();
+    const nonce = network.changeIds.at(-1)?.split("-")[1];
+    answer(status);
+    return { target, body, nonce };
+  };
+  await saveNote("armed");
+  const { nonce } = await answerRequest(504);
+  await page.getByText("Not confirmed").waitFor();
+  const cancellation = { target: "POST /v1/acknowledgements", body: { alarms: [] }, nonce };
+  await saveNote("");
+  assert.deepEqual(await answerRequest(504), cancellation);
+  await page.getByText("Not saved. An earlier change").waitFor();
+  await saveNote("");
+  assert.deepEqual(await answerRequest(200), cancellation);
+  const change = await answerRequest(200);
+  assert.deepEqual(change.body, { note: "", expected: { note: "" } });
+  assert.notEqual(change.nonce, nonce);
+  await page.locator("form.editor").waitFor({ state: "detached" });
+});

@@ -14,6 +14,7 @@ const TOKEN_NAME = "write_token";
 /** A change takes up to a cycle, and a replica gives up after 8 s. */
 const HEDGE_DELAY_MS = 2500;
 const TIMEOUT_MS = 12_000;
+const ACKNOWLEDGEMENT_PATH = "/v1/acknowledgements";
 const MAX_ACKNOWLEDGEMENT_COUNT = 1000;
 /** Every replica would give the same answer. */
 const FINAL_STATUSES = [200, 400, 409, 413];
@@ -145,16 +146,51 @@ export function buildAcknowledgement(alarms: Alarm[]): Change {
 async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   for (let start = 0; start < alarms.length; start += MAX_ACKNOWLEDGEMENT_COUNT) {
     const ids = alarms.slice(start, start + MAX_ACKNOWLEDGEMENT_COUNT).map(({ id }) => id);
-    const result = await sendChange("POST", "/v1/acknowledgements", { alarms: ids });
+    const result = await sendChange("POST", ACKNOWLEDGEMENT_PATH, { alarms: ids });
     if (result.error) return result;
   }
   return {};
 }
 
+/** By nonce, the collection ("marks" or "zones") of each change that may still take effect. */
+const unconfirmedChanges = new Map<bigint, string>();
+
 async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
-  const token = sessionStorage.getItem(TOKEN_NAME) ?? "";
+  // A merge moves a mark to another path, so the order holds for the whole collection.
+  const collection = path.split("/")[2];
+  const failure = await cancelUnconfirmedChanges(collection);
+  if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
+  const answer = await sendRequest(nonce, method, path, body);
+  if (answer.status === 200) return {};
+  if (answer.status < 500 || answer.status === 503)
+    return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
+  if (path !== ACKNOWLEDGEMENT_PATH) unconfirmedChanges.set(nonce, collection);
+  return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
+}
+
+/**
+ * Sends an empty change under the nonce of each unconfirmed change of `collection`. A nonce has one
+ * outcome, so afterwards that change has taken effect or never will. Returns the failure, if any.
+ */
+async function cancelUnconfirmedChanges(collection: string): Promise<ChangeResult | undefined> {
+  for (const [nonce] of [...unconfirmedChanges].filter(([, other]) => other === collection)) {
+    const answer = await sendRequest(nonce, "POST", ACKNOWLEDGEMENT_PATH, { alarms: [] });
+    if (!FINAL_STATUSES.includes(answer.status))
+      return { error: `Not saved. An earlier change is still unconfirmed. ${answer.message}.` };
+    unconfirmedChanges.delete(nonce);
+  }
+  return undefined;
+}
+
+async function sendRequest(
+  nonce: bigint,
+  method: string,
+  path: string,
+  body?: object,
+): Promise<Answer> {
+  const token = sessionStorage.getItem(TOKEN_NAME) ?? "";
   const headers = {
     authorization: `Bearer ${token}`,
     "content-type": "application/json",
@@ -177,15 +213,11 @@ async function sendChange(method: string, path: string, body?: object): Promise<
   };
   const { urls } = state.getReplicas();
   const answer = await requestAny(urls, TIMEOUT_MS, request, HEDGE_DELAY_MS).catch(selectRefusal);
-  if (answer.status === 200) return {};
-  if (answer.status >= 500 && answer.status !== 503)
-    return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
-  if (answer.status !== 401)
-    return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
+  if (answer.status !== 401) return answer;
   const newToken = await askForToken(token !== "");
-  if (newToken === undefined) return { error: "Not saved. A change needs the write token." };
+  if (newToken === undefined) return new Answer(401, "a change needs the write token");
   sessionStorage.setItem(TOKEN_NAME, newToken);
-  return sendChange(method, path, body);
+  return sendRequest(nonce, method, path, body);
 }
 
 function selectRefusal({ errors }: AggregateError): Answer {
