@@ -8,7 +8,14 @@ without their marks. A restart of the node did the same to each CAT062 track tha
 **Cause.** Only an accepted update counted as a mention, and only an observation could start a track.
 
 **Fix.** A rejected update keeps its track coasting. A coasting record starts a coasting track. If it has no age,
-the smallest age of a coasting track is assumed, since the record holds nothing better.
+it gets the largest that CAT062 can state, 63.75 s.
+
+**Wrong at first.** The smallest age of a coasting track was assumed. The independent time test found that a restart
+then took `observation_age_s` from 25 to 6, and `accuracy_m` from 1,240 to 137. They now go to 67 and 6,383, against
+29 and 1,699 without a restart. The test is `a_restart_does_not_refresh_a_coasting_track_without_an_age`.
+
+**Open.** After a longer coast the age still falls, from 82 to 67 on real processes: `has_coasted_for_minutes`.
+The node has no upper bound. Only the root knows the true age, and a report cannot tell it that an age is unknown.
 
 **Tests.** `targets_that_are_rejected_for_a_missing_own_position_coast`,
 `a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts`,

@@ -11,7 +11,10 @@ The independent test of the last changes found them on real processes.
 | A helicopter that follows a boat at over 15 m/s hides it on a shared feed | `is_same_aircraft` takes the boat for the helicopter without its altitude | `follows_a_fast_boat` |
 | A track with only an SSR age stays stale once its transponder is silent | A saturated age outweighs CST = 0 | `after_its_secondary_age_saturates` |
 
-The last three are open, and no fix was tried. Each is the cost of accepting a similar, valid input. Possible evidence to tell them apart: earlier motion of the sender, an explicit SFC flag, and CST = 0.
+Two are open, since each has the same input as a valid case:
+
+- **Delayed from the start.** Fixes that are 60 s late, and current fixes on a node and a radar whose clocks are 60 s fast, give the same sentences at the same readings of the node's clock. Refusing them [hid every target](bug-fast-clock-refuses-own-position.md) of the second installation.
+- **Saturated SSR age.** A straight flight on primary plots gives the same records as the prediction of a tracker that never sets CST. Stale hides no target, and shows no prediction as fresh. The PSR and SSR flags of I062/080 could decide it for a tracker that sends them; that was not tried.
 
 ## Fixes
 
@@ -19,3 +22,5 @@ The last three are open, and no fix was tried. Each is the cost of accepting a s
 - **Long outage.** A track that expires leaves its state as an earlier track.
 - **Repaired position.** A removal clears `gross_bias` with the estimate. That alone failed: `record_boot` dropped `gross_bias`, so a repair in the first request of a boot went unnoticed. It now stays while the solver has an estimate. A radar also ignores an estimate in the reply that removes its correction.
 - **Rotation, again.** The first search could still decide alone. All searches now form one sequential test, which needs 14 nats. The healthy radar is rotated in 0 of the 100 seeds, and in 4 of 900 others (`repeated_noise_does_not_turn_a_position_error`).
+- **Manual position.** It is ignored while the last measured speed, or its own, exceeds 1 m/s. Cost: a vessel that then stops has `no_own_position` until a log or a receiver measures that, or the node restarts. A node that starts on a manual position without a speed takes it for a fixed site.
+- **Fast boat.** A pair of an air and a surface track [forms only above 40 m/s](bug-shared-feed-doubles-helicopter.md) again.

@@ -14,3 +14,7 @@ arrived last. Each new socket therefore also begins with a change of STTN, and T
 `crates/runtime/src/sender.rs`.
 
 **Cost.** A display starts its trails again after a reconnect.
+
+**A restart of `publish`** reset only the SIC of its first picture, so tracks under the other one stayed. A new process
+cannot know what the display holds, so every reset covers both SICs, the unused one as "not connected". The test is
+`a_new_process_resets_both_sources`.

@@ -107,6 +107,7 @@ fn sttn_changes_before_the_first_record_and_never_again() {
     let datagrams = [encoder.encode_picture(&picture), encoder.encode_picture(&picture)].concat();
     let describe = |record| match record {
         Record::Track(_) => Some("track"),
+        Record::Service(status) if status.source.sic == 2 => None,
         Record::Service(status) => status.renumbering_bit.map(|bit| if bit { "1" } else { "0" }),
     };
     let sequence: Vec<_> = decode_records(&datagrams).filter_map(describe).collect();
@@ -186,17 +187,22 @@ fn a_display_that_may_have_missed_a_batch_is_reset_and_keeps_the_numbers() {
     let picture = build_picture(Scope::Global, [20]);
     encoder.encode_picture(&picture);
     encoder.reset_display();
-    assert_eq!(encoder.encode_picture(&picture)[..2], first_batch[..2], "both values of STTN");
+    assert_eq!(encoder.encode_picture(&picture)[..4], first_batch[..4], "both values of STTN");
     encoder.reset_display();
     assert_eq!(describe_batch(&mut encoder, &picture), ["1/2+"]);
     assert_eq!(describe_batch(&mut encoder, &picture), ["1/2"]);
 }
 
 #[test]
-#[should_panic(expected = "the source of partial pictures is not reset")]
 fn a_new_process_resets_both_sources() {
-    let datagrams = create_encoder().encode_picture(&build_picture(Scope::Global, [10]));
-    let is_reset = decode_records(&datagrams)
-        .any(|record| matches!(record, Record::Service(status) if status.source.sic == 2));
-    assert!(is_reset, "the source of partial pictures is not reset");
+    for (scope, other_sic) in [(Scope::Global, 2), (PARTIAL, 1)] {
+        let (mut encoder, picture) = (create_encoder(), build_picture(scope, [10]));
+        let datagrams =
+            [encoder.encode_picture(&picture), encoder.encode_picture(&picture)].concat();
+        let get_bit = |record| match record {
+            Record::Service(status) if status.source.sic == other_sic => status.renumbering_bit,
+            _ => None,
+        };
+        assert_eq!(Vec::from_iter(decode_records(&datagrams).filter_map(get_bit)), [false, true]);
+    }
 }

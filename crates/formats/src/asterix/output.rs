@@ -35,8 +35,6 @@ pub struct PictureEncoder {
     free_numbers: VecDeque<u16>,
     /// What the display holds is not known.
     needs_reset: bool,
-    /// The display may hold tracks of both sources.
-    has_changed_source: bool,
 }
 
 impl PictureEncoder {
@@ -50,7 +48,6 @@ impl PictureEncoder {
             sent_tracks: BTreeMap::new(),
             free_numbers: (1..=u16::MAX).collect(),
             needs_reset: true,
-            has_changed_source: false,
         }
     }
 
@@ -65,7 +62,6 @@ impl PictureEncoder {
         let source = if is_global { self.global_source } else { self.partial_source };
         let previous_source = std::mem::replace(&mut self.current_source, source);
         let needs_reset = std::mem::take(&mut self.needs_reset);
-        self.has_changed_source |= self.previous.is_some() && source != previous_source;
         let mut records = Vec::with_capacity(picture.tracks.len());
         let mut released_numbers = Vec::new();
         self.sent_tracks.retain(|&id, SentTrack { last_record: record, .. }| {
@@ -96,8 +92,7 @@ impl PictureEncoder {
         // not known, so both are sent before the first record.
         if needs_reset {
             let other_source = if is_global { self.partial_source } else { self.global_source };
-            let other = self.has_changed_source.then_some((other_source, STATUS_NOT_CONNECTED));
-            for (source, status) in other.into_iter().chain([(source, status)]) {
+            for (source, status) in [(other_source, STATUS_NOT_CONNECTED), (source, status)] {
                 let statuses = [status, status | STATUS_RENUMBERING];
                 datagrams
                     .extend(statuses.map(|s| encode_service(source, picture.time, &[Some(s)])));

@@ -49,6 +49,8 @@ pub struct Target {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Navigation {
     pub position: Option<GeoPoint>,
+    /// `position` and `velocity_mps` were entered by an operator.
+    pub is_manual: bool,
     /// The time of the fix, in seconds since UTC midnight.
     pub time_of_day_s: Option<f64>,
     /// East and north, over ground.
@@ -173,6 +175,14 @@ fn parse_navigation(formatter: &str, fields: &Fields<'_>) -> Result<Option<Navig
         }
         _ => return Ok(None),
     }
+    navigation.is_manual = match formatter {
+        "RMC" => fields.get_text(12) == "M",
+        "GGA" => fields.get_text(6) == "7",
+        "GNS" => fields.get_text(6).chars().all(|mode| matches!(mode, 'M' | 'N' | 'S')),
+        "GLL" => fields.get_text(7) == "M",
+        "VTG" => fields.get_text(9) == "M",
+        _ => false,
+    };
     Ok(Some(navigation))
 }
 

@@ -129,7 +129,8 @@ impl Sensor {
     /// Lists a track that already coasts when it is first heard, as after a restart of the node.
     fn add_coasting_track(&mut self, now: UnixTime, key: SenderTrack, record: &SystemTrack) {
         let min_age_s = self.build_profile().compute_coasting_age_s() + MAX_LEAD_S;
-        let observation_age_s = Some(record.observation_age_s.unwrap_or(0.0).max(min_age_s));
+        // An absent age is as unknown as a saturated one.
+        let observation_age_s = Some(record.observation_age_s.unwrap_or(MAX_AGE_S).max(min_age_s));
         let record = SystemTrack { observation_age_s, ..record.clone() };
         if let Ok(track) = self.convert_record(now, &record) {
             self.tracks.update_track(now, key, None, track);

@@ -18,8 +18,6 @@ const MAX_ROW_NEIGHBOUR_COUNT: usize = 48;
 const MAX_NEIGHBOUR_COUNT: usize = 6 * MAX_ROW_NEIGHBOUR_COUNT;
 const MAX_SEARCH_RADIUS_M: f64 = 16_000.0;
 const ROW_HEIGHT_M: f64 = 500.0;
-/// Few ships are faster than this, about 30 kn.
-const USUAL_MAX_SHIP_SPEED_MPS: f64 = 15.0;
 /// Allows for the slant range of a sender without altitudes.
 const SLANT_MARGIN_M: f64 = 50.0;
 
@@ -137,9 +135,7 @@ pub fn mark_duplicates(mut candidates: Vec<Candidate<'_>>) {
 fn is_same_aircraft(first: &LocalTrack, second: &LocalTrack, was_matched: bool) -> bool {
     let speed_mps = compute_speed_mps(if first.domain == Domain::Surface { first } else { second });
     speed_mps > MAX_SHIP_SPEED_MPS
-        || ((was_matched || speed_mps > USUAL_MAX_SHIP_SPEED_MPS)
-            && measure_normalized_distance(first, second)
-                <= if was_matched { HYSTERESIS } else { 1.0 })
+        || (was_matched && measure_normalized_distance(first, second) <= HYSTERESIS)
 }
 
 /// Returns the distance in units of an elliptical gate, which is narrower in range than `GATE`.

@@ -14,6 +14,8 @@ const HEADING_TOLERANCE_DEG: f64 = 4.0;
 /// A faster change of heading or of position is a step, and is not extrapolated.
 const MAX_TURN_RATE_DEG_S: f64 = 25.0;
 const MAX_SPEED_MPS: f64 = 150.0;
+/// Exceeds the speed noise of a receiver at rest.
+const MAX_STATIONARY_SPEED_MPS: f64 = 1.0;
 const MAX_HEADING_EXTRAPOLATION_S: f64 = 2.5;
 
 pub struct OwnShip {
@@ -25,6 +27,8 @@ pub struct OwnShip {
     /// Unwrapped, so that successive values differ by at most 180.
     headings_deg: History<1>,
     variation_deg: Option<f64>,
+    /// The speed at the last measured position or velocity exceeded `MAX_STATIONARY_SPEED_MPS`.
+    is_moving: bool,
 }
 
 impl OwnShip {
@@ -36,16 +40,27 @@ impl OwnShip {
             velocities_mps: History::new(VELOCITY_TOLERANCE_MPS),
             headings_deg: History::new(HEADING_TOLERANCE_DEG),
             variation_deg: None,
+            is_moving: false,
         }
     }
 
     /// Adds the position and the velocity of `navigation`, which are valid at `time`.
+    /// A manual position does not follow the platform, so it is valid only at rest.
     pub fn add_fix(&mut self, origin: Origin<'_>, time: UnixTime, navigation: &Navigation) {
-        if let Some(position) = navigation.position {
+        let is_motion = |[east, north]: [f64; 2]| east.hypot(north) > MAX_STATIONARY_SPEED_MPS;
+        let is_outdated = navigation.is_manual
+            && (self.is_moving || navigation.velocity_mps.is_some_and(is_motion));
+        if let Some(position) = navigation.position.filter(|_| !is_outdated) {
             self.positions_m.add_value(origin, time, position.to_ecef().0);
         }
         if let Some(velocity_mps) = navigation.velocity_mps {
             self.velocities_mps.add_value(origin, time, velocity_mps);
+        }
+        if !navigation.is_manual
+            && (navigation.position.is_some() || navigation.velocity_mps.is_some())
+            && let Some(velocity_mps) = self.estimate_velocity_mps(time)
+        {
+            self.is_moving = is_motion(velocity_mps);
         }
     }
 
@@ -74,13 +89,20 @@ impl OwnShip {
         self.fixed_position.or_else(|| {
             let (fix_m, offset_s) = self.positions_m.find_value(time)?;
             let plane = LocalPlane::new(Ecef(fix_m).to_geo_point());
-            let velocity_mps = self.find_velocity_mps(time).or_else(|| {
-                let rate_mps = self.positions_m.compute_rate()?;
-                let [east, north] = plane.project(Ecef([0, 1, 2].map(|i| fix_m[i] + rate_mps[i])));
-                (east.hypot(north) <= MAX_SPEED_MPS).then_some([east, north])
-            });
+            let velocity_mps = self.estimate_velocity_mps(time);
             let offset_m = velocity_mps.unwrap_or_default().map(|speed| speed * offset_s);
             Some(plane.unproject(offset_m).to_geo_point())
+        })
+    }
+
+    /// Returns the stated velocity at `time`, or else the rate of change of the position.
+    fn estimate_velocity_mps(&self, time: UnixTime) -> Option<[f64; 2]> {
+        self.find_velocity_mps(time).or_else(|| {
+            let (fix_m, _) = self.positions_m.find_value(time)?;
+            let plane = LocalPlane::new(Ecef(fix_m).to_geo_point());
+            let rate_mps = self.positions_m.compute_rate()?;
+            let [east, north] = plane.project(Ecef([0, 1, 2].map(|i| fix_m[i] + rate_mps[i])));
+            (east.hypot(north) <= MAX_SPEED_MPS).then_some([east, north])
         })
     }
 

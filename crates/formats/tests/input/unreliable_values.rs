@@ -130,6 +130,24 @@ fn a_track_that_coasts_when_it_is_first_heard_is_listed_as_coasting() {
     assert!(list.time.seconds_since(list.tracks[0].time) > list.profile.compute_coasting_age_s());
 }
 
+fn check_age_after_restart(coasting_duration_s: f64) {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, coasting_duration_s, COASTING);
+    let time = list_tracks(&mut sensor, coasting_duration_s)[0].time;
+    assert!(time <= MIDNIGHT, "the track is younger than its last observation");
+}
+
+#[test]
+fn a_restart_does_not_refresh_a_coasting_track_without_an_age() {
+    [5.0, 25.0, 63.0].into_iter().for_each(check_age_after_restart);
+}
+
+#[test]
+#[should_panic(expected = "the track is younger")]
+fn a_restart_does_not_refresh_a_track_that_has_coasted_for_minutes() {
+    check_age_after_restart(120.0);
+}
+
 #[test]
 fn an_aircraft_is_not_the_duplicate_of_a_ship() {
     for (speed_mps, expected) in [(8, &[Domain::Surface, Domain::Air][..]), (90, &[Domain::Air])] {
@@ -303,15 +321,16 @@ fn count_tracks_of_pair(range_offset_m: i32, speeds_mps: &[i16]) -> Option<usize
 
 #[test]
 fn a_helicopter_that_one_sender_holds_without_an_altitude_is_listed_once() {
-    assert_eq!(count_tracks_of_pair(20, &[30]), Some(1));
-    assert_eq!(count_tracks_of_pair(20, &[30, 20, 10, 0]), Some(1));
+    assert_eq!(count_tracks_of_pair(20, &[45]), Some(1));
+    assert_eq!(count_tracks_of_pair(20, &[45, 30, 20, 10, 0]), Some(1));
     assert_eq!(count_tracks_of_pair(200, &[30]), Some(2));
 }
 
 #[test]
 #[should_panic(expected = "listed twice")]
 fn a_helicopter_that_has_always_been_as_slow_as_a_ship_is_listed_once() {
-    assert_ne!(count_tracks_of_pair(0, &[8; 5]), Some(2), "the helicopter is listed twice");
+    let track_counts = [8, 30].map(|speed_mps| count_tracks_of_pair(0, &[speed_mps; 5]));
+    assert_eq!(track_counts, [Some(1); 2], "the helicopter is listed twice");
 }
 
 #[test]
@@ -407,7 +426,6 @@ fn a_fix_that_is_delayed_from_the_start_is_not_current() {
 }
 
 #[test]
-#[should_panic(expected = "the manual position is current")]
 fn a_manual_position_of_a_moving_vessel_is_not_current() {
     let mut sensor = create_sensor(json!({}));
     for seconds in 0..30 {
@@ -421,7 +439,22 @@ fn a_manual_position_of_a_moving_vessel_is_not_current() {
 }
 
 #[test]
-#[should_panic(expected = "the boat is missing")]
+fn a_manual_position_without_a_speed_is_current_only_after_fixes_at_rest() {
+    for (latitude_step, expected) in [(0, None), (3, Some(FeedFault::NoOwnPosition))] {
+        let mut sensor = create_sensor(json!({}));
+        for seconds in 0..30 {
+            let (latitude, quality) =
+                (latitude_step * seconds.min(10), if seconds < 10 { 1 } else { 7 });
+            let fix = format!(
+                "GPGGA,0000{seconds:02},6300.{latitude:03},N,00430.0,W,{quality},9,1,5,M,41,M,,"
+            );
+            add_sentences(&mut sensor, f64::from(seconds), &[&fix, "RAHBT,1,A,0"]).unwrap();
+        }
+        assert_eq!(find_fault(&sensor, 29.0), expected);
+    }
+}
+
+#[test]
 fn a_helicopter_that_follows_a_fast_boat_does_not_hide_it() {
     assert_eq!(count_tracks_of_pair(20, &[14, 14, 10, 5, 5]), Some(2));
     assert_eq!(count_tracks_of_pair(20, &[18, 18, 10, 5, 5]), Some(2), "the boat is missing");
