@@ -227,15 +227,12 @@ impl NetworkClock {
     /// Makes up for a time in which the local clock stood still. `before` and `after` are the time
     /// of a peer without and with the frame that shows the standstill.
     ///
-    /// The clock of the peer may have gained instead. Unless it is the time source of this node, the
-    /// wall clock must show the standstill too.
-    pub fn skip_standstill(&mut self, before: PeerTime, after: PeerTime, is_source: bool) {
+    /// The clock of the peer may have gained instead. So the offset passes `max_offset` only as far
+    /// as the wall clock shows the standstill too.
+    pub fn skip_standstill(&mut self, before: PeerTime, after: PeerTime, max_offset: Micros) {
         if self.has_cycles_of(before) && (after.is_confirmed || !self.is_confirmed) {
-            let limit = if is_source {
-                NEVER
-            } else {
-                self.wall_offset.saturating_sub(self.get_unix_offset())
-            };
+            let wall_lead = self.wall_offset.saturating_sub(self.get_unix_offset());
+            let limit = wall_lead.max(max_offset.saturating_sub(self.offset));
             let duration =
                 (after.bounds.lower - self.offset.max(before.bounds.lower)).min(limit).max(0);
             self.offset += duration;

@@ -40,6 +40,8 @@ const GOOD_SHARE: f32 = 0.6;
 /// A beacon can leave this much later than one interval after the last.
 const MAX_BEACON_SHIFT: Micros = 150 * MILLISECOND;
 const MAX_RETIRED_SESSIONS: usize = 4;
+/// A clock that is being slewed gains less than one part in this many.
+const SLEW_DIVISOR: Micros = 8;
 
 /// A frame that this node can echo.
 #[derive(Clone, Copy)]
@@ -95,6 +97,8 @@ pub struct Peer {
     pub heard_at: Micros,
     /// The send time of the newest frame that the peer is known to have received.
     pub reached_at: Micros,
+    /// When the peer's clock last jumped ahead of the local clock without a loss of contact.
+    pub clock_jumped_at: Micros,
 
     /// When this node last sent the peer a unicast hello.
     pub greeted_at: Micros,
@@ -142,6 +146,7 @@ impl Default for Peer {
             needs_echo: false,
             heard_at: LONG_AGO,
             reached_at: LONG_AGO,
+            clock_jumped_at: LONG_AGO,
 
             greeted_at: LONG_AGO,
             inbound: ReceptionEstimate::default(),
@@ -199,6 +204,19 @@ impl Peer {
         self.time_offset = None;
         self.link.clear_acks();
         has_returned
+    }
+
+    /// Records that the peer's clock has gained `gain` on the local clock since `last_receipt`. That
+    /// is no jump if a slew, or a miscounted suspend of the peer, fits into that interval.
+    pub fn record_clock_gain(&mut self, now: Micros, gain: Micros) {
+        let interval = now - self.last_receipt.map_or(LONG_AGO, |last| last.received_at);
+        if gain > (interval - BEACON_INTERVAL).max(interval / SLEW_DIVISOR) {
+            self.clock_jumped_at = now;
+        }
+    }
+
+    pub fn has_recent_clock_jump(&self, now: Micros) -> bool {
+        now - self.clock_jumped_at < 2 * BEACON_INTERVAL
     }
 
     /// Discounts the broadcasts so far, as far as the length of the link has changed.

@@ -8,7 +8,7 @@ use trackmesh_sim::{
     search::{check_scenario, list_broken_promises},
     simulate,
 };
-use trackmesh_types::{Picture, Scope, TrackId};
+use trackmesh_types::{NodeId, Picture, Scope, TrackId};
 use trackmesh_verify::{
     VerifyOptions,
     recording::{Entry, PictureStore, read_records},
@@ -63,6 +63,16 @@ fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
 }
 
 fn run_network_except(root_count: usize, faults: &str, ignored_kinds: &[&str]) -> Vec<Receipts> {
+    run_network_filtered(root_count, faults, ignored_kinds, |_, _| true)
+}
+
+/// Returns only the receipts whose server and time pass `is_included`.
+fn run_network_filtered(
+    root_count: usize,
+    faults: &str,
+    ignored_kinds: &[&str],
+    is_included: impl Fn(NodeId, f64) -> bool,
+) -> Vec<Receipts> {
     let scenario = create_scenario(root_count, DURATION_S, faults);
     let directory = tempfile::tempdir().unwrap();
     let outcome = simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
@@ -75,9 +85,11 @@ fn run_network_except(root_count: usize, faults: &str, ignored_kinds: &[&str]) -
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
     let mut clients = BTreeMap::<_, Receipts>::new();
     read_records(directory.path(), |record| {
-        if let Entry::Received { client, digest, .. } = record.entry {
+        if let Entry::Received { client, server, digest, .. } = record.entry {
             let time_s = record.time.0 as f64 / 1e6 - FIRST_UNIX_SECOND;
-            clients.entry(client).or_default().push((time_s, store.load(digest).unwrap()));
+            if is_included(server, time_s) {
+                clients.entry(client).or_default().push((time_s, store.load(digest).unwrap()));
+            }
         }
     })
     .unwrap();
@@ -301,24 +313,31 @@ fn a_restart_during_a_brief_error_changes_nothing() {
 
 #[test]
 fn a_replica_that_starts_first_imposes_its_clock_on_no_radar() {
-    [0.0, -HOUR_S].into_iter().for_each(start_one_replica_first);
+    start_one_replica_first(0.0, &[]);
+    start_one_replica_first(-HOUR_S, &[]);
+    // The next two tests show these kinds.
+    start_one_replica_first(HOUR_S, &["partial_label/no_partial_picture"]);
+    start_one_replica_first(
+        -7.0,
+        &["partial_label/no_partial_picture", "true_picture/false_coverage"],
+    );
 }
 
 /// Its clients refuse the future cycles, and no other node serves them.
 #[test]
 #[should_panic(expected = "no_partial_picture")]
 fn a_lone_replica_whose_clock_is_ahead_serves_its_clients() {
-    start_one_replica_first(HOUR_S);
+    start_one_replica_first(HOUR_S, &[]);
 }
 
 /// It takes the error for a shorter downtime.
 #[test]
 #[should_panic(expected = "false_coverage")]
 fn a_lone_replica_whose_clock_is_seconds_behind_shows_true_coverage() {
-    start_one_replica_first(-7.0);
+    start_one_replica_first(-7.0, &[]);
 }
 
-fn start_one_replica_first(offset_s: f64) {
+fn start_one_replica_first(offset_s: f64, ignored_kinds: &[&str]) {
     // A fault selects among the running nodes.
     let faults = [
         format_skew(FIRST_ROOT, 4.5, DURATION_S, offset_s),
@@ -328,11 +347,11 @@ fn start_one_replica_first(offset_s: f64) {
         format_fault("kill", "select = 'radar'", 5.01, 11.0),
         format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 15.0),
     ];
-    let mut clients = run_network(3, &faults.concat());
-    // Until the radars start, the replica has only its archive to correct a clock that is behind.
-    for receipts in clients.iter_mut().filter(|_| offset_s != 0.0) {
-        receipts.retain(|(time_s, _)| !(13.0..20.0).contains(time_s));
-    }
+    // The replica serves its own time until a second radar, which starts at 20.02 s, outvotes it.
+    let end_s = if offset_s == -7.0 { 20.1 } else { 20.0 };
+    let is_included =
+        |server, time_s| offset_s == 0.0 || server != NodeId(1) || !(13.0..end_s).contains(&time_s);
+    let clients = run_network_filtered(3, &faults.concat(), ignored_kinds, is_included);
     assert_true_time(&clients[1..]);
     assert_live(&clients[0], 28.0, 39.0);
     assert_live(&clients[0], 45.0, DURATION_S);

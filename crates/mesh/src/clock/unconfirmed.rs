@@ -5,9 +5,13 @@
 use super::{MAX_REWIND, NetworkClock, PeerTime, TimeEvidence, is_clock_set};
 use crate::{
     session::OffsetBounds,
-    time::Micros,
+    time::{MILLISECOND, Micros},
     wall_votes::{do_offsets_agree, find_agreeing_median},
 };
+
+/// Two times are the same within this. The common phase of a partition moves a time by up to half a
+/// second, and leaves different times whole seconds apart.
+const SAME_TIME_TOLERANCE: Micros = 600 * MILLISECOND;
 
 /// The support for an unconfirmed time. The greater value prevails.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,10 +124,17 @@ impl NetworkClock {
 
 impl PeerTime {
     fn agrees_with(self, other: Self) -> bool {
-        self.is_near_unix_offset(other.get_unix_offset())
+        self.is_near_unix_bounds(other.bounds.add_offset(-other.cycle_offset))
     }
 
     pub(super) fn is_near_unix_offset(self, unix_offset: Micros) -> bool {
-        self.get_unix_offset().abs_diff(unix_offset) < MAX_REWIND as u64
+        self.is_near_unix_bounds(OffsetBounds { lower: unix_offset, upper: unix_offset })
+    }
+
+    /// Wide bounds, as after a delayed frame, excuse a difference of up to `MAX_REWIND`.
+    fn is_near_unix_bounds(self, other: OffsetBounds) -> bool {
+        let own = self.bounds.add_offset(-self.cycle_offset);
+        let gap = own.lower.max(other.lower).saturating_sub(own.upper.min(other.upper));
+        gap < SAME_TIME_TOLERANCE && own.lower.abs_diff(other.lower) < MAX_REWIND as u64
     }
 }

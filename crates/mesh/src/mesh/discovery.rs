@@ -248,7 +248,7 @@ impl Mesh {
     }
 
     /// Greets a peer that has not asked for it, unless that would be too often or too many.
-    fn offer_greeting(&mut self, key: PeerKey, kind: HelloKind) {
+    pub(super) fn offer_greeting(&mut self, key: PeerKey, kind: HelloKind) {
         let Some(peer) = self.peers.get(&key) else { return };
         let is_certain = key.interface == Interface::Backbone || self.now - peer.hub_at < SECOND;
         let share = if is_certain { 1.0 } else { self.get_hello_budget().get_answer_share() };

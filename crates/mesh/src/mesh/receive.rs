@@ -131,8 +131,11 @@ impl Mesh {
         }
         let sent_at = session.to_earliest_time(header.stamp).min(now);
         let standstill = old_time.filter(|_| has_stood_still).zip(get_peer_time(peer));
-        // Only an echo corrects the bounds that the peer has on the local clock.
-        peer.needs_echo |= standstill.is_some();
+        if let Some((before, after)) = standstill {
+            peer.record_clock_gain(now, after.bounds.lower - before.bounds.lower);
+            // Only an echo corrects the bounds that the peer has on the local clock.
+            peer.needs_echo = true;
+        }
         if peer.last_receipt.is_none_or(|last| last.stamp < header.stamp) {
             peer.last_receipt = Some(receipt);
         }

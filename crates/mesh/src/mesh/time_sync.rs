@@ -11,7 +11,7 @@ use crate::{
     peer::Peer,
     peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
-    session::OffsetBounds,
+    session::{MIN_STANDSTILL, OffsetBounds},
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, to_duration},
     wall_votes::{ReplicaSample, do_offsets_agree, find_agreeing_median},
 };
@@ -206,10 +206,44 @@ impl Mesh {
     /// Reacts to a frame of the peer `key` that is earlier than the bounds on its clock allowed.
     pub(super) fn handle_standstill(&mut self, key: PeerKey, before: PeerTime, after: PeerTime) {
         let is_source = !self.is_replica && self.borrow_locator().get_parent() == Some(key);
-        self.clock.skip_standstill(before, after, is_source);
+        self.clock.skip_standstill(before, after, if is_source { NEVER } else { LONG_AGO });
+        if after.bounds.lower > self.clock.offset + MIN_STANDSTILL && self.has_clock_jump(key) {
+            self.verify_standstill(before, after);
+        }
         self.wall_votes.discard_samples(self.now);
         for contact in self.replicas.values_mut() {
             (contact.greet_at, contact.probe_at) = (self.now, self.now);
+        }
+    }
+
+    fn has_clock_jump(&self, key: PeerKey) -> bool {
+        self.peers.get(&key).is_some_and(|peer| peer.has_recent_clock_jump(self.now))
+    }
+
+    /// A standstill of the local clock shows as a jump of every neighbour's clock. Skips as much as
+    /// half of the neighbours show, and at least two if there are two. Until then, greets the others.
+    fn verify_standstill(&mut self, before: PeerTime, after: PeerTime) {
+        // A replica can be a peer on two interfaces.
+        let mut offsets = BTreeMap::new();
+        let mut pending_keys = Vec::new();
+        for (&key, peer) in self.peers.iter() {
+            if let Some(time) = get_peer_time(peer).filter(|_| self.has_clock_jump(key)) {
+                offsets.insert(key.id, Some(time.bounds.lower));
+            } else if peer.is_usable(self.now) {
+                offsets.entry(key.id).or_insert(None);
+                pending_keys.push(key);
+            }
+        }
+        let mut offsets = Vec::from_iter(offsets.into_values());
+        offsets.sort_unstable();
+        let quorum = offsets.len().div_ceil(2).max(2);
+        if let Some(&Some(offset)) = offsets.get(offsets.len().saturating_sub(quorum)) {
+            self.clock.skip_standstill(before, after, offset);
+            self.trigger_hello();
+        } else {
+            for key in pending_keys {
+                self.offer_greeting(key, HelloKind::Request);
+            }
         }
     }
 
@@ -220,7 +254,7 @@ impl Mesh {
 
     /// Reacts at once to a hello of the peer `key`, whose time is confirmed.
     pub(super) fn learn_peer_time(&mut self, key: PeerKey) {
-        if self.is_resampling() {
+        if self.is_resampling() || (self.clock.is_confirmed && self.has_clock_jump(key)) {
             return;
         }
         let peer_time = self.peers.get(&key).and_then(get_peer_time);

@@ -141,7 +141,9 @@ fn the_first_node_imposes_no_time_and_joins_a_majority() {
         start_station(&mut network, 1, 0, None);
         network.run_for(4 * SECOND);
         assert_eq!(get_errors_s(&network, 1), [0, 0]);
-        assert_eq!(network.get_scope(1).unwrap(), network.get_scope(2).unwrap());
+        let scope = network.get_scope(1);
+        assert!(matches!(scope, Some(Scope::Partial { root, .. }) if root.0 == 2), "{scope:?}");
+        assert_eq!(network.get_scope(2), scope);
         start_station(&mut network, 0, 0, None);
         network.run_for(4 * SECOND);
         assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
@@ -571,6 +573,98 @@ fn one_node_whose_clocks_gain_or_lose_out_of_contact_moves_no_time() {
                 assert!(
                     time_error.abs() < 30_000 && (gain_ms > 2000 || cycle_error == time_error),
                     "{gain_ms} ms on {index}: {other} is off by {time_error} and {cycle_error} µs after {elapsed_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+/// Pauses station `index` for `duration_ms`, which neither of its clocks counts.
+fn pause_clocks(network: &mut Network, index: usize, duration_ms: u64) {
+    network.stations[index].group = 1;
+    network.pause(index);
+    network.run_for(duration_ms * MILLISECOND);
+    network.stations[index].group = 0;
+    step_clocks(network, index, -(duration_ms as i64));
+    network.resume(index);
+}
+
+fn step_clocks(network: &mut Network, index: usize, step_ms: i64) {
+    network.stations[index].wall_error += step_ms * 1000;
+    network.stations[index].monotonic_error += step_ms * 1000;
+}
+
+#[test]
+fn uncounted_pauses_of_the_sink_move_no_time() {
+    // The replicas, how many of them stop, the radars, and the pause.
+    for case @ (replica_count, stopped_count, radar_count, duration_ms) in [
+        (1, 1, 3, 300),
+        (1, 1, 3, 800),
+        (1, 1, 2, 1500),
+        (1, 1, 8, 5000),
+        (3, 1, 3, 800),
+        (3, 1, 3, 1500),
+        (1, 0, 1, 5000),
+        (1, 0, 3, 5000),
+    ] {
+        eprintln!("{case:?}");
+        let mut network = create_stopped_network(replica_count, replica_count as u32 + radar_count);
+        let station_count = network.stations.len();
+        (0..station_count).for_each(|index| network.start(index));
+        network.run_for(5 * SECOND);
+        (replica_count - stopped_count..replica_count).for_each(|index| network.kill(index));
+        network.run_for(6 * SECOND);
+        for _ in 0..8 {
+            let sink_index = match network.get_scope(station_count - 1).unwrap() {
+                Scope::Partial { root, .. } => root.0 as usize,
+                Scope::Global => 0,
+            };
+            pause_clocks(&mut network, sink_index, duration_ms);
+            network.run_for(630 * MILLISECOND);
+            assert_error_below(&mut network, 9 * SECOND, 100 * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn radars_whose_clocks_gain_move_no_replica() {
+    // The radars, how many of them gain 1.5 s, and for how long those are out of contact.
+    for case @ (radar_count, gaining_count, silence_ms) in
+        [(2, 1, 0), (5, 2, 0), (1, 1, 2500), (3, 3, 2500), (3, 3, 8000)]
+    {
+        let mut network = create_stopped_network(1, 1 + radar_count);
+        (0..=radar_count as usize).for_each(|index| network.start(index));
+        network.run_for(5 * SECOND);
+        (1..=gaining_count).for_each(|index| network.stations[index].group = 1);
+        network.run_for(silence_ms * MILLISECOND);
+        for index in 1..=gaining_count {
+            step_clocks(&mut network, index, 1500);
+            network.stations[index].group = 0;
+        }
+        for _ in 0..600 {
+            network.run_for(10 * MILLISECOND);
+            assert_eq!(get_errors(&network, 0), [0, 0], "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_error_of_under_two_seconds_spreads_to_no_unconfirmed_node() {
+    for error_ms in [800, 1200, 1800, -800, -1800] {
+        for (station_count, faulty_index) in [(2, 0), (2, 1), (3, 0), (3, 2)] {
+            let mut network = create_stopped_network(1, station_count as u32);
+            network.stations[faulty_index].wall_error = error_ms * 1000;
+            for index in (0..station_count).rev() {
+                network.start_with_offer(index, SinkOffer::Candidate { rank: index as u32 });
+                network.run_for(6 * SECOND);
+            }
+            assert_one_partition(&network);
+            // Two right clocks also correct the faulty node.
+            for index in (0..station_count).filter(|&i| i != faulty_index || station_count > 2) {
+                let errors = get_errors(&network, index);
+                assert!(
+                    errors.iter().all(|error| error.unsigned_abs() <= SECOND / 2),
+                    "{error_ms} ms on {faulty_index} of {station_count}: {index} is off by {errors:?} µs"
                 );
             }
         }
