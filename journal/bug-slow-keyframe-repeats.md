@@ -15,4 +15,12 @@ either.
 
 **Still open** (`a_slow_keyframe_arrives_on_every_seed`). A change of the clustering redrew the test, whose scenario passed on only
 2 of 10 seeds before that change too. Either the keyframe does not arrive within 54 s, or a picture without marks comes between two
-that have them, so that all marks are sent again. Its source was not traced. Keeping the base of the last delta as well changed nothing.
+that have them, so that all marks are sent again. Keeping the base of the last delta as well changed nothing.
+
+Two causes of that are fixed, and 19 of 30 seeds now recover in time:
+
+- The sink had no route to a radar that had just started, and then ignored its repeats for the 59 s that the transfer might take.
+  An undeliverable reply now ends its request.
+- In a short outage of the link, the radar became a sink and answered its own request. That picture replaced its base.
+
+In the 5 traced seeds that still fail, one transfer of 1.2 MB takes 40 s or more at 1 Mbit/s. Why it is that slow is not traced.

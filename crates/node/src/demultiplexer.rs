@@ -1,6 +1,6 @@
 //! Passes each message from the mesh to the role that handles it.
 
-use trackmesh_mesh::MeshEvent;
+use trackmesh_mesh::{Destination, MeshEvent};
 use trackmesh_types::NodeId;
 
 use crate::{
@@ -27,7 +27,13 @@ impl Roles {
             MeshEvent::Delivered { origin, payload } => {
                 self.backlog.push_message(context.now.monotonic, origin, payload)
             }
-            MeshEvent::Undeliverable { payload, .. } => {
+            MeshEvent::Undeliverable { destination, payload } => {
+                if let Destination::Node(requester) = destination
+                    && let Some(Payload::Message(Message::PictureReply(reply))) =
+                        Payload::parse(&payload)
+                {
+                    self.pictures.handle_undeliverable_reply(requester, &reply);
+                }
                 notify_radar(context, &payload, Attempt::Unconfirmed)
             }
         }
@@ -124,6 +130,8 @@ impl Roles {
             Payload::Message(Message::Edit(message)) => {
                 self.sink.edits.handle_message(now.monotonic, origin, message)
             }
+            // A node that has just become a sink gets its own request. A reply would replace its base.
+            Payload::Message(Message::PictureRequest(_)) if origin == context.id => {}
             Payload::Message(Message::PictureRequest(request)) => {
                 self.pictures.handle_request(now.monotonic, origin, request)
             }

@@ -61,7 +61,8 @@ fn has_radar_recovered(seed_offset: u64) -> bool {
 
 #[test]
 fn a_radar_serves_global_pictures_after_a_keyframe_of_over_ten_seconds() {
-    assert!((0..40).any(has_radar_recovered));
+    let recovered_count = (0..20).filter(|&seed_offset| has_radar_recovered(seed_offset)).count();
+    assert!(recovered_count >= 8, "recovered_count is {recovered_count}");
 }
 
 #[test]

@@ -74,7 +74,7 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
     let fresh_tracks =
         saved.tracks.iter().filter(|track| !track.is_stale() && !track.is_self_reported());
     let max_observation_age_s = fresh_tracks.map(|track| track.observation_age_s).max();
-    for coverage in &saved.radars {
+    for coverage in saved.radars.iter().chain(&saved.roster.retired) {
         let mut radar =
             RadarState::restore(coverage, saved.cycle, max_observation_age_s.unwrap_or(0) + 1);
         radar.position_m = coverage.position.and_then(|position| {

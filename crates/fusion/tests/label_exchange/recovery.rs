@@ -152,3 +152,15 @@ fn a_radar_whose_head_is_dead_keeps_its_tracks_recent_and_listed() {
         assert!(cycle_index < 3 || picture.tracks.len() == 11);
     }
 }
+
+#[test]
+fn the_tracks_of_a_retired_radar_keep_their_ages_through_a_failover() {
+    let mut network = Network::new(1, 1);
+    network.run_cycles(3);
+    network.radars[0].is_cut_off = true;
+    let mut saved = network.run_cycles(5);
+    saved.roster.retired = std::mem::take(&mut saved.radars).into_iter().collect();
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    let track = &network.run_cycle().tracks[0];
+    assert!((6..=7).contains(&track.observation_age_s), "{track:?}");
+}

@@ -224,6 +224,10 @@ impl Pictures {
         self.server.add_request(now, origin, request, token);
     }
 
+    pub fn handle_undeliverable_reply(&mut self, requester: NodeId, reply: &PictureReply) {
+        self.server.remove_request(requester, reply.request.sequence);
+    }
+
     pub fn handle_reply(&mut self, context: &mut Context, reply: &PictureReply) {
         let Some((publication, confirmed_token)) =
             self.subscriber.handle_reply(reply, &mut self.change_log)

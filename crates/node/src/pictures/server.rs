@@ -87,6 +87,11 @@ impl Server {
         }
     }
 
+    /// Lets the next repeat of the request with `sequence` have a new reply.
+    pub fn remove_request(&mut self, origin: NodeId, sequence: u64) {
+        self.requests.retain(|&id, known| (id, known.request.sequence) != (origin, sequence));
+    }
+
     /// `change_log` now holds what the archive has after cycle `after`.
     pub fn finish_archive_read(&mut self, after: Cycle, change_log: &ChangeLog) {
         if self.recent.back().is_some_and(|newest| needs_archive(after, newest, change_log)) {
