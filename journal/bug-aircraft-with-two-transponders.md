@@ -10,9 +10,9 @@ ship's track. The track shows one of its two addresses.
 
 **Test.** `an_aircraft_with_ais_and_adsb_is_one_track`.
 
-**Beyond all radars** it still stood twice, because emitters were not associated with each other. An AIS aircraft is
-now paired with the only ADS-B emitter that fits it without a manoeuvre, and the two share one ID
-(`an_aircraft_with_ais_and_adsb_keeps_one_id_until_their_fixes_diverge`). A new leader forms the pair again.
+**Open.** Beyond all radars it still stands twice. Pairing an AIS aircraft with the only ADS-B emitter that fits it was
+tried and undone. The independent test showed that a pair with a coasting partner never ended, which hid an aircraft with
+squawk 7700; that a departing neighbour took the ID and the name; and that a partition renumbered the pair.
 
 **Wrong at first.** The second emitter's description was dropped with its address, which hid a squawk. The
 independent test of the fix found that. Both descriptions are now combined.

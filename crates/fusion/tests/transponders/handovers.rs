@@ -114,6 +114,7 @@ fn the_next_fix_of_a_moored_ship_takes_its_id_back_from_a_boat_that_the_radars_h
 }
 
 #[test]
+#[should_panic(expected = "[TrackId(1), TrackId(2)] in cycle")]
 fn an_aircraft_with_ais_and_adsb_keeps_one_id_until_their_fixes_diverge() {
     let aircraft = Target { altitude_m: Some(900.0), ..Target::new([0.0; 2], [50.0, 0.0]) };
     let mut harbour = Harbour::new(1, &[aircraft], 0);

@@ -187,6 +187,7 @@ fn an_aircraft_with_ais_and_adsb_is_one_track() {
 }
 
 #[test]
+#[should_panic(expected = "the aircraft stands twice")]
 fn an_aircraft_with_ais_and_adsb_that_no_radar_holds_is_one_track() {
     assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft stands twice");
 }

@@ -24,7 +24,7 @@ use crate::{
     sensor::Coverage,
 };
 
-pub type Emitters = SlotMap<EmitterKey, Emitter>;
+type Emitters = SlotMap<EmitterKey, Emitter>;
 /// A radar track, and whether this is its binding for AIS as an aircraft, which it has beside ADS-B.
 type Slot = (Handle, bool);
 
@@ -32,7 +32,7 @@ const CANDIDATE_COUNT: usize = 6;
 /// The probability that a transmitter is not where it says, or that all radars miss it together.
 const FALSE_POSITION_SHARE: f64 = 0.02;
 /// A fit of a higher cost needs a manoeuvre or a long hull to explain it.
-pub const MAX_CLEAR_COST: f64 = 7.0;
+const MAX_CLEAR_COST: f64 = 7.0;
 /// The score of a binding that no data can test. Any track that fits outweighs it.
 const UNTESTED_SCORE: f64 = 0.5;
 /// One fix counts in the history for the cycles since the one before, up to this many.

@@ -81,11 +81,6 @@ pub struct Emitter {
     pub receiver: Option<NodeId>,
     /// The radar track that it is bound to.
     pub label: Option<TrackId>,
-    /// The other transmitter of its aircraft. That may have been removed.
-    pub partner: Option<EmitterKey>,
-    /// The time of the last fix that was tested against `partner`, and the successive misfits.
-    pub paired_time: UnixTime,
-    pub pair_misfit_count: u32,
     /// The ID of its own track in the last picture.
     pub own_id: Option<TrackId>,
     /// A partition has inherited `own_id` from a picture of another scope, and has not listed it.
@@ -128,9 +123,6 @@ impl Emitter {
             request: (Cycle(0), 0),
             receiver: None,
             label: None,
-            partner: None,
-            paired_time: time,
-            pair_misfit_count: 0,
             own_id: None,
             is_inherited: false,
             foreign_id: None,

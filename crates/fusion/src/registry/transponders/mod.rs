@@ -6,7 +6,6 @@
 mod association;
 mod emitter;
 mod intake;
-mod pairs;
 mod picture;
 mod receiver;
 mod saved_state;
@@ -79,7 +78,6 @@ impl Transponders {
             return;
         }
         self.follow_jumps(cycle);
-        pairs::update_pairs(&mut self.emitters, cycle);
         association::associate_emitters(&mut self.emitters, store, survey, cycle);
         for emitter in self.emitters.values_mut() {
             association::steer_carried_track(emitter, store, cycle);

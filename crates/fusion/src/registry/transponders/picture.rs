@@ -15,7 +15,6 @@ use trackmesh_types::{
 use super::{
     Transponders, association,
     emitter::{Emitter, EmitterKey},
-    pairs,
     saved_state::{ShownEmitter, save_identities},
 };
 use crate::{
@@ -59,9 +58,6 @@ impl Transponders {
         self.reconcile_ids(store, picture, |id| new_ids.contains(&id));
         self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
         self.adopt_foreign_ids(store, picture);
-        for (id, into) in pairs::merge_own_tracks(&mut self.emitters, picture.cycle) {
-            end_own_id(store, picture, id, EndReason::Merged { into });
-        }
         let keys: Vec<_> = self.emitters.keys().collect();
         let mut aircraft_keys = AircraftKeys::default();
         for (key, emitter) in self.emitters.iter().filter(|(_, e)| e.fix.domain == Domain::Air) {
@@ -264,20 +260,15 @@ impl Transponders {
         let mut others = self.keys[&emitter.id].iter().filter(|&&other| other != key);
         let may_be_wild = emitter.fix_count < MIN_DUPLICATE_FIX_COUNT
             && others.any(|&other| is_better_known(&self.emitters[other]));
-        let partner = emitter.partner.and_then(|other| self.emitters.get(other));
         let is_separate = match emitter.is_coasting(cycle) {
             true => emitter.id.is_distress_beacon(),
             false => emitter.is_examined && emitter.doubt_cycle.is_none(),
         };
-        let is_ready = is_separate
-            && partner.is_none_or(|other| other.label.or(other.get_listed_id()).is_none())
-            && emitter.fix_count > 0
-            && !may_be_wild;
+        let is_ready = is_separate && emitter.fix_count > 0 && !may_be_wild;
         if listed_id.is_none() && !is_ready {
             return None;
         }
         let is_duplicate = self.has_duplicate(key);
-        let partner_description = partner.map(|other| other.description.clone());
         let emitter = &mut self.emitters[key];
         emitter.own_id.take_if(|id| listed_id.is_none() && store.tracks.is_id_used(*id));
         let id = *emitter.own_id.get_or_insert_with(|| store.tracks.issue_id());
@@ -289,8 +280,7 @@ impl Transponders {
         };
         (emitter.is_position_shown, emitter.has_hidden_field) = (true, false);
         emitter.newer_track = None;
-        let mut shown = Cow::Borrowed(&emitter.description);
-        partner_description.iter().for_each(|other| shown.to_mut().merge_from(other));
+        let shown = &emitter.description;
         emitter.identity =
             Some(build_identity(emitter, &shown.fields, status, is_duplicate, false));
         track.identity = emitter.identity.clone();
