@@ -48,3 +48,13 @@ gave 1 of 200 networks with ordinary biases an alarm, so it needs 50 (0 of 1,000
 **Still open.** In 8 of 1,000 layouts the healthy radar gets a correction (`gives_the_other_radar_no_correction`). The likely cause is that a jump is
 measured against a track that already holds the fault. Sources that are bound by chance calibrate both radars (`chance_bindings_displace_no_healthy_radar`),
 and can hide the error (`over_a_compact_group_raises_an_alarm`). The search lacks their own positions.
+
+## The attribution by a position step is undone
+
+The independent test of that change found three regressions on real processes, each with two radars:
+
+- The repair of a radar that was 250 m off from its start left tracks 160 to 190 m off, without an alarm.
+- One outlier of the healthy radar, and a shift of the other 15 s later, corrected the healthy one by 800 m.
+- A sudden shift of 800 m was corrected wrongly in 5 of 13 runs, against none.
+
+A step of the stated position does not tell a fault from a repair or a spike. Its tests stay, as expected failures where they fail.

@@ -5,7 +5,7 @@
 //! solves them jointly, and each radar applies its estimate to its next report.
 
 mod alignment;
-pub(crate) mod parameters;
+mod parameters;
 pub(crate) mod polar_error;
 pub(crate) mod references;
 pub(crate) mod registration;

@@ -7,9 +7,6 @@ use trackmesh_types::{Bias, BiasEstimate, Estimate};
 pub(super) const PRIOR_HEADING_SIGMA_DEG: f64 = 0.5;
 pub(super) const PRIOR_POSITION_SIGMA_M: f64 = 20.0;
 const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
-/// Smaller errors are left to the bias solver. A correction below half of both is removed.
-pub const MIN_GROSS_HEADING_DEG: f64 = 2.5;
-pub const MIN_GROSS_OFFSET_M: f64 = 200.0;
 /// A factor of 1.5. Bindings that are made with sigmas that are too small take long to undo.
 const PRIOR_LOG_ERROR_SCALE: f32 = 0.40625;
 

@@ -143,7 +143,7 @@ impl RigidTransform {
 }
 
 /// The weighted least-squares transform (Procrustes) of a growing set of pairs of positions.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Default)]
 pub struct PairFit {
     weight: f64,
     centroids_m: [[f64; 2]; 2],
@@ -155,12 +155,6 @@ impl PairFit {
     /// Returns a fit that expects no rotation, with the mean squared error `variance_rad2`.
     pub fn create_translation(variance_rad2: f64) -> Self {
         Self { products: [0.5 / variance_rad2, 0.0], ..Self::default() }
-    }
-
-    pub fn from_pairs(pairs: &[&[Point; 2]]) -> Self {
-        let mut fit = Self::default();
-        pairs.iter().for_each(|[from, to]| fit.add_pair(from, to));
-        fit
     }
 
     pub fn add_positions(&mut self, positions_m: [[f64; 2]; 2], variance_m2: f64) {
@@ -193,7 +187,8 @@ impl PairFit {
 pub fn find_common_transform(pairs: &[[Point; 2]]) -> Option<(RigidTransform, Vec<&[Point; 2]>)> {
     const MAX_SAMPLE_COUNT: usize = 32;
     let fit_pairs = |pairs: &[&[Point; 2]]| {
-        let fit = PairFit::from_pairs(pairs);
+        let mut fit = PairFit::default();
+        pairs.iter().for_each(|[from, to]| fit.add_pair(from, to));
         RigidTransform { variance_m2: 0.0, variance_rad2: 0.0, ..fit.to_transform() }
     };
     let is_inlier = |transform: &RigidTransform, [from, to]: &[Point; 2]| {

@@ -11,10 +11,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Bias, BiasEstimate, Cycle, NodeId};
 
 use super::{
-    parameters::{
-        BiasVector, MIN_GROSS_HEADING_DEG, MIN_GROSS_OFFSET_M, PRIOR_HEADING_SIGMA_DEG,
-        PRIOR_POSITION_SIGMA_M, compute_heading_displacement, to_bias,
-    },
+    parameters::{BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement, to_bias},
     statistics::{BiasStatistics, NormalEquations, ScaleEquation},
 };
 
@@ -33,19 +30,13 @@ const CHANGE_SIGMA_COUNT: f64 = 3.0;
 const MAX_VARIANCE_REDUCTION: f64 = 12.0;
 /// In units of the prior sigma: 20° of heading, 800 m and 4 s.
 const MAX_BIAS: f64 = 40.0;
-/// A bias is tested as a fault beyond this chi-square, and this share of that of all biases.
+/// A position error is tested as a fault beyond this chi-square, and this share of that of all biases.
 const MIN_FAULT_CHI_SQUARE: f64 = 9.0;
 const MIN_FAULT_SHARE: f64 = 0.15;
 /// The fault must lower the chi-square of all biases by this much, against no fault and against a
 /// fault of any other radar.
 const MIN_FAULT_GAINS: [f64; 2] = [25.0, 9.0];
-/// Two headings that are each within `MIN_GROSS_HEADING_DEG` can give this gain, and must be calibrated.
-const MIN_UNDECIDED_GAIN: f64 = 50.0;
-/// The share of its lead over its rival that the likeliest fault keeps for the next solution.
-const FAULT_LEAD_DECAY_FACTOR: f64 = 0.8;
-/// An estimate beyond this share of `MIN_GROSS_OFFSET_M` is that of a known fault.
-const KNOWN_FAULT_OFFSET_SHARE: f64 = 0.75;
-/// The information of the prior on a fault: a sigma of 630 m or 16°.
+/// The information of the prior on a faulty position: a sigma of 630 m.
 const FAULT_PRIOR_WEIGHT: f64 = 1e-3;
 /// 2° and 140 m. A larger step of an estimate would look like a sudden misalignment.
 const MAX_STEPS: [f64; 4] = [4.0, 7.0, 7.0, MAX_BIAS];
@@ -78,13 +69,6 @@ struct RadarState {
     log_scales: [f64; 2],
     scale_informations: [f64; 2],
     residual_m: f32,
-    /// In the last solution, it or another radar was faulty.
-    is_undecided: bool,
-    /// What earlier solutions add to the gain of a fault of this radar.
-    earlier_gain: f64,
-    has_position_step: bool,
-    /// Its calibration before a position step of any radar, while a fault lasts. Otherwise zero.
-    prior_mean: BiasVector,
     updated: Cycle,
 }
 
@@ -116,19 +100,10 @@ impl BiasSolver {
     pub fn solve(&mut self, cycle: Cycle) {
         self.radars.retain(|_, radar| cycle.cycles_since(radar.updated) <= EXPIRY_CYCLES);
         self.pending_count = 0;
-        if self.radars.values().all(|state| state.compute_prior_weights().min() == 1.0) {
-            self.radars.values_mut().for_each(|state| state.prior_mean.fill(0.0));
-        }
-        // The unknowns of the system are relative to their prior means.
-        let mut patches = std::mem::take(&mut self.patches);
-        for equations in patches.iter_mut().flatten() {
-            if let Some(state) = self.radars.get(&equations.radar) {
-                equations.applied_mean -= state.prior_mean;
-            }
-        }
-        let mut system = System::new(&patches);
+        let patches = std::mem::take(&mut self.patches);
+        let system = System::new(&patches);
         let mut solution = Vec::with_capacity(system.unknowns.len());
-        for unknown in &mut system.unknowns {
+        for unknown in &system.unknowns {
             let state = self.radars.entry(unknown.first.radar).or_insert_with(|| RadarState {
                 mean: unknown.first.applied_mean.map(|value| value.clamp(-MAX_BIAS, MAX_BIAS)),
                 variance: unknown.first.applied_sigma.map(|sigma| (sigma * sigma).clamp(1e-6, 1.0)),
@@ -136,22 +111,14 @@ impl BiasSolver {
                 log_scales: unknown.first.scales.map(|scale| scale.applied_log_scale),
                 scale_informations: [0.0; 2],
                 residual_m: 0.0,
-                is_undecided: false,
-                earlier_gain: 0.0,
-                has_position_step: false,
-                prior_mean: BiasVector::zeros(),
                 updated: cycle,
             });
-            solution.push(state.mean - state.prior_mean);
-            unknown.prior_weights = state.compute_prior_weights();
-            unknown.earlier_gain = std::mem::take(&mut state.earlier_gain);
-            state.is_undecided = false;
+            solution.push(state.mean);
         }
         system.improve_solution(&mut solution, None);
-        let solution = self.attribute_fault(&system, &solution).unwrap_or(solution);
+        let solution = system.solve_with_fault(&solution).unwrap_or(solution);
         for (unknown, measured) in system.unknowns.iter().zip(solution) {
             let Some(state) = self.radars.get_mut(&unknown.first.radar) else { continue };
-            let measured = measured + state.prior_mean;
             let noise = unknown.covariance.diagonal() * SOLUTION_VARIANCE_FACTOR;
             if measured.iter().all(|value| value.abs() <= MAX_BIAS) && noise.min() > 0.0 {
                 state.update(measured, noise, cycle.cycles_since(state.updated).max(1) as f64);
@@ -159,40 +126,6 @@ impl BiasSolver {
                 state.residual_m =
                     (unknown.residual_sum_m2 / unknown.track_count.max(1.0)).sqrt() as f32;
                 state.updated = cycle;
-            }
-        }
-    }
-
-    /// Returns the solution in which one radar is faulty, if that explains `solution` far better. The
-    /// normal prior spreads such a fault over the radars. If either of two can have it, neither is moved.
-    fn attribute_fault(
-        &mut self,
-        system: &System,
-        solution: &[BiasVector],
-    ) -> Option<Vec<BiasVector>> {
-        let [mut best, rival] = system.find_likeliest_faults(solution)?;
-        let lead = best.gain - rival.gain;
-        let is_undecided = lead <= MIN_FAULT_GAINS[1];
-        let is_gross = rival.gain > MIN_UNDECIDED_GAIN && is_gross_bias(best.biases[best.index]);
-        if is_undecided {
-            best.biases[best.index] = rival.biases[best.index];
-        }
-        for (index, lead) in [(best.index, lead.min(MIN_FAULT_GAINS[1])), (rival.index, 0.0)] {
-            let state = self.radars.get_mut(&system.unknowns[index].first.radar)?;
-            // The constant is a hysteresis against the solution without a fault.
-            state.earlier_gain = MIN_FAULT_GAINS[1] + FAULT_LEAD_DECAY_FACTOR * lead;
-            state.is_undecided = is_undecided && is_gross;
-        }
-        (!is_undecided || is_gross).then_some(best.biases)
-    }
-
-    /// While the stated position of `radar` `has_step`, that position explains a disagreement first.
-    pub(crate) fn set_position_step(&mut self, radar: NodeId, has_step: bool) {
-        let Some(state) = self.radars.get_mut(&radar) else { return };
-        if !std::mem::replace(&mut state.has_position_step, has_step) && has_step {
-            // With means of zero, that position would also absorb the ordinary biases of the radars.
-            for state in self.radars.values_mut() {
-                state.prior_mean = state.mean.component_mul(&state.compute_prior_weights());
             }
         }
     }
@@ -209,11 +142,6 @@ impl BiasSolver {
         })
     }
 
-    /// Returns whether `radar` or another has a gross error, and the statistics do not tell which.
-    pub(crate) fn is_undecided(&self, radar: NodeId) -> bool {
-        self.radars.get(&radar).is_some_and(|state| state.is_undecided)
-    }
-
     pub fn has_changed_since(&self, radar: NodeId, cycle: Cycle) -> bool {
         self.radars.get(&radar).is_some_and(|state| state.updated > cycle)
     }
@@ -225,17 +153,6 @@ impl BiasSolver {
 }
 
 impl RadarState {
-    /// The normal prior would move a known fault to the other radars, once fewer of them share targets.
-    fn compute_prior_weights(&self) -> BiasVector {
-        let offset_m = self.mean.rows(1, 2).norm() * PRIOR_POSITION_SIGMA_M;
-        let [heading, position] = [
-            self.mean[0].abs() * PRIOR_HEADING_SIGMA_DEG > MIN_GROSS_HEADING_DEG,
-            self.has_position_step || offset_m > KNOWN_FAULT_OFFSET_SHARE * MIN_GROSS_OFFSET_M,
-        ]
-        .map(|is_faulty| if is_faulty { FAULT_PRIOR_WEIGHT } else { 1.0 });
-        BiasVector::new(heading, position, position, 1.0)
-    }
-
     /// One step of a fading Kalman filter for each component.
     fn update(&mut self, measured: BiasVector, noise: BiasVector, elapsed_s: f64) {
         let excess = (measured[0] - self.mean[0]).powi(2) - self.variance[0] - noise[0];
@@ -277,26 +194,8 @@ struct System<'a> {
     patches: Vec<Patch<'a>>,
 }
 
-/// A gross error of the unknown with this index.
-#[derive(Clone, Copy)]
-enum Fault {
-    Heading(usize),
-    Position(usize),
-}
-
-/// The solution if the unknown at `index` is faulty.
-struct FaultSolution {
-    index: usize,
-    /// By how much the fault lowers the chi-square, `earlier_gain` included.
-    gain: f64,
-    biases: Vec<BiasVector>,
-}
-
 struct Unknown<'a> {
     first: &'a NormalEquations,
-    /// The diagonal of the information of its prior.
-    prior_weights: BiasVector,
-    earlier_gain: f64,
     /// The covariance if all other radars were exact. It is also the preconditioner.
     covariance: Matrix4<f64>,
     residual_sum_m2: f64,
@@ -326,8 +225,6 @@ impl<'a> System<'a> {
                 let (residual_sum_m2, track_count) = (0.0, 0.0);
                 unknowns.push(Unknown {
                     first: equations,
-                    prior_weights: BiasVector::repeat(1.0),
-                    earlier_gain: 0.0,
                     covariance,
                     residual_sum_m2,
                     track_count,
@@ -378,67 +275,40 @@ impl<'a> System<'a> {
         sums
     }
 
-    /// Returns the two radars whose fault explains `solution` best, if the first explains it far better.
-    fn find_likeliest_faults(&self, solution: &[BiasVector]) -> Option<[FaultSolution; 2]> {
+    /// Returns the solution in which one radar's position is faulty, if only that explains `solution`.
+    /// The normal prior spreads such a fault over the radars that agree with each other.
+    fn solve_with_fault(&self, solution: &[BiasVector]) -> Option<Vec<BiasVector>> {
         const CANDIDATE_COUNT: usize = 4;
-        let get_chi_square = |index: &usize| solution[*index].rows(0, 3).norm_squared();
+        let normal_cost = compute_dot_product(solution, solution);
+        let get_chi_square = |index: &usize| solution[*index].rows(1, 2).norm_squared();
         let mut indexes: Vec<_> = (0..solution.len()).collect();
         indexes.sort_by(|a, b| get_chi_square(b).total_cmp(&get_chi_square(a)));
         if get_chi_square(indexes.first()?)
-            < MIN_FAULT_CHI_SQUARE.max(MIN_FAULT_SHARE * compute_dot_product(solution, solution))
+            < MIN_FAULT_CHI_SQUARE.max(MIN_FAULT_SHARE * normal_cost)
         {
             return None;
         }
-        let normal_cost = self.compute_cost(solution, None);
         let solve_candidate = |&index: &usize| {
-            let [heading, position] =
-                [Fault::Heading(index), Fault::Position(index)].map(|fault| {
-                    let mut candidate = solution.to_vec();
-                    self.improve_solution(&mut candidate, Some(fault));
-                    (normal_cost - self.compute_cost(&candidate, Some(fault)), candidate)
-                });
-            let gain = heading.0.max(position.0) + self.unknowns[index].earlier_gain;
-            // Over a compact group both fit, and the estimate must not alternate between them.
-            let is_position = position.0 > heading.0 + MIN_FAULT_GAINS[1];
-            FaultSolution { index, gain, biases: if is_position { position.1 } else { heading.1 } }
+            let mut candidate = solution.to_vec();
+            self.improve_solution(&mut candidate, Some(index));
+            (compute_dot_product(&candidate, &apply_prior(&candidate, Some(index))), candidate)
         };
         let mut candidates: Vec<_> =
             indexes.iter().take(CANDIDATE_COUNT).map(solve_candidate).collect();
-        candidates.sort_by(|a, b| a.gain.total_cmp(&b.gain));
-        Some([candidates.pop().filter(|best| best.gain > MIN_FAULT_GAINS[0])?, candidates.pop()?])
-    }
-
-    /// Multiplies by the information of the prior, which is low for the parameters of `fault`.
-    fn apply_prior(&self, vectors: &[BiasVector], fault: Option<Fault>) -> Vec<BiasVector> {
-        let mut products: Vec<_> = self.unknowns.iter().map(|u| u.prior_weights).collect();
-        match fault {
-            Some(Fault::Heading(index)) => products[index][0] = FAULT_PRIOR_WEIGHT,
-            Some(Fault::Position(index)) => products[index].rows_mut(1, 2).fill(FAULT_PRIOR_WEIGHT),
-            None => {}
-        }
-        products.iter_mut().zip(vectors).for_each(|(p, vector)| p.component_mul_assign(vector));
-        products
-    }
-
-    /// Returns the descent direction of the misfit of the statistics at `solution`.
-    fn compute_gradients(&self, solution: &[BiasVector]) -> Vec<BiasVector> {
-        self.sum_projected(|Entry { unknown, equations, .. }| {
-            equations.gradient
-                + equations.information * (equations.applied_mean - solution[*unknown])
-        })
-    }
-
-    /// Returns the chi-square of the prior and of the statistics, except for a constant.
-    fn compute_cost(&self, solution: &[BiasVector], fault: Option<Fault>) -> f64 {
-        let midpoint: Vec<_> = solution.iter().map(|bias| bias / 2.0).collect();
-        compute_dot_product(solution, &self.apply_prior(solution, fault))
-            - 2.0 * compute_dot_product(solution, &self.compute_gradients(&midpoint))
+        candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (cost, best) = candidates.pop()?;
+        (normal_cost - cost > MIN_FAULT_GAINS[0]
+            && candidates.last()?.0 - cost > MIN_FAULT_GAINS[1])
+            .then_some(best)
     }
 
     /// Runs preconditioned conjugate gradients from `solution`.
-    fn improve_solution(&self, solution: &mut [BiasVector], fault: Option<Fault>) {
-        let mut residuals = self.compute_gradients(solution);
-        add_multiple(&mut residuals, -1.0, &self.apply_prior(solution, fault));
+    fn improve_solution(&self, solution: &mut [BiasVector], faulty_index: Option<usize>) {
+        let mut residuals = self.sum_projected(|Entry { unknown, equations, .. }| {
+            equations.gradient
+                + equations.information * (equations.applied_mean - solution[*unknown])
+        });
+        add_multiple(&mut residuals, -1.0, &apply_prior(solution, faulty_index));
         let mut direction = vec![BiasVector::zeros(); solution.len()];
         let mut previous_norm = f64::INFINITY;
         for _ in 0..ITERATION_COUNT {
@@ -453,7 +323,7 @@ impl<'a> System<'a> {
             (direction, previous_norm) = (next_direction, norm);
             let mut product =
                 self.sum_projected(|entry| entry.equations.information * direction[entry.unknown]);
-            add_multiple(&mut product, 1.0, &self.apply_prior(&direction, fault));
+            add_multiple(&mut product, 1.0, &apply_prior(&direction, faulty_index));
             let step = norm / compute_dot_product(&direction, &product);
             add_multiple(solution, step, &direction);
             add_multiple(&mut residuals, -step, &product);
@@ -470,9 +340,11 @@ impl<'a> Patch<'a> {
     }
 }
 
-fn is_gross_bias(bias: BiasVector) -> bool {
-    bias[0].abs() * PRIOR_HEADING_SIGMA_DEG > MIN_GROSS_HEADING_DEG
-        || bias.rows(1, 2).norm() * PRIOR_POSITION_SIGMA_M > MIN_GROSS_OFFSET_M
+/// Multiplies by the information of the prior: the identity, except for the position of `faulty_index`.
+fn apply_prior(vectors: &[BiasVector], faulty_index: Option<usize>) -> Vec<BiasVector> {
+    let mut products = vectors.to_vec();
+    faulty_index.into_iter().for_each(|i| products[i].rows_mut(1, 2).scale_mut(FAULT_PRIOR_WEIGHT));
+    products
 }
 
 /// Returns zero for a matrix that is not positive definite.

@@ -19,14 +19,7 @@ use super::{
     track::TrackData,
     witnesses::{Attribution, Comparison, MIN_COMMON_TRACK_COUNT},
 };
-use crate::{
-    BiasSolver,
-    bias::{
-        registration::RESIDUAL_VARIANCE_M2,
-        rigid::{INLIER_GATE, PairFit, RigidTransform, measure_squared_m2},
-    },
-    estimate::subtract,
-};
+use crate::{BiasSolver, bias::rigid::RigidTransform, estimate::subtract};
 
 /// A radar is remote beyond this distance from the central one, and this multiple of the median distance.
 const MIN_REMOTE_DISTANCE_M: f64 = 1000e3;
@@ -140,16 +133,14 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
             state.rotation_evidence = 0.0;
         }
         state.has_bias_estimate = solver.get_estimate(id).is_some();
-        state.expire_position_step(cycle);
-        solver.set_position_step(id, state.position_step.is_some());
-        state.has_undecided_bias = solver.is_undecided(id);
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
             .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
             .or(state.gross_bias)
             .filter(|&bias| is_gross_correction(bias, 1.0));
         // The position of the radar must be from after the jump too.
-        let fit = state.jump_fit.take().filter(|_| state.jumping_since <= Some(radar.sync_cycle));
-        corrections.extend(fit.map(|fit| (id, fit)));
+        let transform =
+            state.jump_transform.take().filter(|_| state.jumping_since <= Some(radar.sync_cycle));
+        corrections.extend(transform.map(|transform| (id, transform)));
         if state.is_suspended() {
             solver.discard_statistics(id);
         } else if state.applied_since + MERGE_CYCLES > cycle {
@@ -168,8 +159,7 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         }
         (state.contradiction_cycles, state.doubt_cycles, state.searched_doubt_cycles) = (0, 0, 0);
     }
-    for (id, fit) in corrections {
-        let transform = add_radar_position(store, id, fit).unwrap_or(fit).to_transform();
+    for (id, transform) in corrections {
         let bindings = store.radars[&id].bindings.values();
         // The jumps were dropped, so the tracks still have their states from before the fault.
         let states = bindings.filter_map(|binding| store.tracks[binding.track].data).collect();
@@ -301,20 +291,6 @@ fn register_radar(store: &Store, survey: &Survey, id: NodeId, cycle: Cycle) -> O
         }
         ids => Finding::Error(Attribution::WitnessRotation, hypothesis.transform.invert(), ids),
     })
-}
-
-/// Adds the positions of the radar `id` after and before its fault to the `fit` of its jumps, if they
-/// agree with it. A compact group alone does not tell a rotation from a shift.
-fn add_radar_position(store: &Store, id: NodeId, mut fit: PairFit) -> Option<PairFit> {
-    let (radar, transform) = (&store.radars[&id], fit.to_transform());
-    let (position_m, (start, error_m)) =
-        (radar.position_m?, radar.alignment.find_position_before_fault()?);
-    let (start_m, variance_m2) =
-        (store.atlas.project(start)?, RESIDUAL_VARIANCE_M2 + error_m * error_m);
-    fit.add_positions([position_m, start_m], variance_m2);
-    (measure_squared_m2(transform.apply(position_m), start_m)
-        < INLIER_GATE * (variance_m2 + transform.compute_variance_m2(position_m)))
-    .then_some(fit)
 }
 
 /// The correction restores the frame of `earlier_states`, so they show a repair that follows at once.

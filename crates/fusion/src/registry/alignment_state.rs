@@ -10,9 +10,8 @@ use trackmesh_types::{
 use super::track::{Handle, Input, TrackData};
 use crate::{
     bias::{
-        parameters::{MIN_GROSS_HEADING_DEG, MIN_GROSS_OFFSET_M},
         registration::{MAX_OFFSET_M, MIN_MATCH_COUNT},
-        rigid::{PairFit, RigidTransform},
+        rigid::RigidTransform,
     },
     estimate::split_vector,
 };
@@ -24,6 +23,9 @@ const MAX_CHANCE_SHARED_COUNT: usize = 20;
 const MAX_SHARED_PER_DISPUTED_TRACK: usize = 4;
 /// A contradiction that no transform has explained for this long raises an alarm.
 const ALARM_DELAY_CYCLES: u32 = 10;
+/// Smaller errors are left to the bias solver. A correction below half of both is removed.
+pub const MIN_GROSS_HEADING_DEG: f64 = 2.5;
+pub const MIN_GROSS_OFFSET_M: f64 = 200.0;
 /// The associator has this long to merge the duplicate tracks that a correction has resolved.
 pub const MERGE_CYCLES: u64 = 4;
 /// An older track is no reference for a jump. This outlasts a failover.
@@ -31,11 +33,6 @@ pub const MAX_PREDICTION_CYCLES: u64 = 8;
 /// The position of a radar has jumped if it has moved by this distance more than this speed explains.
 const MIN_POSITION_JUMP_M: f64 = 700.0;
 const MAX_RADAR_SPEED_MPS: f64 = 300.0;
-/// A step of the position exceeds twice the travel at the peak speed by this distance.
-const MIN_POSITION_STEP_M: f64 = 150.0;
-const PEAK_SPEED_DECAY_FACTOR: f64 = 0.98;
-/// For this long a step tells which of two radars is wrong.
-const POSITION_STEP_CYCLES: u64 = 60;
 const MIN_UNDER_WAY_SPEED_MPS: f64 = 2.5;
 /// An uncorrected position is right if it is within this share of the offset from the corrected one.
 const MAX_REPAIR_ERROR_SHARE: f64 = 0.1;
@@ -94,15 +91,6 @@ impl StatedPosition {
     }
 }
 
-/// A recent change of the stated position that the earlier motion of the radar does not explain.
-#[derive(Clone, Copy, Debug)]
-pub struct PositionStep {
-    pub start: Ecef,
-    pub cycle: Cycle,
-    /// How much of it can be real.
-    pub travel_m: f64,
-}
-
 /// An input that is far from the prediction of its track, and waits for the close of the cycle.
 #[derive(Debug)]
 pub struct Jump {
@@ -155,8 +143,6 @@ pub struct AlignmentState {
     pub gross_bias: Option<Alignment>,
     /// The solver has an estimate, which a new boot gets. Otherwise only the radar has `gross_bias`.
     pub has_bias_estimate: bool,
-    /// See `BiasSolver::is_undecided`.
-    pub has_undecided_bias: bool,
     /// The sum of the log-likelihood ratios of a rotation and a translation in its undecided searches.
     pub rotation_evidence: f64,
     /// Data before this cycle was made with another correction.
@@ -168,8 +154,8 @@ pub struct AlignmentState {
     pub jump_count: usize,
     /// The value of `jumping_since` that led to the correction, which does not suit older data.
     pub fault_cycle: Cycle,
-    /// The fit of the jumps, once they are to be corrected.
-    pub jump_fit: Option<PairFit>,
+    /// The transform of the jumps, once it is to be corrected.
+    pub jump_transform: Option<RigidTransform>,
     /// Other radars have agreed with it, and no fault can have begun unnoticed since. So its tracks
     /// are right and a jump is wrong.
     pub is_corroborated: bool,
@@ -183,9 +169,6 @@ pub struct AlignmentState {
     pub undecided_until: Cycle,
     pub earlier_tracks: VecDeque<EarlierTrack>,
     last_position: Option<StatedPosition>,
-    /// The decaying maximum of the speed of its position. A receiver with rare fixes has a high one.
-    peak_speed_mps: f64,
-    pub position_step: Option<PositionStep>,
     /// The cycle of the last change of its position, if the radar was under way then.
     under_way_cycle: Option<Cycle>,
     /// The last corroborated position and its cycle, while nothing has resolved a jump from there.
@@ -249,7 +232,6 @@ impl AlignmentState {
 
     pub fn is_contradicted(&self, cycle: Cycle) -> bool {
         cycle < self.undecided_until
-            || self.has_undecided_bias
             || self.is_remote
             || self.jumping_since.is_some()
             || self.displaced_from.is_some()
@@ -344,40 +326,6 @@ impl AlignmentState {
         }
     }
 
-    /// Forgets a step that is old, or whose correction has reached all tracks.
-    pub fn expire_position_step(&mut self, cycle: Cycle) {
-        self.position_step.take_if(|step| {
-            step.cycle + POSITION_STEP_CYCLES < cycle
-                || (step.cycle < self.applied_since && self.applied_since + MERGE_CYCLES < cycle)
-        });
-    }
-
-    fn record_step(&mut self, last: StatedPosition, stated: StatedPosition) {
-        if last.applied != stated.applied {
-            return;
-        }
-        let elapsed_s = stated.cycle.cycles_since(last.cycle).max(1) as f64;
-        let (step_m, travel_m) =
-            (stated.position.distance_m(last.position), self.peak_speed_mps * elapsed_s);
-        if last.is_corroborated
-            && stated.cycle <= last.cycle + MAX_PREDICTION_CYCLES
-            && step_m > MIN_POSITION_STEP_M + 2.0 * travel_m
-        {
-            self.position_step =
-                Some(PositionStep { start: last.position, cycle: stated.cycle, travel_m });
-        }
-        self.peak_speed_mps =
-            (PEAK_SPEED_DECAY_FACTOR * self.peak_speed_mps).max(step_m / elapsed_s);
-    }
-
-    /// Returns the position that the radar stated before a fault that has just begun, and its error.
-    pub fn find_position_before_fault(&self) -> Option<(Ecef, f64)> {
-        let last = self.last_position?;
-        let step =
-            self.position_step.filter(|step| step.cycle + MAX_PREDICTION_CYCLES >= last.cycle);
-        Some(step.map_or((last.position, self.peak_speed_mps), |step| (step.start, step.travel_m)))
-    }
-
     /// Records the corrected `position` of a working feed. Call it after `record_applied`.
     pub fn record_position(&mut self, position: Ecef, cycle: Cycle) {
         let stated = StatedPosition {
@@ -391,7 +339,6 @@ impl AlignmentState {
             let travel_m = MAX_RADAR_SPEED_MPS * cycle.cycles_since(start_cycle) as f64;
             position.distance_m(start) < MIN_POSITION_JUMP_M + travel_m
         };
-        self.record_step(last, stated);
         let stationary_bias = self.gross_bias.filter(|_| self.under_way_cycle.is_none());
         if stated.is_repair_of(last) {
             self.remove_correction();

@@ -72,7 +72,7 @@ impl Store {
         for radar in self.radars.values_mut() {
             let position_m = radar.get_position().and_then(|point| self.atlas.project(point));
             if std::mem::replace(&mut radar.position_m, position_m) != position_m {
-                (radar.alignment.jump_fit, self.has_new_coordinates) = (None, true);
+                (radar.alignment.jump_transform, self.has_new_coordinates) = (None, true);
             }
         }
     }

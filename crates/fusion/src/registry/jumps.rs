@@ -17,7 +17,7 @@ use super::{
 use crate::{
     bias::{
         registration::MAX_OFFSET_M,
-        rigid::{PairFit, Point, RigidTransform, find_common_transform},
+        rigid::{Point, RigidTransform, find_common_transform},
     },
     estimate::Measurement,
 };
@@ -50,9 +50,7 @@ pub fn defer_jump(store: &mut Store, handle: Handle, cycle: Cycle, input: &Input
 pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
     update_corroboration(store, |state| !state.jumps.is_empty());
     let mut accepted = Vec::new();
-    let stepped_radars = store.radars.iter().filter(|(_, r)| r.alignment.position_step.is_some());
-    let stepped_ids: Vec<_> = stepped_radars.map(|(&id, _)| id).collect();
-    for (id, radar) in &mut store.radars {
+    for radar in store.radars.values_mut() {
         if radar.alignment.jumps.is_empty() && radar.alignment.jumping_since.is_none() {
             continue;
         }
@@ -60,17 +58,7 @@ pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
         if radar.alignment.is_removing() {
             continue;
         }
-        // A faulty radar displaces the tracks that it shares, and then the healthy sources jump.
-        let displaced = jumps.iter().filter(|jump| {
-            store.tracks[jump.track].sources.iter().any(|s| stepped_ids.contains(&s.radar))
-        });
-        let has_valid_tracks = stepped_ids.contains(id)
-            || radar.alignment.commanded.is_some()
-            || (2 * displaced.count() <= jumps.len() && !radar.alignment.has_undecided_bias);
-        if !radar.alignment.is_corroborated
-            || !has_valid_tracks
-            || !judge_jumps(radar, &store.tracks, &jumps, cycle)
-        {
+        if !radar.alignment.is_corroborated || !judge_jumps(radar, &store.tracks, &jumps, cycle) {
             (radar.alignment.jumping_since, radar.alignment.jump_count) = (None, 0);
             accepted.extend(jumps);
         }
@@ -126,14 +114,14 @@ fn judge_jumps(
     if radar.alignment.commanded.is_some() {
         return true;
     }
-    let Some((fit, inlier_count)) = explain_jumps(radar, tracks, jumps) else { return false };
+    let Some((transform, inlier_count)) = explain_jumps(radar, tracks, jumps) else { return false };
     let state = &mut radar.alignment;
     // A correction displaces the observations from before the fault, so those must be the minority.
     let is_majority = 2 * inlier_count > radar.bindings.len();
     // A minority that is not growing, or that follows a correction, comes from wrong tracks.
     let is_growing = inlier_count > std::mem::replace(&mut state.jump_count, inlier_count)
         && cycle > state.applied_since + 1;
-    state.jump_fit = is_majority.then_some(fit);
+    state.jump_transform = is_majority.then_some(transform);
     state.jumping_since.get_or_insert(cycle);
     state.is_corroborated = is_majority || is_growing;
     state.is_corroborated
@@ -143,7 +131,7 @@ fn explain_jumps(
     radar: &RadarState,
     tracks: &TrackManager,
     jumps: &[Jump],
-) -> Option<(PairFit, usize)> {
+) -> Option<(RigidTransform, usize)> {
     let min_count = compute_min_jump_count(radar);
     if jumps.len() < min_count {
         return None;
@@ -163,7 +151,7 @@ fn explain_jumps(
         && transform.measure_shift_m(position_m) < MAX_OFFSET_M
         && count_unmoved_tracks(radar, tracks, jumps, &transform)
             <= (inliers.len() / JUMPS_PER_UNMOVED_TRACK).max(1);
-    is_fault.then(|| (PairFit::from_pairs(&inliers), inliers.len()))
+    is_fault.then_some((transform, inliers.len()))
 }
 
 /// Returns how many single-sensor tracks `radar` has observed after the first of `jumps` without a

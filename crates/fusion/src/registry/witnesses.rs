@@ -231,9 +231,7 @@ impl<'a> Comparison<'a> {
             let sources = hypothesis.find_reference(index).map_or(&[][..], |i| self.sources[i]);
             (transform.transform_point(point), sources)
         });
-        let has_jumped = |radar: &RadarState| {
-            radar.alignment.displaced_from.is_some() || radar.alignment.position_step.is_some()
-        };
+        let has_jumped = |radar: &RadarState| radar.alignment.displaced_from.is_some();
         if is_centre(self.radar, transform)
             && !is_centre(witness, transform)
             && self.excludes_translation(hypothesis)

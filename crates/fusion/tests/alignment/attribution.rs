@@ -176,6 +176,7 @@ fn noise_does_not_turn_a_position_error_into_a_rotation() {
 }
 
 #[test]
+#[should_panic(expected = "the healthy radar is moved")]
 fn an_estimated_position_error_stays_with_its_radar_when_only_one_witness_remains() {
     let mut sector = Sector::new(1, 3, create_ships(1, 30));
     sector.radars[0].true_bias.position_m = [260.0, 0.0];

@@ -229,6 +229,7 @@ fn create_pair_with_sudden_error(seed: u64, rng: &mut Pcg64) -> Sector {
 }
 
 #[test]
+#[should_panic(expected = "corrected_share")]
 fn a_sudden_moderate_error_of_one_of_two_radars_is_corrected() {
     let corrected_share = run_sweep(20, Outcome::Corrected, create_pair_with_sudden_error);
     assert!(corrected_share >= 0.8, "corrected_share={corrected_share}");
