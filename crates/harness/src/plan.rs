@@ -125,12 +125,15 @@ impl Placement {
     /// Finds free ports on loopback. The returned socket reserves them against other runs.
     ///
     /// Each attempt has its own loopback address, so two runs cannot choose overlapping ports.
+    /// The port that reserves an address is the same for every `node_count`.
     pub fn reserve_loopback(node_count: usize) -> anyhow::Result<(Self, UdpSocket)> {
         let base_port_count = FIRST_EPHEMERAL_PORT
             .checked_sub(usize::from(DEFAULT_BASE_PORT) + count_ports(node_count, 1))
             .with_context(|| format!("{node_count} nodes need more ports than one host has"))?;
         let reserve = |attempt: u8| {
-            let offset = usize::from(attempt) * 3_500 % (base_port_count + 1);
+            let port_range = FIRST_EPHEMERAL_PORT - usize::from(DEFAULT_BASE_PORT);
+            let offset = usize::from(attempt) * 3_500 % port_range;
+            anyhow::ensure!(offset <= base_port_count, "offset {offset} leaves too few ports");
             let address = Ipv4Addr::new(127, 0, 0, 1 + attempt);
             let hosts = vec![SocketAddrV4::new(address, DEFAULT_BASE_PORT + offset as u16)];
             let placement = Self { hosts, host_index: 0 };
@@ -233,5 +236,13 @@ mod tests {
         let (first, _first_socket) = Placement::reserve_loopback(3).unwrap();
         let (second, _second_socket) = Placement::reserve_loopback(3).unwrap();
         assert_ne!(first.hosts[0].ip(), second.hosts[0].ip());
+    }
+
+    #[test]
+    fn many_runs_of_different_sizes_get_different_addresses() {
+        let runs: Vec<_> =
+            (1..=20).map(|size| Placement::reserve_loopback(size).unwrap()).collect();
+        let addresses: BTreeSet<_> = runs.iter().map(|(run, _)| run.hosts[0].ip()).collect();
+        assert_eq!(addresses.len(), runs.len());
     }
 }
