@@ -28,5 +28,8 @@ mark, and likewise for zones. A nonce has one outcome, so the late request has n
 Repeating the change itself would apply what the officer has abandoned. The test is "an unconfirmed change is
 cancelled before the next change of a mark".
 
-**Cost and limits.** One more request, without whose answer the next change is not sent. A reload of the page forgets
-the nonces.
+**Cost and limits.** One more request, without whose answer the next change is not sent.
+
+At first the nonces were in the page's memory, so a reload, the natural reaction to "Not confirmed", forgot them. Each
+is now in `sessionStorage` from before its request until its outcome is known, which also covers a reload while the
+answer is pending. The tests are "a reload does not forget an unconfirmed change" and "… a pending change".

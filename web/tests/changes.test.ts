@@ -260,3 +260,23 @@ void test("an unconfirmed change is cancelled before the next change of a mark",
   assert.notEqual(change.nonce, nonce);
   await page.locator("form.editor").waitFor({ state: "detached" });
 });
+
+for (const isAnswered of [true, false])
+  void test(`a reload does not forget ${isAnswered ? "an unconfirmed" : "a pending"} change`, async (t) => {
+    const { page, network } = await openMarkForm(t);
+    await page.getByLabel("Note").fill("armed");
+    await pressButton(page, "Save");
+    const { answer } = await network.waitForChange();
+    const nonce = network.changeIds.at(-1)?.split("-")[1];
+    if (isAnswered) {
+      answer(504);
+      await page.getByText("Not confirmed").waitFor();
+    }
+    await page.reload();
+    await pressButton(page, "Edit mark");
+    await page.getByLabel("Note").fill("unarmed");
+    await pressButton(page, "Save");
+    const { target, body } = await network.waitForChange();
+    assert.deepEqual([target, body], ["POST /v1/acknowledgements", { alarms: [] }]);
+    assert.equal(network.changeIds.at(-1)?.split("-")[1], nonce);
+  });

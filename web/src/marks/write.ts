@@ -152,34 +152,41 @@ async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   return {};
 }
 
-/** By nonce, the collection ("marks" or "zones") of each change that may still take effect. */
-const unconfirmedChanges = new Map<bigint, string>();
+/** The storage keys of the changes whose answers this page still awaits. */
+const pendingKeys = new Set<string>();
 
 async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
   // A merge moves a mark to another path, so the order holds for the whole collection.
-  const collection = path.split("/")[2];
-  const failure = await cancelUnconfirmedChanges(collection);
+  const keyPrefix = `unconfirmed_${path.split("/")[2]}_`;
+  const failure = await cancelUnconfirmedChanges(keyPrefix);
   if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
+  // A request outlives a reload of the page, so its nonce is stored until its outcome is known.
+  const key = keyPrefix + String(nonce);
+  if (path !== ACKNOWLEDGEMENT_PATH) sessionStorage.setItem(key, "");
+  pendingKeys.add(key);
   const answer = await sendRequest(nonce, method, path, body);
+  pendingKeys.delete(key);
+  if (answer.status >= 500 && answer.status !== 503)
+    return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
+  sessionStorage.removeItem(key);
   if (answer.status === 200) return {};
-  if (answer.status < 500 || answer.status === 503)
-    return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
-  if (path !== ACKNOWLEDGEMENT_PATH) unconfirmedChanges.set(nonce, collection);
-  return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
+  return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
 }
 
 /**
- * Sends an empty change under the nonce of each unconfirmed change of `collection`. A nonce has one
+ * Sends an empty change under the nonce of each unconfirmed change of `keyPrefix`. A nonce has one
  * outcome, so afterwards that change has taken effect or never will. Returns the failure, if any.
  */
-async function cancelUnconfirmedChanges(collection: string): Promise<ChangeResult | undefined> {
-  for (const [nonce] of [...unconfirmedChanges].filter(([, other]) => other === collection)) {
+async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult | undefined> {
+  for (const key of Object.keys(sessionStorage)) {
+    if (!key.startsWith(keyPrefix) || pendingKeys.has(key)) continue;
+    const nonce = BigInt(key.slice(keyPrefix.length));
     const answer = await sendRequest(nonce, "POST", ACKNOWLEDGEMENT_PATH, { alarms: [] });
     if (!FINAL_STATUSES.includes(answer.status))
       return { error: `Not saved. An earlier change is still unconfirmed. ${answer.message}.` };
-    unconfirmedChanges.delete(nonce);
+    sessionStorage.removeItem(key);
   }
   return undefined;
 }
