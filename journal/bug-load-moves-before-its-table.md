@@ -44,6 +44,25 @@ and 0 of 40 once a ratio over 1.5 was neither doubted nor left for two cycles.
 - **`clumped` near its limit of 1.15** was taken for poor balance. That limit is on the root's input for each track; the load ratio is 1.07.
   In cycle 15, about 30 of 815 targets were split between heads, and about 40 rows were tentative sources, 25 of them of two targets.
 
+## A site that moves beside the other side of its zone
+
+The fixed batch found it in search seed 6, with ratios up to 1.69 in cycles 11 to 14. The two heads of a zone lost each other's
+reports, and each coordinated a side. One then moved its site, because it heard only one zone. Its load fell from 487 to 198 in the next
+cycle, without a transfer: a radar keeps the zone that it has entered, and only the other side still advertised that site.
+
+A site now moves only while no other node advertises a record. The test is seed 6 of `a_fixed_batch_keeps_every_promise`.
+
+Before the fix, `head_overloaded` showed in 5 of 600 search seeds from 700,000, and in 3 of 900 from 810,000, each for one cycle.
+Their logs show other patterns, for which no fix was tried:
+
+| seeds | pattern |
+|---|---|
+| 700,436, 700,580, 810,388 | A second head with one track stands beside the only head. In 700,436 it follows the detour of an overdue track |
+| 700,484 | After a cycle of unconfirmed reports, a second head takes 85 tracks, and the only head still gets 16 |
+| 700,350 | A light zone rejoins, and keeps its head for two cycles |
+| 700,420, 810,040 | A zone ends 3 cycles after a prediction for 2 cycles ahead, so its head is light for one |
+| 810,178 | A zone is founded in the cycle in which its neighbour cuts for the whole load |
+
 ## Open
 
 - **A slow group leaves** (`slow_departing_group`). Its link is marginal for up to 50 s. Its radars turn to their own zone one by one,

@@ -148,13 +148,13 @@ fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
 
 #[test]
 fn a_fixed_batch_keeps_every_promise() {
-    assert_eq!(search_failures((1..=32).filter(|&seed| seed != 6)), []);
+    assert_eq!(search_failures(1..=32), []);
 }
 
 #[test]
-#[should_panic(expected = r#"left: [(6, "balance/head_overloaded")]"#)]
-fn the_heads_of_seed_6_are_balanced() {
-    assert_eq!(search_failures(6..=6), []);
+#[should_panic(expected = r#"left: [(700484, "balance/head_overloaded")]"#)]
+fn a_second_head_of_a_small_network_keeps_balance() {
+    assert_eq!(search_failures(700_484..=700_484), []);
 }
 
 #[test]

@@ -21,6 +21,7 @@ const CONTACT_CYCLES: u32 = 3;
 ///
 /// A group that leaves takes a copy of its zone along. With the old site, the nodes that it meets
 /// later would take that copy for the original, or give it the area around the original.
+/// While another side advertises the old site, a move would send the radars of this side to that one.
 pub(super) fn move_site(context: &Context, record: &mut ZoneRecord) {
     let Context { local, zone, view, .. } = context;
     let is_only_head = |table: &RangeTable| table.get_heads().eq([local.id]);
@@ -28,6 +29,7 @@ pub(super) fn move_site(context: &Context, record: &mut ZoneRecord) {
         && record.is_detached
         && zone.get_tables().chain([&record.table]).all(is_only_head)
         && view.get_zones().count() == 1
+        && view.is_sole_advertiser(local.id)
         && zone.site_ecef.distance_m(position.to_ecef()) > local.estimate_hop_length_m()
     {
         record.site = Site::new(position);

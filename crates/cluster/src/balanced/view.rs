@@ -219,6 +219,11 @@ impl View {
     pub fn is_advertiser(&self, id: NodeId, site: Site) -> bool {
         self.advertisers.contains(&(id, site))
     }
+
+    /// Returns whether no node other than `id` advertises a record.
+    pub fn is_sole_advertiser(&self, id: NodeId) -> bool {
+        self.advertisers.iter().all(|&(origin, _)| origin == id)
+    }
 }
 
 /// Returns the index of the zone that owns `position`.
