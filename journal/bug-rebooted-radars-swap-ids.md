@@ -31,6 +31,6 @@ Without the limit, the sources of a neighbour 300 m away joined the resumed trac
 
 None is used. The assignment also merges ended clutter into a boat, which is an untrue end; without that it is the best lead. The limit on votes raised `double` in `harsh_sensors` from 135 to 166.
 
-**Test.** `rebooted_radars_join_a_track_that_one_has_resumed_and_not_its_ended_neighbour`, and `lost_end_requests`.
+**Test.** `rebooted_radars_join_a_track_that_one_has_resumed_and_not_its_ended_neighbour`, and `lost_end_requests`. The harbour has the expected failure `a_reboot_of_all_radars_moves_no_id_in_a_harbour`.
 
 **Cost.** None measured.

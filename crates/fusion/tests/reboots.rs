@@ -25,3 +25,31 @@ fn a_reboot_merges_no_two_ids_of_a_dense_grid() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the ID of another boat")]
+fn a_reboot_of_all_radars_moves_no_id_in_a_harbour() {
+    let create_boat =
+        |index: i32| Target::new([index % 10, index / 10].map(|n| 150.0 * f64::from(n)), [0.0; 2]);
+    for seed in 0..10 {
+        let mut sector = Sector::new(seed, 12, (0..100).map(create_boat).collect());
+        let before = sector.run_cycles(12);
+        let old_ids = sector.get_pure_ids(&before);
+        sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+        sector.run_cycles(2);
+        for radar_indices in [0..2, 2..12] {
+            for radar in &mut sector.radars[radar_indices] {
+                radar.is_silent = false;
+                radar.reboot();
+            }
+            sector.run_cycle();
+        }
+        let after = sector.run_cycles(12);
+        for (id, old_id) in sector.get_pure_ids(&after).iter().zip(&old_ids) {
+            assert!(
+                id == old_id || !old_ids.contains(id),
+                "seed {seed}: {id} is the ID of another boat"
+            );
+        }
+    }
+}

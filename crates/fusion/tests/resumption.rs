@@ -153,3 +153,39 @@ fn a_source_that_is_coasting_in_the_first_list_of_a_boot_resumes_its_track() {
     assert_eq!(sector.get_pure_ids(&after), expected_ids);
     assert_eq!(first.find_track(expected_ids[0]).unwrap().observation_age_s, 9);
 }
+
+/// Radar 0 renumbers a boat, and lists both numbers for `overlap_cycle_count` cycles.
+fn assert_renumbering_leaves_no_double(radar_count: usize, overlap_cycle_count: usize) {
+    for seed in SEEDS {
+        // Target 1 is the boat under its new number.
+        let mut sector =
+            create_sector(seed, radar_count, &[Target::new([500.0, 4e3], [5.0, 0.0]); 2]);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [1].into());
+        let before = sector.run_cycles(20);
+        let expected_ids = list_ids(&sector, &before, 0);
+        sector.radars[0].hidden_targets.clear();
+        let mut double_count = 0;
+        for cycle_index in 0..20 {
+            sector.radars[0]
+                .hidden_targets
+                .extend((cycle_index == overlap_cycle_count).then_some(0));
+            double_count += usize::from(sector.run_cycle().tracks.len() > before.tracks.len());
+        }
+        assert!(double_count < 4, "seed {seed}: a double in {double_count} pictures");
+        let after = sector.run_cycle();
+        assert_eq!(list_ids(&sector, &after, 1), expected_ids, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a double in")]
+fn a_short_overlap_of_two_track_numbers_leaves_no_double() {
+    assert_renumbering_leaves_no_double(2, 2);
+    assert_renumbering_leaves_no_double(4, 2);
+}
+
+#[test]
+#[should_panic(expected = "a double in")]
+fn a_long_overlap_of_two_track_numbers_leaves_no_double() {
+    assert_renumbering_leaves_no_double(2, 4);
+}
