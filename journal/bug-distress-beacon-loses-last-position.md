@@ -12,3 +12,5 @@
 **Shown as fresh at first.** The message does not tell the age of that position. It is now dated as just stale, without a
 velocity, and a beacon gets a track also from a stale fix (`the_last_position_of_a_distress_beacon_is_not_fresh`).
 Its `observation_age_s`, 94 s at each message, is no measurement.
+`the_repeated_position_of_an_inoperative_beacon_keeps_its_time` is the expected failure. A report has one time for
+both the age and the timeout, so by the code the true time alone would end the track of a beacon that still transmits.

@@ -18,3 +18,4 @@ But the radars do not hold the target where it says that it is. The track now `d
 ship's length from the fix (`a_departing_boat_is_not_confirmed_as_a_moored_ship_before_the_next_fix`).
 
 **Remains.** The ID stays with the radar's track, and the ship gets a new one with `split_from`.
+`a_moored_ship_regains_its_id_from_a_boat_that_the_radars_still_hold` is the expected failure.

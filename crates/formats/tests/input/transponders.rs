@@ -177,14 +177,19 @@ fn the_position_of_an_inoperative_positioning_system_is_no_fix() {
     assert_eq!(decode_edited_fix(22, "Gv"), None);
 }
 
-/// Returns the report of a SART whose position has time stamp 63, and that of a fresh `POSITION`.
-fn decode_inoperative_beacon() -> [trackmesh_types::SelfReport; 2] {
+/// Returns `POSITION` as a SART sends it.
+fn build_beacon_sentence() -> String {
     // Characters 1 to 6 hold the MMSI and the navigation status 14.
     let bits = (970_010_001_u64 << 4) | 14;
     let codes = [30, 24, 18, 12, 6, 0].map(|shift| ((bits >> shift) & 63) as u8);
     let text: String =
         codes.iter().map(|&c| char::from(c + if c < 40 { 48 } else { 56 })).collect();
-    let sentence = edit_payload(&edit_payload(POSITION, 1, &text), 22, "Gv");
+    edit_payload(POSITION, 1, &text)
+}
+
+/// Returns the report of a SART whose position has time stamp 63, and that of a fresh `POSITION`.
+fn decode_inoperative_beacon() -> [trackmesh_types::SelfReport; 2] {
+    let sentence = edit_payload(&build_beacon_sentence(), 22, "Gv");
     [&*sentence, POSITION].map(|line| decode_text(Ais, line).0.pop().expect("no report"))
 }
 
@@ -202,4 +207,19 @@ fn the_last_position_of_a_distress_beacon_is_not_fresh() {
         age_s > beacon.fix.unwrap().compute_coasting_age_s(),
         "the old position is dated by its arrival"
     );
+}
+
+#[test]
+#[should_panic(expected = "the repeated position is dated")]
+fn the_repeated_position_of_an_inoperative_beacon_keeps_its_time() {
+    let (mut decoder, mut reports) = (TransponderDecoder::new(Ais), Vec::new());
+    let operative = build_beacon_sentence();
+    let inoperative = edit_payload(&operative, 22, "Gv");
+    for minute in 0..=10 {
+        let sentence = if minute == 0 { &operative } else { &inoperative };
+        let arrival = get_time(60.0 * f64::from(minute));
+        decoder.decode_bytes(arrival, None, sentence.as_bytes(), &mut reports).unwrap();
+    }
+    let error_s = reports[10].time.seconds_since(reports[0].time);
+    assert!(error_s <= 60.0, "the repeated position is dated {error_s} s after its measurement");
 }

@@ -253,3 +253,34 @@ fn a_fix_with_a_long_interval_waits_no_longer_than_one_turn() {
     });
     assert!(is_sent);
 }
+
+#[test]
+#[should_panic(expected = "the departed boat has the ID of the moored ship")]
+fn a_moored_ship_regains_its_id_from_a_boat_that_the_radars_still_hold() {
+    let (mut harbour, berth) = run_departure_of_boat();
+    let ship_id = harbour.picture.tracks[0].id;
+    add_moored_fix(&mut harbour, berth);
+    assert_eq!(harbour.run_cycles(4).len(), 2);
+    let position = harbour.picture.find_track(ship_id).unwrap().position;
+    assert!(position == berth, "the departed boat has the ID of the moored ship");
+}
+
+#[test]
+#[should_panic(expected = "the failover postpones `silent`")]
+fn a_failover_before_a_fix_is_overdue_does_not_postpone_silence() {
+    let [actual_cycle, expected_cycle] = [true, false].map(|is_restarted| {
+        let mut harbour = Harbour::create_with_ship(1);
+        harbour.run_cycles(25);
+        harbour.transmitters[0].is_on = false;
+        harbour.run_cycles(8);
+        harbour.receivers.clear();
+        if is_restarted {
+            harbour.restart_root_merge();
+        }
+        (0..100).position(|_| harbour.run_single_track(1).1 == Silent).unwrap()
+    });
+    assert!(
+        actual_cycle <= expected_cycle,
+        "the failover postpones `silent` from cycle {expected_cycle} to {actual_cycle}"
+    );
+}
