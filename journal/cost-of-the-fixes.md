@@ -10,7 +10,20 @@ The two commits ran alternately, three times each. Every run kept every promise.
 | radio, MB a cycle | 4.43, 4.42, 4.25 | 4.43, 4.42, 4.47 |
 | archive, bytes a track | 4.20, 4.26, 4.26 | 4.18, 4.19, 4.20 |
 
-The cause of the 80 ms is not traced. In a run this short, one slow cycle sets the p99. The searches for a
-misalignment after a picture are the first suspect: on `field` they raised the slowest root input from 96 to 142 ms.
+In a run this short, one slow cycle sets the p99. The searches for a
+misalignment after a picture were the first suspect: on `field` they raised the slowest root input from 96 to 142 ms.
 But they do not run on `reference`: in a CPU profile of `simulate reference --seed 9100 --duration-s 20` (dev build), none of about 4,500 samples
 was in the search. The largest function of the bias estimation had 0.27%, and no function over 3.1%.
+
+## The cause
+
+Only every fifth cycle is slow, and a simulated run has no such period. In that cycle every radar syncs its
+`cycle_offset` file, so that its cycles continue after a restart, and under `up` all 600 share one disk. With the data
+directories in memory the period and the difference disappear. Same method; every run kept every promise.
+
+| p99 track age, ms | aedcfb8 | 1aed476 |
+|---|---|---|
+| on disk, 60 s | 131, 132, 137 | 199, 197, 213 |
+| `--data` on tmpfs, 40 s | 124, 120, 132 | 138, 121, 123 |
+
+Deployed radars each have their own disk, so the write was left as it is.
