@@ -25,6 +25,8 @@ async function openMarkForm(context: TestContext) {
   });
   network.setAnnotations({ marks: [buildMark("63", HOSTILE)] });
   await searchFor(page, "63");
+  // A reload or a second tab takes the selection from the address, which follows with a delay.
+  await page.waitForURL(/track=63/);
   await pressButton(page, "Edit mark");
   return { page, network };
 }
@@ -279,4 +281,24 @@ for (const isAnswered of [true, false])
     const { target, body } = await network.waitForChange();
     assert.deepEqual([target, body], ["POST /v1/acknowledgements", { alarms: [] }]);
     assert.equal(network.changeIds.at(-1)?.split("-")[1], nonce);
+  });
+
+for (const isClosed of [true, false])
+  void test(`a second tab ${isClosed ? "cancels the change of a closed" : "spares the pending change of an open"} tab`, async (t) => {
+    const { page, network } = await openMarkForm(t);
+    await page.getByLabel("Note").fill("armed");
+    await pressButton(page, "Save");
+    await network.waitForChange();
+    const [secondTab] = await Promise.all([
+      page.waitForEvent("popup"),
+      page.evaluate(() => void open(location.href, "_blank", "noopener")),
+    ]);
+    if (isClosed) await page.goto("about:blank");
+    await pressButton(secondTab, "Edit mark");
+    await secondTab.getByLabel("Note").fill("unarmed");
+    await pressButton(secondTab, "Save");
+    let change = await network.waitForChange();
+    // The first tab may have sent further copies.
+    while (JSON.stringify(change.body).includes('"armed"')) change = await network.waitForChange();
+    assert.equal(change.target, isClosed ? "POST /v1/acknowledgements" : "PATCH /v1/marks/63");
   });

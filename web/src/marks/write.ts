@@ -152,9 +152,6 @@ async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   return {};
 }
 
-/** The storage keys of the changes whose answers this page still awaits. */
-const pendingKeys = new Set<string>();
-
 async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
   // A merge moves a mark to another path, so the order holds for the whole collection.
@@ -162,15 +159,16 @@ async function sendChange(method: string, path: string, body?: object): Promise<
   const failure = await cancelUnconfirmedChanges(keyPrefix);
   if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
-  // A request outlives a reload of the page, so its nonce is stored until its outcome is known.
+  // A request outlives its tab, so its nonce is stored until its outcome is known. The lock tells
+  // every tab that one still awaits the answer.
   const key = keyPrefix + String(nonce);
-  if (path !== ACKNOWLEDGEMENT_PATH) sessionStorage.setItem(key, "");
-  pendingKeys.add(key);
-  const answer = await sendRequest(nonce, method, path, body);
-  pendingKeys.delete(key);
+  const answer = await navigator.locks.request(key, () => {
+    if (path !== ACKNOWLEDGEMENT_PATH) localStorage.setItem(key, "");
+    return sendRequest(nonce, method, path, body);
+  });
   if (answer.status >= 500 && answer.status !== 503)
     return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
-  sessionStorage.removeItem(key);
+  localStorage.removeItem(key);
   if (answer.status === 200) return {};
   return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
 }
@@ -180,13 +178,15 @@ async function sendChange(method: string, path: string, body?: object): Promise<
  * outcome, so afterwards that change has taken effect or never will. Returns the failure, if any.
  */
 async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult | undefined> {
-  for (const key of Object.keys(sessionStorage)) {
-    if (!key.startsWith(keyPrefix) || pendingKeys.has(key)) continue;
+  const keys = Object.keys(localStorage).filter((key) => key.startsWith(keyPrefix));
+  const { held: pendingLocks = [] } = await navigator.locks.query();
+  for (const key of keys) {
+    if (pendingLocks.some(({ name }) => name === key)) continue;
     const nonce = BigInt(key.slice(keyPrefix.length));
     const answer = await sendRequest(nonce, "POST", ACKNOWLEDGEMENT_PATH, { alarms: [] });
     if (!FINAL_STATUSES.includes(answer.status))
       return { error: `Not saved. An earlier change is still unconfirmed. ${answer.message}.` };
-    sessionStorage.removeItem(key);
+    localStorage.removeItem(key);
   }
   return undefined;
 }
