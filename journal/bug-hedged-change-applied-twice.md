@@ -31,5 +31,13 @@ cancelled before the next change of a mark".
 **Cost and limits.** One more request, without whose answer the next change is not sent.
 
 At first the nonces were in the page's memory, so a reload, the natural reaction to "Not confirmed", forgot them. Each
-is now in `sessionStorage` from before its request until its outcome is known, which also covers a reload while the
+was then in `sessionStorage` from before its request until its outcome is known, which also covers a reload while the
 answer is pending. The tests are "a reload does not forget an unconfirmed change" and "… a pending change".
+Both raced with the delayed update of the address, from which the reloaded page takes its selection, and failed on an
+idle machine. They now wait for the address.
+
+The independent operator test closed the tab instead, which discards `sessionStorage`. The nonces are now in
+`localStorage`. That alone would let one tab cancel the pending change of another, which would then read the empty
+change's 200 as its own. So a tab holds a Web Lock while it awaits an answer. Web Locks need a secure context, which
+a console always has: loopback or HTTPS. The tests are "a second tab cancels the change of a closed tab" and "… spares
+the pending change of an open tab".

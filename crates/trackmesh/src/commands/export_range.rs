@@ -14,14 +14,20 @@ pub enum Bound {
     Time(i64),
 }
 
+/// A cycle is near the Unix time and has 10 digits, so a valid date of 8, 12 or 14 is a time.
 pub fn parse_bound(text: &str) -> Result<Bound, String> {
-    if let Ok(number) = text.parse() {
-        return Ok(Bound::Cycle(Cycle(number)));
+    let iso_text = match text.split_at_checked(8) {
+        Some((date, time)) if time.len() >= 4 && text.bytes().all(|byte| byte.is_ascii_digit()) => {
+            &format!("{date}T{time}")
+        }
+        _ => text,
+    };
+    let parse_as_utc = |_| TimeZone::UTC.to_timestamp(iso_text.parse::<DateTime>()?);
+    match (iso_text.parse::<Timestamp>().or_else(parse_as_utc), text.parse()) {
+        (Ok(time), _) => Ok(Bound::Time(time.as_second())),
+        (_, Ok(number)) => Ok(Bound::Cycle(Cycle(number))),
+        _ => Err("expected a cycle number or a time such as 2027-01-15T08:00:00".into()),
     }
-    let parse_as_utc = |_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?);
-    let time = (text.parse::<Timestamp>().or_else(parse_as_utc))
-        .map_err(|_| "expected a cycle number or a time such as 2027-01-15T08:00:00")?;
-    Ok(Bound::Time(time.as_second()))
 }
 
 /// Returns a timeline with every saved cycle up to `to`. A replica without a majority knows those
@@ -100,6 +106,11 @@ mod tests {
         for text in ["2027-01-15T08:00:00Z", "2027-01-15 08:00", "2027-01-15T09:00:00+01:00"] {
             assert_eq!(parse_bound(text), Ok(Bound::Time(1_800_000_000)), "{text}");
         }
+        for text in ["20270115T0800", "202701150800", "20270115080000"] {
+            assert_eq!(parse_bound(text), Ok(Bound::Time(1_800_000_000)), "{text}");
+        }
+        assert_eq!(parse_bound("20270115"), Ok(Bound::Time(1_800_000_000 - 8 * 3600)));
+        assert_eq!(parse_bound("2027011508"), Ok(Bound::Cycle(Cycle(2_027_011_508))));
         assert_eq!(parse_bound("1800000000"), Ok(Bound::Cycle(Cycle(1_800_000_000))));
         assert!(parse_bound("01/02/2027").is_err());
     }
