@@ -164,6 +164,12 @@ fn all_tracks_of_a_small_network_pass_a_head() {
 }
 
 #[test]
+#[should_panic(expected = r#"left: [(500897, "balance/loads_unaccounted")]"#)]
+fn a_one_way_split_counts_no_load_twice() {
+    assert_eq!(search_failures(500_897..=500_897), []);
+}
+
+#[test]
 fn long_messages_reach_a_partition_root_through_another_replica() {
     // The radars restart while they are cut off, so their uploads of labels need several frames.
     let roots = [0, 20, 40].map(|x_km| format!("[[roots]]\nposition_km = [{x_km}, 0]\n")).concat();

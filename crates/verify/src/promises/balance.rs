@@ -71,8 +71,7 @@ impl BalanceChecker {
         let partitions = self.update_partitions(scene);
         let recent_steps = step.saturating_sub(SETTLING_CYCLES - 1)..=step;
         let is_settled = self.change_steps.range(recent_steps).next().is_none();
-        let resent_count = self.count_resent_tracks(scene, loads);
-        check_total_load(scene, loads, is_settled, resent_count, tally);
+        check_total_load(scene, loads, is_settled, tally);
         check_declared_loads(scene, loads, tally);
         if !is_settled || lacks_load_record(history, loads, step) {
             return false;
@@ -97,25 +96,6 @@ impl BalanceChecker {
             add_case(scene, ViolationKind::LoadsUnaccounted, message, tally);
         }
         true
-    }
-
-    /// Counts the local tracks of each radar whose partition changed in the last 10 cycles, and that a
-    /// head outside it hears. No acknowledgement returns, so the radar must send them to another too.
-    fn count_resent_tracks(&self, scene: &Scene, loads: &LoadRecord) -> usize {
-        let (connectivity, step) = (scene.connectivity, scene.step);
-        let is_heard_outside = |radar| {
-            loads.head_loads.keys().any(|&head| {
-                !connectivity.is_connected(Vantage::Partition(head), radar, step)
-                    && (step.saturating_sub(1)..=step)
-                        .any(|step| connectivity.can_reach_node(radar, head, step))
-            })
-        };
-        (self.partitions.iter())
-            .filter(|&(&node, &(_, change_step))| {
-                step < change_step + SETTLING_CYCLES && is_heard_outside(node)
-            })
-            .map(|(&node, _)| count_local_tracks(scene, node))
-            .sum()
     }
 
     /// Returns the members of each partition whose own membership has been stable for 10 cycles.
@@ -168,14 +148,8 @@ fn lacks_load_record(history: &History, loads: &LoadRecord, step: Step) -> bool 
 
 /// Unless `is_settled`, the limit allows for the duplicates that no protocol avoids. A head that is
 /// not connected takes in tracks that its radars must also send elsewhere. A radar that is heard but
-/// not connected cannot learn which head got its tracks. Otherwise it allows for `resent_count`.
-fn check_total_load(
-    scene: &Scene,
-    loads: &LoadRecord,
-    is_settled: bool,
-    resent_count: usize,
-    tally: &mut Tally,
-) {
+/// not connected cannot learn which head got its tracks.
+fn check_total_load(scene: &Scene, loads: &LoadRecord, is_settled: bool, tally: &mut Tally) {
     let (history, connectivity, step) = (scene.history, scene.connectivity, scene.step);
     let is_fed =
         |&radar: &NodeId| history.get_timeline(radar).list_fed_boots(step).next().is_some();
@@ -189,10 +163,7 @@ fn check_total_load(
     }
     let counted_loads = loads.head_loads.iter().filter(|&(&head, _)| !is_excused(head));
     let total_load: u64 = counted_loads.map(|(_, load)| load).sum();
-    let duplicate_count = match is_settled {
-        true => resent_count,
-        false => unconfirmed_count * loads.head_loads.len().saturating_sub(1),
-    };
+    let duplicate_count = unconfirmed_count * loads.head_loads.len().saturating_sub(1);
     if total_load as f64 > MAX_TOTAL_LOAD_RATIO * (generated_count + duplicate_count) as f64 {
         let message =
             format!("the loads sum to {total_load}, but the radars hold {generated_count} tracks");

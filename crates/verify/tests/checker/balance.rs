@@ -85,11 +85,12 @@ fn a_recording_without_deliveries_has_the_loads_that_the_heads_logged() {
 }
 
 #[test]
-fn a_one_way_split_of_a_partition_allows_one_more_copy_for_ten_cycles() {
+fn a_split_of_a_partition_allows_no_second_copy() {
     let partition = Partition { nodes: (14..34).map(NodeId).collect(), steps: 20..70 };
     let partitioned_run = Run::with_partition(BUSY_SECTOR, &partition);
     for (one_way, step, heads, is_violation) in [
-        (true, 41, &[14, 16][..], false),
+        (true, 41, &[16][..], false),
+        (true, 41, &[14, 16], true),
         (true, 41, &[14, 16, 17], true),
         (true, 50, &[14, 16], true),
         (false, 41, &[14, 16], true),
