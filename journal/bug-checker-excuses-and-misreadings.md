@@ -46,3 +46,16 @@ Search 500897 is the expected failure `a_one_way_split_counts_no_load_twice`. No
 | `lone_radar` | 8 of 100 | The radar finds a target whose track has been stale for about a minute, and starts a second one beside it. The cases are ambiguous, and exceed the allowance |
 
 **Still open.** The position of a stale track without sources is not tested. The audit has no table of receptions, and lacks the correction for a source that coasts in its first list.
+
+## Four excuses that were withdrawn
+
+A second independent review found these looser than the specification. Each has a mutant in `crates/verify/tests/checker`.
+
+| excuse | now | open bug that it shows |
+|---|---|---|
+| The old boot's tracks cover a radar for one cycle after a restart | The newest boot is judged | `brief_restarts::false_coverage` |
+| A track keeps the observation age of its last fix after its transponder falls silent | The listed sources bound it | `a_silent_transponder_leaves_its_track` |
+| `age_cycles` may jump after a self-reported picture | It may not | None known |
+| A saved last observation is believed | A source must truly have had it | None known |
+
+No fix of the two open bugs has been tried.

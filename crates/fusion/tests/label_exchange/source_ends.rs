@@ -215,8 +215,8 @@ fn a_fresh_track_does_not_keep_the_observation_age_of_a_source_that_ended_in_its
     assert_eq!((track.sources.len(), track.age_cycles, track.observation_age_s), (1, 0, 3));
 }
 
-#[test]
-fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forgotten() {
+/// Ends all sources of a track. The ends of all but radar 0 are delayed by `delay_cycles`.
+fn run_delayed_ends(delay_cycles: usize) -> Track {
     let mut network = Network::new(4, 1);
     network.radars[1..].iter_mut().for_each(|radar| radar.observation_age_s = 3);
     network.run_cycles(5);
@@ -225,9 +225,23 @@ fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forg
     network.radars[1].number_by_target.clear();
     network.run_cycles(6);
     network.radars.iter_mut().for_each(|radar| radar.number_by_target.clear());
-    network.run_cycles(4);
+    network.run_cycles(delay_cycles);
     network.radars.iter_mut().for_each(|radar| radar.loses_requests = false);
-    let track = &network.run_cycles(2).tracks[0];
+    network.run_cycles(2).tracks.remove(0)
+}
+
+#[test]
+fn an_ended_track_has_the_observation_age_of_a_listed_source_after_any_delay_of_the_ends() {
+    for delay_cycles in 1..=4 {
+        let track = run_delayed_ends(delay_cycles);
+        let lag_s = if track.sources[0].radar == NodeId(0) { 0 } else { 3 };
+        assert!(track.observation_age_s >= track.age_cycles + lag_s, "{track:?}");
+    }
+}
+
+#[test]
+fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forgotten() {
+    let track = run_delayed_ends(4);
     assert!(track.sources.iter().all(|source| source.radar != NodeId(0)), "{track:?}");
     assert!(track.observation_age_s >= track.age_cycles + 3, "{track:?}");
 }

@@ -55,6 +55,19 @@ fn a_carried_track_keeps_its_last_fix_when_the_transponder_falls_silent() {
 }
 
 #[test]
+#[should_panic(expected = "below that of every source")]
+fn a_silent_transponder_leaves_its_track_the_observation_age_of_the_sources() {
+    let mut harbour = Harbour::create_with_ship(1);
+    harbour.run_cycles(25);
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.run_cycles(60);
+    harbour.transmitters[0].is_on = false;
+    let track = &harbour.run_cycles(100)[0];
+    assert!(!track.is_self_reported());
+    assert!(track.observation_age_s + 1 >= 160, "observation_age_s is below that of every source");
+}
+
+#[test]
 fn a_radar_that_finds_the_stale_track_of_a_transponder_continues_it() {
     for (seed, stale_cycle_count) in SEEDS.flat_map(|seed| [(seed, 25), (seed, 100)]) {
         let mut harbour = Harbour::create_with_ship(seed);

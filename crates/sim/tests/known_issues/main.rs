@@ -99,6 +99,9 @@ define_expected_failures! {
     lone_radar {
         ambiguous_targets: "partial_label/ambiguous",
     }
+    brief_restarts {
+        false_coverage: "true_picture/false_coverage",
+    }
     long_pause {
         double: "exactly_once/double",
         partial_double: "partial_label/double",

@@ -113,12 +113,11 @@ impl NodeTimeline {
         self.boots.iter().any(|(_, interval)| interval.covers(step))
     }
 
-    /// Returns the boots that were alive in the second up to the start of `step`, newest first.
-    pub fn list_recent_boots(&self, step: Step) -> impl Iterator<Item = Boot> {
+    /// Returns the newest boot that was alive in the second up to the start of `step`.
+    pub fn find_recent_boot(&self, step: Step) -> Option<Boot> {
         let start_s = f64::from(step);
-        let is_recent =
-            move |span: &Interval| span.start_s <= start_s && start_s - 1.0 < span.end_s;
-        self.boots.iter().rev().filter(move |(_, span)| is_recent(span)).map(|&(boot, _)| boot)
+        let is_recent = |span: &Interval| span.start_s <= start_s && start_s - 1.0 < span.end_s;
+        self.boots.iter().rfind(|(_, span)| is_recent(span)).map(|&(boot, _)| boot)
     }
 
     /// Returns the boots that can have received the track list of `step`, oldest first.

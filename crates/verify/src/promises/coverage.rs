@@ -1,9 +1,7 @@
 //! `radars` shows exactly the radars that watch. `kinematics` has the rest of `true_picture`.
 
-use std::cell::LazyCell;
-
 use rustc_hash::FxHashSet;
-use trackmesh_types::{Boot, NodeId, Picture, Source};
+use trackmesh_types::{NodeId, Picture, Source};
 
 use super::{Case, Example, Tally, ViolationKind};
 use crate::{
@@ -54,20 +52,9 @@ fn find_objection(
     {
         return Some("it has not run in this cycle or the last, so its feed gives no data".into());
     }
-    let listed_sources = LazyCell::new(|| {
-        let sources = picture.tracks.iter().flat_map(|track| track.sources.iter().copied());
-        sources.filter(|source| source.radar == radar).collect::<FxHashSet<_>>()
-    });
-    // Until a frame of the new boot arrives, the root cannot tell a restart from a death. So the
-    // picture may describe any boot of that second, and is held to the newest one that it lists.
+    // A boot that began after the instant of the picture does not replace the one that was heard.
     let timeline = history.get_timeline(radar);
-    let recent_boots: Vec<_> = timeline.list_recent_boots(step).collect();
-    let is_listed = |&&boot: &&Boot| listed_sources.iter().any(|source| source.boot == boot);
-    let boot = match recent_boots[..] {
-        [] => timeline.list_fed_boots(step).last()?,
-        [boot] => boot,
-        [newest_boot, ..] => recent_boots.iter().find(is_listed).copied().unwrap_or(newest_boot),
-    };
+    let boot = timeline.find_recent_boot(step).or_else(|| timeline.list_fed_boots(step).last())?;
     let first_list_s = sensor.get_config().start_s + sensor.get_profile().latency_s;
     let start_step = truth.sources.get_boot_step(radar, boot)?.max(first_list_s.ceil() as u32);
     let (mut held_count, mut unlisted_count) = (0, 0);
@@ -87,6 +74,8 @@ fn find_objection(
             }
         }
     } else {
+        let sources = picture.tracks.iter().flat_map(|track| track.sources.iter().copied());
+        let listed_sources: FxHashSet<_> = sources.filter(|source| source.radar == radar).collect();
         for (source, record) in truth.sources.list_last_sources(radar, boot) {
             count_source(record, listed_sources.contains(&source));
         }

@@ -97,9 +97,7 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
             continue;
         };
         let source_age_s = f64::from(scene.step) - f64::from(newest_s);
-        if source_age_s - f64::from(track.observation_age_s) > 1.0
-            && !continues_last_fix(matched, track)
-        {
+        if source_age_s - f64::from(track.observation_age_s) > 1.0 {
             let case = Case::new(ViolationKind::WrongObservationAge, scene.step, track.id.0);
             tally.add_case(case, |case| {
                 let message = format!(
@@ -116,20 +114,6 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
 /// `self_reports` tests the ages of a self-reported position.
 fn has_transponder_data(matched: &MatchedPicture, track: &Track) -> bool {
     matched.scene.history.scenario.has_transponders() && track.is_self_reported()
-}
-
-/// Returns whether `track` claims no newer observation than in the previous picture, which was tested
-/// against the sources or the fixes. It must have been self-reported there, or be stale and silent.
-fn continues_last_fix(matched: &MatchedPicture, track: &Track) -> bool {
-    let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
-    let is_silent = track.is_stale()
-        && transponder.is_some_and(|t| t.status == trackmesh_types::TransponderStatus::Silent);
-    let Some(previous) = &matched.previous else { return false };
-    let elapsed_s = matched.picture.cycle.cycles_since(previous.cycle) as u32;
-    previous.find_track(track.id).is_some_and(|previous_track| {
-        (is_silent || has_transponder_data(matched, previous_track))
-            && track.observation_age_s >= previous_track.observation_age_s + elapsed_s
-    })
 }
 
 fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
@@ -168,10 +152,7 @@ fn find_age_objection(
         if u64::from(track.age_cycles) == coasting_age {
             return None;
         }
-        if u64::from(track.age_cycles) > coasting_age
-            && previous_track.sources == track.sources
-            && !has_transponder_data(matched, previous_track)
-        {
+        if u64::from(track.age_cycles) > coasting_age && previous_track.sources == track.sources {
             return Some("it was already shown with newer data");
         }
     }

@@ -37,6 +37,8 @@ struct Record {
     heard_step: Option<Step>,
     /// The step of the newest radar observation that a picture has shown with this transponder.
     observed_step: Step,
+    /// The true time of the newest observation of any source that its tracks have listed.
+    source_time_s: f32,
     /// The last node that heard its description, and when, while that node stays established.
     description_reception: Option<(NodeId, Step)>,
     problem: Option<Problem>,
@@ -113,6 +115,12 @@ impl TransponderChecker {
             if let Some(record) = record.as_mut().filter(|_| !track.is_self_reported()) {
                 record.observed_step =
                     scene.step.saturating_sub(matched.picture.find_observation_age_s(track));
+                // The last data of a source can arrive with its end.
+                let previous = matched.previous.as_ref().and_then(|p| p.find_track(track.id));
+                let sources = previous.into_iter().chain([track]).flat_map(|t| t.sources.iter());
+                record.source_time_s = (sources.filter_map(|&s| scene.truth.sources.find(s)))
+                    .map(|source| source.observation_time_s)
+                    .fold(record.source_time_s, f32::max);
             }
             if let Some(problem) = find_untrue_statement(scene, track, target, record.as_deref()) {
                 let case = Case::new(ViolationKind::UntrueTransponder, scene.step, track.id.0);
@@ -276,7 +284,10 @@ fn find_untrue_statement(
     let age_s = f64::from(track.observation_age_s);
     // A stale track can go on from the last observation of the radars that have lost it.
     let has_radar_age = track.is_stale()
-        && record.is_some_and(|r| r.observed_step + track.observation_age_s == scene.step);
+        && record.is_some_and(|record| {
+            record.observed_step + track.observation_age_s == scene.step
+                && record.observed_step as f32 <= record.source_time_s + 1.0
+        });
     if track.is_self_reported()
         && !has_radar_age
         && age_s + LATENCY_TOLERANCE_S < f64::from(silent_cycles)

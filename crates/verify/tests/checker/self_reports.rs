@@ -3,7 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use trackmesh_scenario::World;
-use trackmesh_types::{EndReason, Identity, NodeId, Track, Transponder, TransponderStatus};
+use trackmesh_types::{
+    EndReason, Identity, NodeId, Track, TrackEvent, Transponder, TransponderStatus,
+};
 use trackmesh_verify::{ViolationKind::*, recording::FaultAction};
 
 use crate::{
@@ -119,5 +121,33 @@ fn a_false_position_excuses_no_merge_with_another_target() {
         add_end(&mut run.pictures[90], UNUSED_ID, EndReason::Merged { into });
         let kinds = run.verify().promises.no_silent_drop.kinds;
         assert_eq!(kinds.get(&UntrueEndReason).map_or(0, |kind| kind.violations), expected_count);
+    }
+}
+
+#[test]
+fn a_saved_last_observation_excuses_only_an_age_that_a_source_had() {
+    for (observed_step, is_violation) in [(29, false), (45, true)] {
+        let mut run = create_run("area_km = [2, 3, 3, 4], end_s = 30");
+        let (id, identity) =
+            (run.pictures[20].tracks[0].id, create_identity(&World::new(&run.scenario)));
+        let radar_track = run.pictures[29].find_track(id).unwrap().clone();
+        for (step, status) in
+            [(50, TransponderStatus::Confirmed), (51, TransponderStatus::Unverified)]
+        {
+            let mut identity = identity.clone().unwrap();
+            Arc::make_mut(&mut identity).transponder.as_mut().unwrap().status = status;
+            let age_s = (step - if step == 50 { 29 } else { observed_step }) as u32;
+            run.pictures[step].tracks.push(Track {
+                id: UNUSED_ID,
+                age_cycles: age_s,
+                observation_age_s: age_s,
+                identity: Some(identity),
+                ..radar_track.clone()
+            });
+        }
+        let record = TrackEvent { track: UNUSED_ID, cycle: to_cycle(observed_step), value: () };
+        run.pictures[50].control_state.last_observations.insert_record(record);
+        let kinds = run.verify().promises.true_picture.kinds;
+        assert_eq!(kinds.contains_key(&UntrueTransponder), is_violation);
     }
 }

@@ -95,10 +95,10 @@ fn wrong_velocities_altitudes_and_accuracies_are_caught() {
 fn a_boot_owes_its_tracks_only_to_pictures_of_a_later_instant() {
     // The ideal system goes on listing the sources of the first boot.
     for (death_s, start_s, expected_step) in [
-        (15.2, 15.5, 17),
+        (15.2, 15.5, 16),
         (14.5, 15.5, 16),
-        (14.5, 15.0, 16),
-        (13.5, 14.0, 15),
+        (14.5, 15.0, 15),
+        (13.5, 14.0, 14),
         (13.5, 14.5, 15),
         (13.5, 15.5, 15),
     ] {
@@ -121,9 +121,9 @@ fn a_boot_that_runs_at_the_instant_of_a_picture_owes_its_tracks_despite_a_restar
 }
 
 #[test]
-fn a_picture_just_after_a_death_owes_the_tracks_of_the_newest_boot_that_it_lists() {
+fn a_picture_just_after_a_death_owes_the_tracks_of_the_newest_boot() {
     for (is_restarted, unlisted_count, new_boot_count, is_violation) in [
-        (true, 0, 0, false),
+        (true, 0, 0, true),
         (true, 3, 0, true),
         (true, 10, 0, true),
         (true, 0, 1, true),
