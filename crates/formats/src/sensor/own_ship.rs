@@ -48,9 +48,11 @@ impl OwnShip {
     /// A manual position does not follow the platform, so it is valid only at rest.
     pub fn add_fix(&mut self, origin: Origin<'_>, time: UnixTime, navigation: &Navigation) {
         let is_motion = |[east, north]: [f64; 2]| east.hypot(north) > MAX_STATIONARY_SPEED_MPS;
-        let is_outdated = navigation.is_manual
-            && (self.is_moving || navigation.velocity_mps.is_some_and(is_motion));
-        if let Some(position) = navigation.position.filter(|_| !is_outdated) {
+        let states_motion = navigation.velocity_mps.is_some_and(is_motion);
+        if navigation.is_manual && (self.is_moving || states_motion) {
+            return;
+        }
+        if let Some(position) = navigation.position {
             self.positions_m.add_value(origin, time, position.to_ecef().0);
         }
         if let Some(velocity_mps) = navigation.velocity_mps {
@@ -60,7 +62,8 @@ impl OwnShip {
             && (navigation.position.is_some() || navigation.velocity_mps.is_some())
             && let Some(velocity_mps) = self.estimate_velocity_mps(time)
         {
-            self.is_moving = is_motion(velocity_mps);
+            // At a departure, `velocity_mps` is still that of the last manual position.
+            self.is_moving = states_motion || is_motion(velocity_mps);
         }
     }
 

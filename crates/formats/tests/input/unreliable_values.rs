@@ -471,3 +471,23 @@ fn a_track_that_is_not_coasted_stays_fresh_after_its_secondary_age_saturates() {
     }
     assert_eq!(list_tracks(&mut sensor, 69.0)[0].time, get_time(69.0), "the track is stale");
 }
+
+#[test]
+fn the_speed_of_a_manual_position_does_not_outrank_a_measured_speed() {
+    let fault = Some(FeedFault::NoOwnPosition);
+    for (moving_period_s, expected) in
+        [(0..50, fault), (20..50, fault), (0..20, None), (0..0, None)]
+    {
+        let mut sensor = create_sensor(json!({}));
+        for seconds in 0..50 {
+            let speed_kn = if moving_period_s.contains(&seconds) { 10 } else { 0 };
+            let (fix_speed_kn, mode) = if seconds < 10 { (speed_kn, 'A') } else { (0, 'M') };
+            let fix = format!(
+                "GPRMC,0000{seconds:02},A,6300.0,N,00430.0,W,{fix_speed_kn},0,160127,,,{mode}"
+            );
+            let own_ship = format!("RAOSD,0,A,0,B,{speed_kn},B,,,N");
+            add_sentences(&mut sensor, f64::from(seconds), &[&fix, &own_ship]).unwrap();
+        }
+        assert_eq!(find_fault(&sensor, 49.0), expected, "moving in {moving_period_s:?}");
+    }
+}
