@@ -491,3 +491,18 @@ fn the_speed_of_a_manual_position_does_not_outrank_a_measured_speed() {
         assert_eq!(find_fault(&sensor, 49.0), expected, "moving in {moving_period_s:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the restart ends a mentioned track")]
+fn a_restart_keeps_a_track_that_a_flight_plan_continues() {
+    let [restarted_count, expected_count] = [true, false].map(|is_restarted| {
+        let mut sensor = create_fixed_sensor();
+        if !is_restarted {
+            add_record(&mut sensor, 0.0, CONFIRMED);
+        }
+        add_record(&mut sensor, 2.0, &[1, 1, 1, 1, 0x02]);
+        count_tracks(&mut sensor, 2.0)
+    });
+    assert_eq!(expected_count, Some(1));
+    assert_eq!(restarted_count, expected_count, "the restart ends a mentioned track");
+}
