@@ -14,17 +14,8 @@ it gets the largest that CAT062 can state, 63.75 s.
 then took `observation_age_s` from 25 to 6, and `accuracy_m` from 1,240 to 137. They now go to 67 and 6,383, against
 29 and 1,699 without a restart. The test is `a_restart_does_not_refresh_a_coasting_track_without_an_age`.
 
-**Open.** After a longer coast the age still falls, from 82 to 67 on real processes: `has_coasted_for_minutes`.
-The node has no upper bound. Only the root knows the true age, and a report cannot tell it that an age is unknown.
+**Wrong again.** That age replaced the one that the root knew. See
+[bug-restart-ends-or-misdates-unobserved-track.md](bug-restart-ends-or-misdates-unobserved-track.md).
 
 **Tests.** `targets_that_are_rejected_for_a_missing_own_position_coast`,
-`a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts`,
-`a_track_that_coasts_when_it_is_first_heard_is_listed_as_coasting`.
-
-## Open, found by the independent test of the connectors
-
-- **The age of 63.75 s is a regression.** It replaces the newer observation that the root knows. After a restart, a
-  coasting boat was merged with another 800 to 1,200 m away, and a `stale` alarm's sighting was 12 km off. That is worse
-  than the low age which it cured. Neither guess is right: the root should keep the age that it knows.
-- **A restart during a GNSS outage or NOGO** still ends every track. `coast_track` keeps only known tracks, so the
-  sources of the old boot count as ended before the new boot has had a usable feed.
+`a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts`.

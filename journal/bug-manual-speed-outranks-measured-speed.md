@@ -13,3 +13,7 @@ a ship that departs with a manual position. The speed of the last sentence alone
 that states 0 would then outweigh a receiver.
 
 **Test.** `the_speed_of_a_manual_position_does_not_outrank_a_measured_speed`.
+
+**Cost.** A vessel that is moored in a current of over 1 m/s, with a manual position and a water log, has
+`no_own_position` unless OSD states the set and the drift. Its sentences equal those of a vessel under way, whose tracks
+would be wrong and fresh (`a_manual_position_in_a_current_needs_the_set_and_the_drift`).

@@ -94,9 +94,8 @@ impl Sensor {
         is_nogo: bool,
     ) -> Result<(), SensorError> {
         let status = record.status;
-        // A saturated age is only a lower bound, so it would make a known track ever younger.
-        let is_coasting = status.is_coasting
-            || (record.observation_age_s == Some(MAX_AGE_S) && self.tracks.has_track(key));
+        // A saturated age is only a lower bound, so it dates no observation.
+        let is_coasting = status.is_coasting || record.observation_age_s == Some(MAX_AGE_S);
         // Only an observation may refresh a track. A prediction keeps it under its number.
         let is_observation =
             !(is_coasting || status.is_from_flight_plan || status.is_tentative || is_nogo);
@@ -120,21 +119,24 @@ impl Sensor {
             }
         } else if self.tracks.has_track(key) {
             self.tracks.coast_track(now, key);
-        } else if !(status.is_from_flight_plan || status.is_tentative || is_nogo) {
-            self.add_coasting_track(now, key, record);
+        } else if !status.is_tentative {
+            let is_usable = !(status.is_from_flight_plan || is_nogo);
+            match self.convert_coasting_record(now, record).filter(|_| is_usable) {
+                Some(track) => _ = self.tracks.update_track(now, key, None, track),
+                None => self.tracks.coast_track(now, key),
+            }
         }
         Ok(())
     }
 
-    /// Lists a track that already coasts when it is first heard, as after a restart of the node.
-    fn add_coasting_track(&mut self, now: UnixTime, key: SenderTrack, record: &SystemTrack) {
+    /// Returns the last observation of a track that already coasts when it is first heard, as after
+    /// a restart of the node, if `record` states its age.
+    fn convert_coasting_record(&self, now: UnixTime, record: &SystemTrack) -> Option<LocalTrack> {
+        let age_s = record.observation_age_s.filter(|&age_s| age_s < MAX_AGE_S)?;
         let min_age_s = self.build_profile().compute_coasting_age_s() + MAX_LEAD_S;
-        // An absent age is as unknown as a saturated one.
-        let observation_age_s = Some(record.observation_age_s.unwrap_or(MAX_AGE_S).max(min_age_s));
-        let record = SystemTrack { observation_age_s, ..record.clone() };
-        if let Ok(track) = self.convert_record(now, &record) {
-            self.tracks.update_track(now, key, None, track);
-        }
+        let record =
+            SystemTrack { observation_age_s: Some(age_s.max(min_age_s)), ..record.clone() };
+        self.convert_record(now, &record).ok()
     }
 
     fn convert_record(

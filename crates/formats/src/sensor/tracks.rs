@@ -106,6 +106,8 @@ pub struct TrackTable {
     last_spare_number: TrackNumber,
     /// The tracks whose next update would show that the scan period exceeds their timeout.
     timed_out_tracks: BTreeMap<SenderTrack, LocalTrack>,
+    /// The last mention of each track that has had no usable observation, and so has no entry.
+    unobserved_tracks: BTreeMap<SenderTrack, UnixTime>,
 }
 
 fn get_key_range(key: SenderTrack) -> RangeInclusive<EntryKey> {
@@ -122,6 +124,7 @@ impl TrackTable {
         sensor: Option<GeoPoint>,
         mut track: LocalTrack,
     ) -> Option<Update> {
+        self.unobserved_tracks.remove(&key);
         self.resolve_paused_tracks(now, key, Some(&track));
         let nearest = (self.entries.range_mut(get_key_range(key)))
             .filter_map(|(_, entry)| Some((entry.measure_distance_m(sensor, &track)?, entry)))
@@ -164,7 +167,7 @@ impl TrackTable {
     }
 
     /// Ends each track under `key` that is past its `continuation_deadline`, unless `update` is at
-    /// its prediction. Its description ends in either case.
+    /// its prediction. Without an `update`, the next one decides. Its description ends in any case.
     fn resolve_paused_tracks(
         &mut self,
         now: UnixTime,
@@ -172,9 +175,10 @@ impl TrackTable {
         update: Option<&LocalTrack>,
     ) {
         let overdue = self.entries.range_mut(get_key_range(key)).filter_map(|(key, entry)| {
-            entry.continuation_deadline.take().filter(|&deadline| now > deadline)?;
+            let deadline = entry.continuation_deadline.take().filter(|&deadline| now > deadline)?;
             entry.description = StatedDescription::default();
-            (!update.is_some_and(|track| entry.matches_prediction(track))).then_some(*key)
+            entry.continuation_deadline = update.is_none().then_some(deadline);
+            (!entry.matches_prediction(update?)).then_some(*key)
         });
         Vec::from_iter(overdue).into_iter().for_each(|key| self.remove_entry(key));
     }
@@ -188,11 +192,15 @@ impl TrackTable {
             entry.last_message_time = entry.last_message_time.add_seconds(duration_s);
             entry.has_lost_input = true;
         }
+        self.unobserved_tracks.values_mut().for_each(|time| *time = time.add_seconds(duration_s));
     }
 
     /// Keeps the tracks under `key` in the list, with the time of their last observation.
     pub fn coast_track(&mut self, now: UnixTime, key: SenderTrack) {
         self.resolve_paused_tracks(now, key, None);
+        if !self.has_track(key) {
+            self.unobserved_tracks.insert(key, now);
+        }
         let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
         entries.filter(|entry| !entry.is_displaced).for_each(|entry| entry.last_message_time = now);
     }
@@ -225,6 +233,11 @@ impl TrackTable {
         descriptions.into_values().collect()
     }
 
+    /// Returns the senders' own numbers of the tracks without an observation, sorted.
+    pub fn list_unobserved_numbers(&self) -> Vec<TrackNumber> {
+        Vec::from_iter(BTreeSet::from_iter(self.unobserved_tracks.keys().map(|key| key.1)))
+    }
+
     pub fn has_track(&self, key: SenderTrack) -> bool {
         self.entries.range(get_key_range(key)).any(|(_, entry)| !entry.is_displaced)
     }
@@ -236,6 +249,7 @@ impl TrackTable {
 
     /// If `key` names several targets, the one that is no longer updated times out soon.
     pub fn end_track(&mut self, key: SenderTrack) {
+        self.unobserved_tracks.remove(&key);
         if let [entry_key] = self.displace_tracks(key)[..] {
             self.remove_entry(entry_key);
         }
@@ -243,6 +257,7 @@ impl TrackTable {
 
     pub fn end_sender_tracks(&mut self, sender: SenderId) {
         self.remove_entries(|key, _| key.0.0 == sender);
+        self.unobserved_tracks.retain(|key, _| key.0 != sender);
     }
 
     /// Ends the tracks that have timed out, and returns the others, sorted by number.
@@ -255,6 +270,7 @@ impl TrackTable {
             timed_out_tracks.extend(is_timed_out.then_some((key.0, entry.track)));
             is_timed_out
         });
+        self.unobserved_tracks.retain(|_, time| now.seconds_since(*time).abs() <= timeouts.track_s);
         self.timed_out_tracks.extend(timed_out_tracks);
         self.timed_out_tracks.retain(|_, track| {
             now.seconds_since(track.time).abs() <= MAX_SCAN_INTERVAL_S + MAX_LATENCY_S

@@ -7,4 +7,5 @@ mod navigation;
 mod nmea;
 mod support;
 mod transponders;
+mod unobserved;
 mod unreliable_values;

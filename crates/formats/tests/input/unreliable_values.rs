@@ -122,33 +122,6 @@ fn a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts() 
 }
 
 #[test]
-fn a_track_that_coasts_when_it_is_first_heard_is_listed_as_coasting() {
-    let mut sensor = create_fixed_sensor();
-    add_record(&mut sensor, 0.0, COASTING);
-    let list = sensor.take_list(get_time(0.0)).unwrap();
-    assert_eq!(list.tracks.len(), 1);
-    assert!(list.time.seconds_since(list.tracks[0].time) > list.profile.compute_coasting_age_s());
-}
-
-fn check_age_after_restart(coasting_duration_s: f64) {
-    let mut sensor = create_fixed_sensor();
-    add_record(&mut sensor, coasting_duration_s, COASTING);
-    let time = list_tracks(&mut sensor, coasting_duration_s)[0].time;
-    assert!(time <= MIDNIGHT, "the track is younger than its last observation");
-}
-
-#[test]
-fn a_restart_does_not_refresh_a_coasting_track_without_an_age() {
-    [5.0, 25.0, 63.0].into_iter().for_each(check_age_after_restart);
-}
-
-#[test]
-#[should_panic(expected = "the track is younger")]
-fn a_restart_does_not_refresh_a_track_that_has_coasted_for_minutes() {
-    check_age_after_restart(120.0);
-}
-
-#[test]
 fn an_aircraft_is_not_the_duplicate_of_a_ship() {
     for (speed_mps, expected) in [(8, &[Domain::Surface, Domain::Air][..]), (90, &[Domain::Air])] {
         let mut sensor = create_fixed_sensor();
@@ -201,7 +174,8 @@ fn a_saturated_age_does_not_refresh_a_track() {
         assert_eq!(list_tracks(&mut sensor, seconds.into())[0].time, MIDNIGHT);
     }
     Record { number: 1, age_code: Some(255), ..Record::default() }.add_to(&mut sensor, 71);
-    assert_eq!(list_tracks(&mut sensor, 71.0)[1].time, get_time(71.0 - 63.75));
+    assert_eq!(count_tracks(&mut sensor, 71.0), Some(1));
+    assert_eq!(sensor.list_unobserved_numbers(), [1]);
 }
 
 #[test]
@@ -493,16 +467,14 @@ fn the_speed_of_a_manual_position_does_not_outrank_a_measured_speed() {
 }
 
 #[test]
-#[should_panic(expected = "the restart ends a mentioned track")]
-fn a_restart_keeps_a_track_that_a_flight_plan_continues() {
-    let [restarted_count, expected_count] = [true, false].map(|is_restarted| {
-        let mut sensor = create_fixed_sensor();
-        if !is_restarted {
-            add_record(&mut sensor, 0.0, CONFIRMED);
+fn a_manual_position_in_a_current_needs_the_set_and_the_drift() {
+    for (current, expected) in [("180,3", None), ("0,0", Some(FeedFault::NoOwnPosition))] {
+        let mut sensor = create_sensor(json!({}));
+        for seconds in 0..20 {
+            let fix = format!("GPRMC,0000{seconds:02},A,6300.0,N,00430.0,W,0,0,160127,,,M");
+            let own_ship = format!("RAOSD,0,A,0,W,3,W,{current},N");
+            add_sentences(&mut sensor, f64::from(seconds), &[&fix, &own_ship]).unwrap();
         }
-        add_record(&mut sensor, 2.0, &[1, 1, 1, 1, 0x02]);
-        count_tracks(&mut sensor, 2.0)
-    });
-    assert_eq!(expected_count, Some(1));
-    assert_eq!(restarted_count, expected_count, "the restart ends a mentioned track");
+        assert_eq!(find_fault(&sensor, 19.0), expected);
+    }
 }

@@ -52,6 +52,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
     state.is_inherited = false;
+    state.unobserved.clone_from(&request.unobserved);
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
         if let Some(position) = locate_sensor(sensor).filter(|_| sensor.health.feed_ok) {

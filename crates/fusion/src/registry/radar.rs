@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
     Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
+    UnobservedTracks,
 };
 
 use super::{alignment_state::AlignmentState, track::Handle};
@@ -88,6 +89,7 @@ pub struct RadarState {
     /// The bindings started from a saved picture or from an upload of all labels.
     pub has_all_labels: bool,
     pub sensor: Option<SensorState>,
+    pub unobserved: UnobservedTracks,
     /// Of `sensor`, in the plane of the registry.
     pub position_m: Option<[f64; 2]>,
     /// By domain.

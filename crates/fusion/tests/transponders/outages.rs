@@ -284,24 +284,3 @@ fn a_failover_before_a_fix_is_overdue_does_not_postpone_silence() {
         "the failover postpones `silent` from cycle {expected_cycle} to {actual_cycle}"
     );
 }
-
-#[test]
-#[should_panic(expected = "the assumed age replaces the known one")]
-fn a_reboot_with_an_assumed_coasting_age_keeps_the_last_observation() {
-    let aircraft = Target { altitude_m: Some(3000.0), ..Target::new([0.0; 2], [200.0, 0.0]) };
-    let mut sector = Sector::new(1, 1, vec![aircraft]);
-    let id = sector.run_cycles(12).tracks[0].id;
-    let (plane, age_s) = (sector.plane, 63.75);
-    let position = plane.unproject(sector.targets[0].predict_position(-age_s)).to_geo_point();
-    let time = sector.cycle.start_time().add_seconds(-age_s);
-    sector.radars[0].reboot();
-    sector.radars[0].filter = Box::new(move |list| {
-        list.tracks[0] =
-            LocalTrack { time, position, velocity_mps: [200.0, 0.0], ..list.tracks[0] };
-    });
-    for true_age_s in 1..=10 {
-        let picture = sector.run_cycle();
-        let age_s = picture.find_observation_age_s(picture.find_track(id).unwrap());
-        assert!(age_s <= true_age_s + 3, "the assumed age replaces the known one: {age_s} s");
-    }
-}

@@ -9,7 +9,7 @@ use anyhow::Context;
 use serde::Deserialize;
 use trackmesh_formats::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
 use trackmesh_node::Input;
-use trackmesh_types::{Cycle, Instant, Now, UnixTime};
+use trackmesh_types::{Cycle, Instant, Now, UnixTime, UnobservedTracks};
 
 use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
@@ -21,6 +21,8 @@ const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 const MIN_CLOCK_STEP_S: f64 = 0.02;
 /// The root merge waits this long for the tracks of a new boot, before it ends those of the old one.
 const REBOOT_TOLERANCE_S: f64 = 2.0;
+/// Allows for the jitter of the first scan, and for the time to connect.
+const FIRST_SCAN_MARGIN_S: f64 = 1.0;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -138,7 +140,13 @@ impl Feed for SensorFeed {
             self.sensor.estimate_scan_period_s().map(|period_s| period_s.round() as u8);
         let fault = Input::FeedFault(self.sensor.find_fault(now.wall));
         let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions(now.wall));
-        [fault].into_iter().chain(list).chain([descriptions]).collect()
+        let first_scan_end =
+            until + Duration::from_secs_f64(REBOOT_TOLERANCE_S + FIRST_SCAN_MARGIN_S);
+        let unobserved = Input::UnobservedTracks(UnobservedTracks {
+            numbers: self.sensor.list_unobserved_numbers(),
+            is_incomplete: now.monotonic < first_scan_end,
+        });
+        [fault].into_iter().chain(list).chain([descriptions, unobserved]).collect()
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
@@ -176,7 +184,7 @@ mod tests {
         let network_time = UnixTime(time_ms as i64 * 1000);
         let now = Now { monotonic: Instant(time_ms * 1000), wall: network_time.add_seconds(0.3) };
         match &feed.poll_inputs(now, network_time)[..] {
-            [Input::FeedFault(fault), Input::TrackList(list), _] => {
+            [Input::FeedFault(fault), Input::TrackList(list), ..] => {
                 Some((list.tracks.iter().map(|track| track.time.0 / 1000).collect(), *fault))
             }
             _ => None,
