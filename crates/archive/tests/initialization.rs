@@ -1,8 +1,8 @@
-//! The time from which a log without a picture reserves track IDs.
+//! The first start on an empty directory.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
-use trackmesh_archive::{Archive, MemoryFileSystem};
+use trackmesh_archive::{Archive, DiskFaults, DiskFileSystem, MemoryFileSystem};
 use trackmesh_replication::Storage;
 use trackmesh_types::UnixTime;
 
@@ -15,4 +15,37 @@ fn a_reopened_archive_states_its_initialization_time_if_one_was_recorded() {
         drop(archive);
         assert_eq!(Archive::open(file_system).unwrap().take_log().initialization_time, expected);
     }
+}
+
+/// Returns an archive that was opened while each sync failed, on a disk that has recovered since.
+fn open_during_sync_errors(directory: &Path) -> Archive {
+    let faults = Arc::new(DiskFaults::default());
+    faults.set_sync_error(true);
+    let file_system = DiskFileSystem::new(directory).with_faults(faults.clone());
+    let mut archive = Archive::open(Arc::new(file_system)).unwrap();
+    assert!(archive.append_entries(7, &[]).is_err());
+    faults.set_sync_error(false);
+    archive
+}
+
+#[test]
+fn an_empty_disk_with_sync_errors_opens_and_is_locked_by_its_first_write() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("data/archive");
+    let mut archive = open_during_sync_errors(&directory);
+    archive.append_entries(7, &[]).unwrap();
+    let reopen = || Archive::open(Arc::new(DiskFileSystem::new(&directory)));
+    assert!(reopen().is_err());
+    drop(archive);
+    assert_eq!(reopen().unwrap().take_log().term, 7);
+}
+
+#[test]
+fn an_archive_that_another_process_created_after_the_sync_errors_is_not_overwritten() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("archive");
+    let mut archive = open_during_sync_errors(&directory);
+    drop(Archive::create(Arc::new(DiskFileSystem::new(&directory))).unwrap());
+    let error = archive.append_entries(7, &[]).unwrap_err();
+    assert!(error.to_string().contains("another process has created this archive"), "{error}");
 }

@@ -1,9 +1,9 @@
 //! Runs a node from its configuration file, on real interfaces.
 
 use std::{
-    fs::{self, Permissions},
+    fs::{self, DirBuilder, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -66,6 +66,8 @@ pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
             let directory = config.get_archive_directory();
             let archive = open_archive(&directory, config.replicas.len() > 1)
                 .with_context(|| format!("cannot open the archive {}", directory.display()))?;
+            // The admin socket needs the directory, also while a failing disk has no archive yet.
+            let _ = DirBuilder::new().recursive(true).mode(0o750).create(&config.data_directory);
             if let Err(error) = deny_other_users(&directory) {
                 tracing::warn!(%error, "cannot close the archive to other local users");
             }

@@ -13,12 +13,15 @@ use std::{
     time::Duration,
 };
 
+use rustix::io::Errno;
+
 use super::interface::{DirectoryEntry, FileSystem};
 
 /// The faults that a test bed injects into a `DiskFileSystem`.
 #[derive(Debug, Default)]
 pub struct DiskFaults {
     is_full: AtomicBool,
+    has_sync_error: AtomicBool,
     sync_delay_us: AtomicU64,
 }
 
@@ -29,8 +32,14 @@ impl DiskFaults {
         self.sync_delay_us.store(sync_delay.as_micros() as u64, Ordering::Relaxed);
     }
 
-    fn delay_sync(&self) {
+    /// While `has_sync_error`, every sync fails with `EIO`.
+    pub fn set_sync_error(&self, has_sync_error: bool) {
+        self.has_sync_error.store(has_sync_error, Ordering::Relaxed);
+    }
+
+    fn inject_sync_faults(&self) -> io::Result<()> {
         thread::sleep(Duration::from_micros(self.sync_delay_us.load(Ordering::Relaxed)));
+        if self.has_sync_error.load(Ordering::Relaxed) { Err(Errno::IO.into()) } else { Ok(()) }
     }
 }
 
@@ -39,11 +48,18 @@ pub struct DiskFileSystem {
     root: PathBuf,
     faults: Arc<DiskFaults>,
     lock: OnceLock<File>,
+    /// `lock_for_writing` has left the creation of `root`, and its lock, to the first write.
+    is_lock_deferred: AtomicBool,
 }
 
 impl DiskFileSystem {
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into(), faults: Arc::default(), lock: OnceLock::new() }
+        Self {
+            root: root.into(),
+            faults: Arc::default(),
+            lock: OnceLock::new(),
+            is_lock_deferred: AtomicBool::new(false),
+        }
     }
 
     pub fn with_faults(self, faults: Arc<DiskFaults>) -> Self {
@@ -78,8 +94,29 @@ impl DiskFileSystem {
 
     fn sync_parent(&self, path: &Path) -> io::Result<()> {
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        self.faults.delay_sync();
+        self.faults.inject_sync_faults()?;
         File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    }
+
+    fn create_locked_root(&self) -> io::Result<File> {
+        self.create_directory(&self.root)?;
+        let directory = File::open(&self.root)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::Error(error) => error,
+            TryLockError::WouldBlock => io::Error::other("another process uses this archive"),
+        })?;
+        Ok(directory)
+    }
+
+    fn take_deferred_lock(&self) -> io::Result<()> {
+        if self.lock.get().is_none() && self.is_lock_deferred.load(Ordering::Relaxed) {
+            let directory = self.create_locked_root()?;
+            if fs::read_dir(&self.root)?.next().is_some() {
+                return Err(io::Error::other("another process has created this archive; restart"));
+            }
+            self.lock.get_or_init(|| directory);
+        }
+        Ok(())
     }
 }
 
@@ -89,13 +126,17 @@ impl FileSystem for DiskFileSystem {
             return Ok(());
         }
         self.access("", |root| {
-            self.create_directory(root)?;
-            let directory = File::open(root)?;
-            directory.try_lock().map_err(|error| match error {
-                TryLockError::Error(error) => error,
-                TryLockError::WouldBlock => io::Error::other("another process uses this archive"),
-            })?;
-            self.lock.get_or_init(|| directory);
+            match self.create_locked_root() {
+                Ok(directory) => _ = self.lock.get_or_init(|| directory),
+                // A missing directory reads as an empty archive, on which a replica can start.
+                Err(error)
+                    if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::NOSPC))
+                        && !root.exists() =>
+                {
+                    self.is_lock_deferred.store(true, Ordering::Relaxed)
+                }
+                Err(error) => return Err(error),
+            }
             Ok(())
         })
     }
@@ -125,6 +166,7 @@ impl FileSystem for DiskFileSystem {
             if self.faults.is_full.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
+            self.take_deferred_lock()?;
             if offset == 0 {
                 self.create_parent(path)?;
             }
@@ -143,12 +185,13 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_file(&self, path: &str) -> io::Result<()> {
-        self.faults.delay_sync();
+        self.faults.inject_sync_faults()?;
         self.access(path, |path| File::open(path)?.sync_data())
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.access(to, |to| {
+            self.take_deferred_lock()?;
             self.create_parent(to)?;
             fs::rename(self.root.join(from), to)?;
             self.sync_parent(to)
@@ -156,7 +199,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        self.access(path, |path| fs::remove_file(path))
+        self.access(path, |path| self.take_deferred_lock().and_then(|()| fs::remove_file(path)))
     }
 
     fn get_free_bytes(&self) -> Option<u64> {
