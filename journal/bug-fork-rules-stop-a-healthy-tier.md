@@ -1,10 +1,24 @@
-# The rules against forks can stop a healthy tier
+# The disk image of a discarded recovery stopped a healthy tier
 
-**Found by** the independent test of those rules. Both cases are open, and have no test yet.
+**Found by** the independent test of the rules against forks.
 
-| trigger | cause |
-|---|---|
-| A replica starts on the disk image of a discarded recovery, after the others have restarted in turn | `shared_cycles` is only in memory, and `classify_forced_recovery` calls even a shorter log ambiguous. With `replicas` restored too, the real history is set aside, as before those rules |
-| After two replacements, a replica restarts with its old `replicas`, and another fails | `check_other_tier` keeps it from the live leader, and `waiting_for` then names only the failed one |
+**Symptom.** A station discarded its `root recover` and rejoined the others. Later it started on a disk image of that recovery. If the others had restarted since it went down, all stopped and asked for `root recover`. With `replicas` of the image too, the station led and the real history counted as abandoned. The same happened if the others were paused while it saved 5 entries alone. On five real processes, each variant saved no cycle on the real history afterwards.
 
-The rules stay, because without them saved cycles stopped being served in three other cases. Saving `shared_cycles` is the next thing to try.
+**Cause.** The evidence of the station's return had two short lives. The others kept it only in memory, and the station stopped asking for it after 5 entries.
+
+**Fix.** The log already records each return, as the membership entry that makes the station's new incarnation a voter. When a forked station asks, each replica finds that entry by a bisection of its checkpoints, and answers with the first cycle after it. Until then the relation is unknown, so nobody stops voting. An only member asks for as long as its process runs, and a return counts if it falls between the last cycle of the image and the first after the start. Such a side yields like a former only member: to voters or a later cycle, and otherwise an operator decides.
+
+| Option | Lacks | Result |
+|---|---|---|
+| Pass the evidence on in statuses | A restart of all | Rejected |
+| A file on each replica | Replaced disks, backups, earlier archives; costs a sync at each restart of a peer | Rejected |
+| A field in the checkpoint | Earlier archives; needs a new archive version | Rejected |
+| Read it from the archive | Returns that retention has deleted | Chosen, beside the memory |
+
+**Wrong guesses.** The last cycle before the entry precedes the recovery if the others were down in between, so it must be the next. A shorter log is no evidence: a current recovery is shorter after any long outage. An entry after the fork is not enough either, because the station may have restarted between its backup and its recovery.
+
+**Tests.** In `forced_recoveries.rs`: `restarted_in_turn_or_were_paused`, `does_not_block`, `that_resumed` and `is_no_return`.
+
+**Cost.** Up to 17 segment reads for a month of history, once for each forked station. A reachable replica of the other side whose disk hangs delays the start of a recovered tier. A status is about 16 bytes longer if it comes from the only member of a recovered tier.
+
+**Open.** If the station starts a second time before it hears the others, its log ends after the return, and it wins (`a_discarded_recovery_that_resumed_twice`). Comparing the return with the start of the recovery would close that. But a current recovery of an old backup on clocks that are behind would then lose at any later time. The next thing to try is to look for a gap at the return in the station's own archive. If retention has deleted the return and all others have restarted, the rules decide as if the station had stayed away (`whose_return_has_expired`).

@@ -13,3 +13,5 @@
 **Test.** `an_unchecked_archive_has_an_exact_timeline_at_the_requested_cycles`.
 
 **Cost.** One query parameter. Until the check ends, the console's bar can omit an outage of under a minute, and the exact list of all gaps still answers 503.
+
+**Why that 503 is no bug.** The promise is that the timeline lists every gap of over 10 s, and a restart may cost time but no right answer. No promise bounds the time of the check. An earlier answer would either omit outages, which was a bug, or read every segment, which is the check. Saved cycles, lookups, `export` and the console do not wait for it.

@@ -25,24 +25,24 @@ So `forks.rs` asks in turn: did a minority resume without an operator, does a cu
 
 ### A side that `root recover` created
 
-R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started.
+R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bug-fork-rules-stop-a-healthy-tier.md).
 
 | Case | What the replicas know | Result | Test |
 |---|---|---|---|
 | X rejoined M, then returns with a backup or an image of R | M saw X after R's last cycle | M, without a stop | `a_recovery_is_discarded_once`, `a_long_backup_of_a_discarded` |
-| R leads, and has continued since its start | R is in use | R | `only_one_side_of_a_forced_recovery` |
+| R leads, has continued since its start, and no return was seen | R is in use | R | `only_one_side_of_a_forced_recovery` |
 | X restarts on its disk, configured for R | Disk and configuration agree | R | `a_restarted_recovered_tier` |
 | X is restored and configured for R; M ran on | M saw X leave, and not return | R | `a_restored_recovery_precedes` |
 | The same, but M restarted | Proof 1 | Operator | `an_operator_decides_on_a_recovery` |
 | X restarts on its disk, configured for M | Proof 2 | Operator | The same, and `with_its_old_configuration` |
 | X is restored and configured for M; no return was seen | Proof 1 or 2 | Operator if R is longer, else M | The same, and `a_backup_of_a_discarded_forced_recovery` |
 | X is no member of M | A test on a spare | M | `a_spare_with_a_tested_backup` |
-| X has an empty or older disk, configured for R; only M is reachable | Proof 3 | X waits | `does_not_follow_the_leader_of`, `two_replacements_old` |
+| X has an empty or older disk, configured for R; only M is reachable | Proof 3 | X waits | `does_not_follow_the_leader_of`, `with_an_empty_disk_names` |
 | The same, and R's other members start | They are ahead of X, and list it | R | `does_not_join_the_abandoned`, `resumes_beside_the_abandoned_leader` |
 
-1. In run A, X recovers, is backed up and loses its disk. In run B, X is then also emptied, rejoins M, and loses its disk again. In both, M restarts and X is restored. The statuses differ only in the random incarnation of X in M's membership, which R's checkpoint no longer holds. A log entry for each return would tell them apart, at the price of a new archive format.
+1. In run A, X recovers, is backed up and loses its disk. In run B, X is then also emptied, rejoins M, and loses its disk again. In both, M restarts and X is restored. M's log shows the return in run B, unless retention has deleted it. So a return that is not found proves nothing.
 2. In run A, the operator forgets step 4 of the procedure. In run B, the operator regrets the recovery and restarts X to rejoin M. Every input of every process is the same.
-3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A.
+3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A. With its own disk, [X can tell](bug-old-replicas-keep-member-out.md).
 
 In cases 1 and 2 both sides stop, set nothing aside and name neither as abandoned. The exception is a shorter backup under M's configuration: every file and the operator's last action then point to M, and one restored backup must not block a restart of all.
 

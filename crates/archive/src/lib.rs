@@ -3,6 +3,7 @@
 //! [`Archive`] is the storage of one replica, and [`ArchiveReader`] serves its saved cycles to
 //! other threads.
 
+mod admission;
 mod backup;
 mod catalog;
 mod coverage;

@@ -3,18 +3,19 @@
 use std::{io, sync::Arc, time::Duration};
 
 use trackmesh_replication::{
-    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, LogPosition, PendingRetention,
-    Storage, StorageOrigin, StoredLog,
+    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, Incarnation, LogPosition,
+    PendingRetention, Storage, StorageOrigin, StoredLog,
 };
-use trackmesh_types::{Cycle, UnixTime};
+use trackmesh_types::{Cycle, NodeId, UnixTime};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
+    admission::find_admission_index,
     catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path},
     history::History,
     markers::{
-        move_archive_aside, read_initialization_time, read_origin, refuse_interrupted_restore,
-        write_initialization_time,
+        move_archive_aside, read_initialization_time, read_origin, read_outdated_replicas,
+        refuse_interrupted_restore, write_initialization_time, write_outdated_replicas,
     },
     recovery::recover_log,
     retention::{read_pending_retention, write_pending_retention},
@@ -97,6 +98,7 @@ impl Archive {
             entries: segment.entries.clone(),
             committed_index: log.span.last_index,
             pending_retention: read_pending_retention(store.file_system.as_ref())?,
+            outdated_replicas: read_outdated_replicas(store.file_system.as_ref())?,
         };
         Ok(Self {
             store,
@@ -270,6 +272,14 @@ impl Storage for Archive {
 
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()> {
         write_pending_retention(self.store.file_system.as_ref(), pending)
+    }
+
+    fn save_outdated_replicas(&mut self, replicas: &[NodeId]) -> io::Result<()> {
+        write_outdated_replicas(self.store.file_system.as_ref(), replicas)
+    }
+
+    fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64> {
+        find_admission_index(&self.store, voter)
     }
 
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk> {

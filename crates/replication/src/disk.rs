@@ -5,8 +5,8 @@ use std::{collections::VecDeque, io, mem::discriminant, time::Duration};
 use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
-    HistoryChunk, HistoryGap, HistoryProgress, PendingRetention, Storage, applied::AppliedState,
-    forks::CycleSample, write_queue::Write,
+    HistoryChunk, HistoryGap, HistoryProgress, Incarnation, PendingRetention, Storage,
+    applied::AppliedState, forks::CycleSample, write_queue::Write,
 };
 
 const MAX_TASK_COUNT: usize = 32;
@@ -24,6 +24,10 @@ pub enum Task {
         retention_cycles: u64,
     },
     SavePendingRetention(Option<PendingRetention>),
+    SaveOutdatedReplicas(Vec<NodeId>),
+    FindAdmission {
+        voter: Incarnation,
+    },
     ReadHistory {
         requester: NodeId,
         gap: HistoryGap,
@@ -55,11 +59,21 @@ pub struct Maintenance {
     pub progress: HistoryProgress,
 }
 
+/// The entry that made `voter` a voter, and the first cycle after it, if the archive holds them.
+#[derive(Clone, Copy)]
+pub struct StoredAdmission {
+    pub voter: Incarnation,
+    pub index: Option<u64>,
+    pub cycle: Option<Cycle>,
+}
+
 pub enum TaskOutcome {
     CheckpointSaved { index: u64 },
     Maintained(Maintenance),
     ExpiryFound { retention_cycles: u64, expiry: Cycle },
     PendingRetentionSaved(Option<PendingRetention>),
+    OutdatedReplicasSaved(Vec<NodeId>),
+    AdmissionFound(StoredAdmission),
     HistoryRead { requester: NodeId, chunk: Option<Box<HistoryChunk>> },
     SampleRead { requester: NodeId, sample: CycleSample },
     HistoryWritten { is_stored: bool, byte_count: usize },
@@ -177,6 +191,7 @@ impl Task {
             Self::ReadHistory { requester, .. } | Self::ReadSample { requester, .. } => {
                 (discriminant(self), Some(*requester))
             }
+            Self::FindAdmission { voter } => (discriminant(self), Some(voter.get_node())),
             _ => (discriminant(self), None),
         }
     }
@@ -200,13 +215,22 @@ impl Task {
                 }
                 TaskOutcome::PendingRetentionSaved(pending)
             }
+            Self::SaveOutdatedReplicas(replicas) => {
+                storage.save_outdated_replicas(&replicas).ok()?;
+                TaskOutcome::OutdatedReplicasSaved(replicas)
+            }
+            Self::FindAdmission { voter } => {
+                let index = storage.find_admission_index(voter);
+                let cycle = index.and_then(|index| find_first_cycle(storage, index..));
+                TaskOutcome::AdmissionFound(StoredAdmission { voter, index, cycle })
+            }
             Self::ReadHistory { requester, gap, max_bytes } => TaskOutcome::HistoryRead {
                 requester,
                 chunk: storage.read_history(gap, max_bytes).map(Box::new),
             },
             Self::ReadSample { requester, index } => TaskOutcome::SampleRead {
                 requester,
-                sample: CycleSample { index, cycle: find_last_cycle(storage, index) },
+                sample: CycleSample { index, cycle: find_first_cycle(storage, (1..=index).rev()) },
             },
             Self::WriteHistory { chunk, byte_count } => TaskOutcome::HistoryWritten {
                 is_stored: storage.write_history(&chunk).is_ok(),
@@ -216,13 +240,16 @@ impl Task {
     }
 }
 
-/// Returns the cycle of the last picture up to `last_index`, unless an entry after it is missing.
-fn find_last_cycle(storage: &mut dyn Storage, last_index: u64) -> Option<Cycle> {
+/// Returns the cycle of the first picture among `indexes`, unless an entry before it is missing.
+fn find_first_cycle(
+    storage: &mut dyn Storage,
+    indexes: impl Iterator<Item = u64>,
+) -> Option<Cycle> {
     let read_entry = |index: u64| {
         let gap = HistoryGap { after_index: index - 1, last_index: index };
         storage.read_history(gap, 1)?.entries.pop()
     };
-    let mut entries = (1..=last_index).rev().take(MAX_SAMPLE_ENTRY_COUNT).map_while(read_entry);
+    let mut entries = indexes.take(MAX_SAMPLE_ENTRY_COUNT).map_while(read_entry);
     entries.find_map(|entry| Some(entry.get_picture()?.cycle))
 }
 

@@ -35,13 +35,25 @@ pub struct RecoveryEvidence {
     /// and once the sender's history has continued from it.
     pub restored_term: u64,
     /// The newest cycle of the log on which the sender's process started, if that log holds the last
-    /// `root recover`. `None` once the sender's history has continued from it.
+    /// `root recover`. `None` once the sender's history has continued from it with other members.
     pub start_cycle: Option<Cycle>,
+    /// The first cycle after `start_cycle`, once the sender has continued from it as the only member.
+    pub resume_cycle: Option<Cycle>,
     /// The answer to `start_cycle`: the newest cycle of the sender's history that the receiver has
     /// reported to the sender's process.
     pub shared_cycle: Option<Cycle>,
-    /// The `shared_cycle` from a replica of another history is later than `start_cycle`.
+    /// The answer to `start_cycle` from the sender's log, which outlasts its process. `None` while the
+    /// logs do not conflict, or the archive is being read.
+    pub admission: Option<Admission>,
+    /// A replica of another history has shown that the sender rejoined it after `start_cycle`.
     pub is_discarded: bool,
+}
+
+/// The last time at which the history of the sender made the receiver a voter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The first cycle after it. `None` if it precedes the fork, or the archive lacks it.
+    pub cycle: Option<Cycle>,
 }
 
 /// The replicas that the configuration of a sender names.
@@ -154,13 +166,22 @@ impl<'a> Side<'a> {
         Self { standing, report, continuation_cycle: None, present_members: &[] }
     }
 
-    /// Returns whether this station held the history of `other` after the last cycle of its own.
-    /// A station holds one history at a time, so an operator had then discarded the own.
+    /// Returns whether this station held the history of `other` between the last cycle of its stored
+    /// log and its start. A station holds one history at a time, so an operator had discarded the own.
     pub fn has_rejoined(self, other: Self) -> bool {
-        self.report.get_evidence().start_cycle.is_some_and(|start_cycle| {
-            other.report.get_evidence().shared_cycle
-                > self.continuation_cycle.max(Some(start_cycle))
-        })
+        let RecoveryEvidence { start_cycle, resume_cycle, .. } = self.report.get_evidence();
+        let RecoveryEvidence { shared_cycle, admission, .. } = other.report.get_evidence();
+        let is_in_downtime = |cycle: Cycle| {
+            Some(cycle) > self.continuation_cycle.max(start_cycle)
+                && resume_cycle.is_none_or(|resume_cycle| cycle <= resume_cycle)
+        };
+        let cycles = [shared_cycle, admission.and_then(|admission| admission.cycle)];
+        start_cycle.is_some() && cycles.into_iter().flatten().any(is_in_downtime)
+    }
+
+    fn is_waiting_for_admission(self, other: Self) -> bool {
+        self.report.get_evidence().start_cycle.is_some()
+            && other.report.get_evidence().admission.is_none()
     }
 
     pub fn compute_relation(self, peer: Self) -> Relation {
@@ -169,7 +190,10 @@ impl<'a> Side<'a> {
         let samples = [(self, peer), (peer, self)]
             .map(|(longer, shorter)| longer.report.is_sample_conflicting(shorter.report));
         let common_index = own.find_common_index(other);
+        let is_admission_pending = own.is_fork_of(other)
+            && (self.is_waiting_for_admission(peer) || peer.is_waiting_for_admission(self));
         if samples.contains(&None)
+            || is_admission_pending
             || (common_start.is_none() && peer.report.is_truncated && own.last_index > 0)
         {
             Relation::Unknown
@@ -311,7 +335,15 @@ impl<'a> Fork<'a> {
     /// Returns `None` if this side has no `root recover` that decides against or for `other`.
     fn classify_forced_recovery(&self, other: &Self) -> Option<ForcedRecovery> {
         if self.is_discarded && !other.is_discarded {
-            return Some(ForcedRecovery::Discarded);
+            // As in `has_bypassed`, a side that saves again does not yield to older, stopped replicas.
+            let is_in_use = self.report.get_evidence().resume_cycle.is_some()
+                && other.activity == Activity::Stopped
+                && other.cycle < self.cycle;
+            return Some(if is_in_use {
+                ForcedRecovery::Ambiguous
+            } else {
+                ForcedRecovery::Discarded
+            });
         } else if !self.is_forced || other.has_recovered {
             return None;
         }

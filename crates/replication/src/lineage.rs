@@ -44,6 +44,11 @@ impl Lineage {
             || ![index_order, Ordering::Equal].contains(&cycle_order)
     }
 
+    /// Returns whether the logs conflict after a term that both record.
+    pub(crate) fn is_fork_of(&self, other: &Self) -> bool {
+        self.find_common_start(other).is_some() && self.conflicts_with(other)
+    }
+
     /// Returns whether the committed entries end before the first term that `later` records. The
     /// terms then show neither a prefix nor a fork.
     pub(crate) fn predates_terms_of(&self, later: &Self) -> bool {

@@ -37,6 +37,11 @@ impl Incarnation {
         Self(u64::from(node.0) << Self::NONCE_BITS | nonce)
     }
 
+    /// Returns false for `first` and `placeholder`, which no running replica has drawn.
+    pub(crate) fn has_nonce(self) -> bool {
+        self.0 & 1 << (Self::NONCE_BITS - 1) != 0
+    }
+
     pub fn get_node(self) -> NodeId {
         NodeId((self.0 >> Self::NONCE_BITS) as u16)
     }

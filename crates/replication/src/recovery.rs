@@ -120,7 +120,7 @@ pub enum Obstacle {
     Configuration { absent: Vec<NodeId>, members: Vec<NodeId> },
     #[error(
         "replicas {}, which its configuration names, because `root recover` may have abandoned the \
-         leader that it hears. If `root replace` has removed them, set `replicas = [{}]`",
+         replicas that it hears. If `root replace` has removed them, set `replicas = [{}]`",
         join_nodes(.absent),
         join_nodes(.members)
     )]

@@ -3,9 +3,9 @@
 use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Cycle, UnixTime};
+use trackmesh_types::{Cycle, NodeId, UnixTime};
 
-use crate::{Checkpoint, Entry};
+use crate::{Checkpoint, Entry, Incarnation};
 
 /// The log is a checkpoint and the entries after it. History is the committed entries before that.
 ///
@@ -50,6 +50,12 @@ pub trait Storage {
     /// Stores or removes `pending` without using a block of the disk.
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()>;
 
+    /// Stores or removes `StoredLog::outdated_replicas`.
+    fn save_outdated_replicas(&mut self, replicas: &[NodeId]) -> io::Result<()>;
+
+    /// Returns the index of the committed entry that made the present voter `voter` a voter.
+    fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64>;
+
     /// Returns the first committed entries that it holds within `gap`: at least one, and no more
     /// once they reach `max_bytes`.
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk>;
@@ -83,6 +89,8 @@ pub struct StoredLog {
     pub entries: Vec<Entry>,
     pub committed_index: u64,
     pub pending_retention: Option<PendingRetention>,
+    /// The sorted `replicas` of a configuration that the members of this log have superseded, or none.
+    pub outdated_replicas: Vec<NodeId>,
 }
 
 /// A retention limit that an operator set while the log could not be written.

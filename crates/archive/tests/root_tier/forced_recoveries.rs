@@ -1,6 +1,8 @@
 //! A station on which `root recover` has run starts beside the replicas that it left out.
 
 use trackmesh_archive::{FileSystem, MemoryFileSystem};
+use trackmesh_replication::{AdminRequest, Command};
+use trackmesh_types::ReplicaState;
 
 use crate::{
     cluster::{BACKBONE, Cluster, millis, seconds},
@@ -20,7 +22,7 @@ fn resume_omitted_replicas(cluster: &mut Cluster, duration_s: u64) {
 }
 
 /// Gives station 0 the contents of `backup`, by `root restore` or as a disk image.
-fn roll_back_disk(cluster: &mut Cluster, backup: &MemoryFileSystem, is_restored: bool) {
+pub fn roll_back_disk(cluster: &mut Cluster, backup: &MemoryFileSystem, is_restored: bool) {
     cluster.restore_backup(0, backup);
     let disk = &cluster.stations[0].drive.file_system;
     for entry in disk.list_directory("").unwrap() {
@@ -130,17 +132,172 @@ fn a_recovered_tier_resumes_beside_the_abandoned_leader_after_its_old_member_los
     }
 }
 
-#[test]
-fn a_member_whose_configuration_is_two_replacements_old_names_the_present_members() {
-    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
-    for (old, new) in [(1, 3), (2, 4)] {
-        cluster.replace_member(Some(old), new);
-        cluster.kill_station(old);
+/// Returns a tier of `members` that station 0 has rejoined, and a backup of the `root recover` that
+/// it ran before. The stations in `paused` were paused during its return.
+fn create_rejoined_tier(members: &[usize], paused: &[usize]) -> (Cluster, MemoryFileSystem) {
+    let mut cluster = Cluster::initialize_tier(members, BACKBONE, 1);
+    cluster.checks_promises = false;
+    cluster.isolate_station(0);
+    cluster.run_for(seconds(4));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(10));
+    let backup = cluster.create_backup(0);
+    cluster.erase_disk(0);
+    cluster.cuts.clear();
+    for &index in paused {
+        cluster.isolate_station(index);
+        cluster.stations[index].is_paused = true;
     }
-    cluster.start_with_configuration(0, &ALL);
-    cluster.run_for(seconds(2));
+    cluster.run_for(seconds(130));
+    cluster.restart_station(0);
+    cluster.run_for(seconds(200));
+    cluster.kill_station(0);
+    cluster.cuts.clear();
+    paused.iter().for_each(|&index| cluster.stations[index].is_paused = false);
+    cluster.run_for(seconds(5));
+    (cluster, backup)
+}
+
+#[track_caller]
+fn expect_discarded_recovery(cluster: &mut Cluster, members: &[usize]) {
+    cluster.run_for(millis(1500));
+    reset_expected_history(cluster, 1);
     cluster.expect_progress(seconds(2));
-    cluster.expect_wait(0, "set `replicas = [0, 3, 4]`");
+    cluster.expect_one_history(members);
+    for &index in members {
+        assert_eq!(cluster.count_abandoned_archives(index), usize::from(index == 0));
+    }
+}
+
+#[test]
+fn a_discarded_recovery_stops_no_tier_whose_replicas_have_restarted_in_turn_or_were_paused() {
+    let members = [0, 1, 2, 3, 4];
+    for (paused, restarted) in [(&[][..], &[1, 2, 3, 4][..]), (&[4], &[1, 2, 3])] {
+        for (configured, is_restored) in [(&members[..], false), (&[0], false), (&[0], true)] {
+            let (mut cluster, backup) = create_rejoined_tier(&members, paused);
+            for &index in restarted {
+                cluster.power_cycle(&[index]);
+                cluster.run_for(seconds(3));
+            }
+            roll_back_disk(&mut cluster, &backup, is_restored);
+            cluster.start_with_configuration(0, configured);
+            let has_stopped = |cluster: &Cluster| {
+                (1..5).any(|index| cluster.get_status(index).state == ReplicaState::Recovering)
+            };
+            let stop_time = cluster.run_until(seconds(3), has_stopped);
+            assert_eq!(stop_time, None, "{}", cluster.describe_stations());
+            expect_discarded_recovery(&mut cluster, &members);
+        }
+    }
+}
+
+#[test]
+fn a_discarded_recovery_does_not_block_a_restart_of_all() {
+    for configured in [&ALL[..], &[0]] {
+        let (mut cluster, backup) = create_rejoined_tier(&ALL, &[]);
+        roll_back_disk(&mut cluster, &backup, false);
+        cluster.power_cycle(&[1, 2]);
+        cluster.start_with_configuration(0, configured);
+        expect_discarded_recovery(&mut cluster, &ALL);
+    }
+}
+
+#[test]
+fn a_recovery_that_was_discarded_before_a_restart_of_all_does_not_block_the_next() {
+    let mut cluster = create_recovered_tier(&[]);
+    let backup = cluster.create_backup(0);
+    (cluster.checks_promises, cluster.members) = (false, list_node_ids(&ALL));
+    cluster.erase_disk(0);
+    cluster.run_for(seconds(3));
+    cluster.cuts.clear();
+    cluster.power_cycle(&ALL);
+    cluster.run_for(seconds(5));
+    roll_back_disk(&mut cluster, &backup, false);
+    cluster.power_cycle(&[1, 2]);
+    cluster.isolate_station(0);
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(millis(1500));
+    cluster.cuts.clear();
+    expect_discarded_recovery(&mut cluster, &ALL);
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn a_discarded_recovery_whose_return_has_expired_does_not_block_a_restart_of_all() {
+    let (mut cluster, backup) = create_rejoined_tier(&ALL, &[]);
+    let command = Command::SetRetention(Some(60));
+    cluster.send_admin_request(cluster.find_leader().unwrap(), AdminRequest::Submit(command));
+    cluster.run_for(seconds(130));
+    roll_back_disk(&mut cluster, &backup, false);
+    cluster.power_cycle(&ALL);
+    cluster.expect_progress(seconds(3));
+}
+
+/// Starts station 0 `start_count` times as the only member of its discarded recovery, while the
+/// others are paused.
+fn resume_discarded_recovery(start_count: usize) -> Cluster {
+    let (mut cluster, backup) = create_rejoined_tier(&ALL, &[]);
+    (1..3).for_each(|index| cluster.stations[index].is_paused = true);
+    roll_back_disk(&mut cluster, &backup, false);
+    for _ in 0..start_count {
+        cluster.start_with_configuration(0, &[0]);
+        cluster.run_for(seconds(20));
+    }
+    assert!(cluster.get_replica(0).is_leader());
+    cluster
+}
+
+#[track_caller]
+fn expect_paused_replicas_to_continue(mut cluster: Cluster) {
+    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+    cluster.run_for(seconds(3));
+    assert!(cluster.get_status(1).leader.is_some(), "the paused replicas were abandoned");
+    expect_discarded_recovery(&mut cluster, &ALL);
+}
+
+#[test]
+fn a_discarded_recovery_that_resumed_alone_yields_to_the_paused_replicas() {
+    expect_paused_replicas_to_continue(resume_discarded_recovery(1));
+}
+
+#[test]
+#[should_panic(expected = "the paused replicas were abandoned")]
+fn a_discarded_recovery_that_resumed_twice_yields_to_the_paused_replicas() {
+    expect_paused_replicas_to_continue(resume_discarded_recovery(2));
+}
+
+#[test]
+fn an_operator_decides_between_a_discarded_recovery_that_resumed_and_restarted_replicas() {
+    for chosen in [0, 1] {
+        let mut cluster = resume_discarded_recovery(1);
+        cluster.power_cycle(&[1, 2]);
+        cluster.run_for(seconds(3));
+        ALL.into_iter().for_each(|index| cluster.expect_wait(index, "`root recover` on a replica"));
+        reset_expected_history(&mut cluster, chosen);
+        cluster.force_recovery(chosen);
+        if chosen == 0 {
+            cluster.members = list_node_ids(&[0]);
+            (1..3).for_each(|new| cluster.replace_member(None, new));
+        }
+        cluster.expect_one_history(&ALL);
+    }
+}
+
+#[test]
+fn a_restart_between_the_backup_and_the_recovery_is_no_return() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    cluster.run_for(seconds(3));
     cluster.power_cycle(&[0]);
-    cluster.expect_one_history(&[0, 3, 4]);
+    cluster.run_for(seconds(5));
+    (1..3).for_each(|index| cluster.isolate_station(index));
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.checks_promises = false;
+    let mut cluster = recover_tier(cluster, &[]);
+    resume_omitted_replicas(&mut cluster, 60);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(10));
+    (1..3).for_each(|index| cluster.expect_wait(index, "have abandoned its history"));
+    assert!(cluster.get_replica(0).is_leader());
 }

@@ -8,6 +8,7 @@ use trackmesh_types::PartialHistory;
 
 use crate::{
     cluster::{BACKBONE, Cluster, millis, seconds},
+    forced_recoveries::roll_back_disk,
     operator::{list_node_ids, read_all_pictures},
 };
 
@@ -173,8 +174,8 @@ fn an_old_backup_joins_its_leader_beside_an_abandoned_replica_with_later_cycles(
     assert_eq!(cluster.count_abandoned_archives(0), 0);
 }
 
-#[test]
-fn an_abandoned_backup_with_future_cycles_does_not_block_a_restart_of_all() {
+/// Restarts all replicas, station 0 on an abandoned history that was saved on clocks an hour ahead.
+fn restart_with_future_cycles(is_restored: bool) -> Cluster {
     let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
     let (older, first_cycle) = (cluster.create_backup(0), cluster.first_cycle);
     cluster.first_cycle = first_cycle + 3600;
@@ -184,7 +185,18 @@ fn an_abandoned_backup_with_future_cycles_does_not_block_a_restart_of_all() {
     cluster.first_cycle = first_cycle;
     cluster.restore_after_total_loss(&ALL, &older);
     cluster.run_for(millis(5500));
-    cluster.restore_backup(0, &abandoned);
+    roll_back_disk(&mut cluster, &abandoned, is_restored);
     cluster.power_cycle(&ALL);
-    cluster.expect_progress(seconds(3));
+    cluster
+}
+
+#[test]
+fn an_abandoned_backup_with_future_cycles_does_not_block_a_restart_of_all() {
+    restart_with_future_cycles(true).expect_progress(seconds(3));
+}
+
+#[test]
+#[should_panic(expected = "replicas 0 have abandoned its history")]
+fn an_abandoned_disk_image_with_future_cycles_does_not_block_a_restart_of_all() {
+    restart_with_future_cycles(false).expect_progress(seconds(3));
 }

@@ -7,6 +7,7 @@ mod faults;
 mod forced_recoveries;
 mod forks;
 mod history_gaps;
+mod old_configurations;
 mod old_memberships;
 mod operator;
 mod random_faults;

@@ -97,6 +97,14 @@ fn an_archive_that_a_restore_of_the_backup_abandoned_is_set_aside() {
     assert_eq!(cluster.count_abandoned_archives(1), 1);
 }
 
+/// Leaves the station stopped.
+fn remove_first_segment(cluster: &mut Cluster, index: usize) {
+    cluster.kill_station(index);
+    let disk = &cluster.stations[index].drive.file_system;
+    let first = &disk.list_directory("history/00000000").unwrap()[0].name;
+    disk.remove_file(&format!("history/00000000/{first}")).unwrap();
+}
+
 #[test]
 fn a_leader_that_lacks_the_compared_entry_admits_only_a_prefix() {
     for (name, abandoned_count) in [("other-tier", 1), ("backup", 0)] {
@@ -106,10 +114,7 @@ fn a_leader_that_lacks_the_compared_entry_admits_only_a_prefix() {
             cluster.power_cycle(&MEMBERS);
             cluster.expect_one_history(&MEMBERS);
             cluster.run_for(millis(500));
-            cluster.kill_station(1);
-            let disk = &cluster.stations[1].drive.file_system;
-            let first = &disk.list_directory("history/00000000").unwrap()[0].name;
-            disk.remove_file(&format!("history/00000000/{first}")).unwrap();
+            remove_first_segment(&mut cluster, 1);
             cluster.restore_backup(restored, &load_fixture(name));
             cluster.power_cycle(&[2, 3]);
             cluster.restart_station(1);
@@ -118,4 +123,18 @@ fn a_leader_that_lacks_the_compared_entry_admits_only_a_prefix() {
             assert_eq!(cluster.count_abandoned_archives(restored), abandoned_count, "{name}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the archive of another tier has joined")]
+fn another_released_tier_is_set_aside_although_no_member_holds_the_compared_entry() {
+    let mut cluster = load_stopped_tier();
+    cluster.power_cycle(&MEMBERS);
+    cluster.expect_one_history(&MEMBERS);
+    (1..3).for_each(|index| remove_first_segment(&mut cluster, index));
+    cluster.restore_backup(3, &load_fixture("other-tier"));
+    cluster.power_cycle(&MEMBERS);
+    cluster.run_for(millis(5000));
+    assert!(cluster.get_status(3).leader.is_some());
+    assert_eq!(cluster.count_abandoned_archives(3), 1, "the archive of another tier has joined");
 }

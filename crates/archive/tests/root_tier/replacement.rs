@@ -181,3 +181,37 @@ fn a_station_whose_replacement_was_undone_does_not_report_a_complete_history() {
     }
     assert!(undone_count > 0);
 }
+
+#[test]
+fn a_new_station_that_a_forced_recovery_left_out_does_not_report_a_complete_history() {
+    for station_count in [1, 3] {
+        let mut undone_count = 0;
+        for crash_ms in (120..300).step_by(12) {
+            let mut cluster = Cluster::new(station_count, BACKBONE, 1);
+            cluster.checks_promises = false;
+            let new = start_new_station(&mut cluster, 0);
+            for (station, delay_ms) in cluster.stations[..new].iter_mut().zip([30, 40, 50]) {
+                station.drive.set_sync_delay(cluster.now, millis(delay_ms));
+            }
+            cluster.run_for(millis(800));
+            request_replacement(&mut cluster, 0, 0, new);
+            cluster.run_for(millis(crash_ms));
+            let was_complete = cluster.get_status(new).history_complete;
+            cluster.isolate_station(new);
+            cluster.power_cycle(&Vec::from_iter(0..new));
+            cluster.run_for(seconds(1));
+            cluster.send_admin_request(0, AdminRequest::ForceRecovery);
+            cluster.run_for(seconds(1));
+            cluster.cuts.clear();
+            cluster.run_for(seconds(4));
+            if cluster
+                .find_leader()
+                .is_some_and(|i| cluster.get_status(i).members == cluster.members)
+            {
+                assert!(!cluster.get_status(new).history_complete, "{crash_ms} ms");
+                undone_count += usize::from(was_complete);
+            }
+        }
+        assert!(undone_count > 0);
+    }
+}

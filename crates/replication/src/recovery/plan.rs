@@ -36,6 +36,8 @@ pub struct Survey<'a> {
     pub others: Vec<Candidate<'a>>,
     /// The `replicas` of its configuration, sorted.
     pub configured: &'a [NodeId],
+    /// See `HistoryState::has_used_configuration`.
+    pub has_used_configuration: bool,
     /// See `RecoveryEvidence::is_discarded`.
     pub is_discarded: bool,
 }
@@ -156,12 +158,19 @@ impl Survey<'_> {
         if self.own.standing.is_voter
             || !members.contains(&own)
             || 2 * absent.len() < self.configured.len()
-            || (self.list_unreachable(&absent).is_empty()
+            || ((self.has_superseded_configuration(members)
+                || self.list_unreachable(&absent).is_empty())
                 && !self.others.iter().any(has_later_history))
         {
             return Ok(());
         }
         Err(Obstacle::OtherTier { absent, members: members.to_vec() })
+    }
+
+    /// Returns whether `members` stem from replacements since the configuration last changed. A subset
+    /// of the configuration does not count, because the omitted replicas may have been added again.
+    fn has_superseded_configuration(&self, members: &[NodeId]) -> bool {
+        self.has_used_configuration && has_unconfigured_member(self.configured, members)
     }
 
     fn iterate_all(&self) -> impl Iterator<Item = &Candidate<'_>> + Clone {
@@ -210,6 +219,9 @@ impl Survey<'_> {
         if !members.contains(&self.own.get_node()) {
             Err(Obstacle::NotMember)
         } else if !unreachable.is_empty() {
+            // A voter that is ahead shows that the unreachable replicas may no longer be members.
+            (self.others.iter().filter(|c| c.relation == Relation::Ahead && c.standing.is_voter))
+                .try_for_each(|other| self.check_other_tier(other.members))?;
             Err(Obstacle::Unreachable(unreachable))
         } else if !forked.is_empty() && 2 * (blank.len() + forked.len()) >= members.len() {
             Err(Obstacle::Forked(forked))
@@ -233,7 +245,10 @@ impl Survey<'_> {
             _ => self.list_unreachable(&absent).is_empty(),
         };
         // A voter has followed the log since its start.
-        if is_confirmed || self.own.standing.is_voter {
+        if is_confirmed
+            || self.own.standing.is_voter
+            || self.has_superseded_configuration(participants)
+        {
             return Ok(());
         }
         Err(Obstacle::Configuration { absent, members: participants.to_vec() })
@@ -270,6 +285,10 @@ impl Survey<'_> {
             }
         }
     }
+}
+
+pub fn has_unconfigured_member(configured: &[NodeId], members: &[NodeId]) -> bool {
+    members.iter().any(|node| !configured.contains(node))
 }
 
 fn list_nodes<'a>(

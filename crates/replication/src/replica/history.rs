@@ -77,15 +77,26 @@ impl Replica {
         relation
     }
 
-    /// Has the disk read the sample that the comparison with `peer` needs, if any.
+    /// Has the disk read the sample and the admission that the comparison with `peer` needs, if any.
     pub(super) fn request_sample(&mut self, peer: &Status) {
         let (history, requester) = (&mut self.recovery.history, peer.standing.get_node());
         history.samples.retain(|&node, _| self.peers.get_peer(node).is_some());
+        history.admissions.retain(|&node, _| self.peers.get_peer(node).is_some());
         let report = history.create_report(&self.consensus, Some(peer));
+        if let Some(Err(voter)) = history.find_admission(&self.consensus, &report.lineage, peer) {
+            self.disk.push_task(Task::FindAdmission { voter });
+        }
         if let Some(index) = report.find_sample_index(&peer.history)
             && report.sample.is_none_or(|sample| sample.index != index)
         {
             self.disk.push_task(Task::ReadSample { requester, index });
+        }
+    }
+
+    /// Lets the next start know that the members are later than an unchanged configuration.
+    pub(super) fn store_outdated_replicas(&mut self) {
+        if let Some(replicas) = self.recovery.history.find_unstored_replicas(&self.consensus) {
+            self.disk.push_task(Task::SaveOutdatedReplicas(replicas));
         }
     }
 

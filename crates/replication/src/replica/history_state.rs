@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
-    Entry, LogPosition, StorageOrigin, StoredLog,
+    Entry, Incarnation, Lineage, LogPosition, StorageOrigin, StoredLog,
     consensus::Consensus,
-    forks::{ConfiguredReplicas, CycleSample, HistoryReport, RecoveryEvidence, Relation, Side},
+    disk::StoredAdmission,
+    forks::{
+        Admission, ConfiguredReplicas, CycleSample, HistoryReport, RecoveryEvidence, Relation, Side,
+    },
     peers::Status,
-    recovery::Standing,
+    recovery::{Standing, plan::has_unconfigured_member},
     term::{get_generation, is_forced},
 };
 
@@ -21,13 +24,21 @@ const CONTINUATION_ENTRY_COUNT: u64 = 5;
 pub(super) struct HistoryState {
     /// The replicas of the configuration, sorted.
     pub configured: Vec<NodeId>,
+    /// This replica has voted, or its log has had those members, since `configured` last changed.
+    pub has_used_configuration: bool,
+    /// See `StoredLog::outdated_replicas`.
+    pub stored_outdated_replicas: Vec<NodeId>,
     /// The last entry of the log on which this process started.
     start_position: LogPosition,
     /// The newest cycle of that log.
     start_cycle: Option<Cycle>,
+    /// The first later cycle that this process has applied.
+    resume_cycle: Option<Cycle>,
     origin: StorageOrigin,
     /// The newest cycle of the own history that each member has reported to this process.
     shared_cycles: BTreeMap<NodeId, Cycle>,
+    /// By the peer that has asked for it.
+    pub admissions: BTreeMap<NodeId, StoredAdmission>,
     /// See `RecoveryEvidence::is_discarded`.
     pub is_discarded: bool,
     /// By the peer whose committed index they have.
@@ -45,7 +56,56 @@ impl HistoryState {
             log.entries.last().map_or(log.checkpoint.position, |entry| entry.position);
         let picture = log.entries.iter().rev().find_map(Entry::get_picture);
         let start_cycle = picture.or(log.checkpoint.picture.as_ref()).map(|picture| picture.cycle);
-        Self { configured, start_position, start_cycle, origin: log.origin, ..Self::default() }
+        Self {
+            has_used_configuration: log.outdated_replicas == configured,
+            stored_outdated_replicas: log.outdated_replicas.clone(),
+            configured,
+            start_position,
+            start_cycle,
+            origin: log.origin,
+            ..Self::default()
+        }
+    }
+
+    /// Must follow each change of the log.
+    pub fn record_progress(&mut self, consensus: &Consensus) {
+        let cycle = consensus.applied.picture.as_ref().map(|picture| picture.cycle);
+        self.resume_cycle = self.resume_cycle.or(cycle.filter(|_| cycle > self.start_cycle));
+        // A log without a membership entry takes its members from the configuration.
+        let has_membership =
+            || consensus.applied.group.membership.voters.iter().any(|voter| voter.has_nonce());
+        self.has_used_configuration = self.has_used_configuration
+            || consensus.is_voter()
+            || (has_membership() && consensus.list_members() == self.configured);
+    }
+
+    /// Returns the new value of `stored_outdated_replicas`, if it has to change.
+    pub fn find_unstored_replicas(&self, consensus: &Consensus) -> Option<Vec<NodeId>> {
+        let is_outdated = has_unconfigured_member(&self.configured, &consensus.list_members());
+        let replicas = if is_outdated { &self.configured[..] } else { &[] };
+        (self.has_used_configuration && replicas != self.stored_outdated_replicas)
+            .then(|| replicas.to_vec())
+    }
+
+    /// Returns `None` unless `peer` asks for its admission, and its voter until the disk has found it.
+    pub fn find_admission(
+        &self,
+        consensus: &Consensus,
+        lineage: &Lineage,
+        peer: &Status,
+    ) -> Option<Result<Admission, Incarnation>> {
+        let (node, peer_lineage) = (peer.standing.get_node(), &peer.history.lineage);
+        peer.history.get_evidence().start_cycle.filter(|_| lineage.is_fork_of(peer_lineage))?;
+        let mut voters = consensus.applied.group.membership.voters.iter();
+        let Some(&voter) = voters.find(|voter| voter.get_node() == node && voter.has_nonce())
+        else {
+            return Some(Ok(Admission::default()));
+        };
+        let stored = self.admissions.get(&node).filter(|stored| stored.voter == voter);
+        let common_index = Some(lineage.find_common_index(peer_lineage));
+        Some(stored.ok_or(voter).map(|stored| Admission {
+            cycle: stored.cycle.filter(|_| stored.index > common_index),
+        }))
     }
 
     /// `peer` holds the own history.
@@ -66,15 +126,20 @@ impl HistoryState {
         let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
         let is_recovery_stored = (lineage.term_starts.iter().rfind(|start| is_forced(start.term)))
             .is_some_and(|start| get_generation(start.term) <= get_generation(start_term));
+        let is_only_member = members == [consensus.get_incarnation().get_node()];
+        let start_cycle =
+            self.start_cycle.filter(|_| is_recovery_stored && (is_starting || is_only_member));
         let evidence = RecoveryEvidence {
             restored_term: match self.origin {
                 StorageOrigin::Restored if is_starting => start_term,
                 _ => 0,
             },
-            start_cycle: self.start_cycle.filter(|_| is_starting && is_recovery_stored),
+            start_cycle,
+            resume_cycle: start_cycle.and(self.resume_cycle).filter(|_| !is_starting),
             shared_cycle: peer
                 .filter(|peer| peer.history.get_evidence().start_cycle.is_some())
                 .and_then(|peer| self.shared_cycles.get(&peer.standing.get_node()).copied()),
+            admission: peer.and_then(|peer| self.find_admission(consensus, &lineage, peer)?.ok()),
             is_discarded: self.is_discarded,
         };
         let configured = match &self.configured[..] {

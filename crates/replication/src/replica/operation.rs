@@ -27,9 +27,11 @@ impl Replica {
             && (self.peers.iterate_nodes().filter_map(|node| self.peers.get_peer(node)))
                 .all(|peer| !peer.status.standing.knows_leader);
         let is_synced = self.count_unsynced_entries() == 0;
-        // A new station votes in a joint membership, which a recovery can still undo.
+        // A new station votes in a joint membership, which a recovery can still undo. If `root recover`
+        // has left it out, only the members of the leader show that.
         let is_member = list_recovery_members(&self.consensus.applied.group.membership)
-            .contains(&self.consensus.get_incarnation().get_node());
+            .contains(&self.consensus.get_incarnation().get_node())
+            && self.recovery.obstacle != Some(Obstacle::NotMember);
         let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let is_abandoned = matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)));

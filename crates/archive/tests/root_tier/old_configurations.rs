@@ -1,0 +1,77 @@
+//! A member starts with the `replicas` that it had before two replacements.
+
+use crate::{
+    cluster::{BACKBONE, Cluster, seconds},
+    operator::list_node_ids,
+    replacement::run_replacement,
+};
+
+const OLD_MEMBERS: [usize; 3] = [0, 1, 2];
+const MEMBERS: [usize; 3] = [0, 3, 4];
+
+fn create_replaced_tier() -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&OLD_MEMBERS, BACKBONE, 1);
+    for (old, new) in [(1, 3), (2, 4)] {
+        cluster.replace_member(Some(old), new);
+        cluster.kill_station(old);
+    }
+    cluster
+}
+
+#[test]
+fn a_member_rejoins_and_saves_through_a_further_failure() {
+    let mut cluster = create_replaced_tier();
+    for _ in 0..2 {
+        cluster.start_with_configuration(0, &OLD_MEMBERS);
+        cluster.expect_convergence(&MEMBERS, seconds(3));
+    }
+    cluster.kill_station(3);
+    (0..3).for_each(|_| cluster.expect_progress(seconds(3)));
+}
+
+#[test]
+fn a_member_does_not_block_a_restart_of_all() {
+    let mut cluster = create_replaced_tier();
+    cluster.start_with_configuration(0, &OLD_MEMBERS);
+    cluster.power_cycle(&[3, 4]);
+    cluster.expect_convergence(&MEMBERS, seconds(3));
+}
+
+#[test]
+fn a_member_that_was_down_during_both_replacements_rejoins() {
+    let mut cluster = Cluster::initialize_tier(&OLD_MEMBERS, BACKBONE, 1);
+    cluster.kill_station(0);
+    for (old, new, configured) in [(1, 3, [0, 2, 3]), (2, 4, MEMBERS)] {
+        cluster.start_with_configuration(new, &configured);
+        assert!(run_replacement(&mut cluster, new - 1, old, new));
+        cluster.kill_station(old);
+    }
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.get_status(3).members, list_node_ids(&MEMBERS));
+    cluster.restart_station(0);
+    cluster.expect_convergence(&MEMBERS, seconds(3));
+}
+
+/// Without its disk, the member cannot tell that its `replicas` are older than the members.
+#[test]
+fn a_member_with_an_empty_disk_names_the_present_members_also_after_a_further_failure() {
+    let mut cluster = create_replaced_tier();
+    cluster.erase_disk(0);
+    cluster.start_with_configuration(0, &OLD_MEMBERS);
+    cluster.run_for(seconds(2));
+    cluster.expect_progress(seconds(2));
+    cluster.expect_wait(0, "set `replicas = [0, 3, 4]`");
+    cluster.kill_station(3);
+    cluster.run_for(seconds(3));
+    cluster.expect_wait(0, "set `replicas = [0, 3, 4]`");
+    cluster.power_cycle(&[0, 3]);
+    cluster.expect_one_history(&MEMBERS);
+}
+
+#[test]
+fn a_configuration_that_has_changed_since_the_disk_image_still_counts() {
+    let mut cluster = create_replaced_tier();
+    cluster.start_with_configuration(0, &[0, 2, 5]);
+    cluster.run_for(seconds(3));
+    cluster.expect_wait(0, "replicas 2, 5, which its configuration names");
+}

@@ -1,0 +1,16 @@
+# Cycles from clocks that were ahead favour the abandoned side
+
+**Found by** a review of the rules against forks. It is open.
+
+**Symptom.** A tier saves on clocks that are an hour ahead, and is then restored from an earlier backup. Within that hour all restart, one on a disk image of the abandoned side. The majority counts as abandoned, and nothing is saved until an operator moves the image away. No archive is set aside.
+
+**Why no rule can fix it.** Let A and B both continue one backup, with later cycles in A.
+
+| Run | First | Then, after a restore | At the restart |
+|---|---|---|---|
+| 1 | A, on clocks that are ahead | B | One disk is rolled back to A |
+| 2 | B | A | Two disks are rolled back to B |
+
+Every disk and every message is the same, because a restore after a total loss passes nothing from one side to the other. B is current in run 1, and A in run 2. Letting the majority continue serves run 1, and in run 2 replaces saved cycles with an abandoned history. Waiting loses nothing in either. `root restore` leaves a mark, so with backups in place of images [the runs differ](history-identity.md).
+
+**Test.** `an_abandoned_disk_image_with_future_cycles`, an expected failure.
