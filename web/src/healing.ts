@@ -1,6 +1,6 @@
 /** Remembers which global tracks continue those of partitions, whose IDs the archive lacks. */
 
-import { type Frame, listTracks, MAX_SOURCE_STEP_S } from "./feed/frame";
+import { type Frame, isWithinReach, listTracks, MAX_SOURCE_STEP_S } from "./feed/frame";
 import { formatTrackId } from "./units";
 
 const MAX_REPLACEMENT_COUNT = 100_000;
@@ -25,13 +25,14 @@ function matchSources(partial: Frame, global: Frame) {
   const partialTracks = listTracks(partial).filter(({ id }) => id.startsWith("p"));
   if (partialTracks.length === 0 || Math.abs(global.time - partial.time) > MAX_SOURCE_STEP_S)
     return;
-  const partialIds = new Map(
-    partialTracks.flatMap(({ id, sources }) => sources.map((source) => [String(source), id])),
+  const tracksBySource = new Map(
+    partialTracks.flatMap((track) => track.sources.map((source) => [String(source), track])),
   );
-  for (const { id, sources } of listTracks(global)) {
-    for (const source of sources) {
-      const partialId = partialIds.get(String(source));
-      if (partialId) replacements.set(partialId, id);
+  for (const track of listTracks(global)) {
+    for (const source of track.sources) {
+      const former = tracksBySource.get(String(source));
+      if (former && isWithinReach(former, track, global.time - partial.time))
+        replacements.set(former.id, track.id);
     }
   }
 }

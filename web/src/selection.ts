@@ -92,8 +92,12 @@ export function followPicks(frame: Frame | undefined) {
 function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.FollowedTrack {
   if (!frame) return { ...old, absence: NOT_IN_PICTURE };
   const hasEnded = old.absence !== undefined && old.absence !== NOT_IN_PICTURE;
-  const hasSources = !hasEnded && Math.abs(frame.time - old.time) <= MAX_SOURCE_STEP_S;
-  const track = findSuccessor(frame, hasSources ? old.track : { ...old.track, sources: [] });
+  const elapsedS = frame.time - old.time;
+  // For a saved track the archive has the exact answer.
+  const isSaved = state.replay.value !== undefined && !old.track.id.startsWith("p");
+  const hasSources = !hasEnded && !isSaved && Math.abs(elapsedS) <= MAX_SOURCE_STEP_S;
+  const former = hasSources ? old.track : { ...old.track, sources: [] };
+  const track = findSuccessor(frame, former, elapsedS);
   if (track) return { track, time: frame.time };
   const end = frame.ended.find((ended) => ended.id === old.track.id);
   if (end) return { ...old, absence: describeEnd(end, frame.time) };

@@ -57,6 +57,13 @@ void test("a selection follows merges, replacements and sources, but not an end"
   );
 });
 
+void test("a reused source does not lead a selection to a distant track", () => {
+  const selected = buildTrack("9", { sources: [[1, 1, 5]], speed_mps: 10 });
+  const findAt = (lat: number) =>
+    findSuccessor(buildFrame([{ ...selected, id: "4", lat }]), selected, 5)?.id;
+  assert.deepEqual([findAt(63.0005), findAt(63.01)], ["4", undefined]);
+});
+
 void test("range and bearing agree with GeographicLib", () => {
   const cases = [
     [63, 4, 63.01, 4.02, 1506.36, 42.265],

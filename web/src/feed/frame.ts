@@ -5,6 +5,7 @@ import { findWarning, hasOneSensor, isTransmitting } from "../identity";
 import { type Annotations, NO_ANNOTATIONS } from "../marks/api";
 import { type Survey, surveyTracks } from "../marks/survey";
 import { isWatching } from "../radar-state";
+import { measureLine } from "../units";
 
 /** The numbers of one track in `Frame.rows`. */
 export const COLUMN = {
@@ -158,18 +159,26 @@ export function findTrack(frame: Frame, id: string): Track | undefined {
   return undefined;
 }
 
+/** Returns whether the target of `from` can be at `to`, `elapsedS` earlier or later. */
+export function isWithinReach(from: Track, to: Track, elapsedS: number): boolean {
+  const durationS = Math.abs(elapsedS) + Math.max(from.observation_age_s, to.observation_age_s);
+  const travelM = Math.max(from.speed_mps, to.speed_mps) * durationS;
+  return measureLine(from, to).rangeM <= travelM + 3 * (from.accuracy_m + to.accuracy_m);
+}
+
 /** Returns the track of `frame` that continues `track`: itself, or what it merged into. */
-export function findSuccessor(frame: Frame, track: Track): Track | undefined {
+export function findSuccessor(frame: Frame, track: Track, elapsedS = 0): Track | undefined {
   let id = frame.replacements.get(track.id) ?? track.id;
   // Each merge leads to an older ID, so the chain ends.
   for (let end; (end = frame.ended.find((ended) => ended.id === id)); id = end.into) {
     if (end.into === undefined) return undefined;
   }
   // A reset or a jump in a replay hides the ends, but the sources still identify the target.
-  return findTrack(frame, id) ?? findTrackWithSource(frame, track.sources);
+  return findTrack(frame, id) ?? findTrackWithSource(frame, track, elapsedS);
 }
 
-function findTrackWithSource(frame: Frame, expected: Source[]): Track | undefined {
+function findTrackWithSource(frame: Frame, former: Track, elapsedS: number): Track | undefined {
+  const expected = former.sources;
   const { rows, sources } = frame;
   const numbers = new Set(expected.map(([, , number]) => number));
   const keys = new Set(expected.map(String));
@@ -177,7 +186,8 @@ function findTrackWithSource(frame: Frame, expected: Source[]): Track | undefine
     const end = start + 3 * rows[index * ROW_LENGTH + COLUMN.sourceCount];
     for (; start < end; start += 3) {
       if (numbers.has(sources[start + 2]) && keys.has(String(sources.subarray(start, start + 3)))) {
-        return readTrack(frame, index);
+        const track = readTrack(frame, index);
+        if (isWithinReach(former, track, elapsedS)) return track;
       }
     }
   }
