@@ -69,6 +69,27 @@ fn describe_batch(encoder: &mut PictureEncoder, picture: &Picture) -> Vec<String
 }
 
 #[test]
+fn a_track_keeps_its_number_under_the_id_of_another_scope() {
+    let build = |scope, tracks: &[(u64, u16)]| {
+        let mut picture = build_picture(scope, tracks.iter().map(|&(id, _)| id));
+        for (track, &(_, number)) in picture.tracks.iter_mut().zip(tracks) {
+            track.sources = [Source { number, ..track.sources[0] }].into();
+        }
+        picture
+    };
+    let mut encoder = create_encoder();
+    describe_batch(&mut encoder, &build(PARTIAL, &[(900, 5), (901, 6), (902, 8)]));
+    let batch = describe_batch(&mut encoder, &build(Scope::Global, &[(10, 7), (11, 5)]));
+    assert_eq!(batch, ["2/1-", "2/2-", "2/3-", "1/4+", "1/1+"]);
+    // The root may list a track only some cycles after the healing. Much later, its source is reused.
+    for (delay_s, tracks, expected) in [(2, [(12, 6)], "1/2+"), (60, [(13, 8)], "1/5+")] {
+        let mut picture = build(Scope::Global, &tracks);
+        picture.time = (picture.cycle + delay_s).start_time();
+        assert_eq!(describe_batch(&mut encoder, &picture).last().unwrap(), expected);
+    }
+}
+
+#[test]
 fn numbers_are_stable_and_the_longest_free_one_is_reused_first() {
     let mut encoder = create_encoder();
     let mut describe =

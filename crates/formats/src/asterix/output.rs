@@ -1,9 +1,12 @@
 //! Pictures as batches of CAT062 records, each closed by CAT065.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use trackmesh_types::{
-    Covariance, Domain, Picture, SECONDS_PER_DAY, Scope, Track, TrackId, UnixTime,
+    Covariance, Domain, Picture, SECONDS_PER_DAY, Scope, Source, Track, TrackId, UnixTime,
 };
 
 use super::{
@@ -14,12 +17,32 @@ use super::{
 };
 
 const MAX_DATAGRAM_BYTES: usize = 1400;
+/// After a change of scope, a target can be missing for some cycles before it has its new ID.
+const RESERVATION_S: f64 = 10.0;
 
 struct SentTrack {
     last_record: SystemTrack,
+    sources: Arc<[Source]>,
     /// When the track was first sent, and whether it began then. Otherwise it is older.
     first_time: UnixTime,
     is_start_known: bool,
+}
+
+/// The numbers of the fresh tracks that a change of scope ended, kept for their targets' new IDs.
+#[derive(Default)]
+struct Reservations {
+    start_time: UnixTime,
+    numbers: BTreeSet<u16>,
+    numbers_by_source: BTreeMap<Source, u16>,
+}
+
+impl Reservations {
+    fn take_number(&mut self, track: &Track) -> Option<u16> {
+        track
+            .sources
+            .iter()
+            .find_map(|source| self.numbers.take(self.numbers_by_source.get(source)?))
+    }
 }
 
 /// Encodes successive pictures. A track keeps its 16-bit number for as long as they hold it.
@@ -33,6 +56,7 @@ pub struct PictureEncoder {
     sent_tracks: BTreeMap<TrackId, SentTrack>,
     /// The number that has been free longest is first.
     free_numbers: VecDeque<u16>,
+    reservations: Reservations,
     /// What the display holds is not known.
     needs_reset: bool,
 }
@@ -47,6 +71,7 @@ impl PictureEncoder {
             previous: None,
             sent_tracks: BTreeMap::new(),
             free_numbers: (1..=u16::MAX).collect(),
+            reservations: Reservations::default(),
             needs_reset: true,
         }
     }
@@ -64,13 +89,25 @@ impl PictureEncoder {
         let needs_reset = std::mem::take(&mut self.needs_reset);
         let mut records = Vec::with_capacity(picture.tracks.len());
         let mut released_numbers = Vec::new();
-        self.sent_tracks.retain(|&id, SentTrack { last_record: record, .. }| {
+        let is_new_scope = self.previous.is_some_and(|(scope, ..)| scope != picture.scope);
+        if is_new_scope || picture.time.seconds_since(self.reservations.start_time) > RESERVATION_S
+        {
+            self.free_numbers.extend(std::mem::take(&mut self.reservations).numbers);
+            self.reservations.start_time = picture.time;
+        }
+        self.sent_tracks.retain(|&id, SentTrack { last_record: record, sources, .. }| {
             let is_present = picture.find_track(id).is_some();
             if !is_present || source != previous_source {
                 let status = TrackStatus { is_first: false, is_last: true, ..record.status };
                 records.push(SystemTrack { status, ..record.clone() });
             }
-            released_numbers.extend((!is_present).then_some(record.number));
+            if !is_present && is_new_scope && !record.status.is_coasting {
+                self.reservations.numbers.insert(record.number);
+                let entries = sources.iter().map(|&source| (source, record.number));
+                self.reservations.numbers_by_source.extend(entries);
+            } else if !is_present {
+                released_numbers.push(record.number);
+            }
             is_present
         });
         for track in &picture.tracks {
@@ -121,8 +158,10 @@ impl PictureEncoder {
         is_new_source: bool,
     ) -> Option<SystemTrack> {
         let known = self.sent_tracks.get(&track.id);
-        let number =
-            known.map(|sent| sent.last_record.number).or_else(|| self.free_numbers.pop_front())?;
+        let number = known
+            .map(|sent| sent.last_record.number)
+            .or_else(|| self.reservations.take_number(track))
+            .or_else(|| self.free_numbers.pop_front())?;
         // Any other new track has entered the area, or began before this process.
         let has_just_begun = self.previous.is_some_and(|(scope, time, next_track_id)| {
             scope == picture.scope
@@ -139,7 +178,12 @@ impl PictureEncoder {
         record.status.is_first = known.is_none() || is_new_source;
         self.sent_tracks.insert(
             track.id,
-            SentTrack { last_record: record.clone(), first_time, is_start_known },
+            SentTrack {
+                last_record: record.clone(),
+                sources: track.sources.clone(),
+                first_time,
+                is_start_known,
+            },
         );
         Some(record)
     }
