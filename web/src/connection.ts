@@ -5,6 +5,7 @@ import type { GeoJSON } from "geojson";
 
 import type { NodeStatus, Settings } from "./api";
 import { fetchSavedRange } from "./archive";
+import { readCoastline } from "./coastline";
 import type { FeedCommand, FrameEvent } from "./feed/worker";
 import { fetchJson, hasStatus } from "./request";
 import * as state from "./state";
@@ -71,8 +72,13 @@ async function pollSettings() {
       settings.replica_urls.length > 0 ? settings.replica_urls : old?.replica_urls;
     state.settings.value = { ...settings, replica_urls: replica_urls ?? [] };
   });
-  if (settings.has_coastline && !state.coastline.value) {
-    state.coastline.value = await fetchFrom<GeoJSON>(urls, "/v1/coastline", COASTLINE_TIMEOUT_MS);
+  if (settings.has_coastline && !state.coastline.value && !state.coastlineError.value) {
+    const file = await fetchFrom<GeoJSON>(urls, "/v1/coastline", COASTLINE_TIMEOUT_MS);
+    try {
+      state.coastline.value = readCoastline(file);
+    } catch (error) {
+      state.coastlineError.value = (error as Error).message;
+    }
   }
 }
 

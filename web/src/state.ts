@@ -1,10 +1,10 @@
 /** Everything that the chart and the panels show. */
 
 import { computed, signal } from "@preact/signals";
-import type { GeoJSON } from "geojson";
 
 import type { ReplayAbsence, SavedRange } from "./archive";
 import type { NodeStatus, Position, Settings, Track } from "./api";
+import type { Coastline } from "./coastline";
 import type { Frame } from "./feed/frame";
 import { parseSpeed } from "./parse";
 import type { Nodes } from "./request";
@@ -96,7 +96,9 @@ export const token = signal(sessionStorage.getItem("token") ?? "");
 /** The last token that the nodes refused; empty if they refused a request without one. */
 export const refusedToken = signal<string>();
 export const settings = signal<Settings>();
-export const coastline = signal<GeoJSON>();
+export const coastline = signal<Coastline>();
+/** Why the node's coastline file is not drawn. */
+export const coastlineError = signal<string>();
 /** Shows the picture of the node that served the page, even if another has a global one. */
 export const isPinned = signal(new URLSearchParams(location.search).has("pinned"));
 /** Network time minus the time of this computer. Zero unless they clearly differ. */

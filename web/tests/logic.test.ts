@@ -4,6 +4,7 @@ import { test } from "node:test";
 import type { Track, TrackEnd } from "../src/api";
 import { traceOutline } from "../src/chart/outline";
 import { View } from "../src/chart/view";
+import { readCoastline } from "../src/coastline";
 import { findSuccessor, findTrack, packFrame } from "../src/feed/frame";
 import { parsePosition, parseQuery, parseSpeed, parseTime } from "../src/parse";
 import { computeClosestApproach } from "../src/ruler";
@@ -62,6 +63,14 @@ void test("a reused source does not lead a selection to a distant track", () => 
   const findAt = (lat: number) =>
     findSuccessor(buildFrame([{ ...selected, id: "4", lat }]), selected, 5)?.id;
   assert.deepEqual([findAt(63.0005), findAt(63.01)], ["4", undefined]);
+});
+
+void test("a coastline file in metres or in TopoJSON is refused with its cause", () => {
+  const read = (file: object) => readCoastline(file as Parameters<typeof readCoastline>[0]);
+  const readPolygon = (point: number[]) => read({ type: "Polygon", coordinates: [[point]] });
+  assert.deepEqual(readPolygon([4, 63]), { areas: [[[4, 63]]], lines: [] });
+  assert.throws(() => readPolygon([550_000, 6_990_000]), /in degrees/);
+  assert.throws(() => read({ type: "Topology", arcs: [] }), /no GeoJSON polygon/);
 });
 
 void test("range and bearing agree with GeographicLib", () => {

@@ -1,7 +1,6 @@
 /** Land: the coastline file of the node if it has one, or else the tiles of build-land.js. */
 
-import type { GeoJSON } from "geojson";
-
+import type { Coastline } from "../coastline";
 import { fetchJson } from "../request";
 import * as state from "../state";
 import { RADIANS_PER_DEGREE } from "../units";
@@ -100,7 +99,7 @@ function drawLand(context: Context, land: Land, scale: number, left: number, top
   context.restore();
 }
 
-function projectLand(geoJson: GeoJSON, originLon: number): Land {
+function projectLand(coastline: Coastline, originLon: number): Land {
   const land = { areas: new Path2D(), lines: new Path2D() };
   const addRing = (path: Path2D, ring: number[][]) => {
     let previousX: number | undefined;
@@ -112,24 +111,7 @@ function projectLand(geoJson: GeoJSON, originLon: number): Land {
     });
     addLine(path, points);
   };
-  const addObject = (object: GeoJSON | null): void => {
-    switch (object?.type) {
-      case "FeatureCollection":
-        return object.features.forEach(addObject);
-      case "GeometryCollection":
-        return object.geometries.forEach(addObject);
-      case "Feature":
-        return addObject(object.geometry);
-      case "MultiPolygon":
-        return object.coordinates.flat().forEach((ring) => addRing(land.areas, ring));
-      case "Polygon":
-        return object.coordinates.forEach((ring) => addRing(land.areas, ring));
-      case "MultiLineString":
-        return object.coordinates.forEach((line) => addRing(land.lines, line));
-      case "LineString":
-        return addRing(land.lines, object.coordinates);
-    }
-  };
-  addObject(geoJson);
+  coastline.areas.forEach((ring) => addRing(land.areas, ring));
+  coastline.lines.forEach((line) => addRing(land.lines, line));
   return land;
 }

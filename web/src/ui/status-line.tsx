@@ -24,6 +24,9 @@ export function StatusLine() {
           Land: Natural Earth
         </span>
       )}
+      {state.coastlineError.value && (
+        <span>Coastline file not used: {state.coastlineError.value}</span>
+      )}
       <CursorPosition />
       <span data-figure="source">{url && `From ${new URL(url).host}`}</span>
       <label title="Show this node's picture even if another node has a global one">
