@@ -142,6 +142,14 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     assert_eq!(status.replica.members, [NodeId(4)]);
     assert_eq!(status.retention_cycles, Some(30 * 86_400));
     assert_eq!(read_picture(directory, 4, cycle), picture);
+
+    // The files of station 1 have stopped, as on a stalled disk, and its socket reports later cycles.
+    let socket_paths = ["data4", "data1"].map(|name| get_admin_socket_path(&directory.join(name)));
+    fs::remove_file(&socket_paths[1]).unwrap();
+    std::os::unix::fs::symlink(&socket_paths[0], &socket_paths[1]).unwrap();
+    let (code, message) =
+        run_command(directory, "root backup --to stalled --config 1.toml").unwrap_err();
+    assert!(code == Some(1) && message.contains("lacks the saved cycles"), "{message}");
 }
 
 /// Waits until `trackmesh status` on `url` exits with 1 and prints `alarm`.

@@ -9,10 +9,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use trackmesh_archive::{Archive, CopySummary, DiskFileSystem, back_up_archive, restore_archive};
+use trackmesh_archive::{
+    Archive, ArchiveError, CopySummary, DiskFileSystem, back_up_archive, restore_archive,
+};
 use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand, GroupStatus};
 use trackmesh_runtime::{admin::send_admin_request, config::Config};
-use trackmesh_types::{NodeId, ReplicaState, UnixTime};
+use trackmesh_types::{Cycle, NodeId, ReplicaState, UnixTime};
 
 use super::outcome::Outcome;
 
@@ -20,6 +22,8 @@ const CYCLES_PER_DAY: u64 = 86_400;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Deleting history frees enough space for a log entry within this time, or not at all.
 const PENDING_RETENTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A working disk writes a cycle that the majority has saved within this time.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
@@ -73,8 +77,7 @@ impl Command {
             Self::Recover { accept_data_loss } => force_recovery(config, accept_data_loss)?,
             Self::Retention { days, off } => set_retention(config, days, off)?,
             Self::Backup { to } => {
-                let summary = back_up_archive(open_directory(&directory), open_directory(&to));
-                return report_copy(summary, &directory, &to);
+                return report_copy(back_up_replica(config, &to), &directory, &to);
             }
             Self::Restore { from } => {
                 let summary = restore_archive(open_directory(&from), open_directory(&directory));
@@ -98,8 +101,27 @@ fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A running replica can serve saved cycles that its own disk lacks. They count as missing.
+fn back_up_replica(config: &Config, destination: &Path) -> Result<CopySummary, ArchiveError> {
+    let source = config.get_archive_directory();
+    let back_up = || back_up_archive(open_directory(&source), open_directory(destination));
+    let status = request_status(config, &AdminRequest::GetStatus).ok();
+    let saved_cycle = status.and_then(|status| status.replica.newest_saved_cycle);
+    let mut summary = back_up()?;
+    if summary.newest_cycle < saved_cycle {
+        thread::sleep(WRITE_TIMEOUT);
+        let first_bytes = summary.copied_bytes;
+        summary = back_up()?;
+        summary.copied_bytes += first_bytes;
+    }
+    if let Some(last) = saved_cycle.filter(|_| summary.newest_cycle < saved_cycle) {
+        summary.missing_cycles.push(summary.newest_cycle.unwrap_or(Cycle(0)) + 1..=last);
+    }
+    Ok(summary)
+}
+
 fn report_copy(
-    summary: Result<CopySummary, trackmesh_archive::ArchiveError>,
+    summary: Result<CopySummary, ArchiveError>,
     source: &Path,
     destination: &Path,
 ) -> anyhow::Result<Outcome> {
