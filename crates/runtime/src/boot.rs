@@ -89,4 +89,14 @@ mod tests {
         assert!(advance_boot(path, wall).is_err());
         assert_eq!(advance_boot(path, wall.add_seconds(60.0)).unwrap(), 560);
     }
+
+    #[test]
+    #[should_panic(expected = "cannot advance the boot counter")]
+    fn a_counter_from_a_clock_ahead_does_not_need_a_writable_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, wall) = (directory.path(), Cycle(EPOCH_UNIX_S + 500).start_time());
+        advance_boot(path, wall.add_seconds(86_400.0)).unwrap();
+        fs::create_dir(path.join("boot.tmp")).unwrap();
+        advance_boot(path, wall.add_seconds(60.0)).unwrap();
+    }
 }
