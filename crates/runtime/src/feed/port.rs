@@ -8,7 +8,7 @@ use std::{
 };
 
 use nix::errno::Errno;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 use trackmesh_types::Instant;
 
 use crate::{
@@ -18,7 +18,12 @@ use crate::{
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// A server that has lost power closes nothing, so only silence reveals it.
+/// The server's kernel answers a keepalive probe even if it has nothing to send. Linux takes no less.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
+/// One unanswered probe closes the connection. Lines are dated by their arrival, so those that the
+/// server retransmits after a link outage must not arrive. A second probe would admit an age of 3 s.
+const LINK_TIMEOUT: Duration = KEEPALIVE_PERIOD.saturating_mul(2);
+/// A server can stop serving a connection without closing it.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A server with one queue for all connections sends its old lines on the new one, within this time.
 const BACKLOG_FLUSH_TIME: Duration = Duration::from_millis(300);
@@ -80,7 +85,7 @@ impl Port {
             Self::Udp { socket, receiver, .. } => receiver.receive_backlog(socket, |_| {}),
             // Part of the backlog is in the server's buffers, which only a new connection empties.
             Self::Tcp(stream) if stream.socket.is_some() => {
-                let discard_until = now + BACKLOG_FLUSH_TIME;
+                let discard_until = stream.discard_until.max(now + BACKLOG_FLUSH_TIME);
                 *stream = LineStream { discard_until, ..LineStream::new(stream.address) };
             }
             Self::Tcp(_) => {}
@@ -99,12 +104,19 @@ fn is_line_end(byte: &u8) -> bool {
     b"\r\n".contains(byte)
 }
 
+/// The kernel reports `LINK_TIMEOUT` as the last routing error, if there was one.
+fn is_link_outage(error: &io::Error) -> bool {
+    let errno = error.raw_os_error().map(Errno::from_raw);
+    matches!(errno, Some(Errno::ETIMEDOUT | Errno::EHOSTUNREACH | Errno::ENETUNREACH))
+}
+
 pub struct LineStream {
     address: SocketAddr,
     socket: Option<Socket>,
     /// When to give up a silent connection, or to open the next one.
     deadline: Instant,
     incomplete_line: Vec<u8>,
+    /// `Instant::NEVER` from a link outage until the next connection is established.
     discard_until: Instant,
 }
 
@@ -121,13 +133,25 @@ impl LineStream {
 
     fn receive(&mut self, now: Instant, handle: impl FnMut(&[u8])) -> io::Result<()> {
         self.read_lines(now, handle).map_err(|error| {
-            *self = Self { deadline: now + RECONNECT_DELAY, ..Self::new(self.address) };
+            let discard_until =
+                if is_link_outage(&error) { Instant::NEVER } else { self.discard_until };
+            *self =
+                Self { deadline: now + RECONNECT_DELAY, discard_until, ..Self::new(self.address) };
+            // A timeout limits the rate of attempts itself, and a delay would lose lines.
+            if error.kind() == ErrorKind::TimedOut {
+                self.connect(now).ok();
+            }
             io::Error::new(error.kind(), format!("tcp://{}: {error}", self.address))
         })
     }
 
     fn read_lines(&mut self, now: Instant, mut handle: impl FnMut(&[u8])) -> io::Result<()> {
-        let Some(socket) = &mut self.socket else { return self.connect_if_due(now) };
+        let Some(socket) = &mut self.socket else {
+            return if now < self.deadline { Ok(()) } else { self.connect(now) };
+        };
+        if self.discard_until == Instant::NEVER && socket.peer_addr().is_ok() {
+            self.discard_until = now + BACKLOG_FLUSH_TIME;
+        }
         let mut buffer = [0; READ_BYTES];
         for _ in 0..MAX_READ_COUNT {
             let length = match socket.read(&mut buffer) {
@@ -150,12 +174,13 @@ impl LineStream {
         if now >= self.deadline { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 
-    fn connect_if_due(&mut self, now: Instant) -> io::Result<()> {
-        if now < self.deadline {
-            return Ok(());
-        }
+    fn connect(&mut self, now: Instant) -> io::Result<()> {
         let domain = Domain::for_address(self.address);
         let socket = Socket::new(domain, Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_keepalive(
+            &TcpKeepalive::new().with_time(KEEPALIVE_PERIOD).with_interval(KEEPALIVE_PERIOD),
+        )?;
+        socket.set_tcp_user_timeout(Some(LINK_TIMEOUT))?;
         // A read reports the outcome of a connection that is in progress.
         if let Err(error) = socket.connect(&self.address.into())
             && error.raw_os_error() != Some(Errno::EINPROGRESS as i32)
@@ -169,9 +194,14 @@ impl LineStream {
 
 #[cfg(test)]
 mod tests {
-    use std::{io::Write, net::TcpListener};
+    use std::{
+        io::Write,
+        net::{TcpListener, TcpStream},
+        thread::sleep,
+    };
 
     use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+    use socket2::SockRef;
 
     use super::*;
 
@@ -210,5 +240,48 @@ mod tests {
         let _silent_server = accept_connection(&mut port, now);
         let result = port.receive(now + SILENCE_TIMEOUT, |_, _| {});
         assert_eq!(result.unwrap_err().kind(), ErrorKind::TimedOut);
+    }
+
+    fn open_connection() -> (TcpListener, Port, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut port = Port::open(Endpoint::Tcp(listener.local_addr().unwrap()), None).unwrap();
+        port.receive(Instant(0), |_, _| {}).unwrap();
+        let server = listener.accept().unwrap().0;
+        (listener, port, server)
+    }
+
+    #[test]
+    fn lines_from_a_link_outage_are_discarded() {
+        let (listener, mut port, mut server) = open_connection();
+        // The socket drops each packet whose TTL is below its minimum.
+        SockRef::from(&port.get_descriptor().unwrap()).set_min_ttl_v4(255).unwrap();
+        server.write_all(b"retransmitted\n").unwrap();
+        sleep(Duration::from_secs(3));
+        SockRef::from(&port.get_descriptor().unwrap()).set_min_ttl_v4(0).unwrap();
+        let result = wait_for_input(&mut port, Instant(3_000_000));
+        assert_eq!(result.map_err(|error| error.kind()), Err(ErrorKind::TimedOut));
+
+        // The flush time starts with the connection, however long that takes.
+        let (mut server, now) = (listener.accept().unwrap().0, Instant(5_000_000));
+        server.write_all(b"queued\n").unwrap();
+        assert_eq!(wait_for_input(&mut port, now).unwrap(), b"");
+        server.write_all(b"new\n").unwrap();
+        assert_eq!(wait_for_input(&mut port, now + BACKLOG_FLUSH_TIME).unwrap(), b"new\n");
+    }
+
+    #[test]
+    fn a_quiet_server_loses_no_line() {
+        let (listener, mut port, mut server) = open_connection();
+        sleep(2 * LINK_TIMEOUT);
+        let now = Instant(0) + 2 * LINK_TIMEOUT;
+        server.write_all(b"one\n").unwrap();
+        assert_eq!(wait_for_input(&mut port, now).unwrap(), b"one\n");
+
+        let now = now + SILENCE_TIMEOUT;
+        port.receive(now, |_, _| {}).unwrap_err();
+        assert!(port.get_descriptor().is_some(), "no connection right after SILENCE_TIMEOUT");
+        let mut server = listener.accept().unwrap().0;
+        server.write_all(b"two\n").unwrap();
+        assert_eq!(wait_for_input(&mut port, now).unwrap(), b"two\n");
     }
 }
