@@ -6,7 +6,7 @@ use trackmesh_types::Picture;
 
 use crate::json::{TrackJson, get_scope_name};
 
-const COLUMNS: [&str; 27] = [
+const COLUMNS: [&str; 28] = [
     "cycle",
     "time",
     "scope",
@@ -34,6 +34,7 @@ const COLUMNS: [&str; 27] = [
     "transponder",
     "duplicate",
     "offset_m",
+    "radar_squawk",
 ];
 
 pub struct TableWriter<W: Write>(csv::Writer<W>);
@@ -68,6 +69,7 @@ impl<W: Write> TableWriter<W> {
                     identity.transponder,
                     identity.duplicate.then_some(true),
                     identity.offset_m,
+                    identity.radar_squawk.then_some(true),
                 ),
             ))?;
         }

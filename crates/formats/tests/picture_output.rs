@@ -101,10 +101,29 @@ fn csv_rows_match_the_header() {
     writer.finish().unwrap();
     let expected = "cycle,time,scope,id,domain,lat,lon,alt_m,speed_mps,course_deg,accuracy_m,\
         stale,age_cycles,sources,split_from,replaces,observation_age_s,\
-        mmsi,icao,name,callsign,squawk,ship_type,length_m,transponder,duplicate,offset_m\n\
+        mmsi,icao,name,callsign,squawk,ship_type,length_m,transponder,duplicate,offset_m,radar_squawk\n\
         1800000042,2027-01-15T08:00:40Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
-        true,2,17/1/4012 230/2/77,5,,3,,,,,,,,,,\n";
+        true,2,17/1/4012 230/2/77,5,,3,,,,,,,,,,,\n";
     assert_eq!(String::from_utf8(bytes).unwrap(), expected);
+}
+
+#[test]
+fn csv_shows_that_a_radar_states_the_squawk_of_a_silent_transponder() {
+    let transponder = Some(Transponder {
+        id: TransponderId::Mmsi(2_570_001),
+        status: TransponderStatus::Silent,
+        is_duplicate: false,
+        offset_m: 0,
+        has_radar_squawk: true,
+    });
+    let (mut picture, mut table) = (build_picture(), Vec::new());
+    picture.tracks[0].identity =
+        Some(Identity { transponder, description: Description::default() }.into());
+    let mut writer = TableWriter::new(&mut table).unwrap();
+    writer.write_picture(&picture).unwrap();
+    writer.finish().unwrap();
+    let row = csv::Reader::from_reader(&table[..]).records().next().unwrap().unwrap();
+    assert_eq!(row.get(27), Some("true"));
 }
 
 #[test]
