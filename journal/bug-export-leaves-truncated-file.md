@@ -6,7 +6,10 @@
 
 **Cause.** The file was written in place, and removed only on an error return.
 
-**Fix.** It is written under a temporary name, synced and renamed. SIGINT and SIGTERM remove the temporary
-file. `O_TMPFILE` would also cover SIGKILL, but not every file system has it.
+**First fix.** It was written under a temporary name, synced and renamed. SIGINT and SIGTERM removed the temporary
+file, and any other signal left it.
 
-**Test.** `an_interrupted_export_leaves_no_file`.
+**Fix.** The file has no name until it is complete and synced. A file system without `O_TMPFILE` cannot link such a file,
+so there it is copied by the first method. That needs twice the space, and a SIGKILL during that copy leaves the hidden file.
+
+**Tests.** `an_interrupted_export_leaves_no_file`, `a_killed_export_leaves_no_file`, `a_copy_is_complete_and_overwrites_nothing`.

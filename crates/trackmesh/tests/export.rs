@@ -90,7 +90,6 @@ fn an_interrupted_export_leaves_no_file() {
 }
 
 #[test]
-#[should_panic(expected = "a temporary file remains")]
 fn a_killed_export_leaves_no_file() {
     interrupt_export(Signal::SIGKILL);
 }
