@@ -10,7 +10,11 @@
 **Test.** `a_distress_beacon_keeps_its_last_position`.
 
 **Shown as fresh at first.** The message does not tell the age of that position. It is now dated as just stale, without a
-velocity, and a beacon gets a track also from a stale fix (`the_last_position_of_a_distress_beacon_is_not_fresh`).
-Its `observation_age_s`, 94 s at each message, is no measurement.
-`the_repeated_position_of_an_inoperative_beacon_keeps_its_time` is the expected failure. A report has one time for
-both the age and the timeout, so by the code the true time alone would end the track of a beacon that still transmits.
+velocity, and a beacon gets a track also from a stale fix (`a_distress_beacon_without_a_fresh_position_has_one_stale_track`).
+
+**Misdated, lost early and without an alarm.** Each message was dated 94 s before its arrival. So the age never grew, the
+timeout came 94 s early, and a zone ignored the stale track. A fix now says that it is inoperative, and the root advances only
+the time at which it heard the beacon. A zone tests a stale beacon that is not dead reckoned. The tests are
+`the_repeated_position_of_an_inoperative_beacon_keeps_its_time_and_its_track` and
+`a_distress_beacon_that_is_stale_from_its_start_raises_one_entry_alarm`. A fix has one byte more.
+No message tells the age of a position that was never heard as valid. It starts at 94 s.

@@ -29,4 +29,7 @@ for a picture of the previous release. Fixes under 30 s apart would change their
 cycle is saved only once the next is overdue. A failover can therefore postpone `silent` by up to 18 s for class A,
 if no receiver holds the fix. A keyframe has 5 to 10 bytes more for each transponder (calculated).
 The tests are that one and `failovers_do_not_postpone_the_silence_of_a_transponder_on_a_radar_track`.
-`a_failover_before_a_fix_is_overdue_does_not_postpone_silence` is the expected failure for the remaining delay.
+
+**The remaining delay.** The cycle is now saved for every fix, unless fixes are at most 3 s apart, as those of ADS-B are
+(`a_failover_before_a_fix_is_overdue_does_not_postpone_silence`). The record of a class A ship then changes with each fix.
+Assuming the oldest possible fix would cost nothing, but would make `silent` up to 18 s early.

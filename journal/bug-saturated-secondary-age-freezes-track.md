@@ -11,4 +11,9 @@ each sender would freeze the primary-only targets in mixed traffic.
 
 **Test.** `a_saturated_secondary_age_coasts_only_a_track_that_has_had_a_smaller_one`.
 
-**Cost and limits.** If such a tracker goes on with primary plots after a transponder falls silent, the track stays stale.
+**Primary plots after a transponder falls silent** left the track stale. I062/080 can say so: the SSR flag is set, and
+neither CST nor PSR is. That age is then ignored, also before it saturates
+(`an_overdue_secondary_age_does_not_date_a_track_with_primary_plots`).
+
+**Open.** Without those flags, the records equal the predictions of a tracker that never sets CST
+(`a_track_that_is_not_coasted_stays_fresh_after_its_secondary_age_saturates`).

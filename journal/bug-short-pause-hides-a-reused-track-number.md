@@ -2,6 +2,12 @@
 
 Found by the independent time test: with a scan of 10 s and a pause of 15 s, the sensor ended a track and reused its number 1.5 km away. The new aircraft had the old ID, callsign and squawk.
 
-The discarded input of any pause can hold the end record, but `resolve_paused_tracks` acts only after three scans. The bug is open, and no fix was tried: the strict gate after every pause would give manoeuvring targets new sources.
+**Cause.** The discarded input of the pause held the end record, and `resolve_paused_tracks` acts only after three scans.
 
-Expected failure: `a_number_reused_in_a_short_pause_names_a_new_source`.
+**Fix.** An end holds whatever its age, so the backlog is read for TSE, TSB and status L, and for nothing else.
+The strict gate after every pause was rejected: it would give manoeuvring targets new sources, and miss a reuse within the gate.
+
+**Tests.** `a_number_reused_in_a_short_pause_names_a_new_source`, `the_backlog_of_a_pause_ends_tracks_and_updates_none`.
+
+**Open.** The end can be lost before the node reads it, in a full receive buffer or at a TCP server:
+`a_number_reused_in_lost_input_names_a_new_source`.

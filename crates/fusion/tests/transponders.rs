@@ -72,6 +72,7 @@ impl Harbour {
             velocity_dm_s: Some(Fix::quantize_velocity(target.velocity_mps)),
             altitude_m: None,
             interval_s: INTERVAL_S,
+            is_inoperative: false,
         };
         let name = format!("SHIP {}", transmitter.mmsi);
         SelfReport {

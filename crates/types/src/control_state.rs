@@ -100,8 +100,8 @@ impl<T: Clone + PartialEq> Record for TrackEvent<T> {
 pub struct SavedTransponder {
     pub track: TrackId,
     pub interval_s: u8,
-    /// The cycle of its last fix. `None` if the track has the ages of that fix, or if frequent
-    /// fixes arrive on time, so that they do not change the record.
+    /// The cycle of its last fix. `None` if the track has the ages of that fix, or if fixes are
+    /// at most 3 s apart, so that they do not change the record.
     pub fix_cycle: Option<Cycle>,
 }
 

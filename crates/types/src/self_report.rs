@@ -32,6 +32,8 @@ pub struct Fix {
     pub altitude_m: Option<i32>,
     /// The standard time until the next fix of a transmitter in this state.
     pub interval_s: u8,
+    /// The positioning system has failed, so `position` is older than the message by an unknown time.
+    pub is_inoperative: bool,
 }
 
 impl Fix {

@@ -27,6 +27,8 @@ const ACCURACIES_500: usize = 27;
 // Subfield numbers of I062/290 and I062/500.
 const TRACK_AGE: usize = 1;
 const PRIMARY_RADAR_AGE: usize = 2;
+const SECONDARY_RADAR_AGE: usize = 3;
+const MODE_S_AGE: usize = 4;
 const ADS_B_AGE: usize = 6;
 const POSITION_SIGMAS: usize = 1;
 const POSITION_COVARIANCE: usize = 2;
@@ -43,6 +45,10 @@ const SIM: (usize, u8) = (1, 0x80);
 const TSE: (usize, u8) = (1, 0x40);
 const TSB: (usize, u8) = (1, 0x20);
 const CST: (usize, u8) = (3, 0x80);
+const PSR: (usize, u8) = (3, 0x40);
+const SSR: (usize, u8) = (3, 0x20);
+const MDS: (usize, u8) = (3, 0x10);
+const ADS: (usize, u8) = (3, 0x08);
 const FPLT: (usize, u8) = (4, 0x02);
 const SFC: (usize, u8) = (5, 0x10);
 /// The source of I062/130, in the first byte.
@@ -172,8 +178,12 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
     })
 }
 
+fn has_flag(status: &[u8], (index, mask): (usize, u8)) -> bool {
+    status.get(index).is_some_and(|byte| byte & mask != 0)
+}
+
 fn decode_status(bytes: &[u8]) -> TrackStatus {
-    let is_set = |(index, mask): (usize, u8)| bytes.get(index).is_some_and(|byte| byte & mask != 0);
+    let is_set = |flag| has_flag(bytes, flag);
     TrackStatus {
         is_single_sensor: is_set(MON),
         is_tentative: is_set(CNF),
@@ -191,12 +201,20 @@ fn decode_ages<'a>(fields: &Fields<'a>) -> Option<Fields<'a>> {
 }
 
 /// Returns the smallest age of any kind of sensor. `MAX_AGE_S` means that age or more.
+///
+/// Returns `None` if I062/080 says that this sensor is overdue, and that neither the track nor the
+/// primary radar is: the newest plot is then one whose age the record does not state.
 fn decode_observation_age_s(fields: &Fields<'_>) -> Option<f64> {
-    let ages = decode_ages(fields)?;
-    (PRIMARY_RADAR_AGE..=AGES.len())
-        .filter_map(|number| Some(read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S))
-        .map(|age_s| age_s.min(MAX_AGE_S))
-        .min_by(f64::total_cmp)
+    let (ages, status) = (decode_ages(fields)?, fields.get_slice(STATUS_080).unwrap_or_default());
+    let get_age_s =
+        |number| Some((read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S).min(MAX_AGE_S));
+    let age_s = (PRIMARY_RADAR_AGE..=AGES.len()).filter_map(get_age_s).min_by(f64::total_cmp)?;
+    let is_overdue = [(SECONDARY_RADAR_AGE, SSR), (MODE_S_AGE, MDS), (ADS_B_AGE, ADS)]
+        .into_iter()
+        .any(|(number, flag)| get_age_s(number) == Some(age_s) && has_flag(status, flag));
+    let has_primary_plots =
+        !has_flag(status, CST) && !has_flag(status, PSR) && get_age_s(PRIMARY_RADAR_AGE).is_none();
+    (!(is_overdue && has_primary_plots)).then_some(age_s)
 }
 
 /// Prefers a measured geometric altitude, and then a barometric one.

@@ -1,6 +1,7 @@
 //! Turns the single updates of a CAT062 or TTM feed into whole track lists.
 
 mod asterix_input;
+mod backlog;
 mod config;
 mod description;
 mod domain;

@@ -91,6 +91,10 @@ impl Senders {
         Some(&mut self.senders[index])
     }
 
+    pub fn find_id(&self, key: &SenderKey) -> Option<SenderId> {
+        self.senders.iter().find(|sender| sender.key == *key).map(|sender| sender.id)
+    }
+
     fn insert_sender(&mut self, now: UnixTime, key: SenderKey) -> Option<usize> {
         if self.senders.len() == MAX_SENDER_COUNT {
             let is_idle = |sender: &Sender| {

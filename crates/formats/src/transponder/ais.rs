@@ -8,7 +8,7 @@ use ais::{
         AisMessage,
         position_report::NavigationStatus::{AisSartIsActive, AtAnchor, Moored},
         static_data_report::MessagePart,
-        types::ShipType,
+        unarmor,
     },
 };
 use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
@@ -23,6 +23,10 @@ const MAX_MMSI: u32 = 999_999_999;
 const AUXILIARY_MMSIS: std::ops::Range<u32> = 980_000_000..990_000_000;
 /// With this time stamp, the positioning system is inoperative and the position is an old one.
 const INOPERATIVE_TIME_STAMP: u8 = 63;
+/// The offsets of the ship type in the messages 5, 19 and 24.
+const VOYAGE_DATA_SHIP_TYPE_BIT: usize = 232;
+const EXTENDED_REPORT_SHIP_TYPE_BIT: usize = 263;
+const PART_B_SHIP_TYPE_BIT: usize = 40;
 const MAX_SEQUENCE_COUNT: usize = 64;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
@@ -91,7 +95,10 @@ impl AisDecoder {
         };
         match parser.parse(&[b"!", body].concat(), true) {
             Ok(AisFragments::Complete(sentence)) => {
-                Ok(sentence.message.and_then(|message| convert_message(message, line.arrival)))
+                let bytes = unarmor(&sentence.data, 0).unwrap_or_default();
+                Ok(sentence
+                    .message
+                    .and_then(|message| convert_message(message, &bytes, line.arrival)))
             }
             Ok(AisFragments::Incomplete(_)) => {
                 if self.sequences.len() >= MAX_SEQUENCE_COUNT {
@@ -106,12 +113,14 @@ impl AisDecoder {
     }
 }
 
-fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
-    let mut is_inoperative = false;
+/// `bytes` is the payload of `message`.
+fn convert_message(message: AisMessage, bytes: &[u8], time: UnixTime) -> Option<SelfReport> {
+    let (mut is_position_report, mut is_inoperative) = (false, false);
     // The position reports are distinct types with the same fields.
     macro_rules! read_fix {
         ($report:expr, $interval_s:expr) => {{
             let velocity = convert_velocity($report.speed_over_ground, $report.course_over_ground);
+            is_position_report = true;
             is_inoperative = $report.timestamp == INOPERATIVE_TIME_STAMP;
             create_fix($report.latitude, $report.longitude, velocity, $interval_s)
         }};
@@ -137,7 +146,11 @@ fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
             (
                 report.mmsi,
                 fix,
-                describe_ship([&report.name, ""], report.type_of_ship_and_cargo, length_m),
+                describe_ship(
+                    [&report.name, ""],
+                    read_ship_type(bytes, EXTENDED_REPORT_SHIP_TYPE_BIT),
+                    length_m,
+                ),
             )
         }
         AisMessage::StandardAircraftPositionReport(report) => {
@@ -154,24 +167,28 @@ fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
             (
                 data.mmsi,
                 None,
-                describe_ship([&data.vessel_name, &data.callsign], data.ship_type, length_m),
+                describe_ship(
+                    [&data.vessel_name, &data.callsign],
+                    read_ship_type(bytes, VOYAGE_DATA_SHIP_TYPE_BIT),
+                    length_m,
+                ),
             )
         }
         AisMessage::StaticDataReport(data) => {
-            (data.mmsi, None, describe_class_b_ship(data.mmsi, data.message_part))
+            (data.mmsi, None, describe_class_b_ship(data.mmsi, data.message_part, bytes))
         }
         _ => return None,
     };
     let id = TransponderId::Mmsi(mmsi);
-    let (fix, time) = match fix {
-        // Nothing else shows the casualty. The age of the position is unknown, so it is dated as stale.
+    let fix = match fix {
+        // Nothing else shows the casualty.
         Some(fix) if is_inoperative && id.is_distress_beacon() => {
-            let fix = Fix { velocity_dm_s: None, interval_s: BEACON_INTERVAL_S, ..fix };
-            (Some(fix), time.add_seconds(-fix.compute_coasting_age_s() - 1.0))
+            Some(Fix { velocity_dm_s: None, interval_s: BEACON_INTERVAL_S, is_inoperative, ..fix })
         }
-        _ => (fix.filter(|_| !is_inoperative), time),
+        _ => fix.filter(|_| !is_inoperative),
     };
-    let is_usable = (1..=MAX_MMSI).contains(&mmsi) && (fix.is_some() || !description.is_empty());
+    let is_usable = (1..=MAX_MMSI).contains(&mmsi)
+        && (is_position_report || fix.is_some() || !description.is_empty());
     is_usable.then_some(SelfReport { id, time, fix, description })
 }
 
@@ -187,7 +204,14 @@ fn create_fix(
     interval_s: u8,
 ) -> Option<Fix> {
     let position = convert_position(lat_deg?.into(), lon_deg?.into())?;
-    Some(Fix { domain: Domain::Surface, position, velocity_dm_s, altitude_m: None, interval_s })
+    Some(Fix {
+        domain: Domain::Surface,
+        position,
+        velocity_dm_s,
+        altitude_m: None,
+        interval_s,
+        is_inoperative: false,
+    })
 }
 
 fn convert_velocity(speed_kn: Option<f32>, course_deg: Option<f32>) -> Option<[i16; 2]> {
@@ -197,24 +221,28 @@ fn convert_velocity(speed_kn: Option<f32>, course_deg: Option<f32>) -> Option<[i
     Some(Fix::quantize_velocity(convert_polar(f64::from(speed_kn?) * KNOT_MPS, course_deg.into())))
 }
 
-fn describe_class_b_ship(mmsi: u32, part: MessagePart) -> Description {
+fn describe_class_b_ship(mmsi: u32, part: MessagePart, bytes: &[u8]) -> Description {
     match part {
         MessagePart::PartA { vessel_name } => describe_ship([&vessel_name, ""], None, 0),
-        MessagePart::PartB {
-            ship_type, callsign, dimension_to_bow, dimension_to_stern, ..
-        } => {
+        MessagePart::PartB { callsign, dimension_to_bow, dimension_to_stern, .. } => {
             let is_auxiliary = AUXILIARY_MMSIS.contains(&mmsi);
             let length_m = if is_auxiliary { 0 } else { dimension_to_bow + dimension_to_stern };
-            describe_ship(["", &callsign], ship_type, length_m)
+            describe_ship(["", &callsign], read_ship_type(bytes, PART_B_SHIP_TYPE_BIT), length_m)
         }
         _ => Description::default(),
     }
 }
 
+/// The `ais` crate drops the codes from 100 to 255, which are for regional and future use.
+fn read_ship_type(bytes: &[u8], first_bit: usize) -> Option<u8> {
+    let pair = [*bytes.get(first_bit / 8)?, *bytes.get(first_bit.div_ceil(8))?];
+    Some((u16::from_be_bytes(pair) >> (8 - first_bit % 8)) as u8).filter(|&code| code > 0)
+}
+
 /// `texts` are the name and the callsign. `@` ends a text, and a length of 0 is unknown.
-fn describe_ship(texts: [&str; 2], ship_type: Option<ShipType>, length_m: u16) -> Description {
+fn describe_ship(texts: [&str; 2], ship_type: Option<u8>, length_m: u16) -> Description {
     let [name, callsign] =
         texts.map(|text| Description::clean_text(text.split('@').next().unwrap_or_default()));
-    let (ship_type, length_m) = (ship_type.map(u8::from), (length_m > 0).then_some(length_m));
+    let length_m = (length_m > 0).then_some(length_m);
     Description { name, callsign, squawk: None, ship_type, length_m }
 }

@@ -118,6 +118,7 @@ impl BaseStationDecoder {
             velocity_dm_s: velocity.map(|&(_, velocity)| velocity),
             altitude_m: altitude_ft.map(|feet| (feet * FOOT_M).round() as i32),
             interval_s: INTERVAL_S,
+            is_inoperative: false,
         });
         let id = TransponderId::Icao(address);
         let is_usable = fix.is_some() || !description.is_empty();

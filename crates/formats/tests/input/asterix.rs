@@ -152,3 +152,17 @@ fn other_categories_and_other_senders_are_no_sign_of_life() {
     add_status(&mut sensor, 20.0, 2, 0);
     assert_eq!(find_fault(&sensor, 20.0), Some(FeedFault::OtherSenderOnly));
 }
+
+#[test]
+fn the_backlog_of_a_pause_ends_tracks_and_updates_none() {
+    for (sic, status, expected_count) in
+        [(1, CONFIRMED, 1), (1, FIRST, 0), (1, LAST, 0), (2, LAST, 1)]
+    {
+        let mut sensor = create_fixed_sensor();
+        add_record(&mut sensor, 0.0, CONFIRMED);
+        sensor.record_pause(4.0);
+        sensor.add_asterix_backlog(&build_datagram(sic, 2.0, status));
+        let times = Vec::from_iter(list_tracks(&mut sensor, 4.0).iter().map(|track| track.time));
+        assert_eq!(times, vec![MIDNIGHT; expected_count]);
+    }
+}

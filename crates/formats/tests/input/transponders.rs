@@ -37,7 +37,14 @@ fn build_report(id: TransponderId, fix: Option<Fix>, description: Description) -
 
 fn build_fix(lat_e5: i32, lon_e5: i32, velocity_dm_s: Option<[i16; 2]>) -> Fix {
     let position = FixedPoint { lat_e5, lon_e5 };
-    Fix { domain: Domain::Surface, position, velocity_dm_s, altitude_m: None, interval_s: 10 }
+    Fix {
+        domain: Domain::Surface,
+        position,
+        velocity_dm_s,
+        altitude_m: None,
+        interval_s: 10,
+        is_inoperative: false,
+    }
 }
 
 #[test]
@@ -69,7 +76,7 @@ fn a_tag_block_an_empty_payload_and_a_lost_sentence_cost_no_other_message() {
 }
 
 #[test]
-fn an_unavailable_position_or_mmsi_is_no_report_and_an_unavailable_velocity_is_unknown() {
+fn an_unavailable_mmsi_is_no_report_and_an_unavailable_position_or_velocity_is_unknown() {
     for (mmsi, fix, is_usable) in [
         (1, build_fix(9_100_000, 18_100_000, None), false),
         (1, build_fix(9_500_000, 400_000, None), false),
@@ -81,7 +88,11 @@ fn an_unavailable_position_or_mmsi_is_no_report_and_an_unavailable_velocity_is_u
     ] {
         let report = build_report(TransponderId::Mmsi(mmsi), Some(fix), Description::default());
         let (format, text) = encode_self_report(&report);
-        assert_eq!(decode_text(format, &text), (Vec::from_iter(is_usable.then_some(report)), None));
+        let expected = SelfReport { fix: is_usable.then_some(fix), ..report };
+        assert_eq!(
+            decode_text(format, &text),
+            (Vec::from_iter((mmsi == 1).then_some(expected)), None)
+        );
     }
 }
 
@@ -200,26 +211,26 @@ fn a_distress_beacon_keeps_its_last_position() {
 }
 
 #[test]
-fn the_last_position_of_a_distress_beacon_is_not_fresh() {
-    let [beacon, ship] = decode_inoperative_beacon();
-    let age_s = ship.time.seconds_since(beacon.time);
-    assert!(
-        age_s > beacon.fix.unwrap().compute_coasting_age_s(),
-        "the old position is dated by its arrival"
-    );
+fn the_last_position_of_a_distress_beacon_is_marked_as_old() {
+    let marks = decode_inoperative_beacon().map(|report| report.fix.unwrap().is_inoperative);
+    assert_eq!(marks, [true, false]);
 }
 
 #[test]
-#[should_panic(expected = "the repeated position is dated")]
-fn the_repeated_position_of_an_inoperative_beacon_keeps_its_time() {
-    let (mut decoder, mut reports) = (TransponderDecoder::new(Ais), Vec::new());
-    let operative = build_beacon_sentence();
-    let inoperative = edit_payload(&operative, 22, "Gv");
-    for minute in 0..=10 {
-        let sentence = if minute == 0 { &operative } else { &inoperative };
-        let arrival = get_time(60.0 * f64::from(minute));
-        decoder.decode_bytes(arrival, None, sentence.as_bytes(), &mut reports).unwrap();
+fn every_ship_type_is_decoded() {
+    // Each message with its length, and the offset of its ship type, in bits.
+    for (message_type, length, offset) in [(5, 424, 232), (19, 312, 263), (24, 168, 40)] {
+        for code in 0..=u8::MAX {
+            // Bits 38 and 39 select part B of message 24.
+            let mut bits = format!("{message_type:06b}00{:030b}01", 257_000_001);
+            bits = format!("{bits:0<offset$}{code:08b}");
+            let bits = format!("{bits:0<width$}", width = usize::next_multiple_of(length, 6));
+            let codes = (0..bits.len()).step_by(6).map(|i| u8::from_str_radix(&bits[i..i + 6], 2));
+            let payload: String =
+                codes.flatten().map(|c| char::from(c + if c < 40 { 48 } else { 56 })).collect();
+            let sentence = edit_payload(&format!("!AIVDM,1,1,,A,{payload},0*00"), 0, "");
+            let actual = decode_text(Ais, &sentence).0.pop().and_then(|r| r.description.ship_type);
+            assert_eq!(actual, (code > 0).then_some(code), "message {message_type}");
+        }
     }
-    let error_s = reports[10].time.seconds_since(reports[0].time);
-    assert!(error_s <= 60.0, "the repeated position is dated {error_s} s after its measurement");
 }

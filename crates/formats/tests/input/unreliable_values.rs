@@ -24,6 +24,8 @@ struct Record {
     age_code: Option<u8>,
     is_secondary_age: bool,
     altitude_ft: Option<i16>,
+    /// The fourth byte of I062/080, with CST, PSR and SSR in its top bits.
+    age_flags: Option<u8>,
 }
 
 impl Record {
@@ -37,7 +39,7 @@ impl Record {
             (9, self.squawk.map(|code| code.to_be_bytes().to_vec())),
             (10, self.has_callsign.then(|| vec![0, 0x04, 0x10, 0x41, 0x04, 0x10, 0x41])),
             (12, Some(self.number.to_be_bytes().to_vec())),
-            (13, Some(CONFIRMED.to_vec())),
+            (13, Some(self.age_flags.map_or(CONFIRMED.to_vec(), |flags| vec![1, 1, 1, flags]))),
             (
                 14,
                 self.age_code
@@ -434,6 +436,23 @@ fn a_helicopter_that_follows_a_fast_boat_does_not_hide_it() {
     assert_eq!(count_tracks_of_pair(20, &[18, 18, 10, 5, 5]), Some(2), "the boat is missing");
 }
 
+#[test]
+fn an_overdue_secondary_age_does_not_date_a_track_with_primary_plots() {
+    for (flags, is_secondary_age, expected_s) in
+        [(0x20, true, 70.0), (0x60, true, 0.0), (0xa0, true, 0.0), (0x20, false, 0.0)]
+    {
+        let mut sensor = create_fixed_sensor();
+        for seconds in (0..=70).step_by(2) {
+            let age_code = Some((4 * seconds).min(255) as u8);
+            let age_flags = Some(if seconds < 6 { 0 } else { flags });
+            Record { age_code, is_secondary_age, age_flags, ..Record::default() }
+                .add_to(&mut sensor, seconds);
+        }
+        assert_eq!(list_tracks(&mut sensor, 70.0)[0].time, get_time(expected_s), "{flags:#x}");
+    }
+}
+
+/// The records have no flags, so they equal the predictions of a tracker that never sets CST.
 #[test]
 #[should_panic(expected = "the track is stale")]
 fn a_track_that_is_not_coasted_stays_fresh_after_its_secondary_age_saturates() {

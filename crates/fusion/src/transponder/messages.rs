@@ -21,6 +21,9 @@ pub struct TransponderReport {
     /// The longest time for which a fix has waited without being sent.
     pub backlog_cycles: u64,
     pub fixes: Vec<ReportedFix>,
+    /// The addresses that are heard although their fixes have stopped, each with the age in cycles of
+    /// its last message.
+    pub contacts: Vec<(TransponderId, u8)>,
     /// Those that the last reply asked for.
     pub descriptions: Vec<(TransponderId, DatedDescription)>,
     /// What the radar states of its local tracks. An empty description withdraws an earlier one.

@@ -18,12 +18,16 @@ use super::messages::{
 const MAX_ENTRY_COUNT: usize = 10_000;
 /// A fix is sent again after this long, because its report may have been lost.
 const REPEAT_CYCLES: u64 = 15;
+/// An address without a current fix is reported this often, and for this long after its last message.
+const CONTACT_PERIOD_CYCLES: u64 = 5;
+const CONTACT_LIFETIME_S: f64 = 15.0;
 /// Ships send their descriptions every 6 minutes, so one is kept through a gap in the reception.
 const DESCRIPTION_LIFETIME_S: f64 = 400.0;
 /// The resolution of `ReportedFix::age_ds`.
 const TIME_STEP_S: f64 = 0.1;
 /// The typical sizes in a report.
 const FIX_BYTES: usize = 30;
+const CONTACT_BYTES: usize = 7;
 const DESCRIPTION_BYTES: usize = 70;
 const STATEMENT_BYTES: usize = 40;
 /// A report of this size fits one frame of the default size.
@@ -44,6 +48,8 @@ struct Entry {
     fixes: SmallVec<[HeldFix; 1]>,
     description: DatedDescription,
     heard_time: UnixTime,
+    /// When it was last among the `contacts` of a report.
+    contact_cycle: Cycle,
     paused_until: Cycle,
     label: Option<TrackId>,
 }
@@ -180,6 +186,7 @@ impl TransponderOutbox {
             let description = self.statements.get(&number).cloned().unwrap_or_default();
             packer.reserve_bytes(STATEMENT_BYTES).statements.push((number, description));
         }
+        self.pack_contacts(now, budget_bytes / 8, &mut packer);
         let backlog_cycles =
             self.pack_fixes(cycle, period_cycles.saturating_sub(1) as u8, &mut packer);
         self.is_active |= !self.entries.is_empty() || !self.statements.is_empty();
@@ -191,6 +198,25 @@ impl TransponderOutbox {
         }
         packer.reports.iter_mut().for_each(|report| report.backlog_cycles = backlog_cycles);
         packer.reports
+    }
+
+    fn pack_contacts(&mut self, now: UnixTime, budget_bytes: usize, packer: &mut Packer) {
+        let cycle = now.to_cycle();
+        let is_due = |entry: &Entry| {
+            let is_overdue = |held: &HeldFix| {
+                entry.heard_time.seconds_since(held.time) > held.fix.compute_coasting_age_s()
+            };
+            entry.fixes.iter().all(is_overdue)
+                && now.seconds_since(entry.heard_time) <= CONTACT_LIFETIME_S
+                && cycle.0.abs_diff(entry.contact_cycle.0) >= CONTACT_PERIOD_CYCLES
+        };
+        let mut due = Vec::from_iter(self.entries.iter_mut().filter(|(_, entry)| is_due(entry)));
+        due.sort_by_key(|(_, entry)| entry.contact_cycle);
+        for (&id, entry) in due.into_iter().take(budget_bytes.div_ceil(CONTACT_BYTES)) {
+            entry.contact_cycle = cycle;
+            let age_cycles = cycle.cycles_since(entry.heard_time.to_cycle()) as u8;
+            packer.reserve_bytes(CONTACT_BYTES).contacts.push((id, age_cycles));
+        }
     }
 
     /// Adds `delay_s` to each interval, or the root would ask other receivers for the late fixes.
@@ -225,9 +251,11 @@ impl TransponderOutbox {
         self.entries.retain(|_, entry| {
             entry.fixes.retain(|held| is_within(held.time, held.fix.compute_timeout_s()));
             entry.label.take_if(|_| entry.fixes.is_empty());
-            !entry.fixes.is_empty()
-                || (!entry.description.fields.is_empty()
-                    && is_within(entry.heard_time, DESCRIPTION_LIFETIME_S))
+            let lifetime_s = match entry.description.fields.is_empty() {
+                true => CONTACT_LIFETIME_S,
+                false => DESCRIPTION_LIFETIME_S,
+            };
+            !entry.fixes.is_empty() || is_within(entry.heard_time, lifetime_s)
         });
     }
 }

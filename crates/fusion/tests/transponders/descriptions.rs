@@ -247,12 +247,15 @@ fn statements_that_wait_for_the_radio_outlast_a_failover() {
 }
 
 #[test]
-fn repeated_fixes_and_statements_do_not_change_the_control_state() {
+fn repeated_fixes_and_statements_change_only_the_cycle_of_the_fix_in_the_control_state() {
     let mut harbour = Harbour::create_with_two_receivers();
     harbour.state_squawk(0, ORDINARY);
     harbour.transmit_squawks(&[(1, ORDINARY)]);
-    let expected = harbour.picture.control_state.clone();
+    let mut expected = harbour.picture.control_state.clone();
     assert_eq!((expected.transponders.len(), expected.statements.len()), (1, 1));
     (0..5).for_each(|_| harbour.transmit_squawks(&[(1, ORDINARY)]));
+    let record = expected.transponders[0];
+    let fix_cycle = record.fix_cycle.map(|cycle| cycle + 5 * u64::from(INTERVAL_S));
+    expected.transponders.insert_record(SavedTransponder { fix_cycle, ..record });
     assert_eq!(harbour.picture.control_state, expected);
 }

@@ -156,17 +156,69 @@ fn an_aircraft_with_ais_and_adsb_keeps_one_id_until_their_fixes_diverge() {
 
 #[test]
 fn a_distress_beacon_without_a_fresh_position_has_one_stale_track() {
+    let mut harbour = create_harbour_for_beacon();
+    for _ in 0..10 {
+        add_beacon_message(&mut harbour, true);
+        assert_eq!(harbour.run_single_track(3).0, TrackId(1));
+        (0..57).for_each(|_| assert!(harbour.run_cycles(1)[0].is_stale()));
+    }
+}
+
+fn create_harbour_for_beacon() -> Harbour {
     let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
     harbour.set_visible(false);
     harbour.run_cycles(15);
-    for _ in 0..10 {
-        harbour.add_message(0, |report| {
-            (report.id, report.time) =
-                (TransponderId::Mmsi(970_010_001), report.time.add_seconds(-94.0));
-            report.fix = report.fix.map(|fix| Fix { velocity_dm_s: None, interval_s: 60, ..fix });
+    harbour
+}
+
+fn add_beacon_message(harbour: &mut Harbour, is_inoperative: bool) {
+    harbour.add_message(0, |report| {
+        report.id = TransponderId::Mmsi(970_010_001);
+        report.fix = report.fix.map(|fix| Fix {
+            velocity_dm_s: None,
+            interval_s: 60,
+            is_inoperative,
+            ..fix
         });
-        assert_eq!(harbour.run_single_track(3).0, TrackId(1));
-        (0..57).for_each(|_| assert!(harbour.run_cycles(1)[0].is_stale()));
+    });
+}
+
+#[test]
+fn the_repeated_position_of_an_inoperative_beacon_keeps_its_time_and_its_track() {
+    let mut harbour = create_harbour_for_beacon();
+    for minute in 0..15 {
+        add_beacon_message(&mut harbour, minute > 0);
+        assert_eq!(harbour.run_single_track(60).0, TrackId(1));
+        assert_eq!(harbour.picture.tracks[0].observation_age_s, 60 * (minute + 1));
+        if minute == 8 {
+            harbour.restart_root_merge();
+        }
+    }
+    // It is lost six intervals after its last message.
+    assert_eq!(harbour.run_single_track(299).0, TrackId(1));
+    assert_eq!(harbour.run_cycles(5), []);
+}
+
+#[test]
+fn a_carried_track_is_not_lost_at_once_after_a_jump_of_its_transponder() {
+    for delay_cycles in 0..12 {
+        let mut harbour = Harbour::create_with_ship(1);
+        let id = harbour.run_single_track(25).0;
+        harbour.transmitters[0].is_on = false;
+        for _ in 0..2 {
+            harbour.add_message(0, |report| report.fix.as_mut().unwrap().position.lat_e5 += 9000);
+            harbour.run_cycles(1);
+        }
+        harbour.run_cycles(delay_cycles);
+        harbour.set_visible(false);
+        for _ in 0..10 {
+            let Some(age_cycles) = harbour.picture.find_track(id).map(|t| t.age_cycles) else {
+                break;
+            };
+            harbour.run_cycles(1);
+            let is_lost = harbour.picture.find_track(id).is_none();
+            assert!(!is_lost || age_cycles >= 4, "lost at age {age_cycles}, delay {delay_cycles}");
+        }
     }
 }
 

@@ -266,7 +266,6 @@ fn a_moored_ship_regains_its_id_from_a_boat_that_the_radars_still_hold() {
 }
 
 #[test]
-#[should_panic(expected = "the failover postpones `silent`")]
 fn a_failover_before_a_fix_is_overdue_does_not_postpone_silence() {
     let [actual_cycle, expected_cycle] = [true, false].map(|is_restarted| {
         let mut harbour = Harbour::create_with_ship(1);
@@ -280,7 +279,22 @@ fn a_failover_before_a_fix_is_overdue_does_not_postpone_silence() {
         (0..100).position(|_| harbour.run_single_track(1).1 == Silent).unwrap()
     });
     assert!(
-        actual_cycle <= expected_cycle,
+        actual_cycle == expected_cycle,
         "the failover postpones `silent` from cycle {expected_cycle} to {actual_cycle}"
     );
+}
+
+#[test]
+fn a_transponder_that_is_heard_without_a_position_is_not_silent() {
+    let mut harbour = Harbour::create_with_ship(1);
+    let id = harbour.run_single_track(25).0;
+    harbour.transmitters[0].is_on = false;
+    for index in 0..20 {
+        harbour.add_message(0, |report| (report.fix, report.description) = Default::default());
+        if index == 12 {
+            harbour.restart_root_merge();
+        }
+        (0..10).for_each(|_| assert_eq!(harbour.run_single_track(1), (id, Confirmed, 2)));
+    }
+    assert_eq!([50, 1].map(|count| harbour.run_single_track(count).1), [Confirmed, Silent]);
 }

@@ -120,7 +120,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
         for zone in &zones {
             let [was_occupied, is_crossed, is_edited] =
                 [old_bits, crossed_bits, edited_zone_bits].map(|bits| bits & zone.bit != 0);
-            if track.is_stale() && !is_edited {
+            if track.is_stale() && !is_edited && !is_at_last_beacon_position(track) {
                 zone_bits |= old_bits & zone.bit;
                 continue;
             }
@@ -144,6 +144,12 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
     if *annotations.occupants != *occupants {
         annotations.occupants = Table::from_sorted(occupants).expect("tracks are sorted by ID");
     }
+}
+
+/// A distress beacon whose positioning has failed is never fresh, and is not dead reckoned.
+fn is_at_last_beacon_position(track: &Track) -> bool {
+    let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
+    track.velocity_dm_s == [0; 2] && transponder.is_some_and(|t| t.id.is_distress_beacon())
 }
 
 fn compute_exit_distance_m(track: &Track) -> f64 {

@@ -79,14 +79,24 @@ impl Port {
         }
     }
 
-    /// Discards the input that has queued up during a pause of the process.
-    pub fn discard_backlog(&mut self, now: Instant) {
+    /// Removes the input that has queued up during a pause of the process, and passes the part that
+    /// has reached this host to `handle`.
+    pub fn drain_backlog(
+        &mut self,
+        now: Instant,
+        mut handle: impl FnMut(Option<SocketAddr>, &[u8]),
+    ) {
         match self {
-            Self::Udp { socket, receiver, .. } => receiver.receive_backlog(socket, |_| {}),
+            Self::Udp { socket, receiver, .. } => {
+                receiver.receive_backlog(socket, |datagram| handle(datagram.source, datagram.bytes))
+            }
             // Part of the backlog is in the server's buffers, which only a new connection empties.
             Self::Tcp(stream) if stream.socket.is_some() => {
+                let address = stream.address;
+                // The new connection makes an error of the old one irrelevant.
+                let _ = stream.read_lines(now, |bytes| handle(Some(address), bytes));
                 let discard_until = stream.discard_until.max(now + BACKLOG_FLUSH_TIME);
-                *stream = LineStream { discard_until, ..LineStream::new(stream.address) };
+                *stream = LineStream { discard_until, ..LineStream::new(address) };
             }
             Self::Tcp(_) => {}
         }

@@ -15,7 +15,7 @@ use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// If a poll is later than this, the process was paused. The input that waits is then of unknown
-/// age, and is discarded so that a TTM sentence without a time cannot pass as fresh.
+/// age, so only its ends are used. A TTM sentence without a time would pass as fresh.
 const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 /// A smaller change of the wall clock against the monotonic one may be the time between two readings.
 const MIN_CLOCK_STEP_S: f64 = 0.02;
@@ -103,7 +103,13 @@ impl SensorFeed {
         };
         for (protocol, port) in &mut self.ports {
             if is_backlog {
-                port.discard_backlog(now.monotonic);
+                port.drain_backlog(now.monotonic, |address, bytes| match *protocol {
+                    Protocol::Asterix => self.sensor.add_asterix_backlog(bytes),
+                    Protocol::Nmea(NmeaInput::Radar) => {
+                        self.sensor.add_nmea_backlog(address, bytes)
+                    }
+                    Protocol::Nmea(NmeaInput::Navigation) => {}
+                });
             }
             let result = port.receive(now.monotonic, |address, bytes| {
                 let result = match *protocol {

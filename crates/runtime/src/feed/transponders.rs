@@ -50,7 +50,7 @@ pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<d
 impl Feed for TransponderFeed {
     fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
         if now.monotonic > self.deadline + MAX_POLL_DELAY {
-            self.port.discard_backlog(now.monotonic);
+            self.port.drain_backlog(now.monotonic, |_, _| {});
         }
         // An empty list tells the node that it has an input.
         let is_first_poll = self.deadline == Instant(0);

@@ -35,8 +35,9 @@ const RESTORED_AIS_INTERVAL_S: u8 = 30;
 const MIN_UNSEEN_CYCLES: u32 = 10;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
 pub const MIN_MISFIT_COUNT: u32 = 2;
-/// With a shorter interval, a picture holds the time of a fix only once the next one is overdue.
-const MIN_SAVED_FIX_INTERVAL_S: u8 = 30;
+/// A picture omits the time of a fix while fixes are this frequent and this new, which is no older
+/// than radar data can be on its arrival.
+const MAX_UNSAVED_FIX_AGE_S: f64 = 3.0;
 
 slotmap::new_key_type! {
     pub struct EmitterKey;
@@ -57,8 +58,10 @@ pub struct Emitter {
     pub time: UnixTime,
     /// If set, `fix` and `time` are those of this observation, and not the transmitter's.
     pub radar_observation: Option<RadarObservation>,
-    /// The time of the transmitter's last fix.
+    /// The time of the transmitter's last fix, or of its last repetition of an inoperative one.
     pub heard_time: UnixTime,
+    /// The time of its last message without a position, if its fixes had stopped.
+    pub contact_time: UnixTime,
     /// Its stale radar track in the last picture, if that has data which outdates `fix`.
     pub newer_track: Option<Box<(Track, Cycle)>>,
     /// The last picture showed the position of `fix`.
@@ -104,16 +107,20 @@ pub struct Emitter {
 }
 
 impl Emitter {
-    pub fn new(id: TransponderId, fix: Fix, time: UnixTime) -> Self {
+    /// An inoperative `fix` has no known time, and is dated as just stale.
+    pub fn new(id: TransponderId, fix: Fix, heard_time: UnixTime) -> Self {
+        let age_s = if fix.is_inoperative { fix.compute_coasting_age_s() + 1.0 } else { 0.0 };
+        let time = heard_time.add_seconds(-age_s);
         Self {
             id,
             fix,
             time,
             radar_observation: None,
-            heard_time: time,
+            heard_time,
+            contact_time: UnixTime(0),
             newer_track: None,
             is_position_shown: false,
-            first_time: time,
+            first_time: heard_time,
             fix_count: 0,
             listening_cycle: Cycle(0),
             description: DatedDescription::default(),
@@ -192,15 +199,16 @@ impl Emitter {
 
     /// Returns what `restore` needs beside `track`, which shows it in the picture of `cycle`.
     pub fn build_record(&self, track: TrackId, cycle: Cycle) -> SavedTransponder {
+        let heard_time = match self.is_position_shown {
+            true => self.heard_time,
+            false => self.heard_time.max(self.contact_time),
+        };
         let age_s = cycle.start_time().seconds_since(self.heard_time);
         let is_time_needed = match self.is_position_shown {
-            true => self.radar_observation.is_some(),
-            false => {
-                self.fix.interval_s >= MIN_SAVED_FIX_INTERVAL_S
-                    || age_s > self.fix.compute_coasting_age_s()
-            }
+            true => self.radar_observation.is_some() || self.fix.is_inoperative,
+            false => f64::from(self.fix.interval_s).max(age_s) > MAX_UNSAVED_FIX_AGE_S,
         };
-        let fix_cycle = is_time_needed.then(|| self.heard_time.to_cycle());
+        let fix_cycle = is_time_needed.then(|| heard_time.to_cycle());
         SavedTransponder { track, interval_s: self.fix.interval_s, fix_cycle }
     }
 
@@ -243,6 +251,12 @@ impl Emitter {
 
     pub fn is_silent(&self) -> bool {
         self.has_timed_out(self.listening_cycle)
+    }
+
+    /// Returns whether its messages go on, although it may be silent by its fixes.
+    pub fn has_contact(&self) -> bool {
+        self.listening_cycle
+            <= self.contact_time.add_seconds(self.fix.compute_timeout_s()).to_cycle()
     }
 
     pub fn has_timed_out(&self, cycle: Cycle) -> bool {
@@ -358,6 +372,7 @@ fn compute_last_observation(track: &Track, cycle: Cycle) -> (Fix, UnixTime) {
         velocity_dm_s: Some(track.velocity_dm_s),
         altitude_m: track.altitude_m,
         interval_s: 0,
+        is_inoperative: false,
     };
     (fix, cycle.start_time().add_seconds(-age_s))
 }

@@ -45,6 +45,13 @@ impl Transponders {
             }
         }
         report.fixes.iter().for_each(|reported| self.add_fix(node, cycle, reported, &mut reply));
+        for (id, age_cycles) in &report.contacts {
+            // Such a message does not tell several transmitters of an address apart.
+            if let Some(&[key]) = self.keys.get(id).map(|keys| &keys[..]) {
+                let time = &mut self.emitters[key].contact_time;
+                *time = (cycle - u64::from(*age_cycles)).start_time().max(*time);
+            }
+        }
         for (number, description) in &report.statements {
             let source = Source { radar: node, boot: report.boot, number: *number };
             self.statements.set_statement(source, description);
@@ -180,7 +187,14 @@ impl Transponders {
         {
             emitter.receiver = Some(node);
         }
-        if (is_first && !is_superseded) || is_newer {
+        if fix.is_inoperative {
+            // It shows that the transmitter is heard, and leaves the time of its position as it is.
+            if is_first || time.seconds_since(emitter.heard_time) >= MIN_FIX_INTERVAL_S {
+                emitter.heard_time = emitter.heard_time.max(time);
+                emitter.fix_count += 1;
+                emitter.fix = if emitter.radar_observation.is_some() { emitter.fix } else { fix };
+            }
+        } else if (is_first && !is_superseded) || is_newer {
             (emitter.fix, emitter.time, emitter.heard_time) = (fix, time, time);
             emitter.fix_count += 1;
             emitter.radar_observation = None;

@@ -77,7 +77,7 @@ impl Transponders {
         if self.emitters.is_empty() {
             return;
         }
-        self.follow_jumps(cycle);
+        self.follow_jumps(store, cycle);
         association::associate_emitters(&mut self.emitters, store, survey, cycle);
         for emitter in self.emitters.values_mut() {
             association::steer_carried_track(emitter, store, cycle);
@@ -88,13 +88,18 @@ impl Transponders {
     }
 
     /// An emitter on a radar track that has stopped when another of its address began is that one,
-    /// after a jump of its position.
-    fn follow_jumps(&mut self, cycle: Cycle) {
+    /// after a jump of its position. One that carries an ended radar track is about to inherit it.
+    fn follow_jumps(&mut self, store: &Store, cycle: Cycle) {
+        let carries_ended_track = |emitter: &Emitter| {
+            let handle = emitter.label.and_then(|label| store.tracks.resolve_label(label));
+            emitter.is_position_shown && handle.is_some_and(|handle| store.tracks[handle].has_ended)
+        };
         let mut jumps = Vec::new();
         for keys in self.keys.values().filter(|keys| keys.len() > 1) {
             let list_emitters = || keys.iter().map(|&key| (key, &self.emitters[key]));
             let stopped = list_emitters()
-                .filter(|(_, e)| e.label.is_some() && (e.fix_count == 0 || e.is_coasting(cycle)));
+                .filter(|(_, e)| e.label.is_some() && (e.fix_count == 0 || e.is_coasting(cycle)))
+                .filter(|(_, e)| !carries_ended_track(e));
             let Some((old_key, old)) = stopped.max_by_key(|(_, emitter)| emitter.time) else {
                 continue;
             };

@@ -183,11 +183,11 @@ impl Transponders {
         let others: Vec<_> =
             others.map(|&other| self.emitters[other].description.clone()).collect();
         let emitter = &mut self.emitters[key];
+        let is_unheard =
+            emitter.is_silent() && (emitter.is_position_shown || !emitter.has_contact());
         // An aircraft can have two emitters, and so can a track that has merged.
         let rival = track.identity.as_ref().and_then(|identity| identity.transponder);
-        if rival
-            .is_some_and(|rival| rival.status != TransponderStatus::Silent || emitter.is_silent())
-        {
+        if rival.is_some_and(|rival| rival.status != TransponderStatus::Silent || is_unheard) {
             (emitter.is_position_shown, emitter.newer_track) = (false, None);
             return None;
         }
@@ -199,7 +199,7 @@ impl Transponders {
         let departure_m = association::measure_departure_m(emitter, track, store, cycle);
         emitter.offset_m = departure_m.unwrap_or(emitter.offset_m);
         let status = match () {
-            () if emitter.is_silent() => TransponderStatus::Silent,
+            () if is_unheard => TransponderStatus::Silent,
             () if emitter.is_position_shown => emitter.get_self_reported_status(),
             () if emitter.disagrees() || departure_m.is_some() => TransponderStatus::Disagrees,
             () => TransponderStatus::Confirmed,

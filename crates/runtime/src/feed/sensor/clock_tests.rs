@@ -24,8 +24,11 @@ impl Driver {
 
     /// Sends a stationary target that lies `range_nm` north of the sensor.
     fn send_target(&self, range_nm: f64) {
+        self.send_sentence(&format!("RATTM,1,{range_nm},0,T,0,0,T,,,N,,T"));
+    }
+
+    fn send_sentence(&self, body: &str) {
         let (_, port @ Port::Udp { socket, .. }) = &self.feed.ports[0] else { panic!("not UDP") };
-        let body = format!("RATTM,1,{range_nm},0,T,0,0,T,,,N,,T");
         let sentence = format!("${body}*{:02X}\r\n", body.bytes().fold(0, |sum, byte| sum ^ byte));
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         sender.send_to(sentence.as_bytes(), socket.local_addr().unwrap()).unwrap();
@@ -127,16 +130,29 @@ fn the_first_list_after_a_restart_waits_for_most_of_the_observed_scan() {
     assert_eq!((0..20).find(|&time_s| restarted.poll_tracks(time_s).is_some()), Some(8));
 }
 
-/// The input of the pause, which is discarded, held the end of the first target.
+#[test]
+fn a_number_reused_in_a_short_pause_names_a_new_source() {
+    check_reuse_in_short_pause(true);
+}
+
+/// The receive buffer has overflowed, so the end of the first target is missing.
 #[test]
 #[should_panic(expected = "the source continues with another target")]
-fn a_number_reused_in_a_short_pause_names_a_new_source() {
+fn a_number_reused_in_lost_input_names_a_new_source() {
+    check_reuse_in_short_pause(false);
+}
+
+fn check_reuse_in_short_pause(is_end_received: bool) {
     let mut driver = Driver::new(10);
     driver.send_target(1.0);
     (0..10).for_each(|time_s| drop(driver.poll_tracks(time_s)));
     driver.send_target(1.0);
     assert_eq!(driver.poll_tracks(10).unwrap(), [[1, 0, 100]]);
-    driver.poll_tracks(25);
+    if is_end_received {
+        driver.send_sentence("RATTM,1,1,0,T,0,0,T,,,N,,L");
+    }
+    let tracks = driver.poll_tracks(25).unwrap();
     driver.send_target(1.22);
-    assert!(driver.poll_tracks(26).unwrap().is_empty(), "the source continues with another target");
+    let is_absent = tracks.is_empty() || driver.poll_tracks(26).unwrap().is_empty();
+    assert!(is_absent, "the source continues with another target");
 }
