@@ -12,6 +12,10 @@ use crate::{
     segment::Span,
 };
 
+fn is_unexpired_gap(previous: Span, next: Span, expired_before: Cycle) -> bool {
+    next.first_index > previous.last_index && next.first_cycle >= expired_before
+}
+
 impl Catalog {
     /// Returns the segments that lie within no other, oldest first, each with the span of the
     /// previous one.
@@ -26,9 +30,16 @@ impl Catalog {
     /// Returns the spans before and after each gap that has not expired, oldest first.
     fn iterate_gaps(&self, expired_before: Cycle) -> impl Iterator<Item = (Span, Span)> {
         let pairs = self.iterate_outer_segments().map(|(previous, file)| (previous, file.span));
-        pairs.filter(move |(previous, next)| {
-            next.first_index > previous.last_index && next.first_cycle >= expired_before
-        })
+        pairs.filter(move |&(previous, next)| is_unexpired_gap(previous, next, expired_before))
+    }
+
+    /// Returns whether the oldest segment ends at a gap that has not expired.
+    pub fn is_oldest_before_gap(&self, expired_before: Cycle) -> bool {
+        let mut spans = self.segments.values().map(|file| file.span);
+        spans
+            .next()
+            .zip(spans.next())
+            .is_some_and(|(oldest, next)| is_unexpired_gap(oldest, next, expired_before))
     }
 
     /// Returns the missing entries that have not expired, newest first.

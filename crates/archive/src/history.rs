@@ -134,7 +134,9 @@ impl History {
             if !catalog.is_listed() {
                 return;
             }
-            let expired = pop_expired(&mut catalog.segments);
+            // A refill continues from that segment, and would otherwise fetch it again.
+            let is_needed = catalog.is_oldest_before_gap(expired_before);
+            let expired = if is_needed { None } else { pop_expired(&mut catalog.segments) };
             let Some(file) = expired.or_else(|| pop_expired(&mut catalog.unreadable)) else {
                 return;
             };

@@ -91,3 +91,23 @@ fn an_unreadable_directory_is_a_gap_until_it_can_be_listed() {
     assert!((0..50).any(|_| check_history(&mut archive).is_empty()));
     assert_eq!(read_all_pictures(&reader), pictures);
 }
+
+#[test]
+fn a_refill_passes_the_expired_entries_that_its_peer_still_holds() {
+    let (pictures, limit) = (generate_pictures(55, 2), get_cycle(25));
+    for max_bytes in [1, usize::MAX] {
+        let mut peer = Archive::open(write_disk(&pictures, 10)).unwrap();
+        let disk = write_disk(&pictures, 10);
+        list_paths(&disk, SHARD_PATH).iter().for_each(|path| disk.remove_file(path).unwrap());
+        let mut archive = Archive::open(disk.clone()).unwrap();
+        check_history(&mut archive);
+        let is_complete = (0..pictures.len()).any(|_| {
+            archive.delete_history_before(limit);
+            let gap = archive.maintain_history(limit).gaps.first().copied();
+            let chunk = gap.map(|gap| peer.read_history(gap, max_bytes).unwrap());
+            chunk.map(|chunk| archive.write_history(&chunk).unwrap()).is_none()
+        });
+        assert!(is_complete, "the refill repeats a chunk of {max_bytes} bytes");
+        assert_eq!(read_all_pictures(&archive.create_reader()), pictures[19..]);
+    }
+}
