@@ -55,7 +55,9 @@ fn write_pictures(
             timings.measure("save a checkpoint", || {
                 let bytes = encode_picture(&picture, None).into();
                 let picture = Some(EncodedPicture { cycle, bytes });
-                archive.save_checkpoint(&Checkpoint { position, picture, ..Default::default() })
+                archive
+                    .save_checkpoint(&Checkpoint { position, picture, ..Default::default() })
+                    .map(|()| archive.seal_previous_log())
             })?;
         }
         base = Some(picture);

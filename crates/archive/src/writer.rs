@@ -43,6 +43,8 @@ pub struct Archive {
     /// The end of the unsynced commit marks. `None` at the start and after an error, when the page
     /// cache may differ from the disk: the next write then replaces the file with `segment`.
     append_offset: Option<u64>,
+    /// The first index of the previous log segment, until it has moved into the history.
+    unsealed_index: Option<u64>,
     found_log: StoredLog,
     sync_observer: Option<SyncObserver>,
 }
@@ -106,6 +108,7 @@ impl Archive {
             log,
             segment,
             append_offset: None,
+            unsealed_index: None,
             found_log,
             sync_observer: None,
         })
@@ -159,11 +162,12 @@ impl Archive {
         std::mem::replace(&mut self.log, log)
     }
 
-    /// Starts a new log segment at a later `checkpoint`, and moves the old one into the history.
+    /// Starts a new log segment at a later `checkpoint`. `seal_previous_log` must follow.
     fn rotate_log(&mut self, checkpoint: &Checkpoint, entries: Vec<Entry>) -> io::Result<()> {
         if checkpoint.position.index <= self.log.span.first_index {
             return Err(io::Error::other("the checkpoint is not after the start of the log"));
         }
+        self.seal_previous_log();
         self.append_durably(&encode_commit_mark(self.log.span.last_index))?;
         let (checkpoint, term) = (checkpoint.clone(), self.segment.term);
         let segment = Segment { checkpoint, entries, term, ..Segment::default() };
@@ -171,7 +175,8 @@ impl Archive {
         let log = self.write_log_file(&segment, &[])?;
         self.segment = segment;
         let previous = self.replace_log(log);
-        self.history.seal_segment(previous);
+        self.unsealed_index = Some(previous.span.first_index);
+        self.store.lock_catalog().insert_segment(previous);
         Ok(())
     }
 }
@@ -237,13 +242,20 @@ impl Storage for Archive {
         self.rotate_log(checkpoint, self.segment.get_uncommitted_entries().to_vec())
     }
 
+    fn seal_previous_log(&mut self) {
+        // Retention may have deleted the segment since.
+        let index = self.unsealed_index.take();
+        let file = index.and_then(|index| self.store.lock_catalog().segments.get(&index).cloned());
+        file.into_iter().for_each(|file| self.history.seal_segment(file));
+    }
+
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        self.rotate_log(checkpoint, Vec::new())
+        self.rotate_log(checkpoint, Vec::new()).map(|()| self.seal_previous_log())
     }
 
     fn set_aside(&mut self) -> io::Result<()> {
         self.store.lock_catalog().clear_segments();
-        (self.segment, self.append_offset) = (Segment::default(), None);
+        (self.segment, self.append_offset, self.unsealed_index) = (Segment::default(), None, None);
         self.log = SegmentFile::describe(format_log_path(0), &self.segment);
         self.history = History::new(self.store.clone());
         move_archive_aside(self.store.file_system.as_ref())

@@ -19,6 +19,7 @@ const MAX_SAMPLE_ENTRY_COUNT: usize = 64;
 pub enum Task {
     /// Starts a new segment at the applied state.
     SaveCheckpoint,
+    SealPreviousLog,
     Maintain(MaintenanceRequest),
     FindExpiry {
         retention_cycles: u64,
@@ -202,6 +203,10 @@ impl Task {
                 let checkpoint = applied?.create_checkpoint();
                 storage.save_checkpoint(&checkpoint).ok()?;
                 TaskOutcome::CheckpointSaved { index: checkpoint.position.index }
+            }
+            Self::SealPreviousLog => {
+                storage.seal_previous_log();
+                return None;
             }
             Self::Maintain(request) => TaskOutcome::Maintained(maintain_history(storage, &request)),
             Self::FindExpiry { retention_cycles } => TaskOutcome::ExpiryFound {

@@ -27,6 +27,9 @@ pub trait Storage {
     /// Makes `checkpoint`, which is at the committed index, the start of the log.
     fn save_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
 
+    /// Completes `save_checkpoint`. It is a step of its own, so that entries need not wait for both.
+    fn seal_previous_log(&mut self);
+
     /// Replaces the log with a later `checkpoint`. The committed entries become history.
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
 

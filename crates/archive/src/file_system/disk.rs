@@ -23,6 +23,7 @@ pub struct DiskFaults {
     is_full: AtomicBool,
     has_sync_error: AtomicBool,
     sync_delay_us: AtomicU64,
+    sync_count: AtomicU64,
 }
 
 impl DiskFaults {
@@ -37,7 +38,12 @@ impl DiskFaults {
         self.has_sync_error.store(has_sync_error, Ordering::Relaxed);
     }
 
+    pub fn get_sync_count(&self) -> u64 {
+        self.sync_count.load(Ordering::Relaxed)
+    }
+
     fn inject_sync_faults(&self) -> io::Result<()> {
+        self.sync_count.fetch_add(1, Ordering::Relaxed);
         thread::sleep(Duration::from_micros(self.sync_delay_us.load(Ordering::Relaxed)));
         if self.has_sync_error.load(Ordering::Relaxed) { Err(Errno::IO.into()) } else { Ok(()) }
     }

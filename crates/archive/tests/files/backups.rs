@@ -151,6 +151,7 @@ fn create_disk_with_unreadable_log(
     for _ in 0..start_count {
         let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
         archive.save_checkpoint(&create_checkpoint(pictures, 20)).unwrap();
+        archive.seal_previous_log();
     }
     disk.set_unreadable_prefix(None);
     disk
@@ -183,6 +184,7 @@ fn create_disk_with_superseded_log(pictures: &[Picture], term: u64) -> Arc<Memor
     disk.set_unreadable_prefix(Some("log"));
     let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
     archive.save_checkpoint(&create_checkpoint(pictures, 20)).unwrap();
+    archive.seal_previous_log();
     let mut entry = crate::create_entry(pictures, 21);
     entry.position.term = term;
     archive.append_entries(term, &[entry]).unwrap();

@@ -34,6 +34,7 @@ fn acknowledged_entries_survive_failed_syncs_of_files_and_directories() {
                 if rng.random_bool(0.3) {
                     let _ =
                         archive.save_checkpoint(&create_checkpoint(&pictures, acknowledged_index));
+                    archive.seal_previous_log();
                 }
             }
             if rng.random_bool(0.2) {

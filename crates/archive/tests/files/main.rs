@@ -1,6 +1,7 @@
 //! The archive's files: their format, and what damage to them costs.
 
 mod backups;
+mod checkpoints;
 mod failed_syncs;
 mod gaps;
 mod overlaps;
@@ -60,6 +61,7 @@ fn write_archive(
         archive.mark_committed(index);
         if index % segment_length == 0 {
             archive.save_checkpoint(&create_checkpoint(pictures, index)).unwrap();
+            archive.seal_previous_log();
         }
     }
     archive
@@ -225,6 +227,7 @@ fn an_unchecked_archive_has_an_exact_timeline_at_the_requested_cycles() {
         archive.append_entries(1, &[entry]).unwrap();
     }
     archive.save_checkpoint(&create_checkpoint(&pictures, 112)).unwrap();
+    archive.seal_previous_log();
     let reader = ArchiveReader::open(disk).unwrap();
     assert!(matches!(reader.read_timeline(false), Err(ArchiveError::Unchecked)));
     for (index, expected_ends) in

@@ -6,7 +6,7 @@ use super::Replica;
 use crate::{
     FinishedJob, Payload, ReplicaJob,
     codec::CodecOutcome,
-    disk::{DiskOutcome, TaskOutcome},
+    disk::{DiskOutcome, Task, TaskOutcome},
     job::Outcome,
     message::Body,
 };
@@ -79,6 +79,7 @@ impl Replica {
                 self.consensus.checkpoint_index = self.consensus.checkpoint_index.max(index);
                 self.deadlines.checkpoint = Instant::NEVER;
                 self.disk.cancel_checkpoint();
+                self.disk.push_task(Task::SealPreviousLog);
             }
             TaskOutcome::Maintained(maintenance) => {
                 self.borrow_retention().update_retention(&maintenance);
