@@ -6,7 +6,7 @@
 
 **Cause.** The evidence of the station's return had two short lives. The others kept it only in memory, and the station stopped asking for it after 5 entries.
 
-**Fix.** The log already records each return, as the membership entry that makes the station's new incarnation a voter. When a forked station asks, each replica finds that entry by a bisection of its checkpoints, and answers with the first cycle after it. Until then the relation is unknown, so nobody stops voting. An only member asks for as long as its process runs, and a return counts if it falls between the last cycle of the image and the first after the start. Such a side yields like a former only member: to voters or a later cycle, and otherwise an operator decides.
+**Fix.** The log already records each return, as the membership entry that makes the station's new incarnation a voter. When a forked station asks, each replica finds that entry by a bisection of its checkpoints, and answers with the first cycle after it. Until then the relation is unknown, so nobody stops voting. An only member asks for as long as its process runs, and once it has saved later cycles, it looks in its own archive for a gap at the return, after the recovery. Such a side yields like a former only member: to voters or a later cycle, and otherwise an operator decides.
 
 | Option | Lacks | Result |
 |---|---|---|
@@ -17,8 +17,10 @@
 
 **Wrong guesses.** The last cycle before the entry precedes the recovery if the others were down in between, so it must be the next. A shorter log is no evidence: a current recovery is shorter after any long outage. An entry after the fork is not enough either, because the station may have restarted between its backup and its recovery.
 
+The first version compared the return with the cycles on which the process had started and resumed, so a second start erased the evidence. Comparing it with the start of the recovery alone would let a current recovery on clocks that are behind lose at any later time.
+
 **Tests.** In `forced_recoveries.rs`: `restarted_in_turn_or_were_paused`, `does_not_block`, `that_resumed` and `is_no_return`.
 
-**Cost.** Up to 17 segment reads for a month of history, once for each forked station. A reachable replica of the other side whose disk hangs delays the start of a recovered tier. A status is about 16 bytes longer if it comes from the only member of a recovered tier.
+**Cost.** Up to 17 segment reads for a month of history, once for each forked station. A reachable replica of the other side whose disk hangs delays the start of a recovered tier. A status is about 12 bytes longer if it comes from the only member of a recovered tier.
 
-**Open.** If the station starts a second time before it hears the others, its log ends after the return, and it wins (`a_discarded_recovery_that_resumed_twice`). Comparing the return with the start of the recovery would close that. But a current recovery of an old backup on clocks that are behind would then lose at any later time. The next thing to try is to look for a gap at the return in the station's own archive. If retention has deleted the return and all others have restarted, the rules decide as if the station had stayed away (`whose_return_has_expired`).
+**Open.** If retention has deleted the return and all others have restarted, the rules decide as if the station had stayed away (`whose_return_has_expired`). The next thing to try is to keep the last admissions in the checkpoint, with a new archive version.

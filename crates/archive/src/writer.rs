@@ -294,6 +294,12 @@ impl Storage for Archive {
         find_admission_index(&self.store, voter)
     }
 
+    fn find_picture_index(&mut self, cycle: Cycle) -> Option<u64> {
+        let segment = self.store.load_segment_from(cycle, cycle).ok()??;
+        let is_reached = |entry: &&Entry| entry.get_picture().is_some_and(|it| it.cycle >= cycle);
+        segment.get_committed_entries().iter().find(is_reached).map(|entry| entry.position.index)
+    }
+
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk> {
         self.history.read_chunk(gap, max_bytes)
     }

@@ -6,7 +6,9 @@ use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
     HistoryChunk, HistoryGap, HistoryProgress, Incarnation, PendingRetention, Storage,
-    applied::AppliedState, forks::CycleSample, write_queue::Write,
+    applied::AppliedState,
+    forks::{CycleSample, DowntimeSample},
+    write_queue::Write,
 };
 
 const MAX_TASK_COUNT: usize = 32;
@@ -28,6 +30,12 @@ pub enum Task {
     SaveOutdatedReplicas(Vec<NodeId>),
     FindAdmission {
         voter: Incarnation,
+    },
+    ReadDowntime {
+        requester: NodeId,
+        cycle: Cycle,
+        /// The first entry of the last `root recover`.
+        recovery_index: u64,
     },
     ReadHistory {
         requester: NodeId,
@@ -75,6 +83,7 @@ pub enum TaskOutcome {
     PendingRetentionSaved(Option<PendingRetention>),
     OutdatedReplicasSaved(Vec<NodeId>),
     AdmissionFound(StoredAdmission),
+    DowntimeRead { requester: NodeId, sample: DowntimeSample },
     HistoryRead { requester: NodeId, chunk: Option<Box<HistoryChunk>> },
     SampleRead { requester: NodeId, sample: CycleSample },
     HistoryWritten { is_stored: bool, byte_count: usize },
@@ -189,9 +198,9 @@ impl Batch {
 impl Task {
     fn get_key(&self) -> impl PartialEq + use<> {
         match self {
-            Self::ReadHistory { requester, .. } | Self::ReadSample { requester, .. } => {
-                (discriminant(self), Some(*requester))
-            }
+            Self::ReadHistory { requester, .. }
+            | Self::ReadSample { requester, .. }
+            | Self::ReadDowntime { requester, .. } => (discriminant(self), Some(*requester)),
             Self::FindAdmission { voter } => (discriminant(self), Some(voter.get_node())),
             _ => (discriminant(self), None),
         }
@@ -228,6 +237,14 @@ impl Task {
                 let index = storage.find_admission_index(voter);
                 let cycle = index.and_then(|index| find_first_cycle(storage, index..));
                 TaskOutcome::AdmissionFound(StoredAdmission { voter, index, cycle })
+            }
+            Self::ReadDowntime { requester, cycle, recovery_index } => {
+                let is_down = storage.find_picture_index(cycle).is_some_and(|index| {
+                    find_first_cycle(storage, index..) > Some(cycle)
+                        && find_first_cycle(storage, (recovery_index..index).rev())
+                            .is_some_and(|previous| previous < cycle)
+                });
+                TaskOutcome::DowntimeRead { requester, sample: DowntimeSample { cycle, is_down } }
             }
             Self::ReadHistory { requester, gap, max_bytes } => TaskOutcome::HistoryRead {
                 requester,

@@ -37,16 +37,32 @@ pub struct RecoveryEvidence {
     /// The newest cycle of the log on which the sender's process started, if that log holds the last
     /// `root recover`. `None` once the sender's history has continued from it with other members.
     pub start_cycle: Option<Cycle>,
-    /// The first cycle after `start_cycle`, once the sender has continued from it as the only member.
-    pub resume_cycle: Option<Cycle>,
+    /// The sender has continued from `start_cycle` as the only member.
+    pub has_continued: bool,
     /// The answer to `start_cycle`: the newest cycle of the sender's history that the receiver has
     /// reported to the sender's process.
     pub shared_cycle: Option<Cycle>,
     /// The answer to `start_cycle` from the sender's log, which outlasts its process. `None` while the
     /// logs do not conflict, or the archive is being read.
     pub admission: Option<Admission>,
-    /// A replica of another history has shown that the sender rejoined it after `start_cycle`.
+    /// At the cycle that `find_downtime_cycle` asks for, once the archive has been read.
+    pub downtime: Option<DowntimeSample>,
+    /// A replica of another history has shown that the sender rejoined it after its recovery.
     pub is_discarded: bool,
+}
+
+impl RecoveryEvidence {
+    /// Returns the last cycle at which the receiver is known to have held the sender's history.
+    fn get_return_cycle(&self) -> Option<Cycle> {
+        self.shared_cycle.max(self.admission.and_then(|admission| admission.cycle))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DowntimeSample {
+    pub cycle: Cycle,
+    /// Since its last `root recover`, the history has pictures before and after `cycle`, but not at it.
+    pub is_down: bool,
 }
 
 /// The last time at which the history of the sender made the receiver a voter.
@@ -136,6 +152,13 @@ impl HistoryReport {
         (is_unproven && other.newest_cycle? < own.newest_cycle?).then_some(other.committed_index)
     }
 
+    /// Returns the cycle at which `node`, the only member of this recovered history, held that of the
+    /// sender of `answer`, if it has saved later cycles. Its archive then shows whether it was away.
+    pub fn find_downtime_cycle(&self, node: NodeId, answer: RecoveryEvidence) -> Option<Cycle> {
+        self.get_evidence().start_cycle.and(answer.admission).filter(|_| self.members == [node])?;
+        answer.get_return_cycle().filter(|&cycle| Some(cycle) < self.lineage.newest_cycle)
+    }
+
     /// Returns whether the archive lacks the entry that would confirm `shorter` as a prefix.
     pub fn lacks_sample_for(&self, shorter: &Self) -> bool {
         self.sample.is_some_and(|sample| {
@@ -166,22 +189,23 @@ impl<'a> Side<'a> {
         Self { standing, report, continuation_cycle: None, present_members: &[] }
     }
 
-    /// Returns whether this station held the history of `other` between the last cycle of its stored
-    /// log and its start. A station holds one history at a time, so an operator had discarded the own.
+    /// Returns whether this station held the history of `other` after its `root recover`. A station
+    /// holds one history at a time, so an operator had then discarded the own.
     pub fn has_rejoined(self, other: Self) -> bool {
-        let RecoveryEvidence { start_cycle, resume_cycle, .. } = self.report.get_evidence();
-        let RecoveryEvidence { shared_cycle, admission, .. } = other.report.get_evidence();
-        let is_in_downtime = |cycle: Cycle| {
-            Some(cycle) > self.continuation_cycle.max(start_cycle)
-                && resume_cycle.is_none_or(|resume_cycle| cycle <= resume_cycle)
-        };
-        let cycles = [shared_cycle, admission.and_then(|admission| admission.cycle)];
-        start_cycle.is_some() && cycles.into_iter().flatten().any(is_in_downtime)
+        let (own, other) = (self.report.get_evidence(), other.report.get_evidence());
+        let is_after_last_cycle = !own.has_continued
+            && other.get_return_cycle() > self.continuation_cycle.max(own.start_cycle);
+        own.start_cycle.is_some()
+            && (is_after_last_cycle || own.downtime.is_some_and(|sample| sample.is_down))
     }
 
-    fn is_waiting_for_admission(self, other: Self) -> bool {
-        self.report.get_evidence().start_cycle.is_some()
-            && other.report.get_evidence().admission.is_none()
+    /// Returns whether a side has yet to read what `has_rejoined` needs from its archive.
+    fn is_waiting_for_archive(self, other: Self) -> bool {
+        let (own, other) = (self.report.get_evidence(), other.report.get_evidence());
+        let downtime_cycle = self.report.find_downtime_cycle(self.standing.get_node(), other);
+        own.start_cycle.is_some()
+            && (other.admission.is_none()
+                || downtime_cycle != own.downtime.map(|sample| sample.cycle))
     }
 
     pub fn compute_relation(self, peer: Self) -> Relation {
@@ -190,10 +214,10 @@ impl<'a> Side<'a> {
         let samples = [(self, peer), (peer, self)]
             .map(|(longer, shorter)| longer.report.is_sample_conflicting(shorter.report));
         let common_index = own.find_common_index(other);
-        let is_admission_pending = own.is_fork_of(other)
-            && (self.is_waiting_for_admission(peer) || peer.is_waiting_for_admission(self));
+        let is_read_pending = own.is_fork_of(other)
+            && (self.is_waiting_for_archive(peer) || peer.is_waiting_for_archive(self));
         if samples.contains(&None)
-            || is_admission_pending
+            || is_read_pending
             || (common_start.is_none() && peer.report.is_truncated && own.last_index > 0)
         {
             Relation::Unknown
@@ -336,7 +360,10 @@ impl<'a> Fork<'a> {
     fn classify_forced_recovery(&self, other: &Self) -> Option<ForcedRecovery> {
         if self.is_discarded && !other.is_discarded {
             // As in `has_bypassed`, a side that saves again does not yield to older, stopped replicas.
-            let is_in_use = self.report.get_evidence().resume_cycle.is_some()
+            let RecoveryEvidence { start_cycle, has_continued, downtime, .. } =
+                self.report.get_evidence();
+            let has_restarted = downtime.is_some_and(|sample| Some(sample.cycle) < start_cycle);
+            let is_in_use = (has_continued || has_restarted)
                 && other.activity == Activity::Stopped
                 && other.cycle < self.cycle;
             return Some(if is_in_use {

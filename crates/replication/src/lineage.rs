@@ -8,7 +8,11 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use trackmesh_types::Cycle;
 
-use crate::{Checkpoint, Entry, LogPosition, log::count_earlier_starts, term::is_same_generation};
+use crate::{
+    Checkpoint, Entry, LogPosition,
+    log::count_earlier_starts,
+    term::{get_generation, is_forced, is_same_generation},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -47,6 +51,14 @@ impl Lineage {
     /// Returns whether the logs conflict after a term that both record.
     pub(crate) fn is_fork_of(&self, other: &Self) -> bool {
         self.find_common_start(other).is_some() && self.conflicts_with(other)
+    }
+
+    /// Returns the index at which the last `root recover` began.
+    pub(crate) fn find_forced_index(&self) -> Option<u64> {
+        let last = self.term_starts.iter().rfind(|start| is_forced(start.term))?;
+        let is_same =
+            |start: &&LogPosition| get_generation(start.term) == get_generation(last.term);
+        self.term_starts.iter().find(is_same).map(|start| start.index)
     }
 
     /// Returns whether the committed entries end before the first term that `later` records. The

@@ -59,6 +59,9 @@ pub trait Storage {
     /// Returns the index of the committed entry that made the present voter `voter` a voter.
     fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64>;
 
+    /// Returns the index of the first committed picture at or after `cycle`, if none is missing.
+    fn find_picture_index(&mut self, cycle: Cycle) -> Option<u64>;
+
     /// Returns the first committed entries that it holds within `gap`: at least one, and no more
     /// once they reach `max_bytes`.
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk>;

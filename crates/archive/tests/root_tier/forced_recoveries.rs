@@ -261,16 +261,18 @@ fn a_discarded_recovery_that_resumed_alone_yields_to_the_paused_replicas() {
 }
 
 #[test]
-#[should_panic(expected = "the paused replicas were abandoned")]
 fn a_discarded_recovery_that_resumed_twice_yields_to_the_paused_replicas() {
     expect_paused_replicas_to_continue(resume_discarded_recovery(2));
 }
 
 #[test]
 fn an_operator_decides_between_a_discarded_recovery_that_resumed_and_restarted_replicas() {
-    for chosen in [0, 1] {
+    for (chosen, is_restarted) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut cluster = resume_discarded_recovery(1);
         cluster.power_cycle(&[1, 2]);
+        if is_restarted {
+            cluster.start_with_configuration(0, &[0]);
+        }
         cluster.run_for(seconds(3));
         ALL.into_iter().for_each(|index| cluster.expect_wait(index, "`root recover` on a replica"));
         reset_expected_history(&mut cluster, chosen);

@@ -77,12 +77,20 @@ impl Replica {
         relation
     }
 
-    /// Has the disk read the sample and the admission that the comparison with `peer` needs, if any.
+    /// Has the disk read what the comparison with `peer` needs, if anything.
     pub(super) fn request_sample(&mut self, peer: &Status) {
         let (history, requester) = (&mut self.recovery.history, peer.standing.get_node());
         history.samples.retain(|&node, _| self.peers.get_peer(node).is_some());
         history.admissions.retain(|&node, _| self.peers.get_peer(node).is_some());
+        history.downtimes.retain(|&node, _| self.peers.get_peer(node).is_some());
         let report = history.create_report(&self.consensus, Some(peer));
+        let own = self.consensus.get_incarnation().get_node();
+        if let Some(cycle) = report.find_downtime_cycle(own, peer.history.get_evidence())
+            && report.get_evidence().downtime.is_none()
+            && let Some(recovery_index) = report.lineage.find_forced_index()
+        {
+            self.disk.push_task(Task::ReadDowntime { requester, cycle, recovery_index });
+        }
         if let Some(Err(voter)) = history.find_admission(&self.consensus, &report.lineage, peer) {
             self.disk.push_task(Task::FindAdmission { voter });
         }

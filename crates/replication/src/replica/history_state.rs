@@ -9,7 +9,8 @@ use crate::{
     consensus::Consensus,
     disk::StoredAdmission,
     forks::{
-        Admission, ConfiguredReplicas, CycleSample, HistoryReport, RecoveryEvidence, Relation, Side,
+        Admission, ConfiguredReplicas, CycleSample, DowntimeSample, HistoryReport,
+        RecoveryEvidence, Relation, Side,
     },
     peers::Status,
     recovery::{Standing, plan::has_unconfigured_member},
@@ -32,13 +33,13 @@ pub(super) struct HistoryState {
     start_position: LogPosition,
     /// The newest cycle of that log.
     start_cycle: Option<Cycle>,
-    /// The first later cycle that this process has applied.
-    resume_cycle: Option<Cycle>,
     origin: StorageOrigin,
     /// The newest cycle of the own history that each member has reported to this process.
     shared_cycles: BTreeMap<NodeId, Cycle>,
     /// By the peer that has asked for it.
     pub admissions: BTreeMap<NodeId, StoredAdmission>,
+    /// By the peer that has named their cycle.
+    pub downtimes: BTreeMap<NodeId, DowntimeSample>,
     /// See `RecoveryEvidence::is_discarded`.
     pub is_discarded: bool,
     /// By the peer whose committed index they have.
@@ -69,8 +70,6 @@ impl HistoryState {
 
     /// Must follow each change of the log.
     pub fn record_progress(&mut self, consensus: &Consensus) {
-        let cycle = consensus.applied.picture.as_ref().map(|picture| picture.cycle);
-        self.resume_cycle = self.resume_cycle.or(cycle.filter(|_| cycle > self.start_cycle));
         // A log without a membership entry takes its members from the configuration.
         let has_membership =
             || consensus.applied.group.membership.voters.iter().any(|voter| voter.has_nonce());
@@ -126,7 +125,8 @@ impl HistoryState {
         let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
         let is_recovery_stored = (lineage.term_starts.iter().rfind(|start| is_forced(start.term)))
             .is_some_and(|start| get_generation(start.term) <= get_generation(start_term));
-        let is_only_member = members == [consensus.get_incarnation().get_node()];
+        let own = consensus.get_incarnation().get_node();
+        let is_only_member = members == [own];
         let start_cycle =
             self.start_cycle.filter(|_| is_recovery_stored && (is_starting || is_only_member));
         let evidence = RecoveryEvidence {
@@ -135,7 +135,8 @@ impl HistoryState {
                 _ => 0,
             },
             start_cycle,
-            resume_cycle: start_cycle.and(self.resume_cycle).filter(|_| !is_starting),
+            has_continued: start_cycle.is_some() && !is_starting,
+            downtime: None,
             shared_cycle: peer
                 .filter(|peer| peer.history.get_evidence().start_cycle.is_some())
                 .and_then(|peer| self.shared_cycles.get(&peer.standing.get_node()).copied()),
@@ -147,7 +148,7 @@ impl HistoryState {
             nodes if nodes == members => ConfiguredReplicas::Members,
             _ => ConfiguredReplicas::Different,
         };
-        HistoryReport {
+        let mut report = HistoryReport {
             lineage,
             is_truncated: false,
             members,
@@ -155,7 +156,15 @@ impl HistoryState {
             is_restored: self.is_restored(consensus),
             evidence: (evidence != RecoveryEvidence::default()).then_some(evidence),
             sample: peer.and_then(|peer| self.samples.get(&peer.standing.get_node()).copied()),
+        };
+        if let Some(peer) = peer
+            && let Some(cycle) = report.find_downtime_cycle(own, peer.history.get_evidence())
+        {
+            let downtime = self.downtimes.get(&peer.standing.get_node()).copied();
+            let downtime = downtime.filter(|sample| sample.cycle == cycle);
+            report.evidence = Some(RecoveryEvidence { downtime, ..evidence });
         }
+        report
     }
 
     pub fn is_restored(&self, consensus: &Consensus) -> bool {

@@ -96,6 +96,10 @@ impl Replica {
                 self.recovery.history.admissions.insert(admission.voter.get_node(), admission);
                 self.send_status(now, admission.voter.get_node());
             }
+            TaskOutcome::DowntimeRead { requester, sample } => {
+                self.recovery.history.downtimes.insert(requester, sample);
+                self.send_status(now, requester);
+            }
             TaskOutcome::HistoryRead { requester, chunk } => {
                 self.borrow_sender().send_body(requester, Body::HistoryResponse { chunk })
             }
