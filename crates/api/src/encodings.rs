@@ -7,11 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use trackmesh_formats::text::{PICTURE_SUFFIX, TextFormat};
-use trackmesh_types::{Changes, Cycle, Picture, Track};
+use trackmesh_types::{Area, Changes, Cycle, Picture, Track};
 use trackmesh_wire::{SubsetEncoder, encode_picture, read_picture_header, stream::StreamHeader};
 
 use crate::{
-    area::Area,
     backlog::{Answer, Charge, MemoryMeter, Segment, lock_mutex},
     tiles::{TRACKS_PER_TILE, Tiles},
 };

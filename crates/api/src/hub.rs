@@ -14,11 +14,12 @@ use tokio::{
     sync::{Semaphore, oneshot, watch},
     time::{Instant, timeout},
 };
-use trackmesh_types::{BoundingBox, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Scope};
+use trackmesh_types::{
+    Area, BoundingBox, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Scope, covers_area, unite_areas,
+};
 
 use crate::{
     ApiConfig, History, NodeRequest, StatusReply,
-    area::{Area, covers_area, unite_areas},
     backlog::{Backlog, lock_mutex},
     encodings::TiledPicture,
     error::ApiError,

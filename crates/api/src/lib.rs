@@ -7,7 +7,6 @@
 mod access;
 mod annotations;
 mod archive;
-mod area;
 mod backlog;
 mod changes;
 mod config;

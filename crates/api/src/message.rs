@@ -10,8 +10,9 @@ use axum::{
 };
 use futures_util::stream;
 use serde::Deserialize;
+use trackmesh_types::Area;
 
-use crate::{area::Area, backlog::Answer, encodings::Format, error::ApiError, hub::Hub};
+use crate::{backlog::Answer, encodings::Format, error::ApiError, hub::Hub};
 
 pub type Parameters<T> = Result<Query<T>, QueryRejection>;
 

@@ -14,11 +14,12 @@ use axum::{
 };
 use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_types::{Cycle, PartialHistory, Picture, ReplicaStatus, Scope, Timeline, TrackId};
+use trackmesh_types::{
+    Area, Cycle, PartialHistory, Picture, ReplicaStatus, Scope, Timeline, TrackId,
+};
 
 use crate::{
     History, HistorySummary,
-    area::Area,
     backlog::Answer,
     connection::Connection,
     encodings::{Encodings, Format, TiledPicture, View},

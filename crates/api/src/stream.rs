@@ -9,11 +9,10 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-use trackmesh_types::{Changes, Cycle, Scope};
+use trackmesh_types::{Area, Changes, Cycle, Scope, covers_area};
 use trackmesh_wire::stream::{MAX_LIVE_AGE, StreamFrame, StreamHeader};
 
 use crate::{
-    area::{Area, covers_area},
     backlog::{Answer, Slot, lock_mutex},
     changes::collect_changes,
     connection::Connection,

@@ -1,8 +1,6 @@
 //! A spatial index of the tracks of one picture: tiles of equal track counts along a Z-order curve.
 
-use trackmesh_types::{BoundingBox, GeoPoint, Track};
-
-use crate::area::Area;
+use trackmesh_types::{Area, BoundingBox, GeoPoint, Track};
 
 pub const TRACKS_PER_TILE: usize = 128;
 

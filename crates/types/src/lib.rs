@@ -2,6 +2,7 @@
 
 mod annotation_edit;
 mod annotations;
+mod area;
 mod changes;
 pub mod continuity;
 mod control_state;
@@ -28,6 +29,7 @@ mod track;
 
 pub use annotation_edit::*;
 pub use annotations::*;
+pub use area::*;
 pub use changes::*;
 pub use control_state::*;
 pub use coverage::*;

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
     BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Publication, Scope,
+    unite_areas,
 };
 use trackmesh_wire::{decode_picture, read_picture_header};
 
@@ -27,8 +28,12 @@ struct PendingRequest {
 #[derive(Default)]
 pub struct Subscriber {
     whole_picture_until: Instant,
+    /// Covers the areas that were requested in this window and in the previous one.
     area: Option<BoundingBox>,
     area_until: Instant,
+    /// Covers those of this window, which lasts at least `SUBSCRIPTION_LIFETIME`.
+    window_area: Option<BoundingBox>,
+    window_end: Instant,
     pub subscribed_at: Instant,
     /// The oldest cycle since which a client needs the changes.
     pub after: Option<Cycle>,
@@ -52,7 +57,8 @@ impl Subscriber {
         self.base.as_ref().filter(|base| base.area.is_none()).map(|base| &base.picture)
     }
 
-    /// One area is pulled at a time. Clients with different areas get the whole picture.
+    /// One area is pulled at a time: the box around those of the clients. Each change of it costs
+    /// a keyframe, so it shrinks at most once in each window.
     pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>) {
         if self.get_subscription_age(now).is_none() {
             self.subscribed_at = now;
@@ -61,12 +67,25 @@ impl Subscriber {
         {
             return;
         }
-        let is_replaceable = now >= self.area_until || self.area == Some(BoundingBox::EMPTY);
-        if area.is_some() && (area == self.area || is_replaceable) {
-            (self.area, self.area_until) = (area, now + SUBSCRIPTION_LIFETIME);
-        } else {
-            self.whole_picture_until = now + SUBSCRIPTION_LIFETIME;
+        let expiry = now + SUBSCRIPTION_LIFETIME;
+        if area.is_none() {
+            self.whole_picture_until = expiry;
+            return;
         }
+        if now >= self.area_until || self.area == Some(BoundingBox::EMPTY) {
+            (self.area, self.window_area, self.window_end) = (area, area, expiry);
+        } else if now >= self.window_end {
+            (self.area, self.window_area, self.window_end) = (self.window_area, area, expiry);
+        }
+        self.area = unite_areas(self.area, area);
+        self.window_area = unite_areas(self.window_area, area);
+        self.area_until = expiry;
+    }
+
+    fn select_area(&self, now: Instant) -> Option<BoundingBox> {
+        self.area.filter(|_| {
+            now >= self.whole_picture_until && self.area_until > self.whole_picture_until
+        })
     }
 
     /// Keeps one request pending at the sink of `scope`, which is `None` if that is not remote.
@@ -89,9 +108,11 @@ impl Subscriber {
             }
             return;
         };
-        let area = self.area.filter(|_| {
-            now >= self.whole_picture_until && self.area_until > self.whole_picture_until
-        });
+        let area = match &self.pending {
+            // An area that keeps changing would otherwise abandon every transfer.
+            Some(pending) if context.mesh.is_receiving_long_message() => pending.request.area,
+            _ => self.select_area(now),
+        };
         self.base.take_if(|base| base.area != area);
         // A read does not interrupt a transfer, nor the confirmation of an earlier read.
         self.pending.take_if(|pending| {
@@ -184,6 +205,28 @@ mod tests {
             subscriber.subscribe(now, Some(requested));
         }
         assert!(subscriber.area == Some(area) && subscriber.whole_picture_until < now);
+    }
+
+    #[test]
+    fn only_the_box_around_the_areas_of_the_clients_is_pulled() {
+        let [steady, brief, union] =
+            ["4,63,5,64", "5,63,6,64", "4,63,6,64"].map(|text| Some(text.parse().unwrap()));
+        for brief_time_s in 1..8 {
+            let mut subscriber = Subscriber::default();
+            for time_s in 0..20 {
+                let now = Instant(time_s * 1_000_000);
+                subscriber.subscribe(now, steady);
+                if time_s == brief_time_s {
+                    subscriber.subscribe(now, brief);
+                }
+                let area = subscriber.select_area(now);
+                match time_s.checked_sub(brief_time_s) {
+                    Some(0..3) => assert_eq!(area, union),
+                    Some(3..6) => assert!(area == union || area == steady),
+                    _ => assert_eq!(area, steady),
+                }
+            }
+        }
     }
 
     #[test]

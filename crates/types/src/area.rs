@@ -1,6 +1,6 @@
 //! Containment and union of areas. `None` is the whole world.
 
-use trackmesh_types::BoundingBox;
+use crate::BoundingBox;
 
 pub type Area = Option<BoundingBox>;
 
