@@ -234,3 +234,19 @@ fn every_ship_type_is_decoded() {
         }
     }
 }
+
+/// The receiver writes one line a second, and its link carries one in 2 s.
+#[test]
+#[should_panic(expected = "is dated by its arrival")]
+fn a_line_that_queued_on_a_slow_link_is_not_fresh() {
+    let (mut decoder, mut reports) = (TransponderDecoder::new(BaseStation), Vec::new());
+    for seconds in 0..30 {
+        let line = AIRCRAFT.replace("00:00:00", &format!("00:00:{seconds:02}"));
+        let arrival_time = MIDNIGHT.add_seconds(f64::from(2 * seconds));
+        decoder.decode_bytes(arrival_time, None, line.as_bytes(), &mut reports).unwrap();
+    }
+    let newest = reports.last().unwrap();
+    let error_s = newest.time.seconds_since(MIDNIGHT) - 29.0;
+    let max_error_s = newest.fix.unwrap().compute_coasting_age_s();
+    assert!(error_s <= max_error_s, "a fix that is {error_s} s old is dated by its arrival");
+}
