@@ -1,18 +1,23 @@
-# A target that a radar lists under two numbers stands twice for 11 pictures
+# A target that a radar lists under two numbers stood twice for 11 pictures
 
-**Found by** the independent test of the association fixes. It is open.
+**Found by** the independent test of the association fixes. Two radars hold a boat. One renumbers it, and lists both numbers for 2 cycles.
 
-**Trigger.** Two radars hold a boat. One renumbers it, and lists both numbers for 2 cycles. Before, the double lasted 2 pictures.
+**Cause.** `OVERLAP_COST` of 25 nats applied in both directions until the vacancy expired. It is there because clutter that begins beside a boat must not fill the break of the boat's source.
 
-**Likely cause.** `compute_reverse_holding_cost` applies `OVERLAP_COST` in both directions until the vacancy expires.
+**Fix.** That cost applies only in the first 4 cycles of the new source, in which most clutter ends and most broken tracks restart. The cost is then 7 nats, and 2.5 for each cycle of the overlap after the first. The double lasts 3 pictures at most, with 2 and with 4 radars.
 
-That cost stays, because without it a track break merged neighbours, which hid a target.
-
-**What failed.** A cost of 2.5 nats for each cycle of the overlap after the first, in both directions, removed the double of 2 cycles with 2 and 4 radars. But it failed a test of `crates/fusion/tests/clutter.rs`, and hid more targets:
-
-| before, and with that cost | `missing_target` | `double` | `track_too_old` | ambiguous |
+| `harsh_sensors`, seeds 3000 to 3023 | `missing_target` | `double` | `track_too_old` | ambiguous |
 |---|---|---|---|---|
-| `harbour-restarts`, seeds 7700 to 7715 | 7, 26 | 68, 193 | 38, 89 | 152, 172 |
-| `harsh_sensors`, seeds 3000 to 3023 | 70, 72 | 63, 68 | 14, 14 | 499, 514 |
+| 25 nats throughout | 70 | 71 | 14 | 498 |
+| the fix, with 5 nats for 7 | 71 | 71 | 14 | 491 |
 
-**Tests.** `a_short_overlap_of_two_track_numbers_leaves_no_double` and `a_long_overlap_of_two_track_numbers_leaves_no_double` are expected failures.
+**What failed.**
+
+- A lower cost from the first cycle. The renumbering needs under 12 nats, and clutter 60 m from the boat needs over 16.
+- A limit on the reverse cost alone left 6 pictures with 2 radars, and 11 with 4.
+
+**Still open.** An overlap of 4 cycles gives a double in at least 4 pictures, also with 0 nats for 7. Two live sources of one radar are never in one track.
+
+**Tests.** `a_short_overlap_of_two_track_numbers_leaves_no_double`. `a_long_overlap_of_two_track_numbers_leaves_no_double` is an expected failure.
+
+**Cost.** Clutter that outlasts 4 cycles beside a broken track can fill its break.

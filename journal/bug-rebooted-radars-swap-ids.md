@@ -20,7 +20,7 @@ Without the limit, the sources of a neighbour 300 m away joined the resumed trac
 
 **Tracks lost before the first report.** A track ended after 5 cycles once its radars had sent requests for 2. A rebooted radar sends requests before it has a head, so they do not show that it could report a restart. A track that a reboot has ended now waits the full 8 cycles. On seeds 100 to 139, `id_changed` fell from 7 seeds (93 cases) to none, and seeds 1 to 60 have none. The cost is that a target which is not resumed stands stale for 3 more cycles. The test is `a_track_waits_for_the_first_reports_of_a_rebooted_radar`.
 
-**A harbour after a reboot of all radars is still wrong.** Two causes were traced. The first source that reaches an ended track takes its ID, and the rest of its group follows without being compared with that track. And while a boat's sources are still single, each counts the radars of the others as misses, so perfect fits score below zero. Three attempts, on `harbour-restarts` for 28 s with only that reboot, at 14.2 s, seeds 1 to 20:
+**A harbour after a reboot of all radars** has [its own file](bug-harbour-reboot-leaves-old-tracks.md). Two causes were traced. The first source that reaches an ended track takes its ID, and the rest of its group follows without being compared with that track. And while a boat's sources are still single, each counts the radars of the others as misses, so perfect fits score below zero. Three attempts, on `harbour-restarts` for 28 s with only that reboot, at 14.2 s, seeds 1 to 20:
 
 | | `double` | `track_too_old` | `missing_target` | `untrue_end_reason` | ambiguous |
 |---|---|---|---|---|---|
@@ -33,4 +33,4 @@ None is used. The assignment also merges ended clutter into a boat, which is an 
 
 **Test.** `rebooted_radars_join_a_track_that_one_has_resumed_and_not_its_ended_neighbour`, and `lost_end_requests`. The harbour has the expected failure `a_reboot_of_all_radars_moves_no_id_in_a_harbour`.
 
-**Cost.** None measured.
+**Cost.** The wait of 8 cycles raised `track_too_old` in a harbour. It now ends once the radar has reported.

@@ -110,3 +110,33 @@ fn a_new_target_of_its_radar_does_not_resume_an_unobserved_track() {
     let picture = sector.run_cycles(10);
     assert!(picture.find_track(id).unwrap().is_stale() && picture.tracks.len() == 3);
 }
+
+#[test]
+fn radars_that_reboot_together_resume_each_boat_under_its_id() {
+    let create_boat =
+        |index: i32| Target::new([index % 10, index / 10].map(|n| 200.0 * f64::from(n)), [0.0; 2]);
+    for seed in 0..10 {
+        let mut sector = Sector::new(seed, 12, (0..100).map(create_boat).collect());
+        let before = sector.run_cycles(12);
+        sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+        sector.run_cycles(2);
+        for radar in &mut sector.radars {
+            radar.is_silent = false;
+            radar.reboot();
+        }
+        assert_eq!(sector.run_cycles(4).tracks.len(), before.tracks.len(), "seed {seed}");
+        let after = sector.run_cycles(8);
+        assert_eq!(sector.get_pure_ids(&after), sector.get_pure_ids(&before), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_track_that_its_rebooted_radar_does_not_resume_ends_after_five_cycles() {
+    let boats = [500.0, 2500.0].map(|east_m| Target::new([east_m, 0.0], [0.0; 2]));
+    let mut sector = Sector::new(0, 1, boats.to_vec());
+    sector.run_cycles(12);
+    sector.radars[0].reboot();
+    sector.radars[0].hidden_targets.insert(0);
+    assert_eq!(sector.run_cycles(5).tracks.len(), 2);
+    assert_eq!(sector.run_cycles(2).tracks.len(), 1);
+}

@@ -178,7 +178,6 @@ fn assert_renumbering_leaves_no_double(radar_count: usize, overlap_cycle_count: 
 }
 
 #[test]
-#[should_panic(expected = "a double in")]
 fn a_short_overlap_of_two_track_numbers_leaves_no_double() {
     assert_renumbering_leaves_no_double(2, 2);
     assert_renumbering_leaves_no_double(4, 2);
@@ -188,4 +187,23 @@ fn a_short_overlap_of_two_track_numbers_leaves_no_double() {
 #[should_panic(expected = "a double in")]
 fn a_long_overlap_of_two_track_numbers_leaves_no_double() {
     assert_renumbering_leaves_no_double(2, 4);
+}
+
+#[test]
+fn a_resumed_track_does_not_merge_with_a_stale_one_that_it_has_coexisted_with() {
+    for seed in SEEDS {
+        // The second aircraft begins 900 m away, and its prediction then crosses that of the first.
+        let aircraft =
+            [[0.0, 0.0], [900.0, -14.0]].map(|[m, mps]| create_aircraft([-9e3, m], [200.0, mps]));
+        let mut sector = create_sector(seed, 3, &aircraft);
+        sector.radars[2].hidden_targets = [0, 1].into();
+        sector.run_cycles(13);
+        (sector.radars[0].hidden_targets, sector.radars[1].hidden_targets) =
+            ([1].into(), [0].into());
+        let before = sector.run_cycles(2);
+        sector.radars[..2].iter_mut().for_each(|radar| radar.is_silent = true);
+        sector.run_cycles(41);
+        sector.radars[2].hidden_targets.remove(&0);
+        assert_eq!(sector.run_cycles(8).tracks.len(), before.tracks.len(), "seed {seed}");
+    }
 }

@@ -23,6 +23,8 @@ use crate::model::score::Shares;
 pub const CONFIRMATION_MARGIN: f64 = 6.0;
 /// What an element must gain by leaving its group.
 const HYSTERESIS: f64 = 1.5;
+/// A single source that has resumed an ended track loses it only to a group that fits better.
+const MIN_RESTART_GAIN: f64 = 0.1;
 pub const MAX_CANDIDATE_COUNT: usize = 6;
 const MAX_ROUND_COUNT: usize = 4;
 
@@ -123,6 +125,62 @@ impl<K: Copy + PartialEq> Associator<K> {
         }
     }
 
+    /// Assigns the ended tracks again, to the finished groups of sources that have no ID.
+    ///
+    /// In `assign_rows` one source takes an ended track, and the others follow that source. A group
+    /// shows far better which track it resumes. `has_id` tells whether an element's track has an ID.
+    pub fn reassign_ended_tracks(&mut self, has_id: impl Fn(usize) -> bool) {
+        let is_ended = |element: &Element| element.has_ended && !element.has_long_gap();
+        let is_open = |group: &Group<K>| {
+            group.elements.iter().all(|&index| !has_id(index) || is_ended(&self.elements[index]))
+        };
+        let mut ended = Vec::new();
+        for (index, group) in self.groups.iter().enumerate().filter(|(_, group)| is_open(group)) {
+            let elements = group.elements.iter().filter(|&&element| has_id(element));
+            ended.extend(elements.map(|&element| (element, index)));
+        }
+        if ended.is_empty() {
+            return;
+        }
+        let mut priors = vec![None; self.groups.len()];
+        for row in &self.rows {
+            if let Some(group) = row.group.filter(|&group| is_open(&self.groups[group])) {
+                priors[group] = Some(row.prior);
+            }
+        }
+        for &(element, group) in &ended {
+            self.groups[group].elements.retain(|other| *other != element);
+            self.changed_groups.push(group);
+        }
+        self.update_summaries();
+        let mut candidates = Vec::new();
+        for (row, &(element, own_group)) in ended.iter().enumerate() {
+            let is_candidate = |group: usize, summary: &Summary| {
+                priors[group].is_some() && (group == own_group || summary.source_count > 1)
+            };
+            let nearest = self.list_candidates(element, Some(own_group), is_candidate);
+            let Some(prior) = nearest.first().and_then(|&(group, _)| priors[group]) else {
+                continue;
+            };
+            let (element, history) = (&self.elements[element], History::default());
+            let choices = self.get_context().list_choices(element, &prior, &history, &nearest);
+            for choice in choices.iter().filter(|choice| !choice.is_blocked) {
+                let summary = self.groups[choice.group].summary;
+                let is_single = summary.is_some_and(|summary| summary.source_count <= 1);
+                let gain =
+                    if is_single { choice.score.max(MIN_RESTART_GAIN) } else { choice.score };
+                candidates.push(Candidate { row: row as u32, column: choice.group as u32, gain });
+            }
+        }
+        let solution = solve_assignment(ended.len(), self.groups.len(), &candidates);
+        let lineages: Vec<_> = ended.iter().map(|&(_, g)| self.groups[g].track.take()).collect();
+        for ((&(element, _), column), lineage) in ended.iter().zip(solution).zip(lineages) {
+            let group = column.map_or_else(|| self.add_group(None), |column| column as usize);
+            self.groups[group].elements.insert(0, element);
+            self.groups[group].track = lineage;
+        }
+    }
+
     /// Adds the fits of `cycle` to the history of each row with current data.
     pub fn update_histories(&mut self, cycle: Cycle) {
         for row in self.rows.iter_mut().filter(|row| !self.elements[row.element].is_coasting) {
@@ -210,29 +268,45 @@ impl<K: Copy + PartialEq> Associator<K> {
 
     /// Scores the groups nearest to `row`, its own among them.
     fn list_options(&self, row: usize) -> Choices {
-        let Row { element, prior, history, group: own_group, .. } = &self.rows[row];
-        let find_summary = |group: usize| Some((group, self.groups[group].summary.as_ref()?));
+        let Row { element, prior, history, group, .. } = &self.rows[row];
+        let candidates = self.list_candidates(*element, *group, |_, _| true);
+        self.get_context().list_choices(&self.elements[*element], prior, history, &candidates)
+    }
+
+    /// Returns `own_group` and the groups nearest to `element`, as far as `is_candidate` accepts them.
+    fn list_candidates(
+        &self,
+        element: usize,
+        own_group: Option<usize>,
+        is_candidate: impl Fn(usize, &Summary) -> bool,
+    ) -> SmallVec<[(usize, &Summary); 8]> {
+        let find_summary = |group: usize| {
+            let summary = self.groups[group].summary.as_ref()?;
+            is_candidate(group, summary).then_some((group, summary))
+        };
         let mut candidates: SmallVec<[_; 8]> =
             own_group.and_then(find_summary).into_iter().collect();
-        let find_other = |group| {
-            find_summary(group).filter(|_| Some(group) != *own_group).map(|(_, s)| &s.fused)
-        };
+        let find_other =
+            |group| find_summary(group).filter(|_| Some(group) != own_group).map(|(_, s)| &s.fused);
         let nearest = self.gater.list_nearest(
-            &self.elements[*element].measurement,
+            &self.elements[element].measurement,
             self.has_uncertain_domain,
             MAX_CANDIDATE_COUNT - candidates.len(),
             find_other,
         );
         candidates.extend(nearest.filter_map(find_summary));
-        let context = Context {
+        candidates
+    }
+
+    fn get_context(&self) -> Context<'_, K> {
+        Context {
             elements: &self.elements,
             groups: &self.groups,
             cycle: self.cycle,
             shares: self.shares,
             observed_hull_share: self.observed_hull_share,
             is_first_round: self.round == 0,
-        };
-        context.list_choices(&self.elements[*element], prior, history, &candidates)
+        }
     }
 }
 

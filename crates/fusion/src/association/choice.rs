@@ -88,12 +88,14 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             compute_fit(&element.measurement, &summary.fused, Shares { long_hull, ..self.shares })
         };
         let fits: SmallVec<[Fit; 8]> = candidates.iter().map(compute_candidate_fit).collect();
-        let scorer = Scorer::new(prior, element, self.cycle, compute_local_density(&fits));
         // Three sources that agree are no clutter, and the radars of the third do not miss the pair.
-        let is_fragment = |((_, summary), fit): &(&(usize, &Summary), &Fit)| {
-            summary.source_count == 1 && !summary.is_coasting && fit.cost < MAX_FRAGMENT_COST
+        let fragments = candidates.iter().zip(&fits).filter(|(c, fit)| is_fragment(c.1, fit));
+        let has_fragments = fragments.count() >= 2;
+        let local_density = match has_fragments {
+            true => compute_density_without_fragments(element, candidates, &fits),
+            false => compute_local_density(&fits),
         };
-        let has_fragments = candidates.iter().zip(&fits).filter(is_fragment).count() >= 2;
+        let scorer = Scorer::new(prior, element, self.cycle, local_density);
         let create_choice = |(&(group, summary), fit): (&(usize, &Summary), Fit)| {
             let Group { elements, track, .. } = &self.groups[group];
             let members = elements.iter().map(|&index| &self.elements[index]);
@@ -195,6 +197,27 @@ pub fn compute_local_density(fits: &[Fit]) -> f64 {
     (total - likeliest.map_or(0.0, |fit| fit.kernel_density)).max(0.0) / CANDIDATE_KERNEL_SHARE
 }
 
+fn is_fragment(summary: &Summary, fit: &Fit) -> bool {
+    summary.source_count == 1 && !summary.is_coasting && fit.cost < MAX_FRAGMENT_COST
+}
+
+/// Like `compute_local_density`, without one fragment of each other radar. Those can all be the
+/// target of `element`.
+fn compute_density_without_fragments(
+    element: &Element,
+    candidates: &[(usize, &Summary)],
+    fits: &[Fit],
+) -> f64 {
+    let (mut radar_mask, mut fits) = (element.radar_mask, SmallVec::<[Fit; 8]>::from(fits));
+    for ((_, summary), fit) in candidates.iter().zip(&mut fits) {
+        if is_fragment(summary, fit) && radar_mask & summary.radar_mask == 0 {
+            radar_mask |= summary.radar_mask;
+            fit.kernel_density = 0.0;
+        }
+    }
+    compute_local_density(&fits)
+}
+
 /// Returns `None` if the domains of `element` and of a group rule out that they are one target.
 fn compute_domain_cost<'a>(
     element: &Element,
@@ -209,4 +232,39 @@ fn compute_domain_cost<'a>(
     };
     (is_uncertain && altitude_m.is_none_or(|metres| metres < MAX_CROSS_DOMAIN_ALTITUDE_M))
         .then_some(CROSS_DOMAIN_COST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::association::{element::tests::create_element, evidence::tests::create_prior};
+
+    /// Returns the score of a source of radar 1 with the first of single sources of `radars`.
+    fn score_first_candidate(radars: &[u16]) -> f64 {
+        let elements: Vec<_> = radars.iter().map(|&radar| create_element(radar, 0.0)).collect();
+        let create_group = |(index, element)| Group::<()> {
+            track: None,
+            elements: [index].into_iter().collect(),
+            summary: Summary::compute([element].into_iter()),
+        };
+        let groups: Vec<_> = elements.iter().enumerate().map(create_group).collect();
+        let candidates: Vec<_> = groups.iter().flat_map(|g| &g.summary).enumerate().collect();
+        let context = Context {
+            elements: &elements,
+            groups: &groups,
+            cycle: Cycle(100),
+            shares: Shares::default(),
+            observed_hull_share: 0.0,
+            is_first_round: true,
+        };
+        let (element, history) = (create_element(1, 0.0), History::default());
+        context.list_choices(&element, &create_prior(2), &history, &candidates)[0].score
+    }
+
+    #[test]
+    fn only_the_second_source_of_a_radar_counts_as_another_target() {
+        let alone = score_first_candidate(&[2]);
+        assert_eq!(score_first_candidate(&[2, 3, 4, 5]), alone);
+        assert!(score_first_candidate(&[2, 3, 2, 3]) < alone - 1.0);
+    }
 }

@@ -16,6 +16,8 @@ pub const MIN_SENIORITY_CYCLES: u64 = 3;
 /// The evidence against a source that began while its radar had an older one of the target. An
 /// overlap of one cycle is free, since a tracker may list both numbers when it renumbers a track.
 const OVERLAP_COST: f64 = 25.0;
+/// Once that source is no longer young, it costs this much and `OVERLAP_CYCLE_COST` for each further cycle.
+const RENUMBERING_COST: f64 = 7.0;
 /// The evidence against two tracks being one, for each cycle in which both had data and stayed two.
 pub const OVERLAP_CYCLE_COST: f64 = 2.5;
 /// The log odds that a radar begins to detect a target that it has missed, in place of its
@@ -74,7 +76,11 @@ impl<K> Lineage<K> {
                     && first_cycle + 1 < vacancy.end_cycle
                     && first_cycle > vacancy.first_cycle + MIN_SENIORITY_CYCLES =>
             {
-                detection_odds - OVERLAP_COST
+                // A young source may be clutter, and the restart may still come.
+                let is_young = cycle <= first_cycle + MIN_SENIORITY_CYCLES;
+                let cycle_count = vacancy.end_cycle.cycles_since(first_cycle + 1);
+                let cost = RENUMBERING_COST + OVERLAP_CYCLE_COST * cycle_count as f64;
+                detection_odds - if is_young { OVERLAP_COST } else { cost.min(OVERLAP_COST) }
             }
             // Either source may have been the wrong one, but each cycle was a chance to exchange them.
             Some(vacancy) if !vacancy.is_reboot => {
@@ -111,7 +117,7 @@ pub struct Summary {
     /// Without a density unless it is one source.
     pub clutter: ClutterPrior,
     has_coasting_member: bool,
-    radar_mask: u128,
+    pub(super) radar_mask: u128,
 }
 
 impl Summary {

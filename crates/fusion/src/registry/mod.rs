@@ -277,10 +277,9 @@ impl Registry {
             self.responsibility.create_update(state, request.assignment_cycle, |number| {
                 relabelled.contains(&number)
             });
-        if self.store.scope != Scope::Global && request.scope != Some(self.store.scope) {
-            // The radar has just joined, and its next report refreshes these tracks.
-            let bindings = state.stale_numbers.iter().filter_map(|n| state.bindings.get(n));
-            let tracks: Vec<_> = bindings.map(|binding| binding.track).collect();
+        if request.scope != Some(self.store.scope) || request.cycle == state.synced_since {
+            // The radar has just joined or returned, and its next report refreshes these tracks.
+            let tracks: Vec<_> = state.bindings.values().map(|binding| binding.track).collect();
             tracks.into_iter().for_each(|track| self.store.await_track(track, request.cycle + 1));
         }
         if request.cycle <= self.forming_cycle + LABEL_DELAY_CYCLES {

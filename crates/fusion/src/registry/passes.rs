@@ -117,6 +117,9 @@ impl Passes<'_> {
             false,
         );
         problem.associator.assign_rows();
+        let has_id =
+            |element: usize| self.store.tracks[problem.origins[element].track].id.is_some();
+        problem.associator.reassign_ended_tracks(has_id);
         if self.adds_history {
             problem.associator.update_histories(self.cycle);
         }

@@ -219,7 +219,13 @@ fn find_end_reason(
         let could_report_restart = |source: &Source| {
             store.radars.get(&source.radar).is_none_or(|radar| {
                 let first_cycle = track.end_cycle.max(radar.synced_since);
-                radar.boot == source.boot && radar.sync_cycle >= first_cycle + MIN_RESTART_CYCLES
+                let has_reported = radar.count_unbound() == 0
+                    && radar.sensor.is_some_and(|sensor| sensor.unscanned_percent == 0)
+                    && radar
+                        .first_binding_cycle
+                        .is_some_and(|first| first + MIN_RESTART_CYCLES <= cycle);
+                (radar.boot == source.boot || has_reported)
+                    && radar.sync_cycle >= first_cycle + MIN_RESTART_CYCLES
             })
         };
         // A root merge that has skipped cycles may have missed the restart too.

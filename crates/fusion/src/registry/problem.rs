@@ -193,7 +193,9 @@ impl Problem {
         let cycle = self.cycle;
         let (track, sources) = (&store.tracks[origin.track], &origin.sources);
         let measurement = data.predict_to(cycle);
-        let tentative = origin.tentative.and_then(|source| store.find_binding(source));
+        // A tentative source that carries the stale sources of its track has the past of that track.
+        let tentative = origin.tentative.filter(|_| sources.len() == 1);
+        let tentative = tentative.and_then(|source| store.find_binding(source));
         let first_cycle =
             tentative.map_or(Cycle(0), Binding::get_earliest_cycle).max(track.known_since);
         // The sources of an old track began too long ago to be the restart of another.

@@ -84,6 +84,8 @@ pub struct RadarState {
     pub omitted_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.
     pub synced_since: Cycle,
+    /// The cycle in which this root merge first bound a source of `boot`.
+    pub first_binding_cycle: Option<Cycle>,
     /// It is in a partition only by the saved picture, and has not been heard there.
     pub is_inherited: bool,
     /// The bindings started from a saved picture or from an upload of all labels.

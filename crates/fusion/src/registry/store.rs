@@ -99,7 +99,9 @@ impl Store {
                 is_redundant: false,
                 assigned_cycle: Cycle(0),
             };
-            self.get_radar_mut(source).bindings.insert(source.number, binding);
+            let radar = self.get_radar_mut(source);
+            radar.bindings.insert(source.number, binding);
+            radar.first_binding_cycle.get_or_insert(cycle);
         }
         let sources: smallvec::SmallVec<[Source; 16]> = sources.iter().map(|s| s.0).collect();
         self.tracks[track].add_sources(&sources);
@@ -261,6 +263,7 @@ impl Store {
             }
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence, state.synced_since) = (boot, 0, cycle);
+            state.first_binding_cycle = None;
             state.recent_ends.clear();
             state.alignment.record_boot(boot);
             state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);

@@ -152,7 +152,8 @@ impl Survey {
             let Some(data) = &track.data else { continue };
             let measurement = data.predict_to(cycle);
             // The sources of the open cycle are indexed once they have formed their tracks.
-            if track.id.is_some() || cycle < store.open_cycle {
+            let is_associated = track.id.is_some() || cycle < store.open_cycle;
+            if is_associated {
                 findings.gates.push((Gate::new(&measurement, 1.0), handle));
             }
             if track.is_coasting(cycle) {
@@ -162,6 +163,10 @@ impl Survey {
                 if track.is_published && !track.has_ended && data.cycle + MAX_BREAK_CYCLES < cycle {
                     findings.stale_tracks.push(handle);
                 }
+                continue;
+            }
+            if !is_associated && track.sources.len() == 1 {
+                // It is no sample of clutter before it has had the chance to join a track.
                 continue;
             }
             if track.sources.len() > 1 {

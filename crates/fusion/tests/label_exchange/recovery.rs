@@ -1,10 +1,10 @@
 //! IDs through lost messages, failovers and partitions.
 
 use rand::Rng;
-use trackmesh_fusion::{Registry, SyncRequest};
+use trackmesh_fusion::{Combiner, Registry, SyncRequest};
 use trackmesh_types::*;
 
-use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, list_ids};
+use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
 
 #[test]
 fn a_table_larger_than_one_update_arrives_in_one_cycle() {
@@ -163,4 +163,33 @@ fn the_tracks_of_a_retired_radar_keep_their_ages_through_a_failover() {
     network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     let track = &network.run_cycle().tracks[0];
     assert!((6..=7).contains(&track.observation_age_s), "{track:?}");
+}
+
+#[test]
+fn a_new_leader_awaits_the_stale_tracks_of_radars_that_return_from_a_partition() {
+    let mut network = Network::new(1, 3);
+    let saved = network.run_cycles(3);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.run_cycles(6);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.exchange_labels();
+    assert!(network.close_cycle().tracks.iter().all(Track::is_stale));
+    assert_eq!(network.registry.get_progress().missing_count, 3);
+}
+
+#[test]
+fn sources_that_have_yet_to_be_associated_are_no_samples_of_clutter() {
+    let mut network = Network::new(4, 3);
+    network.exchange_labels();
+    let cycle = network.cycle + 1;
+    for (index, radar) in network.radars.iter_mut().enumerate() {
+        radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
+        let mut combiner = Combiner::default();
+        combiner.add_report(&mut create_report(NodeId(index as u16), radar, cycle));
+        network.registry.add_report(&combiner.flush(cycle).unwrap());
+    }
+    assert_eq!(network.registry.build_picture(cycle).tracks.len(), 3);
+    let statuses = network.registry.list_radar_statuses(cycle);
+    assert_eq!(statuses.iter().map(|s| s.unconfirmed_share).collect::<Vec<_>>(), [0.0; 4]);
 }
