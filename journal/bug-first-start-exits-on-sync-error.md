@@ -8,6 +8,8 @@
 
 **Fix.** After `EIO` or `ENOSPC` the missing directory reads as an empty archive, and the first write creates and locks it. That write fails if another process has created an archive there since. Other errors, such as a wrong path or permission, still end the start.
 
+The independent test of this fix found that the data directory, which the node creates for its admin socket, was never synced. The first write now syncs all ancestors.
+
 **Rejected.** Keeping the directory whose sync failed: it could vanish with acknowledged entries.
 
 **Tests.** `crates/archive/tests/initialization.rs`.

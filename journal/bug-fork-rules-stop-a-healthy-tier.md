@@ -6,7 +6,7 @@
 
 **Cause.** The evidence of the station's return had two short lives. The others kept it only in memory, and the station stopped asking for it after 5 entries.
 
-**Fix.** The log already records each return, as the membership entry that makes the station's new incarnation a voter. When a forked station asks, each replica finds that entry by a bisection of its checkpoints, and answers with the first cycle after it. Until then the relation is unknown, so nobody stops voting. An only member asks for as long as its process runs, and once it has saved later cycles, it looks in its own archive for a gap at the return, after the recovery. Such a side yields like a former only member: to voters or a later cycle, and otherwise an operator decides.
+**Partial fix.** The log already records each return, as the membership entry that makes the station's new incarnation a voter. When a forked station asks, each replica finds that entry by a bisection of its checkpoints, and answers with the first cycle after it. Until then the relation is unknown. An only member asks for as long as its process runs, and once it has saved later cycles, it looks in its own archive for a gap at the return, after the recovery. A side with such a return never abandons the other: an operator decides.
 
 | Option | Lacks | Result |
 |---|---|---|
@@ -19,8 +19,13 @@
 
 The first version compared the return with the cycles on which the process had started and resumed, so a second start erased the evidence. Comparing it with the start of the recovery alone would let a current recovery on clocks that are behind lose at any later time.
 
-**Tests.** In `forced_recoveries.rs`: `restarted_in_turn_or_were_paused`, `does_not_block`, `that_resumed` and `is_no_return`.
+**What was undone.** At first such a return set the recovery aside, and the tier kept saving. The independent test of that fix lost saved cycles of a current recovery in two ways:
+
+- The station restarted before its first picture, so its last cycle was that of the backup. Only a picture after the recovery counts now.
+- The others had admitted the station before the recovery, on clocks that were ahead. Nothing but cycles orders the two events, so the return is now only a reason to stop. For the same reason, stopped replicas that have resumed since the fork no longer displace a configured recovery by their later cycles.
+
+**Tests.** In `forced_recoveries.rs`: `does_not_abandon`, `before_its_first_picture`, `future_cycles` and `is_no_return`.
 
 **Cost.** Up to 17 segment reads for a month of history, once for each forked station. A reachable replica of the other side whose disk hangs delays the start of a recovered tier. A status is about 12 bytes longer if it comes from the only member of a recovered tier.
 
-**Open.** If retention has deleted the return and all others have restarted, the rules decide as if the station had stayed away (`whose_return_has_expired`). The next thing to try is to keep the last admissions in the checkpoint, with a new archive version.
+**Open.** The healthy tier still stops (`stops_no_tier`, `does_not_block`). A current recovery now stops too if the other side has future cycles (`do_not_stop_a_current_recovery`). If retention has deleted the return and all others have restarted, the rules decide as if the station had stayed away (`whose_return_has_expired`). The next thing to try is to keep the last admissions in the checkpoint, with a new archive version.

@@ -25,7 +25,7 @@ So `forks.rs` asks in turn: did a minority resume without an operator, does a cu
 
 ### A side that `root recover` created
 
-R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bug-fork-rules-stop-a-healthy-tier.md).
+R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bug-fork-rules-stop-a-healthy-tier.md), which only keeps R from winning.
 
 | Case | What the replicas know | Result | Test |
 |---|---|---|---|
@@ -42,7 +42,7 @@ R is the recovered side, on station X. M is the side that it left out, which lis
 
 1. In run A, X recovers, is backed up and loses its disk. In run B, X is then also emptied, rejoins M, and loses its disk again. In both, M restarts and X is restored. M's log shows the return in run B, unless retention has deleted it. So a return that is not found proves nothing.
 2. In run A, the operator forgets step 4 of the procedure. In run B, the operator regrets the recovery and restarts X to rejoin M. Every input of every process is the same.
-3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A. With its own disk, [X can tell](bug-old-replicas-keep-member-out.md).
+3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A. X [cannot tell with its own disk either](bug-old-replicas-keep-member-out.md).
 
 In cases 1 and 2 both sides stop, set nothing aside and name neither as abandoned. The exception is a shorter backup under M's configuration: every file and the operator's last action then point to M, and one restored backup must not block a restart of all.
 

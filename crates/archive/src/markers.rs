@@ -3,7 +3,7 @@
 use std::io;
 
 use trackmesh_replication::StorageOrigin;
-use trackmesh_types::{NodeId, UnixTime};
+use trackmesh_types::UnixTime;
 
 use crate::{
     ArchiveError, FileSystem,
@@ -15,7 +15,6 @@ use crate::{
 pub const RESTORING_PATH: &str = "restoring";
 const RESTORED_PREFIX: &str = "restored-";
 const INITIALIZATION_TIME_PREFIX: &str = "initialized-";
-const OUTDATED_REPLICAS_PREFIX: &str = "outdated-replicas-";
 const ABANDONED_DIRECTORY: &str = "abandoned";
 
 /// `last_index` is that of the last entry of the restored log, committed or not.
@@ -34,30 +33,6 @@ pub fn read_initialization_time(file_system: &dyn FileSystem) -> io::Result<Opti
         .iter()
         .find_map(|entry| parse_time(&entry.name))
         .map(UnixTime))
-}
-
-pub fn read_outdated_replicas(file_system: &dyn FileSystem) -> io::Result<Vec<NodeId>> {
-    let parse_replicas = |name: &str| {
-        let ids = name.strip_prefix(OUTDATED_REPLICAS_PREFIX)?.split('-');
-        ids.map(|id| id.parse().ok().map(NodeId)).collect()
-    };
-    let entries = file_system.list_directory("")?;
-    Ok(entries.iter().find_map(|entry| parse_replicas(&entry.name)).unwrap_or_default())
-}
-
-/// Empty `replicas` remove the file.
-pub fn write_outdated_replicas(
-    file_system: &dyn FileSystem,
-    replicas: &[NodeId],
-) -> io::Result<()> {
-    let ids: Vec<String> = replicas.iter().map(NodeId::to_string).collect();
-    let path = format!("{OUTDATED_REPLICAS_PREFIX}{}", ids.join("-"));
-    for entry in file_system.list_directory("")? {
-        if entry.name.starts_with(OUTDATED_REPLICAS_PREFIX) && entry.name != path {
-            file_system.remove_file(&entry.name)?;
-        }
-    }
-    if replicas.is_empty() { Ok(()) } else { file_system.write_file_atomically(&path, &[]) }
 }
 
 pub fn has_marker(file_system: &dyn FileSystem, path: &str) -> io::Result<bool> {
@@ -88,14 +63,7 @@ pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<
 /// Moves the archive into a subdirectory, the log last. After an error, the next call continues.
 pub fn move_archive_aside(file_system: &dyn FileSystem) -> io::Result<()> {
     let entries = file_system.list_directory("")?;
-    let prefixes = [
-        OUTDATED_REPLICAS_PREFIX,
-        RESTORED_PREFIX,
-        MARKER_PATH,
-        PENDING_PREFIX,
-        HISTORY_DIRECTORY,
-        LOG_DIRECTORY,
-    ];
+    let prefixes = [RESTORED_PREFIX, MARKER_PATH, PENDING_PREFIX, HISTORY_DIRECTORY, LOG_DIRECTORY];
     let list_names = |prefix| {
         entries.iter().map(|entry| &entry.name).filter(move |name| name.starts_with(prefix))
     };

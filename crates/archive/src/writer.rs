@@ -6,7 +6,7 @@ use trackmesh_replication::{
     Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, Incarnation, LogPosition,
     PendingRetention, Storage, StorageOrigin, StoredLog,
 };
-use trackmesh_types::{Cycle, NodeId, UnixTime};
+use trackmesh_types::{Cycle, UnixTime};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
@@ -14,8 +14,8 @@ use crate::{
     catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path},
     history::History,
     markers::{
-        move_archive_aside, read_initialization_time, read_origin, read_outdated_replicas,
-        refuse_interrupted_restore, write_initialization_time, write_outdated_replicas,
+        move_archive_aside, read_initialization_time, read_origin, refuse_interrupted_restore,
+        write_initialization_time,
     },
     recovery::recover_log,
     retention::{read_pending_retention, write_pending_retention},
@@ -100,7 +100,6 @@ impl Archive {
             entries: segment.entries.clone(),
             committed_index: log.span.last_index,
             pending_retention: read_pending_retention(store.file_system.as_ref())?,
-            outdated_replicas: read_outdated_replicas(store.file_system.as_ref())?,
         };
         Ok(Self {
             store,
@@ -284,10 +283,6 @@ impl Storage for Archive {
 
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()> {
         write_pending_retention(self.store.file_system.as_ref(), pending)
-    }
-
-    fn save_outdated_replicas(&mut self, replicas: &[NodeId]) -> io::Result<()> {
-        write_outdated_replicas(self.store.file_system.as_ref(), replicas)
     }
 
     fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64> {

@@ -49,3 +49,21 @@ fn an_archive_that_another_process_created_after_the_sync_errors_is_not_overwrit
     let error = archive.append_entries(7, &[]).unwrap_err();
     assert!(error.to_string().contains("another process has created this archive"), "{error}");
 }
+
+#[test]
+fn the_first_write_syncs_a_data_directory_that_was_created_during_the_sync_errors() {
+    let (parent, faults) = (tempfile::tempdir().unwrap(), Arc::new(DiskFaults::default()));
+    let count_syncs = |path: &str| {
+        let directory = parent.path().join(path);
+        faults.set_sync_error(true);
+        let file_system =
+            DiskFileSystem::new(directory.join("archive")).with_faults(faults.clone());
+        let mut archive = Archive::open(Arc::new(file_system)).unwrap();
+        std::fs::create_dir_all(directory).unwrap();
+        faults.set_sync_error(false);
+        let first_count = faults.get_sync_count();
+        archive.append_entries(7, &[]).unwrap();
+        faults.get_sync_count() - first_count
+    };
+    assert_eq!(count_syncs("nested/data"), count_syncs("data") + 1);
+}

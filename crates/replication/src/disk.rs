@@ -15,7 +15,7 @@ const MAX_TASK_COUNT: usize = 32;
 /// A slow disk always has writes waiting, so a task joins a batch after yielding to this many.
 const MAX_YIELD_COUNT: u32 = 3;
 /// A sample looks for a picture among this many entries.
-const MAX_SAMPLE_ENTRY_COUNT: usize = 64;
+pub const MAX_SAMPLE_ENTRY_COUNT: usize = 64;
 
 /// Work that no commit waits for.
 pub enum Task {
@@ -27,7 +27,6 @@ pub enum Task {
         retention_cycles: u64,
     },
     SavePendingRetention(Option<PendingRetention>),
-    SaveOutdatedReplicas(Vec<NodeId>),
     FindAdmission {
         voter: Incarnation,
     },
@@ -81,7 +80,6 @@ pub enum TaskOutcome {
     Maintained(Maintenance),
     ExpiryFound { retention_cycles: u64, expiry: Cycle },
     PendingRetentionSaved(Option<PendingRetention>),
-    OutdatedReplicasSaved(Vec<NodeId>),
     AdmissionFound(StoredAdmission),
     DowntimeRead { requester: NodeId, sample: DowntimeSample },
     HistoryRead { requester: NodeId, chunk: Option<Box<HistoryChunk>> },
@@ -228,10 +226,6 @@ impl Task {
                     return None;
                 }
                 TaskOutcome::PendingRetentionSaved(pending)
-            }
-            Self::SaveOutdatedReplicas(replicas) => {
-                storage.save_outdated_replicas(&replicas).ok()?;
-                TaskOutcome::OutdatedReplicasSaved(replicas)
             }
             Self::FindAdmission { voter } => {
                 let index = storage.find_admission_index(voter);

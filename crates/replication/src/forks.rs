@@ -34,7 +34,7 @@ pub struct RecoveryEvidence {
     /// The last term of the backup on which the sender's process started. It is 0 without a backup,
     /// and once the sender's history has continued from it.
     pub restored_term: u64,
-    /// The newest cycle of the log on which the sender's process started, if that log holds the last
+    /// The newest cycle of the log on which the sender's process started, if it follows the last
     /// `root recover`. `None` once the sender's history has continued from it with other members.
     pub start_cycle: Option<Cycle>,
     /// The sender has continued from `start_cycle` as the only member.
@@ -47,7 +47,7 @@ pub struct RecoveryEvidence {
     pub admission: Option<Admission>,
     /// At the cycle that `find_downtime_cycle` asks for, once the archive has been read.
     pub downtime: Option<DowntimeSample>,
-    /// A replica of another history has shown that the sender rejoined it after its recovery.
+    /// The `shared_cycle` from a replica of another history is later than `start_cycle`.
     pub is_discarded: bool,
 }
 
@@ -189,17 +189,25 @@ impl<'a> Side<'a> {
         Self { standing, report, continuation_cycle: None, present_members: &[] }
     }
 
-    /// Returns whether this station held the history of `other` after its `root recover`. A station
-    /// holds one history at a time, so an operator had then discarded the own.
+    /// Returns whether this station held the history of `other` after the last cycle of its own.
+    /// A station holds one history at a time, so an operator had then discarded the own.
     pub fn has_rejoined(self, other: Self) -> bool {
-        let (own, other) = (self.report.get_evidence(), other.report.get_evidence());
-        let is_after_last_cycle = !own.has_continued
-            && other.get_return_cycle() > self.continuation_cycle.max(own.start_cycle);
-        own.start_cycle.is_some()
-            && (is_after_last_cycle || own.downtime.is_some_and(|sample| sample.is_down))
+        self.is_after_last_cycle(other.report.get_evidence().shared_cycle)
     }
 
-    /// Returns whether a side has yet to read what `has_rejoined` needs from its archive.
+    /// Returns whether the archives suggest `has_rejoined`. Wrong clocks at any time since the fork
+    /// can cause that too, so it only keeps this side from abandoning `other`.
+    fn may_have_rejoined(self, other: Self) -> bool {
+        self.is_after_last_cycle(other.report.get_evidence().get_return_cycle())
+            || self.report.get_evidence().downtime.is_some_and(|sample| sample.is_down)
+    }
+
+    fn is_after_last_cycle(self, cycle: Option<Cycle>) -> bool {
+        let RecoveryEvidence { start_cycle, has_continued, .. } = self.report.get_evidence();
+        start_cycle.is_some() && !has_continued && cycle > self.continuation_cycle.max(start_cycle)
+    }
+
+    /// Returns whether a side has yet to read what `may_have_rejoined` needs from its archive.
     fn is_waiting_for_archive(self, other: Self) -> bool {
         let (own, other) = (self.report.get_evidence(), other.report.get_evidence());
         let downtime_cycle = self.report.find_downtime_cycle(self.standing.get_node(), other);
@@ -239,6 +247,17 @@ impl<'a> Side<'a> {
     }
 
     fn decide_precedence(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
+        let is_doubted = |side: Self, other: Self| {
+            Fork::new(side, other, common_start).is_forced && side.may_have_rejoined(other)
+        };
+        match self.compare_forks(peer, common_start) {
+            Precedence::Own if is_doubted(self, peer) => Precedence::Disputed,
+            Precedence::Peer if is_doubted(peer, self) => Precedence::Disputed,
+            precedence => precedence,
+        }
+    }
+
+    fn compare_forks(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
         use Precedence::{Disputed, Majority, Own, Peer};
         let is_related = common_start.is_some();
         let (own, peer) =
@@ -359,23 +378,22 @@ impl<'a> Fork<'a> {
     /// Returns `None` if this side has no `root recover` that decides against or for `other`.
     fn classify_forced_recovery(&self, other: &Self) -> Option<ForcedRecovery> {
         if self.is_discarded && !other.is_discarded {
-            // As in `has_bypassed`, a side that saves again does not yield to older, stopped replicas.
-            let RecoveryEvidence { start_cycle, has_continued, downtime, .. } =
-                self.report.get_evidence();
-            let has_restarted = downtime.is_some_and(|sample| Some(sample.cycle) < start_cycle);
-            let is_in_use = (has_continued || has_restarted)
-                && other.activity == Activity::Stopped
-                && other.cycle < self.cycle;
-            return Some(if is_in_use {
-                ForcedRecovery::Ambiguous
-            } else {
-                ForcedRecovery::Discarded
-            });
-        } else if !self.is_forced || other.has_recovered {
+            return Some(ForcedRecovery::Discarded);
+        } else if !self.is_forced {
             return None;
         }
         let is_member = |node: &NodeId| other.report.members.contains(node);
         let is_configured = self.report.configured != ConfiguredReplicas::Different;
+        if other.has_recovered {
+            // Only the cycles tell whether `other` resumed before or after this recovery.
+            let is_unordered = self.is_chosen
+                && is_configured
+                && is_member(&self.node)
+                && !other.is_forced
+                && other.activity == Activity::Stopped
+                && other.cycle > self.cycle;
+            return is_unordered.then_some(ForcedRecovery::Ambiguous);
+        }
         let has_common_member = is_member(&self.node) || self.present_members.iter().any(is_member);
         let is_longer = self.report.lineage.committed_index > other.report.lineage.committed_index;
         // The process of `other` has run since this station left, so it would have seen a return.

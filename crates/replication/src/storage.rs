@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Cycle, NodeId, UnixTime};
+use trackmesh_types::{Cycle, UnixTime};
 
 use crate::{Checkpoint, Entry, Incarnation};
 
@@ -53,9 +53,6 @@ pub trait Storage {
     /// Stores or removes `pending` without using a block of the disk.
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()>;
 
-    /// Stores or removes `StoredLog::outdated_replicas`.
-    fn save_outdated_replicas(&mut self, replicas: &[NodeId]) -> io::Result<()>;
-
     /// Returns the index of the committed entry that made the present voter `voter` a voter.
     fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64>;
 
@@ -95,8 +92,6 @@ pub struct StoredLog {
     pub entries: Vec<Entry>,
     pub committed_index: u64,
     pub pending_retention: Option<PendingRetention>,
-    /// The sorted `replicas` of a configuration that the members of this log have superseded, or none.
-    pub outdated_replicas: Vec<NodeId>,
 }
 
 /// A retention limit that an operator set while the log could not be written.

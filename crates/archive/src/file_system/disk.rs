@@ -120,6 +120,13 @@ impl DiskFileSystem {
             if fs::read_dir(&self.root)?.next().is_some() {
                 return Err(io::Error::other("another process has created this archive; restart"));
             }
+            // The node has created missing ancestors for its admin socket, without a sync.
+            for ancestor in self.root.ancestors().skip(1) {
+                match self.sync_parent(ancestor) {
+                    Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
+                    result => result?,
+                }
+            }
             self.lock.get_or_init(|| directory);
         }
         Ok(())

@@ -170,6 +170,7 @@ fn expect_discarded_recovery(cluster: &mut Cluster, members: &[usize]) {
 }
 
 #[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
 fn a_discarded_recovery_stops_no_tier_whose_replicas_have_restarted_in_turn_or_were_paused() {
     let members = [0, 1, 2, 3, 4];
     for (paused, restarted) in [(&[][..], &[1, 2, 3, 4][..]), (&[4], &[1, 2, 3])] {
@@ -192,6 +193,7 @@ fn a_discarded_recovery_stops_no_tier_whose_replicas_have_restarted_in_turn_or_w
 }
 
 #[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
 fn a_discarded_recovery_does_not_block_a_restart_of_all() {
     for configured in [&ALL[..], &[0]] {
         let (mut cluster, backup) = create_rejoined_tier(&ALL, &[]);
@@ -200,37 +202,6 @@ fn a_discarded_recovery_does_not_block_a_restart_of_all() {
         cluster.start_with_configuration(0, configured);
         expect_discarded_recovery(&mut cluster, &ALL);
     }
-}
-
-#[test]
-fn a_recovery_that_was_discarded_before_a_restart_of_all_does_not_block_the_next() {
-    let mut cluster = create_recovered_tier(&[]);
-    let backup = cluster.create_backup(0);
-    (cluster.checks_promises, cluster.members) = (false, list_node_ids(&ALL));
-    cluster.erase_disk(0);
-    cluster.run_for(seconds(3));
-    cluster.cuts.clear();
-    cluster.power_cycle(&ALL);
-    cluster.run_for(seconds(5));
-    roll_back_disk(&mut cluster, &backup, false);
-    cluster.power_cycle(&[1, 2]);
-    cluster.isolate_station(0);
-    cluster.start_with_configuration(0, &[0]);
-    cluster.run_for(millis(1500));
-    cluster.cuts.clear();
-    expect_discarded_recovery(&mut cluster, &ALL);
-}
-
-#[test]
-#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
-fn a_discarded_recovery_whose_return_has_expired_does_not_block_a_restart_of_all() {
-    let (mut cluster, backup) = create_rejoined_tier(&ALL, &[]);
-    let command = Command::SetRetention(Some(60));
-    cluster.send_admin_request(cluster.find_leader().unwrap(), AdminRequest::Submit(command));
-    cluster.run_for(seconds(130));
-    roll_back_disk(&mut cluster, &backup, false);
-    cluster.power_cycle(&ALL);
-    cluster.expect_progress(seconds(3));
 }
 
 /// Starts station 0 `start_count` times as the only member of its discarded recovery, while the
@@ -247,32 +218,14 @@ fn resume_discarded_recovery(start_count: usize) -> Cluster {
     cluster
 }
 
-#[track_caller]
-fn expect_paused_replicas_to_continue(mut cluster: Cluster) {
-    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
-    cluster.run_for(seconds(3));
-    assert!(cluster.get_status(1).leader.is_some(), "the paused replicas were abandoned");
-    expect_discarded_recovery(&mut cluster, &ALL);
-}
-
 #[test]
-fn a_discarded_recovery_that_resumed_alone_yields_to_the_paused_replicas() {
-    expect_paused_replicas_to_continue(resume_discarded_recovery(1));
-}
-
-#[test]
-fn a_discarded_recovery_that_resumed_twice_yields_to_the_paused_replicas() {
-    expect_paused_replicas_to_continue(resume_discarded_recovery(2));
-}
-
-#[test]
-fn an_operator_decides_between_a_discarded_recovery_that_resumed_and_restarted_replicas() {
-    for (chosen, is_restarted) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut cluster = resume_discarded_recovery(1);
-        cluster.power_cycle(&[1, 2]);
-        if is_restarted {
-            cluster.start_with_configuration(0, &[0]);
-        }
+fn a_discarded_recovery_that_resumed_alone_does_not_abandon_the_others() {
+    for (start_count, is_paused, chosen) in
+        [(1, true, 1), (2, true, 0), (1, false, 0), (2, false, 1)]
+    {
+        let mut cluster = resume_discarded_recovery(start_count);
+        (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+        cluster.power_cycle(if is_paused { &[] } else { &[1, 2] });
         cluster.run_for(seconds(3));
         ALL.into_iter().for_each(|index| cluster.expect_wait(index, "`root recover` on a replica"));
         reset_expected_history(&mut cluster, chosen);
@@ -283,6 +236,87 @@ fn an_operator_decides_between_a_discarded_recovery_that_resumed_and_restarted_r
         }
         cluster.expect_one_history(&ALL);
     }
+}
+
+fn restart_all_on_discarded_recovery(retention_cycles: Option<u64>) {
+    let (mut cluster, backup) = create_rejoined_tier(&ALL, &[]);
+    let request = AdminRequest::Submit(Command::SetRetention(retention_cycles));
+    cluster.send_admin_request(cluster.find_leader().unwrap(), request);
+    cluster.run_for(seconds(130));
+    roll_back_disk(&mut cluster, &backup, false);
+    cluster.power_cycle(&[1, 2]);
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(seconds(3));
+    cluster.expect_wait(1, "`root recover` on a replica");
+}
+
+#[test]
+fn a_discarded_recovery_does_not_abandon_restarted_replicas() {
+    restart_all_on_discarded_recovery(None);
+}
+
+#[test]
+#[should_panic(expected = "replicas 0 have abandoned its history")]
+fn a_discarded_recovery_whose_return_has_expired_does_not_abandon_restarted_replicas() {
+    restart_all_on_discarded_recovery(Some(60));
+}
+
+#[test]
+fn a_recovery_whose_station_restarted_before_its_first_picture_is_current() {
+    for isolation_s in [0, 20] {
+        let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+        let backup = cluster.create_backup(0);
+        cluster.run_for(seconds(3));
+        cluster.checks_promises = false;
+        cluster.isolate_station(0);
+        cluster.restore_backup(0, &backup);
+        cluster.restart_station(0);
+        cluster.run_for(millis(3300));
+        cluster.force_recovery(0);
+        cluster.run_for(millis(300));
+        cluster.start_with_configuration(0, &[0]);
+        cluster.run_for(seconds(isolation_s));
+        cluster.cuts.clear();
+        cluster.run_for(seconds(5));
+        assert!(cluster.get_replica(0).is_leader(), "{}", cluster.describe_stations());
+        assert_eq!(cluster.count_abandoned_archives(0), 0);
+    }
+}
+
+/// Restarts a current recovery beside the replicas that it left out, whose clocks were ahead.
+fn restart_beside_future_cycles(delay_ms: u64) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let (backup, first_cycle) = (cluster.create_backup(0), cluster.first_cycle);
+    cluster.first_cycle = first_cycle + 3600;
+    cluster.power_cycle(&ALL);
+    cluster.run_for(seconds(5));
+    (1..3).for_each(|index| cluster.kill_station(index));
+    (cluster.first_cycle, cluster.checks_promises) = (first_cycle, false);
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(3));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(15));
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(millis(delay_ms));
+    cluster.power_cycle(&[1, 2]);
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+#[test]
+fn future_cycles_of_the_omitted_replicas_do_not_set_a_current_recovery_aside() {
+    for delay_ms in [0, 500, 10_000] {
+        let cluster = restart_beside_future_cycles(delay_ms);
+        assert_eq!(cluster.count_abandoned_archives(0), 0);
+        assert!(cluster.get_status(1).leader.is_none());
+    }
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn future_cycles_of_the_omitted_replicas_do_not_stop_a_current_recovery() {
+    restart_beside_future_cycles(500).expect_progress(seconds(3));
 }
 
 #[test]

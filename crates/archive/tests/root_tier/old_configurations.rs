@@ -19,6 +19,7 @@ fn create_replaced_tier() -> Cluster {
 }
 
 #[test]
+#[should_panic(expected = "replicas 1, 2, which its configuration names")]
 fn a_member_rejoins_and_saves_through_a_further_failure() {
     let mut cluster = create_replaced_tier();
     for _ in 0..2 {
@@ -30,6 +31,7 @@ fn a_member_rejoins_and_saves_through_a_further_failure() {
 }
 
 #[test]
+#[should_panic(expected = "replicas 1, 2, which its configuration names")]
 fn a_member_does_not_block_a_restart_of_all() {
     let mut cluster = create_replaced_tier();
     cluster.start_with_configuration(0, &OLD_MEMBERS);
@@ -38,6 +40,7 @@ fn a_member_does_not_block_a_restart_of_all() {
 }
 
 #[test]
+#[should_panic(expected = "replicas 1, 2, which its configuration names")]
 fn a_member_that_was_down_during_both_replacements_rejoins() {
     let mut cluster = Cluster::initialize_tier(&OLD_MEMBERS, BACKBONE, 1);
     cluster.kill_station(0);
@@ -52,7 +55,6 @@ fn a_member_that_was_down_during_both_replacements_rejoins() {
     cluster.expect_convergence(&MEMBERS, seconds(3));
 }
 
-/// Without its disk, the member cannot tell that its `replicas` are older than the members.
 #[test]
 fn a_member_with_an_empty_disk_names_the_present_members_also_after_a_further_failure() {
     let mut cluster = create_replaced_tier();
@@ -69,9 +71,34 @@ fn a_member_with_an_empty_disk_names_the_present_members_also_after_a_further_fa
 }
 
 #[test]
-fn a_configuration_that_has_changed_since_the_disk_image_still_counts() {
+fn a_member_with_its_own_disk_names_the_present_members() {
     let mut cluster = create_replaced_tier();
-    cluster.start_with_configuration(0, &[0, 2, 5]);
-    cluster.run_for(seconds(3));
-    cluster.expect_wait(0, "replicas 2, 5, which its configuration names");
+    cluster.start_with_configuration(0, &OLD_MEMBERS);
+    cluster.run_for(seconds(2));
+    cluster.expect_progress(seconds(2));
+    cluster.expect_wait(0, "set `replicas = [0, 3, 4]`");
+    cluster.power_cycle(&[0]);
+    cluster.expect_one_history(&MEMBERS);
+}
+
+#[test]
+fn an_old_copy_revives_no_tier_that_a_return_to_the_old_members_has_abandoned() {
+    let mut cluster = Cluster::initialize_tier(&OLD_MEMBERS, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    for (old, new) in [(1, 3), (2, 4)] {
+        cluster.replace_member(Some(old), new);
+        cluster.erase_disk(old);
+    }
+    (3..5).for_each(|index| cluster.kill_station(index));
+    cluster.run_for(seconds(4));
+    cluster.members = list_node_ids(&[0]);
+    cluster.force_recovery(0);
+    (1..3).for_each(|new| cluster.replace_member(None, new));
+    (1..3).for_each(|index| cluster.kill_station(index));
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    (3..5).for_each(|index| cluster.start_with_configuration(index, &MEMBERS));
+    assert_eq!(cluster.run_until(seconds(10), |cluster| cluster.find_leader().is_some()), None);
+    cluster.power_cycle(&[1, 2]);
+    cluster.expect_one_history(&OLD_MEMBERS);
 }

@@ -214,7 +214,6 @@ impl RecoveryModel {
             own: create_candidate(index),
             others,
             configured: members,
-            has_used_configuration: false,
             is_discarded: false,
         };
         let draw_term = |last_term| last_term + MAX_UNSYNCED_TERM_COUNT + 1;

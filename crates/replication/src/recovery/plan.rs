@@ -36,8 +36,6 @@ pub struct Survey<'a> {
     pub others: Vec<Candidate<'a>>,
     /// The `replicas` of its configuration, sorted.
     pub configured: &'a [NodeId],
-    /// See `HistoryState::has_used_configuration`.
-    pub has_used_configuration: bool,
     /// See `RecoveryEvidence::is_discarded`.
     pub is_discarded: bool,
 }
@@ -158,19 +156,12 @@ impl Survey<'_> {
         if self.own.standing.is_voter
             || !members.contains(&own)
             || 2 * absent.len() < self.configured.len()
-            || ((self.has_superseded_configuration(members)
-                || self.list_unreachable(&absent).is_empty())
+            || (self.list_unreachable(&absent).is_empty()
                 && !self.others.iter().any(has_later_history))
         {
             return Ok(());
         }
         Err(Obstacle::OtherTier { absent, members: members.to_vec() })
-    }
-
-    /// Returns whether `members` stem from replacements since the configuration last changed. A subset
-    /// of the configuration does not count, because the omitted replicas may have been added again.
-    fn has_superseded_configuration(&self, members: &[NodeId]) -> bool {
-        self.has_used_configuration && has_unconfigured_member(self.configured, members)
     }
 
     fn iterate_all(&self) -> impl Iterator<Item = &Candidate<'_>> + Clone {
@@ -245,10 +236,7 @@ impl Survey<'_> {
             _ => self.list_unreachable(&absent).is_empty(),
         };
         // A voter has followed the log since its start.
-        if is_confirmed
-            || self.own.standing.is_voter
-            || self.has_superseded_configuration(participants)
-        {
+        if is_confirmed || self.own.standing.is_voter {
             return Ok(());
         }
         Err(Obstacle::Configuration { absent, members: participants.to_vec() })
@@ -285,10 +273,6 @@ impl Survey<'_> {
             }
         }
     }
-}
-
-pub fn has_unconfigured_member(configured: &[NodeId], members: &[NodeId]) -> bool {
-    members.iter().any(|node| !configured.contains(node))
 }
 
 fn list_nodes<'a>(

@@ -101,13 +101,6 @@ impl Replica {
         }
     }
 
-    /// Lets the next start know that the members are later than an unchanged configuration.
-    pub(super) fn store_outdated_replicas(&mut self) {
-        if let Some(replicas) = self.recovery.history.find_unstored_replicas(&self.consensus) {
-            self.disk.push_task(Task::SaveOutdatedReplicas(replicas));
-        }
-    }
-
     /// Returns whether Raft may see a message of `kind` and `term` from `sender`. Raft takes every
     /// committed entry for a prefix of the log of its leader, so that must be verified first.
     pub(super) fn admit_message(

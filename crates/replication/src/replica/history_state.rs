@@ -7,14 +7,13 @@ use trackmesh_types::{Cycle, NodeId};
 use crate::{
     Entry, Incarnation, Lineage, LogPosition, StorageOrigin, StoredLog,
     consensus::Consensus,
-    disk::StoredAdmission,
+    disk::{MAX_SAMPLE_ENTRY_COUNT, StoredAdmission},
     forks::{
         Admission, ConfiguredReplicas, CycleSample, DowntimeSample, HistoryReport,
         RecoveryEvidence, Relation, Side,
     },
     peers::Status,
-    recovery::{Standing, plan::has_unconfigured_member},
-    term::{get_generation, is_forced},
+    recovery::Standing,
 };
 
 /// A history has continued from a stored log after this many further committed entries. An only
@@ -25,14 +24,12 @@ const CONTINUATION_ENTRY_COUNT: u64 = 5;
 pub(super) struct HistoryState {
     /// The replicas of the configuration, sorted.
     pub configured: Vec<NodeId>,
-    /// This replica has voted, or its log has had those members, since `configured` last changed.
-    pub has_used_configuration: bool,
-    /// See `StoredLog::outdated_replicas`.
-    pub stored_outdated_replicas: Vec<NodeId>,
     /// The last entry of the log on which this process started.
     start_position: LogPosition,
     /// The newest cycle of that log.
     start_cycle: Option<Cycle>,
+    /// A lower bound of the index of the picture of `start_cycle`.
+    start_picture_index: u64,
     origin: StorageOrigin,
     /// The newest cycle of the own history that each member has reported to this process.
     shared_cycles: BTreeMap<NodeId, Cycle>,
@@ -58,32 +55,17 @@ impl HistoryState {
         let picture = log.entries.iter().rev().find_map(Entry::get_picture);
         let start_cycle = picture.or(log.checkpoint.picture.as_ref()).map(|picture| picture.cycle);
         Self {
-            has_used_configuration: log.outdated_replicas == configured,
-            stored_outdated_replicas: log.outdated_replicas.clone(),
             configured,
             start_position,
             start_cycle,
+            start_picture_index: (log.entries.iter().rfind(|entry| entry.get_picture().is_some()))
+                .map_or(
+                    log.checkpoint.position.index.saturating_sub(MAX_SAMPLE_ENTRY_COUNT as u64),
+                    |entry| entry.position.index,
+                ),
             origin: log.origin,
             ..Self::default()
         }
-    }
-
-    /// Must follow each change of the log.
-    pub fn record_progress(&mut self, consensus: &Consensus) {
-        // A log without a membership entry takes its members from the configuration.
-        let has_membership =
-            || consensus.applied.group.membership.voters.iter().any(|voter| voter.has_nonce());
-        self.has_used_configuration = self.has_used_configuration
-            || consensus.is_voter()
-            || (has_membership() && consensus.list_members() == self.configured);
-    }
-
-    /// Returns the new value of `stored_outdated_replicas`, if it has to change.
-    pub fn find_unstored_replicas(&self, consensus: &Consensus) -> Option<Vec<NodeId>> {
-        let is_outdated = has_unconfigured_member(&self.configured, &consensus.list_members());
-        let replicas = if is_outdated { &self.configured[..] } else { &[] };
-        (self.has_used_configuration && replicas != self.stored_outdated_replicas)
-            .then(|| replicas.to_vec())
     }
 
     /// Returns `None` unless `peer` asks for its admission, and its voter until the disk has found it.
@@ -123,8 +105,9 @@ impl HistoryState {
         let (lineage, members) = (consensus.compute_lineage(), consensus.list_members());
         let LogPosition { term: start_term, index: start_index } = self.start_position;
         let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
-        let is_recovery_stored = (lineage.term_starts.iter().rfind(|start| is_forced(start.term)))
-            .is_some_and(|start| get_generation(start.term) <= get_generation(start_term));
+        // A picture from before the recovery says nothing of the time at which that ran.
+        let is_recovery_stored =
+            lineage.find_forced_index().is_some_and(|index| index < self.start_picture_index);
         let own = consensus.get_incarnation().get_node();
         let is_only_member = members == [own];
         let start_cycle =

@@ -89,9 +89,6 @@ impl Replica {
                 self.borrow_retention().extend_pending_expiry(retention_cycles, expiry)
             }
             TaskOutcome::PendingRetentionSaved(pending) => self.retention.stored_pending = pending,
-            TaskOutcome::OutdatedReplicasSaved(replicas) => {
-                self.recovery.history.stored_outdated_replicas = replicas
-            }
             TaskOutcome::AdmissionFound(admission) => {
                 self.recovery.history.admissions.insert(admission.voter.get_node(), admission);
                 self.send_status(now, admission.voter.get_node());

@@ -335,7 +335,6 @@ impl Replica {
     /// Turns the output of Raft into events. Must follow every input to `consensus`.
     fn process_output(&mut self, now: Instant) {
         self.consensus.process_ready();
-        self.recovery.history.record_progress(&self.consensus);
         if self.is_running() {
             self.process_reads(now);
         } else if self.consensus.node.raft.state != StateRole::Follower {

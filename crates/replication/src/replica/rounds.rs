@@ -109,7 +109,6 @@ impl Recovery<'_> {
             own: Candidate { standing, relation: Relation::Level, members, is_restored },
             others: others.collect(),
             configured: &history.configured,
-            has_used_configuration: history.has_used_configuration,
             is_discarded,
         }
     }

@@ -47,7 +47,6 @@ impl Replica {
         }
         if self.deadlines.status <= now {
             self.broadcast_status(now);
-            self.store_outdated_replicas();
             self.deadlines.status = now + self.peers.get_retry_interval().min(MAX_STATUS_INTERVAL);
         }
         // After a failure, the next call of `process_output` schedules another attempt.
