@@ -196,11 +196,15 @@ impl<'a> Source<'a> {
         if earlier.history.iter().map(get_end).any(is_forked) {
             return Ok(true);
         }
-        let index = log.span.last_index.min(earlier_log.span.last_index);
-        if let (Some(entry), Some(other)) = (self.read_entry(index)?, earlier.read_entry(index)?)
-            && (entry != other || entry.get_picture().is_some())
-        {
-            return Ok(entry != other);
+        // Only a picture identifies a history.
+        for index in (1..=log.span.last_index.min(earlier_log.span.last_index)).rev() {
+            let (Some(entry), Some(other)) = (self.read_entry(index)?, earlier.read_entry(index)?)
+            else {
+                break;
+            };
+            if entry != other || entry.get_picture().is_some() {
+                return Ok(entry != other);
+            }
         }
         let [lineage, earlier_lineage] =
             [log, earlier_log].map(|LoadedFile { segment, .. }| {

@@ -300,3 +300,22 @@ fn a_backup_skips_only_expired_segments_that_are_deleted_during_the_copy() {
         assert_eq!(restore_archive(backup, create_disk()).unwrap().is_complete(), is_complete);
     }
 }
+
+#[test]
+fn a_backup_that_ends_without_a_picture_is_extended_after_the_log_has_dropped_its_term() {
+    let (disk, pictures) = (create_disk(), generate_pictures(7, 2));
+    let mut archive = crate::write_archive(disk.clone(), &pictures[..5], 10);
+    let append_empty_entry = |archive: &mut Archive, term, index| {
+        let entry = Entry { position: LogPosition { term, index }, payload: Payload::Empty };
+        archive.append_entries(term, &[entry]).unwrap();
+        archive.mark_committed(index);
+    };
+    append_empty_entry(&mut archive, 1, 6);
+    let backup = create_backup(disk.clone());
+    append_empty_entry(&mut archive, 2, 7);
+    let mut checkpoint = create_checkpoint(&pictures, 5);
+    checkpoint.position = LogPosition { term: 2, index: 7 };
+    archive.save_checkpoint(&checkpoint).unwrap();
+    archive.seal_previous_log();
+    assert!(back_up_archive(disk, backup).unwrap().is_complete());
+}
