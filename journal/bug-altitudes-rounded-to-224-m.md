@@ -7,8 +7,10 @@ sigma.
 
 **Cause.** The radar and the head each rounded to a step that followed the scaled sigma.
 
-**Open.** A step of at most 12 m leaves an error of 4 m on real processes. It redraws `clumped`, whose root input
-per target then rises from 1.143 to 1.159, above its test's limit of 1.15. Over seeds 12 to 27 the mean is 1.117,
-as at aedcfb8; two seeds exceed the limit, and one did.
+**Fix.** A step is at most 12 m. It is part of frames 5. `check_formats.py` now uses the default sigma.
 
-**Test.** `a_large_sigma_does_not_coarsen_an_altitude`, an expected failure.
+**What failed.** The same change was first held back: it redrew `clumped`, whose root input per target rose from 1.143
+to 1.159, above its test's limit of 1.15. Over seeds 12 to 27 the mean was 1.117, as at aedcfb8. After later fixes of
+the clustering, that test passes unchanged.
+
+**Test.** `a_large_sigma_does_not_coarsen_an_altitude`.

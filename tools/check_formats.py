@@ -124,15 +124,13 @@ def list_rows() -> list[Json]:
 
     site: Json = {"lat": SITE.lat_deg, "lon": SITE.lon_deg}
     navigation = f"udp://{get_host(TCP_RADAR)}:{NAVIGATION_PORT}"
-    # Flight levels are far more precise than the default, which is that of a height finder.
-    mode_c: Json = {"feed.sensor.errors.altitude_sigma_m": 30}
     rows = [
         {"id": ROOT, "role": "root"} | site,
         build_radar(ASTERIX_RADAR, "cat062", "udp", **site),
-        build_radar(MODE_C_RADAR, "cat062", "udp", lat=41.2, lon=17.4) | mode_c,
+        build_radar(MODE_C_RADAR, "cat062", "udp", lat=41.2, lon=17.4),
         build_radar(UDP_RADAR, "ttm", "udp"),
         build_radar(TCP_RADAR, "ttm", "tcp", navigation=navigation),
-        build_radar(CAPTURE_RADAR, "cat062", "udp", lat=41.3, lon=17.5, clock="arrival") | mode_c,
+        build_radar(CAPTURE_RADAR, "cat062", "udp", lat=41.3, lon=17.5, clock="arrival"),
     ]
     return [row | {"api_listen": f"{get_host(row['id'])}:{API_PORT}"} for row in rows]
 

@@ -251,6 +251,18 @@ fn a_large_sigma_does_not_round_a_new_observation_to_its_prediction() {
 }
 
 #[test]
+fn a_large_sigma_does_not_coarsen_an_altitude() {
+    let estimate =
+        Estimate { domain: Domain::Air, altitude_variance: 22_500.0, ..create_coarse_estimate() };
+    let altitudes_m = [40.0, 60.0, 170.0, 300.0];
+    let decoded =
+        send_estimates(altitudes_m.map(|value| Estimate { altitude_m: Some(value), ..estimate }));
+    for (decoded, expected_m) in decoded.iter().zip(altitudes_m) {
+        assert!((decoded.altitude_m.unwrap() - expected_m).abs() <= 6.0, "{decoded:?}");
+    }
+}
+
+#[test]
 fn a_steady_slow_track_keeps_its_velocity() {
     let velocity_mps = [0.48, 1.25];
     let [decoded] =
