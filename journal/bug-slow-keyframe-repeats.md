@@ -13,7 +13,7 @@ either.
 
 **Cost.** At most one further picture in memory for each slow transfer.
 
-**Still open** (`a_slow_keyframe_arrives_on_every_seed`). A change of the clustering redrew the test, whose scenario passed on only
+**Later.** A change of the clustering redrew the test, whose scenario passed on only
 2 of 10 seeds before that change too. Either the keyframe does not arrive within 54 s, or a picture without marks comes between two
 that have them, so that all marks are sent again. Keeping the base of the last delta as well changed nothing.
 
@@ -23,4 +23,4 @@ Two causes of that are fixed, and 19 of 30 seeds now recover in time:
   An undeliverable reply now ends its request.
 - In a short outage of the link, the radar became a sink and answered its own request. That picture replaced its base.
 
-In the 5 traced seeds that still fail, one transfer of 1.2 MB takes 40 s or more at 1 Mbit/s. Why it is that slow is not traced.
+In the 5 traced seeds that still failed, one transfer of 1.2 MB took 40 s or more at 1 Mbit/s. That was [a bug of the mesh](bug-outage-stalls-long-transfer.md).

@@ -1,6 +1,6 @@
 //! Messages longer than one packet: fragments, an end-to-end window, repair and reassembly.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use trackmesh_types::NodeId;
@@ -16,6 +16,8 @@ const MAX_BUFFERED_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 /// Charged for each stored transfer and fragment, so that empty ones count towards the limit too.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 const MAX_REPAIR_COUNT: u32 = 6;
+/// A repair that follows a confirmed one spans this many times as many fragments.
+const REPAIR_GROWTH_FACTOR: u32 = 4;
 
 /// How far a transfer may run ahead of its status, and how long it waits for one.
 #[derive(Clone, Copy)]
@@ -39,6 +41,8 @@ pub struct OutgoingTransfer {
     /// Timeouts since the last progress.
     repair_count: u32,
     repair_at: Micros,
+    /// The indices that the last repair has spanned.
+    repair_range: Range<u32>,
 }
 
 impl OutgoingTransfer {
@@ -61,6 +65,7 @@ impl OutgoingTransfer {
             received_mask: 0,
             repair_count: 0,
             repair_at: NEVER,
+            repair_range: 0..0,
         }
     }
 
@@ -70,6 +75,10 @@ impl OutgoingTransfer {
 
     pub fn is_complete(&self) -> bool {
         self.first_missing >= self.count_fragments()
+    }
+
+    pub fn has_progressed(&self) -> bool {
+        self.first_missing > 0
     }
 
     pub fn has_failed(&self) -> bool {
@@ -92,6 +101,14 @@ impl OutgoingTransfer {
         self.received_mask = status.received_mask;
     }
 
+    /// Returns the sent fragments that the receiver lacks, among `span` from `first_missing` on.
+    fn start_repair(&mut self, span: u32) -> Vec<u32> {
+        let end_index = self.next_index.min(self.first_missing + span.min(u64::BITS));
+        self.repair_range = self.first_missing..end_index;
+        let is_missing = |index: &u32| self.received_mask >> (index - self.first_missing) & 1 == 0;
+        self.repair_range.clone().filter(is_missing).collect()
+    }
+
     /// Returns the payloads of the packets that are due: repairs, and what the window allows.
     pub fn take_fragments(
         &mut self,
@@ -102,17 +119,13 @@ impl OutgoingTransfer {
         let mut indices = Vec::new();
         if now >= self.repair_at {
             // Without a sign of a gap, the fragments may just be slow: one of them asks again.
-            let span = (u64::BITS - self.received_mask.leading_zeros())
-                .max(1 << self.repair_count)
-                .min(u64::BITS);
-            let missing_offsets = (0..span).filter(|offset| self.received_mask >> offset & 1 == 0);
-            indices.extend(
-                missing_offsets
-                    .map(|offset| self.first_missing + offset)
-                    .filter(|&index| index < self.next_index),
-            );
+            let span = u64::BITS - self.received_mask.leading_zeros();
+            indices = self.start_repair(span.max(1 << self.repair_count));
             self.repair_count += 1;
             self.repair_at = NEVER;
+        } else if self.first_missing == self.repair_range.end && !self.repair_range.is_empty() {
+            // The repair has arrived and the next fragment has not, although it left earlier.
+            indices = self.start_repair(REPAIR_GROWTH_FACTOR * self.repair_range.len() as u32);
         }
         let repair_count = indices.len();
         let end_index = self.count_fragments().min(self.first_missing + limits.window_fragments);

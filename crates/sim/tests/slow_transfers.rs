@@ -45,8 +45,7 @@ impl Officer for NoteOfficer {
     fn handle_result(&mut self, _: u64, _: EditResult) {}
 }
 
-/// Returns whether the radar serves 10 successive pictures with all marks near the end of the run.
-fn has_radar_recovered(seed_offset: u64) -> bool {
+fn run_scenario(seed_offset: u64) -> NoteOfficer {
     let mut scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
     scenario.seed += seed_offset;
     let (officer, directory) =
@@ -54,7 +53,12 @@ fn has_radar_recovered(seed_offset: u64) -> bool {
     let options = Options { client_radar: Some(RADAR), ..Options::default() };
     simulate_with_officer(&scenario, options, directory.path(), Some(officer.clone()), drop)
         .unwrap();
-    let NoteOfficer { saved_cycle, mut served, .. } = officer.take();
+    officer.take()
+}
+
+/// Returns whether the radar serves 10 successive pictures with all marks near the end of the run.
+fn has_radar_recovered(seed_offset: u64) -> bool {
+    let NoteOfficer { saved_cycle, mut served, .. } = run_scenario(seed_offset);
     served.retain(|picture| (saved_cycle - 15..saved_cycle - 5).contains(&picture.cycle));
     served.len() == 10 && served[0].annotations.marks.len() >= 600
 }
@@ -65,13 +69,19 @@ fn a_radar_serves_global_pictures_after_a_keyframe_of_over_ten_seconds() {
     assert!(recovered_count >= 8, "recovered_count is {recovered_count}");
 }
 
+/// An outage of the only link skips two or three pictures. A second keyframe would skip over ten.
 #[test]
-#[should_panic(expected = "the radar has not recovered")]
 fn a_slow_keyframe_arrives_on_every_seed() {
     for seed_offset in 0..10 {
+        let NoteOfficer { saved_cycle, served, .. } = run_scenario(seed_offset);
+        let complete = served.iter().filter(|picture| picture.annotations.marks.len() >= 600);
+        let mut cycles = Vec::from_iter(complete.map(|picture| picture.cycle));
+        cycles.retain(|&cycle| cycle >= saved_cycle - 22);
         assert!(
-            has_radar_recovered(seed_offset),
-            "the radar has not recovered: seed_offset={seed_offset}"
+            cycles.first().is_some_and(|&first| first <= saved_cycle - 15)
+                && cycles.last().is_some_and(|&last| last >= saved_cycle - 6)
+                && cycles.windows(2).all(|pair| pair[1] <= pair[0] + 6),
+            "the radar has not recovered: seed_offset={seed_offset}, cycles={cycles:?}"
         );
     }
 }

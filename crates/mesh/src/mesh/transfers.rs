@@ -76,15 +76,16 @@ impl Mesh {
         }
         let fragments =
             transfer.take_fragments(self.now, id, self.get_transfer_limits(transfer.receiver));
-        if transfer.has_failed() || !self.borrow_router().has_route(transfer.receiver) {
+        let is_bulk = transfer.payload.len() > MIN_BULK_BYTES;
+        // A bulk transfer that started again after each outage might never end.
+        let awaits_route = is_bulk && transfer.has_progressed();
+        if transfer.has_failed()
+            || !(awaits_route || self.borrow_router().has_route(transfer.receiver))
+        {
             return self.report_undeliverable(transfer.destination, transfer.payload.into());
         }
         let OutgoingTransfer { receiver, priority, expires_at, .. } = transfer;
-        let kind = if transfer.payload.len() > MIN_BULK_BYTES {
-            PayloadKind::BulkFragment
-        } else {
-            PayloadKind::Fragment
-        };
+        let kind = if is_bulk { PayloadKind::BulkFragment } else { PayloadKind::Fragment };
         self.outgoing.transfers.insert(id, transfer);
         for fragment in fragments {
             self.originate_packet(

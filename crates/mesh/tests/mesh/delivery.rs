@@ -214,6 +214,30 @@ fn a_transfer_is_repaired_when_a_relay_loses_its_queue() {
 }
 
 #[test]
+fn a_transfer_resumes_at_its_full_rate_after_an_outage_of_its_only_link() {
+    let conditions = Conditions { outage_share: 0.0, rate_bit_s: 1e6, ..Conditions::default() };
+    let measure_arrival_time = |outage_duration| {
+        let mut network = Network::new_chain(conditions, 1, 2);
+        network.run_for(3 * SECOND);
+        let (destination, lifetime) = (Destination::Node(NodeId(1)), Duration::from_secs(100));
+        network.call(0, |mesh, now| {
+            mesh.send(now, destination, Priority::Background, lifetime, vec![7; 500_000])
+        });
+        network.run_for(SECOND);
+        network.broken_links = vec![(0, 1), (1, 0)];
+        network.run_for(outage_duration);
+        network.broken_links.clear();
+        network.run_until(100 * SECOND, |network| !network.stations[1].events.is_empty());
+        network.take_deliveries(1)[0].0
+    };
+    // The longer outage also ends the route.
+    for outage_duration in [2 * SECOND, 5 * SECOND] {
+        let delay = measure_arrival_time(outage_duration) - measure_arrival_time(0);
+        assert!(delay < outage_duration + 6 * SECOND, "{delay} µs");
+    }
+}
+
+#[test]
 fn a_background_transfer_does_not_delay_tracks() {
     let mut network = start_grid(Conditions::default());
     let lifetime = Duration::from_secs(60);
