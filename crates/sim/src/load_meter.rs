@@ -30,7 +30,8 @@ impl LoadMeter {
             }
         }
         let is_original_counted = replaced_id.is_some_and(|id| self.counted_ids.contains(&id));
-        if is_original_counted || self.replaced_ids.contains(&id) || !self.counted_ids.insert(id) {
+        // A copy is recorded too, because it can be retransmitted in turn.
+        if !self.counted_ids.insert(id) || is_original_counted || self.replaced_ids.contains(&id) {
             return None;
         }
         self.replaced_ids.extend(replaced_id);
@@ -83,7 +84,14 @@ mod tests {
         let (_, first_part) = encoder.take_for_resend(message.report.cycle, 0).unwrap();
         let retransmission = encoder.encode_replacement(Some(head), &first_part, 200, Some(0));
         assert!(parts.len() > 1 && retransmission.len() > 1);
-        for order in [[&parts, &retransmission, &parts], [&retransmission, &parts, &parts]] {
+        let sequence = parts.len() as u32;
+        let (_, second_copy) = encoder.take_for_resend(message.report.cycle, sequence).unwrap();
+        let third_copy = encoder.encode_replacement(Some(head), &second_copy, 200, Some(sequence));
+        for order in [
+            [&parts, &retransmission, &parts],
+            [&retransmission, &parts, &parts],
+            [&parts, &retransmission, &third_copy],
+        ] {
             let mut meter = LoadMeter::default();
             let counts = order.into_iter().flatten().map(|bytes| {
                 match meter.count_payload(head, radar, bytes) {
