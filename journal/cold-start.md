@@ -146,3 +146,21 @@ Radars without a head first sent raw tracks to the root: 160,000 in each of two 
 ## With real processes
 
 See [merge-thread.md](merge-thread.md).
+
+## An attempt at `cold_start`
+
+The scenario has 23,200 sources behind one root radio of 0.6 Mbit/s. The first tracks leave in cycle 3. At the 2,900 new sources a cycle that
+the budget admits, rows already arrive 0.7 to 1.0 s into their cycle, on average. So the sources need 8 cycles, and the warm-up leaves 7.
+Violations in 20 cycles, summed over seeds 11 to 22:
+
+| change | unlisted | missing | too old | cycles without a head | other |
+|---|---|---|---|---|---|
+| none | 18,460 | 1,975 | 1,314 | 1 | 1 changed ID |
+| no bypass for a missing label while a reply is incomplete | 18,477 | 1,975 | 1,424 | 2 | 1 changed ID |
+| that, and a repeat after 3 cycles at any period | 26,385 | 3,021 | 715 | 1 | |
+| that, and a repeat after 2 cycles | 19,949 | 2,354 | 1,462 | 3 | 2 ended sources |
+| that, and a budget 1.25 times as large | 35,567 | 4,166 | 3,249 | 2 | 5 ended sources |
+
+No seed passed in any row, and none was kept. A budget 1.7 times as large, on seed 3, delayed the rows to 1.4 s, finished no sooner, and changed
+an ID. So admission is at the capacity of the channel, and the tracks are late: no run showed a double, a ghost or false coverage.
+Only fewer bytes for each source, or an earlier first election, can fit them into the warm-up.

@@ -46,3 +46,17 @@ What remains: clients get their first full picture after 11 s, and over 60 cycle
 ## Not done
 
 Followers could acknowledge to each other and learn of a commit one hop sooner. That gains 2 ms on a backbone for 12 more messages a cycle.
+
+## A shorter lease on the radio
+
+An attempt at `a_failover_over_a_lossy_radio`. The lease is 10 ticks. 100 seeds of that test's network, each with 60 cycles before the failover:
+
+| longest tick, ms | failovers over 3 s | longest gap, s | elections without a fault |
+|---|---|---|---|
+| **120** | 57 | 4.1 | 0 |
+| 80 | 22 | 4.0 | 0 |
+| 60 | 12 | 3.3 | 0 |
+| 40 | 8 | 4.1 | 0 |
+
+On the real mesh, simulated with 3 roots 50 km apart, 1 Mbit/s, 25% loss and one kill of the leader, 60 ms took the seeds with `picture_gap` only
+from 34 to 28 of 40, and 3 seeds had ghosts against none. No value ends the gaps, and heartbeats double, so the tick is unchanged.

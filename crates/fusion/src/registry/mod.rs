@@ -282,7 +282,8 @@ impl Registry {
             let tracks: Vec<_> = state.bindings.values().map(|binding| binding.track).collect();
             tracks.into_iter().for_each(|track| self.store.await_track(track, request.cycle + 1));
         }
-        if request.cycle <= self.forming_cycle + LABEL_DELAY_CYCLES {
+        // Labels leave only with a saved picture, and until then their tracks are rate-limited.
+        if request.cycle.min(version) <= self.forming_cycle + LABEL_DELAY_CYCLES {
             return Some(update);
         }
         let direct_numbers = self.overdue.request_direct_tracks(&mut self.store, radar, request);

@@ -133,3 +133,18 @@ fn the_sources_of_a_track_that_other_radars_lack_are_requested_first() {
     }
     assert_eq!(requested, [(3, 20)]);
 }
+
+#[test]
+fn no_track_bypasses_the_heads_while_the_labels_of_a_backlog_are_unsaved() {
+    let mut network = Network::new(2, 600);
+    network.radars.iter_mut().for_each(|radar| radar.has_dead_head = true);
+    let backlog_cycle = network.run_cycles(2).cycle;
+    network.radars.iter_mut().for_each(|radar| radar.has_dead_head = false);
+    let cycle = network.run_cycles(6).cycle;
+    let permissions = [backlog_cycle, cycle].map(|saved_cycle| {
+        let request = network.radars[0].labels.create_request(cycle, 0, None, Scope::Global);
+        let update = network.registry.handle_sync(NodeId(0), &request, saved_cycle).unwrap();
+        update.direct_numbers.is_some()
+    });
+    assert_eq!(permissions, [false, true]);
+}
