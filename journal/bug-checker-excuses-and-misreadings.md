@@ -33,7 +33,7 @@ A radar that is cut off alone now gets a recording client. That changes the runs
 | `--central` | It recorded radio limits and transponders that it did not simulate | Everything about tracks | |
 
 The allowance after a one-way split was removed again: it was looser than the promise, and nothing proved the second copy unavoidable.
-Search 500897 is the expected failure `a_one_way_split_counts_no_load_twice`. No fix was tried.
+Search 500897 then shows [an open bug](bug-report-reaches-two-heads.md).
 
 **Not the checker's.** Search 700127 is a partial picture that shows a radar as watching without any of its 5 tracks.
 `loads_unaccounted` remains in search 700112 and in 1 of 120 seeds of `radar_outages`; neither was traced.

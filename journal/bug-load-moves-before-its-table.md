@@ -53,7 +53,7 @@ cycle, without a transfer: a radar keeps the zone that it has entered, and only 
 A site now moves only while no other node advertises a record. The test is seed 6 of `a_fixed_batch_keeps_every_promise`.
 
 Before the fix, `head_overloaded` showed in 5 of 600 search seeds from 700,000, and in 3 of 900 from 810,000, each for one cycle.
-Their logs show other patterns, for which no fix was tried:
+Their logs show other patterns. The first two are [fixed](bug-small-network-gets-second-head.md):
 
 | seeds | pattern |
 |---|---|
@@ -70,6 +70,5 @@ Their logs show other patterns, for which no fix was tried:
 - **A zone spans a weak link between two parts that each reach a root** (`rejoin`). Tracks take detours, but reports and tables cannot,
   so each side cuts on loads that include the other's. No short scenario shows it.
 - **Transfers and surveys use present positions.** The first table for a fast group can be off by a fifth of a head's load.
-- **The only head of a small network loses its link** (search seeds 700,006, 700,021 and 700,052). The root combines tracks itself for a cycle.
-  No fix was tried, nor for the cold start of `radio_roots`.
-- **A light second head beside the only one** (search seeds 700,013 and 700,104), for one cycle.
+- **A zone is light in its last cycle.** Ending a zone of under 0.7 mean loads one cycle sooner was tried. The scenarios of 700,420 and
+  810,040 kept `balance` on 24 seeds each with and without it, and it leaves no cycle in which to take an end back, so it was dropped.

@@ -152,24 +152,6 @@ fn a_fixed_batch_keeps_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = r#"left: [(700484, "balance/head_overloaded")]"#)]
-fn a_second_head_of_a_small_network_keeps_balance() {
-    assert_eq!(search_failures(700_484..=700_484), []);
-}
-
-#[test]
-#[should_panic(expected = r#"left: [(700021, "balance/headless_tracks")]"#)]
-fn all_tracks_of_a_small_network_pass_a_head() {
-    assert_eq!(search_failures(700_021..=700_021), []);
-}
-
-#[test]
-#[should_panic(expected = r#"left: [(500897, "balance/loads_unaccounted")]"#)]
-fn a_one_way_split_counts_no_load_twice() {
-    assert_eq!(search_failures(500_897..=500_897), []);
-}
-
-#[test]
 fn long_messages_reach_a_partition_root_through_another_replica() {
     // The radars restart while they are cut off, so their uploads of labels need several frames.
     let roots = [0, 20, 40].map(|x_km| format!("[[roots]]\nposition_km = [{x_km}, 0]\n")).concat();

@@ -82,6 +82,12 @@ define_expected_failures! {
     radio_roots {
         headless_tracks: "balance/headless_tracks",
     }
+    jammed_only_head {
+        headless_tracks: "balance/headless_tracks",
+    }
+    one_way_split {
+        loads_unaccounted: "balance/loads_unaccounted",
+    }
     slow_departing_group {
         head_overloaded: "balance/head_overloaded",
     }

@@ -27,7 +27,7 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The unconfirmed reports of the last cycle probe whether a failed head has recovered. New reports
 /// wait this long for the answer.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(90);
-/// The replica combines a report that the fallback head has not confirmed within this time.
+/// The replica combines a report if the fallback head confirms none for this long.
 const FALLBACK_TIMEOUT: Duration = Duration::from_millis(150);
 /// The fallback head gets reports of at most this airtime in one cycle. More would congest it.
 const MAX_FALLBACK_AIRTIME_S: f64 = 0.04;
@@ -94,6 +94,8 @@ pub struct Detours {
     first_cycle: Option<Cycle>,
     /// The heads that left a report of the last cycle unconfirmed, or have been silent since.
     failed_heads: BTreeSet<NodeId>,
+    /// The nodes that have answered in this cycle that they are no heads.
+    former_heads: BTreeSet<NodeId>,
     /// The last cycle in which a head confirmed a report.
     receipt_cycle: Cycle,
     /// The last cycle that began with an overdue report.
@@ -194,12 +196,19 @@ impl Detours {
                     self.contacts.get(&node).map(|contact| contact.time + RESULT_DELAY);
             }
             self.fallback_reports.retain(|(_, report)| !is_meant(report));
+            // The other reports queue behind this one.
+            if let Some(contact) = self.contacts.get(&node) {
+                for (deadline, _) in self.fallback_reports.iter_mut().filter(|e| e.1.head == node) {
+                    *deadline = contact.time + FALLBACK_TIMEOUT;
+                }
+            }
             self.receipt_cycle = self.cycle;
             self.failed_heads.remove(&node);
             self.pending_reports.retain(|report| !is_meant(report));
         } else if let Some(report) = self.pending_reports.iter_mut().find(|report| is_meant(report))
         {
             self.heads.remove(&node);
+            self.former_heads.insert(node);
             report.attempt = Attempt::Refused;
         }
     }
@@ -207,7 +216,7 @@ impl Detours {
     pub fn next_deadline(&self) -> Instant {
         let reports = self.pending_reports.iter();
         let times = reports.filter_map(|report| self.compute_substitution_time(report));
-        let fallback_deadline = self.fallback_reports.first().map(|&(deadline, _)| deadline);
+        let fallback_deadline = self.fallback_reports.iter().map(|&(deadline, _)| deadline);
         times.chain(fallback_deadline).min().unwrap_or(Instant::NEVER)
     }
 
@@ -279,10 +288,14 @@ impl Detours {
     }
 
     /// The first radar whose report needs a fallback head becomes it. Its report has just arrived,
-    /// and earlier than those of radars with worse routes.
+    /// and earlier than those of radars with worse routes. A former head ranks last, because a
+    /// radar resigns when its reception is impaired.
     fn assign_fallback_head(&mut self, now: Instant, report: PendingReport) -> Detour {
         let candidates = self.fallback_head.map(|(head, _)| head).into_iter();
-        let choice = (candidates.chain([report.id.sender]))
+        let senders = self.seen_reports.iter().rev().map(|id| id.sender);
+        let senders = [report.id.sender].into_iter().chain(senders);
+        let choice = (candidates.chain(senders.filter(|id| !self.former_heads.contains(id))))
+            .chain([report.id.sender])
             .filter(|head| !self.failed_heads.contains(head))
             .find_map(|head| Some((head, self.contacts.get(&head)?.entry)));
         let Some((head, entry)) = choice else { return Detour::Local(report.bytes) };
@@ -296,15 +309,16 @@ impl Detours {
     /// Returns until when `report` waits for a sign of its head, if it may go to a substitute.
     fn compute_substitution_time(&self, report: &PendingReport) -> Option<Instant> {
         if report.is_overdue {
-            return Some(report.send_time? + RECEIPT_TIMEOUT);
+            let send_time = report.send_time.filter(|_| !self.is_only_working_head(report.head));
+            return Some(send_time? + RECEIPT_TIMEOUT);
         }
         let is_heard = self.contacts.contains_key(&report.head);
         let delay = match (self.failed_heads.contains(&report.head), is_heard) {
             (false, true) => return None,
-            (false, false) if self.allowance.is_network_large() => Duration::ZERO,
+            (_, false) if self.allowance.is_network_large() => Duration::ZERO,
             (false, false) => RECEIPT_TIMEOUT,
-            (true, true) => PROBE_TIMEOUT,
-            (true, false) => Duration::ZERO,
+            // A head whose outage has just ended is first heard with its report of this cycle.
+            (true, _) => PROBE_TIMEOUT,
         };
         (report.attempt == Attempt::None).then(|| report.arrival_time + delay)
     }
@@ -330,6 +344,13 @@ impl Detours {
         })
     }
 
+    /// The fallback head is no second head, because it has no range.
+    fn is_only_working_head(&self, head: NodeId) -> bool {
+        let fallback_head = self.fallback_head.map(|(head, _)| head);
+        let head_count = self.heads.keys().filter(|&&other| Some(other) != fallback_head).count();
+        head_count <= 1 && self.working_heads.contains_key(&head)
+    }
+
     fn is_recent(&self, cycle: Cycle) -> bool {
         cycle.0.abs_diff(self.cycle.0) <= 1
     }
@@ -341,10 +362,11 @@ impl Detours {
         self.fallback_head.take_if(|(_, cycle)| *cycle != last_cycle);
         self.seen_reports.retain(|id| id.cycle == last_cycle || id.cycle == self.cycle);
         self.failed_heads.retain(|head| !self.contacts.contains_key(head));
+        self.former_heads.clear();
         self.working_heads.retain(|_, cycle| *cycle == last_cycle);
         let reports = self.pending_reports.iter();
         for report in reports.filter(|report| now - report.arrival_time > RECEIPT_TIMEOUT) {
-            if self.heads.len() > 1 || !self.working_heads.contains_key(&report.head) {
+            if !self.is_only_working_head(report.head) {
                 self.failed_heads.insert(report.head);
             }
             self.failure_cycle = self.cycle;

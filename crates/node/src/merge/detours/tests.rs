@@ -67,6 +67,56 @@ fn a_partition_root_does_not_wait_for_a_head_that_has_not_joined_it() {
 }
 
 #[test]
+fn a_fallback_head_that_confirms_reports_one_after_another_does_not_time_out() {
+    let mut driver = Driver { detours: Detours::new_on_replica(2e6) };
+    let ids = [0, 1].map(|sequence| MessageId { sequence, ..create_id(Cycle(5)) });
+    driver.receive(5010, RADAR, |detours, now, _| {
+        ids.into_iter().for_each(|id| detours.add_report(now, id, RADAR, Attempt::None, &[]));
+    });
+    driver.receive(5110, RADAR, |detours, _, _| detours.handle_receipt(ids[0], RADAR, true));
+    assert_eq!(driver.receive(5250, RADAR, |_, _, _| {}), []);
+    assert_eq!(driver.receive(5260, RADAR, |_, _, _| {}), [None]);
+}
+
+#[test]
+fn the_only_head_keeps_its_reports_after_an_outage_of_one_cycle() {
+    let mut driver = create_driver(&HEADS[..1]);
+    driver.receive_report(5060, Attempt::Unconfirmed);
+    assert_eq!(driver.receive_report(6005, Attempt::None), []);
+    assert_eq!(driver.receive_summary(6030, HEADS[0]), [Some(HEADS[0])]);
+    let heads = driver.receive(6050, HEADS[0], |detours, _, _| {
+        detours.handle_receipt(create_id(Cycle(5)), HEADS[0], true);
+    });
+    assert_eq!(heads, [Some(HEADS[0])]);
+}
+
+#[test]
+fn overdue_tracks_make_no_second_head_beside_the_only_working_one() {
+    let mut driver = Driver { detours: Detours::new_on_replica(2e6) };
+    driver.detours.set_totals(NetworkTotals { radar_count: 12, track_count: 900, head_count: 1 });
+    driver.receive(4500, HEADS[0], |detours, _, _| detours.record_summary(HEADS[0], 850));
+    let heads = driver.receive(5010, RADAR, |detours, now, cycle| {
+        detours.add_report(now, create_id(cycle), RADAR, Attempt::Unconfirmed, &[]);
+    });
+    assert_eq!(heads, [Some(HEADS[0])]);
+    assert_eq!(driver.receive(5300, RADAR, |_, _, _| {}), []);
+}
+
+#[test]
+fn a_head_that_has_resigned_is_not_the_fallback_head() {
+    let mut driver = Driver { detours: Detours::new_on_replica(2e6) };
+    driver.receive_summary(4500, HEADS[0]);
+    driver.receive_report(5005, Attempt::None);
+    let id = MessageId { sender: HEADS[0], ..create_id(Cycle(5)) };
+    driver.receive(5010, HEADS[0], |detours, now, _| {
+        detours.add_report(now, id, HEADS[0], Attempt::None, &[]);
+    });
+    let heads =
+        driver.receive(5030, HEADS[0], |detours, _, _| detours.handle_receipt(id, HEADS[0], false));
+    assert_eq!(heads, [Some(RADAR)]);
+}
+
+#[test]
 fn a_report_is_repeated_to_its_own_head_until_confirmed_and_a_copy_is_ignored() {
     let mut driver = create_driver(&HEADS);
     assert_eq!(driver.receive_report(5010, Attempt::Unconfirmed), [Some(HEADS[0])]);
