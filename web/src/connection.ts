@@ -73,7 +73,13 @@ async function pollSettings() {
     state.settings.value = { ...settings, replica_urls: replica_urls ?? [] };
   });
   if (settings.has_coastline && !state.coastline.value && !state.coastlineError.value) {
-    const file = await fetchFrom<GeoJSON>(urls, "/v1/coastline", COASTLINE_TIMEOUT_MS);
+    const file = await fetchFrom<GeoJSON>(urls, "/v1/coastline", COASTLINE_TIMEOUT_MS).catch(
+      (error: unknown) => {
+        if ((error as AggregateError).errors[0] instanceof SyntaxError)
+          state.coastlineError.value = "it is not valid JSON";
+        throw error;
+      },
+    );
     try {
       state.coastline.value = readCoastline(file);
     } catch (error) {

@@ -294,6 +294,8 @@ for (const isClosed of [true, false])
       page.evaluate(() => void open(location.href, "_blank", "noopener")),
     ]);
     if (isClosed) await page.goto("about:blank");
+    // A page that is opened under a host alias is no secure context.
+    await secondTab.evaluate(() => Reflect.deleteProperty(Navigator.prototype, "locks"));
     await pressButton(secondTab, "Edit mark");
     await secondTab.getByLabel("Note").fill("unarmed");
     await pressButton(secondTab, "Save");

@@ -159,16 +159,17 @@ async function sendChange(method: string, path: string, body?: object): Promise<
   const failure = await cancelUnconfirmedChanges(keyPrefix);
   if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
-  // A request outlives its tab, so its nonce is stored until its outcome is known. The lock tells
-  // every tab that one still awaits the answer.
-  const key = keyPrefix + String(nonce);
-  const answer = await navigator.locks.request(key, () => {
-    if (path !== ACKNOWLEDGEMENT_PATH) localStorage.setItem(key, "");
-    return sendRequest(nonce, method, path, body);
-  });
-  if (answer.status >= 500 && answer.status !== 503)
+  // A request outlives its tab. Any tab may cancel it, once this one no longer awaits the answer.
+  const storeNonce = () => {
+    if (path !== ACKNOWLEDGEMENT_PATH) localStorage.setItem(keyPrefix + String(nonce), "");
+  };
+  addEventListener("pagehide", storeNonce);
+  const answer = await sendRequest(nonce, method, path, body);
+  removeEventListener("pagehide", storeNonce);
+  if (answer.status >= 500 && answer.status !== 503) {
+    storeNonce();
     return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
-  localStorage.removeItem(key);
+  }
   if (answer.status === 200) return {};
   return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
 }
@@ -178,10 +179,8 @@ async function sendChange(method: string, path: string, body?: object): Promise<
  * outcome, so afterwards that change has taken effect or never will. Returns the failure, if any.
  */
 async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult | undefined> {
-  const keys = Object.keys(localStorage).filter((key) => key.startsWith(keyPrefix));
-  const { held: pendingLocks = [] } = await navigator.locks.query();
-  for (const key of keys) {
-    if (pendingLocks.some(({ name }) => name === key)) continue;
+  for (const key of Object.keys(localStorage)) {
+    if (!key.startsWith(keyPrefix)) continue;
     const nonce = BigInt(key.slice(keyPrefix.length));
     const answer = await sendRequest(nonce, "POST", ACKNOWLEDGEMENT_PATH, { alarms: [] });
     if (!FINAL_STATUSES.includes(answer.status))
