@@ -6,6 +6,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    sync::{Arc, atomic::AtomicBool},
     thread,
     time::Duration,
 };
@@ -16,6 +17,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::Value;
+use signal_hook::{consts::SIGINT, flag};
 use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_types::Cycle;
 
@@ -71,6 +73,8 @@ fn a_404_of_a_server_that_is_no_node_is_no_gap() {
 }
 
 fn interrupt_export(signal: Signal) {
+    // A background job ignores SIGINT, and its children inherit that. They inherit no handler.
+    flag::register_conditional_default(SIGINT, Arc::new(AtomicBool::new(true))).unwrap();
     let (directory, server) =
         (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let arguments = format!("export http://{} --out rows.csv", server.local_addr().unwrap());
