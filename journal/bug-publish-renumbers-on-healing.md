@@ -6,7 +6,8 @@
 
 **Cause.** Numbers were kept by track ID, which changes with the scope for such a track.
 
-**Fix.** On a change of scope, a fresh track's number is reserved for 10 s for a new ID with one of its sources.
+**Fix.** On a change of scope, a fresh track's number is reserved for 10 s for a new ID with one of its sources, or its
+transponder. The independent test showed that sources alone miss a track that only AIS holds.
 
 **What failed.** `replaces` was the first idea, but `publish` may skip the one picture that has it, and a change of
 partition has none. Matching only in the first picture failed on real processes, where the track came a cycle later.

@@ -90,6 +90,27 @@ fn a_track_keeps_its_number_under_the_id_of_another_scope() {
 }
 
 #[test]
+fn a_track_without_sources_keeps_its_number_by_its_transponder() {
+    let mut encoder = create_encoder();
+    let mut describe = |scope, id| {
+        let mut picture = build_picture(scope, [id]);
+        let transponder = Some(Transponder {
+            id: TransponderId::Mmsi(2_570_001),
+            status: TransponderStatus::Unverified,
+            is_duplicate: false,
+            offset_m: 0,
+            has_radar_squawk: false,
+        });
+        picture.tracks[0].sources = [].into();
+        picture.tracks[0].identity =
+            Some(Identity { transponder, description: Description::default() }.into());
+        describe_batch(&mut encoder, &picture)
+    };
+    describe(PARTIAL, 900);
+    assert_eq!(describe(Scope::Global, 10), ["2/1-", "1/1+"]);
+}
+
+#[test]
 fn numbers_are_stable_and_the_longest_free_one_is_reused_first() {
     let mut encoder = create_encoder();
     let mut describe =

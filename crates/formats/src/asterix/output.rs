@@ -6,7 +6,8 @@ use std::{
 };
 
 use trackmesh_types::{
-    Covariance, Domain, Picture, SECONDS_PER_DAY, Scope, Source, Track, TrackId, UnixTime,
+    Covariance, Domain, Identity, Picture, SECONDS_PER_DAY, Scope, Source, Track, TrackId,
+    TransponderId, UnixTime,
 };
 
 use super::{
@@ -34,15 +35,21 @@ struct Reservations {
     start_time: UnixTime,
     numbers: BTreeSet<u16>,
     numbers_by_source: BTreeMap<Source, u16>,
+    numbers_by_transponder: BTreeMap<TransponderId, u16>,
 }
 
 impl Reservations {
     fn take_number(&mut self, track: &Track) -> Option<u16> {
-        track
-            .sources
-            .iter()
-            .find_map(|source| self.numbers.take(self.numbers_by_source.get(source)?))
+        let by_source =
+            track.sources.iter().filter_map(|source| self.numbers_by_source.get(source));
+        let by_transponder = get_transponder_id(track.identity.as_deref())
+            .and_then(|id| self.numbers_by_transponder.get(&id));
+        by_source.chain(by_transponder).find_map(|number| self.numbers.take(number))
     }
+}
+
+fn get_transponder_id(identity: Option<&Identity>) -> Option<TransponderId> {
+    identity?.transponder.as_ref().map(|transponder| transponder.id)
 }
 
 /// Encodes successive pictures. A track keeps its 16-bit number for as long as they hold it.
@@ -105,6 +112,9 @@ impl PictureEncoder {
                 self.reservations.numbers.insert(record.number);
                 let entries = sources.iter().map(|&source| (source, record.number));
                 self.reservations.numbers_by_source.extend(entries);
+                let entry =
+                    get_transponder_id(record.identity.as_deref()).map(|id| (id, record.number));
+                self.reservations.numbers_by_transponder.extend(entry);
             } else if !is_present {
                 released_numbers.push(record.number);
             }
