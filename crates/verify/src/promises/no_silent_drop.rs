@@ -152,7 +152,15 @@ fn find_age_objection(
         if u64::from(track.age_cycles) == coasting_age {
             return None;
         }
-        if u64::from(track.age_cycles) > coasting_age && previous_track.sources == track.sources {
+        // A fix is fresh for longer than radar data, so a newer radar observation can be more stale.
+        let fix_age_s = previous_track.observation_age_s + elapsed_cycles as u32;
+        let replaces_older_fix = has_transponder_data(matched, previous_track)
+            && (track.age_cycles..=fix_age_s)
+                .contains(&matched.picture.find_observation_age_s(track));
+        if u64::from(track.age_cycles) > coasting_age
+            && previous_track.sources == track.sources
+            && !replaces_older_fix
+        {
             return Some("it was already shown with newer data");
         }
     }

@@ -23,9 +23,16 @@ pub struct KnownEnds {
     /// By node index.
     radars: Vec<RadarReports>,
     next_step: Step,
+    /// The root merge of the pictures answers for no earlier end.
+    first_step: Step,
 }
 
 impl KnownEnds {
+    /// Returns the state for the same root merge after a change of its partition.
+    pub fn restart(&self) -> Self {
+        Self { next_step: self.first_step, first_step: self.first_step, ..Self::default() }
+    }
+
     /// Advances to the step of `scene`. Call it before `add_picture`.
     pub fn add_scene(&mut self, scene: &Scene) {
         let Scene { history, connectivity, vantage, .. } = *scene;
@@ -59,9 +66,9 @@ impl KnownEnds {
     pub fn change_scope(&mut self, scene: &Scene) {
         let Vantage::Partition(server) = scene.vantage else { return };
         let is_change = |&step: &Step| !scene.connectivity.is_partition_unchanged(server, step);
-        let first_step = (0..=scene.step).rev().find(is_change).unwrap_or(0);
+        self.first_step = (0..=scene.step).rev().find(is_change).unwrap_or(0);
         for radar in &mut self.radars {
-            radar.established_steps.retain(|&step| step >= first_step);
+            radar.established_steps.retain(|&step| step >= self.first_step);
         }
     }
 

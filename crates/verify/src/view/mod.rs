@@ -68,7 +68,7 @@ pub struct Matcher {
 impl Matcher {
     /// Returns the matcher for the same node after a change of its partition.
     pub fn restart(&self) -> Self {
-        Self { scope: self.scope, ..Self::default() }
+        Self { scope: self.scope, known_ends: self.known_ends.restart(), ..Self::default() }
     }
 
     /// Returns `radars` of `picture`, or of the last picture if this cycle has none.

@@ -86,6 +86,31 @@ fn only_another_root_merge_of_a_changed_partition_may_lack_an_earlier_end() {
 }
 
 #[test]
+fn a_second_change_of_a_partition_does_not_make_its_root_merge_owe_an_earlier_end() {
+    for changes_scope in [true, false] {
+        let mut run = make_partitioned_run();
+        let (end_index, mut track) = find_ended_track(&run);
+        run.partial_pictures[end_index].ended.retain(|ended| ended.id != track.id);
+        for (index, picture) in run.partial_pictures.iter_mut().enumerate().skip(end_index) {
+            track.age_cycles += 1;
+            track.observation_age_s += 1;
+            picture.tracks.push(track.clone());
+            picture.tracks.sort_by_key(|track| track.id);
+            if changes_scope && index >= 18 {
+                picture.scope = Scope::Partial { root: NodeId(20), since: to_cycle(38) };
+            }
+        }
+        let radars: Vec<_> = track.sources.iter().map(|source| source.radar).collect();
+        run.add_fault(FaultAction::Partition { one_way: false }, &radars, 37..50);
+        let other = (21..30).map(NodeId).find(|radar| !radars.contains(radar)).unwrap();
+        run.add_fault(FaultAction::Partition { one_way: false }, &[other], 41..50);
+        let kinds = run.verify().promises.partial_label.kinds;
+        let has_ghost = kinds.get(&Ghost).is_some_and(|kind| kind.by_step.contains_key(&48));
+        assert_eq!(has_ghost, !changes_scope);
+    }
+}
+
+#[test]
 fn a_meeting_of_partitions_restarts_the_five_cycles_at_the_first_usable_link_only() {
     let mut run = make_partitioned_run();
     let visitor = [NodeId(29)];

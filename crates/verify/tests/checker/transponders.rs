@@ -92,6 +92,20 @@ fn the_age_of_a_track_cannot_jump_after_a_self_reported_picture() {
 }
 
 #[test]
+fn the_age_of_a_track_can_jump_only_to_radar_data_that_is_no_older_than_its_fix() {
+    for (fix_age_s, is_violation) in [(3, true), (4, false)] {
+        let (mut run, [id, _]) = create_run();
+        run.edit_track(id, 30..31, |track| {
+            set_status(track, TransponderStatus::Unverified);
+            track.observation_age_s = fix_age_s;
+        });
+        run.edit_track(id, 31..32, |track| (track.age_cycles, track.observation_age_s) = (5, 5));
+        let kinds = run.verify().promises.no_silent_drop.kinds;
+        assert_eq!(kinds.contains_key(&WrongAge), is_violation);
+    }
+}
+
+#[test]
 fn a_silent_transponder_excuses_no_observation_age_below_that_of_the_sources() {
     let (mut run, [id, _]) = create_run();
     let sources = run.pictures[20].find_track(id).unwrap().sources.clone();
