@@ -121,6 +121,30 @@ fn partial_pictures_are_taken_only_after_two_seconds_without_a_global_one() {
 }
 
 #[test]
+fn a_deposed_leader_does_not_hide_the_first_picture_of_its_successor() {
+    let mut failover = Failover::new(Instant(0), 2);
+    let announce = |cycle, scope| Some(Announcement { cycle: Cycle(cycle), scope, age_ms: 0 });
+    (0..2).for_each(|i| failover.handle_heartbeat(Instant(60_000), i, announce(0, Scope::Global)));
+    assert!(failover.accept_picture(Instant(60_000), Cycle(0), Scope::Global));
+    let now = Instant(2_450_000);
+    failover.handle_heartbeat(now, 0, announce(2, PARTIAL));
+    failover.handle_heartbeat(now, 1, announce(0, Scope::Global));
+    assert!(!failover.accept_picture(now, Cycle(2), PARTIAL));
+    assert!(failover.accept_picture(Instant(2_500_000), Cycle(2), Scope::Global));
+}
+
+#[test]
+fn an_idle_replica_delays_the_partial_pictures_of_another_by_three_seconds_at_most() {
+    let deliveries = run_script(|index, time_ms| match (index, time_ms) {
+        (_, ..5000) => Behaviour::Healthy,
+        (0, _) => Behaviour::Partial(0),
+        _ => Behaviour::Idle,
+    });
+    let first = deliveries.iter().find(|delivery| delivery.scope == PARTIAL).unwrap();
+    assert!(first.cycle * 1000 + first.age_ms <= 7000 + PICTURE_MS, "{first:?}");
+}
+
+#[test]
 fn a_replica_that_stays_cut_off_does_not_hide_the_return_of_the_majority() {
     let deliveries = run_script(|index, time_ms| match (index, time_ms) {
         (_, ..5000) | (1.., 10_000..) => Behaviour::Healthy,
