@@ -34,8 +34,7 @@ impl ScopeHistory {
         self.served_scopes.truncate(MAX_SKIPPED_CYCLES as usize);
         self.delivered_cycles
             .retain(|_, cycle| picture.cycle.cycles_since(*cycle) <= MAX_SKIPPED_CYCLES);
-        let mut radars = picture.radars.iter().chain(&picture.roster.retired);
-        if picture.scope == Scope::Global && radars.any(|radar| radar.age_cycles > 0) {
+        if picture.scope == Scope::Global && picture.has_silent_radar() {
             self.last_silent_cycle = Some(picture.cycle);
         }
     }
@@ -60,6 +59,7 @@ impl ScopeHistory {
         changes: &Changes,
     ) -> bool {
         let may_have_partition = scope != Scope::Global
+            || changes.has_silent_radar
             || self.last_silent_cycle.is_some_and(|cycle| cycle + REJOIN_CYCLE_COUNT >= after)
             || changes.origins.iter().any(|(_, origin)| matches!(origin, TrackOrigin::Replaces(_)));
         may_have_partition && self.delivered_cycles.get(&client) < Some(&after)

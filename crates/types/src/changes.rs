@@ -20,13 +20,16 @@ pub struct Changes {
     pub ended: Vec<EndedTrack>,
     /// Sorted by ID.
     pub origins: Vec<(TrackId, TrackOrigin)>,
+    /// Set by [`ChangeLog::collect_changes`] if one of the pictures has a silent radar. No client gets it.
+    #[serde(skip)]
+    pub has_silent_radar: bool,
 }
 
 impl Changes {
     /// Returns the changes from the previous picture of the same scope to `picture`.
     pub fn from_picture(picture: &Picture) -> Self {
         let origins = picture.tracks.iter().filter_map(|track| Some((track.id, track.origin?)));
-        Self { reset: false, ended: picture.ended.clone(), origins: origins.collect() }
+        Self { ended: picture.ended.clone(), origins: origins.collect(), ..Self::default() }
     }
 
     pub fn from_reset(picture: &Picture) -> Self {
@@ -63,13 +66,16 @@ pub struct ChangeLogEntry {
     pub cycle: Cycle,
     pub previous_cycle: Option<Cycle>,
     pub changes: Changes,
+    pub has_silent_radar: bool,
 }
 
 impl ChangeLog {
     pub fn record_picture(&mut self, picture: &Picture) {
         let Picture { cycle, scope, previous_cycle, .. } = *picture;
         let changes = Changes::from_picture(picture);
-        self.insert_entry(scope, Arc::new(ChangeLogEntry { cycle, previous_cycle, changes }));
+        let has_silent_radar = picture.has_silent_radar();
+        let entry = ChangeLogEntry { cycle, previous_cycle, changes, has_silent_radar };
+        self.insert_entry(scope, Arc::new(entry));
     }
 
     pub fn insert_entry(&mut self, scope: Scope, entry: Arc<ChangeLogEntry>) {
@@ -114,6 +120,7 @@ impl ChangeLog {
             let mut changes = Changes::default();
             for entry in self.iterate_entries(after, picture) {
                 changes.reset = entry.previous_cycle != Some(after);
+                changes.has_silent_radar |= entry.has_silent_radar;
                 changes.ended.extend_from_slice(&entry.changes.ended);
                 changes.origins.extend_from_slice(&entry.changes.origins);
             }
@@ -152,6 +159,7 @@ impl Publication {
                 cycle: convert(entry.cycle),
                 previous_cycle: entry.previous_cycle.map(convert),
                 changes: entry.changes.clone(),
+                has_silent_radar: entry.has_silent_radar,
             };
             self.change_log.insert_entry(picture.scope, Arc::new(entry));
         }

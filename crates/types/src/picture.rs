@@ -89,6 +89,11 @@ impl Picture {
         record.map_or(track.observation_age_s, |last| self.cycle.cycles_since(last.cycle) as u32)
     }
 
+    /// Returns whether a radar, also one that is off duty or retired, may be serving a partition.
+    pub fn has_silent_radar(&self) -> bool {
+        self.radars.iter().chain(&self.roster.retired).any(|radar| radar.age_cycles > 0)
+    }
+
     /// Returns whether a barometric altitude may have entered that of `track`.
     pub fn is_altitude_barometric(&self, track: &Track) -> bool {
         track.is_self_reported()

@@ -144,6 +144,43 @@ fn a_client_from_another_node_gets_a_reset_and_every_end_if_its_scope_may_differ
 }
 
 #[test]
+fn a_node_that_missed_the_pictures_since_after_learns_of_a_silent_radar_from_their_changes() {
+    let mut pictures = generate_pictures(8, 50);
+    Arc::make_mut(&mut pictures[2]).radars[0].age_cycles = 5;
+    let radar = TestNode::start_radar();
+    pictures.iter().for_each(|picture| drop(radar.record_picture(picture)));
+    for node in [radar, TestNode::start_root(&pictures)] {
+        node.publish_pictures(&pictures[7..]);
+        let (_, body) = node.fetch_json("/v1/picture?after=101");
+        assert_eq!(body["reset"], true);
+        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[2..]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "no reset")]
+fn the_last_picture_of_a_partition_gives_a_reset_at_a_node_that_missed_the_partition() {
+    let mut pictures = generate_pictures(8, 50);
+    Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
+    let node = TestNode::start_root(&pictures);
+    node.publish_pictures(&pictures[7..]);
+    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
+}
+
+#[test]
+#[should_panic(expected = "no reset")]
+fn a_client_from_a_partition_gets_a_reset_although_another_shares_its_address() {
+    let mut pictures = generate_pictures(3, 50);
+    Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
+    let node = TestNode::start_root(&[]);
+    node.publish_pictures(&pictures[..2]);
+    assert_eq!(node.fetch_json("/v1/picture?after=100&scope=global").1["cycle"], 101);
+    node.publish_picture(&pictures[2]);
+    // The second client has cycle 101 from the silent radar.
+    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
+}
+
+#[test]
 fn a_restarted_replica_reads_the_changes_that_a_radar_needs_from_its_archive() {
     let pictures = generate_pictures(6, 50);
     let node = TestNode::start_root(&pictures);
