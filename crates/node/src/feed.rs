@@ -42,7 +42,8 @@ struct HeldList {
     list: TrackList,
     arrival: Instant,
     arrival_age_s: f64,
-    is_reported: bool,
+    /// The network time can step back and forth, and so return to one of these.
+    reported_cycles: Vec<Cycle>,
 }
 
 impl HeldList {
@@ -132,9 +133,15 @@ impl Feed {
         {
             self.ended_numbers.extend(list_reused_numbers(&held.list, &list, interval_s));
         }
-        let held =
-            HeldList { list, arrival: now.monotonic, arrival_age_s: age_s, is_reported: false };
-        if let Some(superseded) = self.held.replace(held).filter(|held| !held.is_reported) {
+        let held = HeldList {
+            list,
+            arrival: now.monotonic,
+            arrival_age_s: age_s,
+            reported_cycles: Vec::new(),
+        };
+        if let Some(superseded) =
+            self.held.replace(held).filter(|held| held.reported_cycles.is_empty())
+        {
             let numbers: FxHashSet<_> = superseded.list.tracks.iter().map(|t| t.number).collect();
             self.ended_numbers
                 .extend(self.reported_numbers.iter().filter(|n| !numbers.contains(n)));
@@ -165,9 +172,10 @@ impl Feed {
         let is_reported = self.reported_cycle.is_some_and(|reported| {
             let phase_s = network_time.seconds_since(cycle.start_time());
             let has_reported_list =
-                held.is_reported && held.compute_age_s(now) <= phase_s + MAX_LEAD_S;
+                !held.reported_cycles.is_empty() && held.compute_age_s(now) <= phase_s + MAX_LEAD_S;
             reported == cycle || (has_reported_list && cycle > reported + 1)
         });
+        let is_reported = is_reported || held.reported_cycles.contains(&cycle);
         let cycle = if is_reported { cycle + 1 } else { cycle };
         let wait = if self.is_steadily_late() { Duration::ZERO } else { LIST_TIMEOUT };
         let remaining_us = cycle.start_time().0 + wait.as_micros() as i64 - network_time.0;
@@ -187,7 +195,7 @@ impl Feed {
         let cycle = get_current_cycle(network_time);
         let is_steadily_late = self.is_steadily_late();
         let held = self.held.as_mut().filter(|_| self.reported_cycle != Some(cycle))?;
-        held.is_reported = true;
+        held.reported_cycles.push(cycle);
         let mut list = held.list.clone();
         if !self.ended_numbers.is_empty() {
             list.tracks.retain(|track| !self.ended_numbers.contains(&track.number));
@@ -416,6 +424,14 @@ mod tests {
         driver.feed.record_standstills(now, now.wall, Duration::from_secs(3));
         let report = driver.feed.handle_timeout(now, now.wall).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 3.0);
+    }
+
+    #[test]
+    fn a_network_time_that_steps_back_and_forth_repeats_no_report() {
+        let mut driver = Driver::default();
+        driver.send_list(4000, 4000, &[1]);
+        driver.feed.handle_timeout(to_now(4100), to_now(2100).wall);
+        assert!(driver.feed.handle_timeout(to_now(4600), to_now(4600).wall).is_none());
     }
 
     #[test]

@@ -402,7 +402,6 @@ fn a_replica_serves_its_own_time_in_a_partition_of_radars_whose_clocks_are_behin
 }
 
 #[test]
-#[should_panic(expected = "loads_unaccounted")]
 fn suspended_radars_repeat_no_reports() {
     let faults = format_fault("suspend", "select = 'radar'\ncount = 3", 22.7, 2.6);
     for seed in 0..120 {
