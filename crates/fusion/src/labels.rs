@@ -20,7 +20,7 @@ const MAX_UNBOUND_CYCLES: u64 = 2;
 /// A new root merge has data of nearly every track after this many cycles.
 const JOINING_CYCLES: u64 = 3;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
-const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
+pub(crate) const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 /// An ended track can resume for this long, and a request carries at most this many of them.
 const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
@@ -90,7 +90,7 @@ pub struct LabelTable {
     entries: FxHashMap<TrackNumber, Entry>,
     ends: Vec<End>,
     /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
-    /// Here `confirmed` is the version of the first reply from the global scope.
+    /// Here `confirmed` is the cycle of the first reply from the global scope.
     past_ends: VecDeque<End>,
     last_states: Vec<(Cycle, Track)>,
     list_cycle: Cycle,
@@ -450,9 +450,10 @@ impl LabelTable {
         });
         self.past_ends.extend(saved_ends.map(|end| End { confirmed: None, ..end }));
         if update.scope == Scope::Global {
+            // After an outage of the root, the first reply has the version of a picture before it.
+            let cycle = update.version.max(self.list_cycle);
             self.past_ends.retain_mut(|end| {
-                *end.confirmed.get_or_insert(update.version) + SAVED_PICTURE_LAG_CYCLES
-                    > update.version
+                *end.confirmed.get_or_insert(cycle) + SAVED_PICTURE_LAG_CYCLES > update.version
             });
         } else {
             // Another root merge can know a track that began in this partition only from a recent picture.

@@ -151,6 +151,9 @@ struct Move {
     inputs: SmallVec<[Input; 1]>,
     cycle: Cycle,
     altitude: Option<MeasuredAltitude>,
+    /// `inputs` may hold data of other sources.
+    has_unlisted_data: bool,
+    adopted_cycle: Cycle,
 }
 
 fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
@@ -175,13 +178,17 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     };
     let mut inputs: SmallVec<[Input; 1]> = track.inputs.iter().copied().filter(is_own).collect();
     track.inputs.retain(|input| !is_own(input));
+    let has_unlisted_data = inputs.is_empty()
+        || (track.has_unlisted_data && inputs.iter().any(|input| input.source.is_none()));
+    let adopted_cycle = track.adopted_cycle;
     if inputs.is_empty() {
         // A restored track has no inputs.
         inputs.extend(track.data.map(|data| Input { source: None, measurement: data.fused }));
     }
     track.remove_sources(&origin.sources);
     store.mark_changed(origin.track);
-    Move { destination, sources: origin.sources.clone(), inputs, cycle, altitude }
+    let sources = origin.sources.clone();
+    Move { destination, sources, inputs, cycle, altitude, has_unlisted_data, adopted_cycle }
 }
 
 fn attach_element(store: &mut Store, change: &Move) {
@@ -198,6 +205,10 @@ fn attach_element(store: &mut Store, change: &Move) {
         .inputs
         .iter()
         .for_each(|&input| store.add_input(change.destination, change.cycle, input));
+    let track = &mut store.tracks[change.destination];
+    track.adopted_cycle = track.adopted_cycle.max(change.adopted_cycle);
+    track.has_unlisted_data |=
+        change.has_unlisted_data && track.data.is_some_and(|data| data.cycle == change.cycle);
 }
 
 /// Confirms the source of `row` or keeps its evidence, and reopens the sources that block it.

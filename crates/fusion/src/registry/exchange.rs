@@ -7,6 +7,7 @@ use super::{
     restore::restore_last_state,
     store::Store,
 };
+use crate::labels::SAVED_PICTURE_LAG_CYCLES;
 use crate::sync::{
     LabelCursor, LabelUpdate, PageReceipt, REVOKED_LABEL, SyncRequest, UploadedLabel,
     compute_label_digest,
@@ -33,6 +34,8 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         store.cover_position(position);
         store.atlas.project(position.to_ecef())
     });
+    let is_base_outdated =
+        request.cursor.is_some_and(|c| c.changed > store.base_cycle + SAVED_PICTURE_LAG_CYCLES);
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
@@ -40,6 +43,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     {
         return None;
     }
+    let earlier_bound = state.get_observation_bound();
     if request.has_next_page {
         state.last_page = page;
     } else {
@@ -48,9 +52,12 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         }
         (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
         state.has_all_labels |= is_full_upload(request);
+        state.uncounted_numbers.retain(|number| state.bindings[number].first_cycle > request.cycle);
     }
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
+    // The digest would show the missing labels only after a cycle without a changed binding.
+    state.has_all_labels &= !(state.is_inherited && is_base_outdated);
     state.is_inherited = false;
     state.unobserved.clone_from(&request.unobserved);
     if let Some(sensor) = request.sensor {
@@ -67,7 +74,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         let source = Source { radar, boot: request.boot, number };
         // A source from `end_cycle` on is a new one with the same number.
         if store.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle) {
-            store.end_source(source, end_cycle, request.cycle);
+            store.end_synced_source(source, end_cycle, request.cycle, earlier_bound);
         }
     }
     for &UploadedLabel { number, label, held_cycles } in request.upload.iter().flatten() {
@@ -123,6 +130,7 @@ fn adopt_label(
     }
     store.end_source(source, request.cycle, request.cycle);
     store.bind_sources(track, &[(source, first_cycle)]);
+    store.tracks[track].adopted_cycle = request.cycle;
     if let Some(old_track) = old_track.filter(|&old| store.tracks[old].has_ended) {
         match store.tracks[old_track].is_published {
             true => store.tracks.merge_track(old_track, track, request.cycle),

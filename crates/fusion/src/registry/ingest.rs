@@ -118,7 +118,6 @@ fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> 
             let source = Source { radar, boot: state.boot, number };
             let track = store.find_binding(source).filter(|b| b.first_cycle < cycle)?.track;
             store.end_reported_source(source, cycle, cycle);
-            store.radars.get_mut(&radar)?.discount_ended_source(cycle);
             let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
             (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
         }

@@ -336,7 +336,9 @@ fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source])
         let observed_cycle = end.map_or(oldest_cycle, |ended| ended.observed_cycle);
         Some(store.open_cycle.cycles_since(observed_cycle) as u32)
     });
-    ages_s.min()
+    // A picture does not save the bounds of the radars and of the ended sources.
+    let saved_age_s = track.saved_observed_cycle.map(|c| store.open_cycle.cycles_since(c) as u32);
+    ages_s.min().max(saved_age_s)
 }
 
 /// Returns the newest measured altitude, for as long as a source of `track` can still hold it.

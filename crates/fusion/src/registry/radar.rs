@@ -1,6 +1,6 @@
 //! What the root merge knows of one radar: its sources with their bindings, and its sensor.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
     Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
     UnobservedTracks,
@@ -57,6 +57,13 @@ impl Binding {
     }
 }
 
+/// No source in the list of a request of `cycle` had an observation age over `max_age_s`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ObservationBound {
+    pub cycle: Cycle,
+    pub max_age_s: u64,
+}
+
 /// A source whose binding is not confirmed.
 #[derive(Debug, Default)]
 pub struct Tentative {
@@ -72,6 +79,8 @@ pub struct RadarState {
     pub boot: Boot,
     pub bindings: FxHashMap<TrackNumber, Binding>,
     pub tentative: FxHashMap<TrackNumber, Tentative>,
+    /// The bound sources that began after `sync_cycle`, so that the stated track count lacks them.
+    pub uncounted_numbers: FxHashSet<TrackNumber>,
     /// The newest cycle of a request or a report of this boot.
     pub heard_cycle: Cycle,
     /// The cycle and the sequence number of the newest request. Every end up to it is known.
@@ -171,12 +180,18 @@ impl RadarState {
         }
     }
 
-    /// Takes a bound source that a report has ended in `end_cycle` out of the stated track count,
+    /// Takes a bound source that a report ends in `end_cycle` out of the stated track count,
     /// where it would count as unbound until the next request.
-    pub fn discount_ended_source(&mut self, end_cycle: Cycle) {
-        if let Some(sensor) = self.sensor.as_mut().filter(|_| self.sync_cycle < end_cycle) {
+    pub fn discount_ended_source(&mut self, number: TrackNumber, end_cycle: Cycle) {
+        let is_counted = self.sync_cycle < end_cycle && !self.uncounted_numbers.contains(&number);
+        if let Some(sensor) = self.sensor.as_mut().filter(|_| is_counted) {
             sensor.track_count = sensor.track_count.saturating_sub(1);
         }
+    }
+
+    pub fn get_observation_bound(&self) -> ObservationBound {
+        let max_age_s = self.sensor.map_or(0, |sensor| sensor.max_observation_age_s.into());
+        ObservationBound { cycle: self.sync_cycle, max_age_s }
     }
 
     /// Extends the stated `max_observation_age_s` to a source that the last request did not cover.
@@ -223,8 +238,8 @@ impl RadarState {
             self.sensor?;
         let withheld_count = self.get_reporting().map_or(0, |state| state.withheld_count);
         let track_count = track_count.saturating_add(withheld_count);
-        // `bindings` can hold sources that began after the request which stated `track_count`.
-        let unbound_count = (track_count as usize).saturating_sub(self.bindings.len());
+        let counted_count = self.bindings.len() - self.uncounted_numbers.len();
+        let unbound_count = (track_count as usize).saturating_sub(counted_count);
         let expired =
             self.expiry_cycles.keys().filter(|number| !self.bindings.contains_key(number));
         let unlisted_count = unbound_count.saturating_sub(expired.count()) + unpublished_count;

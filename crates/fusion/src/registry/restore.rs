@@ -36,6 +36,8 @@ struct SavedTrack {
     sources: Arc<[Source]>,
     data: TrackData,
     end_cycle: Option<Cycle>,
+    /// By `observation_age_s`, if that is of its radar data.
+    observed_cycle: Option<Cycle>,
     is_stale: bool,
     /// The earlier picture is at hand, and lacks it.
     is_new: bool,
@@ -138,6 +140,8 @@ fn prepare_chunk(
             age_s if age_s == track.observation_age_s => None,
             observation_age_s => Some(Track { observation_age_s, ..track.clone() }),
         };
+        let observed_cycle =
+            (!track.is_self_reported()).then(|| saved.cycle - track.observation_age_s.into());
         let track = radar_track.as_ref().unwrap_or(track);
         let known = earlier.and_then(|earlier| earlier.find_track(track.id));
         for &source in track.sources.iter().filter(|_| ending.is_none()) {
@@ -153,6 +157,7 @@ fn prepare_chunk(
             sources: track.sources.clone(),
             data: restore_data(atlas, track, saved.cycle),
             end_cycle,
+            observed_cycle,
             is_stale: track.is_stale(),
             is_new: earlier.is_some() && known.is_none(),
         });
@@ -173,7 +178,7 @@ fn assume_radar_ages(saved: &Picture, track: &Track, end_cycle: Option<Cycle>) -
 }
 
 fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> TrackSummary {
-    let SavedTrack { id, sources, data, end_cycle, is_stale, is_new } = track;
+    let SavedTrack { id, sources, data, end_cycle, observed_cycle, is_stale, is_new } = track;
     let single_source_cycle = (sources.len() == 1).then_some(data.cycle);
     let handle = store.tracks.insert_track(TrackState {
         id: Some(id),
@@ -183,6 +188,7 @@ fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> Tra
         end_cycle: end_cycle.unwrap_or_default(),
         data: Some(data),
         has_unlisted_data: is_stale,
+        saved_observed_cycle: observed_cycle,
         fresh_since: if is_new { saved_cycle } else { Cycle(0) },
         ..TrackState::default()
     });

@@ -5,7 +5,7 @@ use trackmesh_types::{Boot, Cycle, NodeId, Scope, Source, TrackId};
 
 use super::{
     atlas::Atlas,
-    radar::{Binding, RadarState, Tentative},
+    radar::{Binding, ObservationBound, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
 };
@@ -102,6 +102,9 @@ impl Store {
             let radar = self.get_radar_mut(source);
             radar.bindings.insert(source.number, binding);
             radar.first_binding_cycle.get_or_insert(cycle);
+            radar
+                .uncounted_numbers
+                .extend((radar.sync_cycle < first_cycle).then_some(source.number));
         }
         let sources: smallvec::SmallVec<[Source; 16]> = sources.iter().map(|s| s.0).collect();
         self.tracks[track].add_sources(&sources);
@@ -137,6 +140,7 @@ impl Store {
     pub fn remove_binding(&mut self, source: Source) -> Option<Handle> {
         let radar = self.radars.get_mut(&source.radar).filter(|radar| radar.boot == source.boot)?;
         radar.tentative.remove(&source.number);
+        radar.uncounted_numbers.remove(&source.number);
         radar.bindings.remove(&source.number).map(|binding| binding.track)
     }
 
@@ -146,11 +150,27 @@ impl Store {
         self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
     }
 
+    /// Like `end_source`, for an end in a request. The list of that request lacks `source`, which may
+    /// have coasted or outlasted its feed, so its last observation is bounded by the `earlier` request.
+    pub fn end_synced_source(
+        &mut self,
+        source: Source,
+        end_cycle: Cycle,
+        cycle: Cycle,
+        earlier: ObservationBound,
+    ) {
+        let first_cycle = self.find_binding(source).map_or(Cycle(0), |binding| binding.first_cycle);
+        let observed_cycle = (self.bound_observation_cycle(source.radar, end_cycle - 1))
+            .min(earlier.cycle.max(first_cycle) - earlier.max_age_s);
+        self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
+    }
+
     /// Like `end_source`, on the evidence of a report. That may concern a later source with the same
     /// number, so `source` is known to have been alive only until the last request of its radar.
     pub fn end_reported_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
-        let Some(radar) = self.radars.get(&source.radar) else { return };
-        let alive_cycle = radar.sync_cycle.max(radar.omitted_cycle).min(end_cycle - 1);
+        let Some(radar) = self.radars.get_mut(&source.radar) else { return };
+        radar.discount_ended_source(source.number, end_cycle);
+        let alive_cycle = radar.sync_cycle.min(end_cycle - 1);
         // The first request after a pause precedes the list that shows the ends in that pause.
         let alive_cycle = if alive_cycle < radar.synced_since { Cycle(0) } else { alive_cycle };
         let first_cycle = self.find_binding(source).map_or(Cycle(0), |binding| binding.first_cycle);
@@ -235,8 +255,7 @@ impl Store {
 
     /// Returns the earliest last observation of a source that `radar` listed in `cycle`.
     fn bound_observation_cycle(&self, radar: NodeId, cycle: Cycle) -> Cycle {
-        let sensor = self.radars.get(&radar).and_then(|radar| radar.sensor);
-        cycle - sensor.map_or(0, |sensor| sensor.max_observation_age_s.into())
+        cycle - self.radars.get(&radar).map_or(0, |radar| radar.get_observation_bound().max_age_s)
     }
 
     /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
@@ -326,7 +345,8 @@ impl Store {
             self.radars.values().map(|radar| radar.bindings.len()).sum::<usize>()
         );
         for radar in self.radars.values() {
-            assert!(radar.tentative.keys().all(|number| radar.bindings.contains_key(number)));
+            let mut numbers = radar.tentative.keys().chain(&radar.uncounted_numbers);
+            assert!(numbers.all(|number| radar.bindings.contains_key(number)));
         }
         let awaited_count =
             self.tracks.states.keys().filter(|&h| self.tracks.is_awaited(h)).count();

@@ -23,6 +23,8 @@ use crate::{
 
 /// A track coasts once it has had no data for more cycles than a lost report explains.
 pub const MAX_LATE_CYCLES: u64 = 2;
+/// The radars that join a root merge together upload their labels within this many cycles.
+const MAX_UPLOAD_DELAY_CYCLES: u64 = 3;
 /// An input with a larger chi-square from the others does not count in the picture.
 const EXCLUSION_GATE: f64 = 60.0;
 
@@ -128,6 +130,10 @@ pub struct TrackState {
     pub has_forgotten_sources: bool,
     /// `data` may be that of a source which `sources` lacks.
     pub has_unlisted_data: bool,
+    /// The last cycle in which it may have got sources or data under the label of another root merge.
+    pub adopted_cycle: Cycle,
+    /// The cycle that `observation_age_s` named in the picture from which `data` is restored.
+    pub saved_observed_cycle: Option<Cycle>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
     /// The data of `fresh_since`, once `data` is newer.
@@ -241,6 +247,8 @@ impl TrackState {
             if last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle) {
                 (self.fresh_since, self.history) = (cycle, History::default());
                 (self.absent_since, self.first_data) = (last_cycle.unwrap_or_default(), None);
+                // Its radars may be returning from a partition, which has given its label to others.
+                self.adopted_cycle = last_cycle.map_or(self.adopted_cycle, |_| cycle);
             } else if last_cycle == Some(self.fresh_since) {
                 self.first_data = self.data.map(TrackData::to_boundary_data);
             }
@@ -249,13 +257,16 @@ impl TrackState {
             // The last data of a source can arrive after its end.
             self.has_unlisted_data =
                 self.ended_sources.iter().any(|ended| !self.sources.contains(&ended.source));
-            self.has_forgotten_sources = false;
+            (self.has_forgotten_sources, self.saved_observed_cycle) = (false, None);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
         // The radars that use a label of another scope may not all have uploaded it yet.
-        let is_adopted = !self.is_published && (self.id.is_some() || !self.aliases.is_empty());
-        self.has_unlisted_data |= is_adopted && input.source.is_none();
+        if !self.is_published && (self.id.is_some() || !self.aliases.is_empty()) {
+            self.adopted_cycle = self.adopted_cycle.max(cycle);
+        }
+        self.has_unlisted_data |=
+            input.source.is_none() && cycle <= self.adopted_cycle + MAX_UPLOAD_DELAY_CYCLES;
         self.inputs.push(input);
         self.geodetic = None;
         true

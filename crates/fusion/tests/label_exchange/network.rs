@@ -94,6 +94,11 @@ impl Network {
     }
 
     pub fn exchange_labels(&mut self) {
+        self.exchange_labels_of(self.cycle);
+    }
+
+    /// The replies disclose the IDs of the pictures up to `version`.
+    pub fn exchange_labels_of(&mut self, version: Cycle) {
         let (cycle, scope) = (self.cycle, self.registry.get_scope());
         for (index, radar) in self
             .radars
@@ -120,7 +125,7 @@ impl Network {
                 let is_delivered =
                     !self.rng.random_bool(self.loss) && byte_count <= self.max_message_bytes;
                 let update = is_delivered
-                    .then(|| self.registry.handle_sync(NodeId(index as u16), &request, cycle));
+                    .then(|| self.registry.handle_sync(NodeId(index as u16), &request, version));
                 let update = update.flatten().filter(|update| {
                     !self.rng.random_bool(self.loss)
                         && 3 * update.changes.len() <= self.max_message_bytes

@@ -3,7 +3,7 @@
 use trackmesh_fusion::{Combiner, Registry, build_own_picture};
 use trackmesh_types::*;
 
-use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
+use crate::network::{FIRST_CYCLE, Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
 
 #[test]
 fn a_track_that_broke_during_an_outage_of_the_root_resumes_its_id() {
@@ -354,4 +354,153 @@ fn a_track_that_a_coasting_source_resumes_has_the_observation_age_of_that_source
         network.run_cycle().find_track(id).cloned().filter(|track| track.sources[0].number == 7)
     });
     assert!(track.unwrap().observation_age_s + 1 >= network.radars[0].observation_age_s);
+}
+
+/// Returns a network in which the feed of radar 0 stopped 20 cycles ago, while radar 1 goes on.
+fn stop_feed() -> (Network, Cycle) {
+    let mut network = Network::new(2, 1);
+    let last_cycle = network.run_cycles(5).cycle;
+    network.radars[0].has_dead_head = true;
+    for age_s in 1..=20 {
+        (network.radars[0].observation_age_s, network.radars[0].coasting_cycles) = (age_s, age_s);
+        network.run_cycle();
+    }
+    (network, last_cycle)
+}
+
+/// Asserts that the only track lists only radar 0, and is as old as its observation of `last_cycle`.
+fn assert_age_of_stopped_feed(picture: &Picture, last_cycle: Cycle) {
+    let track = &picture.tracks[0];
+    assert!(track.sources.iter().map(|source| source.radar).eq([NodeId(0)]), "{track:?}");
+    let age_s = picture.cycle.cycles_since(last_cycle);
+    assert!(u64::from(track.observation_age_s) + 1 >= age_s, "too low for {age_s} s: {track:?}");
+}
+
+/// Ends the source of radar 1, and returns the picture 7 cycles later.
+fn end_second_source(network: &mut Network) -> Picture {
+    network.radars[1].number_by_target.clear();
+    let run_cycle = |_| {
+        network.radars[0].observation_age_s += 1;
+        network.radars[0].coasting_cycles += 1;
+        network.run_cycle()
+    };
+    (0..7).map(run_cycle).reduce(|_, picture| picture).unwrap()
+}
+
+#[test]
+fn a_source_that_a_resumed_feed_lacks_keeps_the_age_of_its_last_observation() {
+    let (mut network, last_cycle) = stop_feed();
+    end_second_source(&mut network);
+    network.radars[0].number_by_target.clear();
+    network.radars[0].observation_age_s = 0;
+    assert_age_of_stopped_feed(&network.run_cycles(2), last_cycle);
+}
+
+#[test]
+fn a_failover_keeps_the_observation_age_of_a_stopped_feed() {
+    let (mut network, last_cycle) = stop_feed();
+    let saved = end_second_source(&mut network);
+    assert_age_of_stopped_feed(&saved, last_cycle);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    assert_age_of_stopped_feed(&network.registry.build_picture(saved.cycle + 1), last_cycle);
+}
+
+#[test]
+#[should_panic(expected = "too low")]
+fn a_new_leader_that_never_hears_a_radar_knows_when_its_feed_stopped() {
+    let (mut network, last_cycle) = stop_feed();
+    network.radars[0].is_cut_off = true;
+    let saved = network.run_cycle();
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.run_cycles(2);
+    assert_age_of_stopped_feed(&end_second_source(&mut network), last_cycle);
+}
+
+#[test]
+fn a_radar_that_has_not_uploaded_its_labels_does_not_lower_the_observation_age() {
+    for scope in [Scope::Global, Scope::Partial { root: NodeId(1), since: FIRST_CYCLE + 10 }] {
+        let mut network = Network::new(3, 1);
+        network.radars[1..].iter_mut().for_each(|radar| radar.observation_age_s = 3);
+        let first_scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+        network.registry = Registry::new(first_scope, None, STALE_LIMIT_CYCLES);
+        network.run_cycles(10);
+        network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+        network.radars[0].loses_requests = true;
+        network.run_cycle();
+        for _ in 0..3 {
+            let track = &network.run_cycle().tracks[0];
+            assert!(track.sources.len() == 2 && track.observation_age_s >= 2, "{track:?}");
+        }
+    }
+}
+
+#[test]
+fn new_sources_do_not_make_up_for_the_unlisted_ones_in_the_coverage() {
+    let mut network = Network::new(1, 0);
+    network.run_cycles(5);
+    network.radars[0].has_dead_head = true;
+    network.radars[0].number_by_target.extend((0..5).map(|target| (target, target)));
+    network.run_cycle();
+    network.cycle = network.cycle + 1;
+    let radar = Radar { number_by_target: (10..15).zip(10..).collect(), ..Radar::default() };
+    let mut combiner = Combiner::default();
+    combiner.add_report(&mut create_report(NodeId(0), &radar, network.cycle));
+    network.registry.add_report(&combiner.flush(network.cycle).unwrap());
+    let picture = network.registry.build_picture(network.cycle);
+    assert_eq!((picture.tracks.len(), picture.radars[0].age_cycles), (5, 1));
+}
+
+#[test]
+fn a_partition_root_with_an_old_picture_asks_for_all_labels_at_once() {
+    let mut network = Network::new(1, 5);
+    let saved = network.run_cycles(5);
+    network.radars[0].number_by_target.extend((5..10).map(|target| (target, target)));
+    network.run_cycles(20);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    // A reply has no digest while a binding is newer than the last picture.
+    let ages = [10, 11, 12].map(|target| {
+        network.radars[0].number_by_target.insert(target, target);
+        network.send_reports();
+        let picture = network.registry.build_picture(network.cycle);
+        network.exchange_labels_of(network.cycle - 1);
+        picture.radars[0].age_cycles
+    });
+    assert_eq!(ages[2], 0);
+}
+
+#[test]
+fn a_source_that_a_partition_has_added_does_not_lower_the_observation_age_before_its_upload() {
+    let mut network = Network::new(2, 1);
+    network.radars[0].number_by_target.clear();
+    network.radars[1].observation_age_s = 3;
+    let saved = network.run_cycles(5);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.run_cycles(3);
+    network.radars[0].number_by_target.insert(0, 0);
+    network.run_cycles(10);
+    // Radar 0 has not noticed the new scope, so its report has only the label.
+    network.radars[0].labels.sink_scope = Some(scope);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.radars[0].loses_requests = true;
+    network.exchange_labels();
+    let track = &network.run_cycle().tracks[0];
+    assert!(track.sources.len() == 1 && track.observation_age_s >= 2, "{track:?}");
+}
+
+#[test]
+fn the_ends_of_a_long_partition_outlast_the_first_global_picture() {
+    let mut network = Network::new(2, 1);
+    let saved = network.run_cycles(5);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.radars[0].number_by_target.clear();
+    network.run_cycles(15);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.exchange_labels_of(saved.cycle);
+    network.run_cycle();
+    let scope = Scope::Partial { root: NodeId(1), since: network.cycle };
+    let request = network.radars[0].labels.create_request(network.cycle, 0, None, scope);
+    assert_eq!(request.ended.len(), 1);
 }

@@ -108,6 +108,11 @@ define_expected_failures! {
     brief_restarts {
         false_coverage: "true_picture/false_coverage",
     }
+    one_way_radio_cut {
+        picture_gap: "exactly_once/picture_gap",
+        not_watching: "true_picture/not_watching",
+        ended_source_listed: "no_silent_drop/ended_source_listed",
+    }
     long_pause {
         double: "exactly_once/double",
         partial_double: "partial_label/double",
