@@ -25,7 +25,7 @@ pub fn parse_bound(text: &str) -> Result<Bound, String> {
     let parse_as_utc = |_| TimeZone::UTC.to_timestamp(iso_text.parse::<DateTime>()?);
     match (iso_text.parse::<Timestamp>().or_else(parse_as_utc), text.parse()) {
         (Ok(time), _) => Ok(Bound::Time(time.as_second())),
-        (_, Ok(number)) => Ok(Bound::Cycle(Cycle(number))),
+        (_, Ok(number)) if text.len() != 8 => Ok(Bound::Cycle(Cycle(number))),
         _ => Err("expected a cycle number or a time such as 2027-01-15T08:00:00".into()),
     }
 }
@@ -112,7 +112,9 @@ mod tests {
         assert_eq!(parse_bound("20270115"), Ok(Bound::Time(1_800_000_000 - 8 * 3600)));
         assert_eq!(parse_bound("2027011508"), Ok(Bound::Cycle(Cycle(2_027_011_508))));
         assert_eq!(parse_bound("1800000000"), Ok(Bound::Cycle(Cycle(1_800_000_000))));
-        assert!(parse_bound("01/02/2027").is_err());
+        for text in ["01/02/2027", "20270132", "10012027"] {
+            assert!(parse_bound(text).is_err(), "{text}");
+        }
     }
 
     #[test]
