@@ -84,6 +84,8 @@ pub struct Element {
     pub is_coasting: bool,
     /// It is coasting, and no watching radar covers its prediction.
     pub is_outside_coverage: bool,
+    /// It has a long gap, and watching radars cover wherever its target is likely to be.
+    pub is_inside_coverage: bool,
     /// Its radars have ended its sources.
     pub has_ended: bool,
     /// Its radars track no aircraft, and report a low one as a ship.
@@ -198,6 +200,7 @@ pub(crate) mod tests {
             boundary_data: None,
             source_starts: SmallVec::new(),
             is_outside_coverage: false,
+            is_inside_coverage: false,
             radar_mask: compute_radar_mask(&[NodeId(radar)]),
             support: 3.0,
             clutter: ClutterPrior { density: 1e-9, track_density: 1e-9, first_cycle: Cycle(1) },

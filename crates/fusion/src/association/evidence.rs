@@ -21,6 +21,8 @@ const RECOGNITION_MARGIN: f64 = 1.5;
 const RECOGNITION_RADIUS_M: f64 = 300.0;
 /// A target can leave the coverage in a long gap, which limits the odds that it is detected again.
 const MAX_RECOGNITION_ODDS: f64 = 2.0;
+/// The log odds that the target of live sources is detected again, if radars cover its whole reach.
+const COVERED_RECOGNITION_ODDS: f64 = 1.0;
 /// A rival within this chi-square of an element is taken for the same target.
 const MIN_RIVAL_DISTANCE: f64 = 40.0;
 /// How exactly a radar's detections end at its range, and the most that a target beyond it costs.
@@ -120,6 +122,7 @@ impl<'a> Scorer<'a> {
         let (seen_odds, margin) = match stale.has_ended {
             true => (self.prior.detection_odds.min(MAX_RECOGNITION_ODDS), 0.0),
             false if is_distant => return f64::NEG_INFINITY,
+            false if stale.is_inside_coverage => (COVERED_RECOGNITION_ODDS, RECOGNITION_MARGIN),
             false => (0.0, RECOGNITION_MARGIN),
         };
         let is_other = |rival: &&Rival| {
@@ -243,6 +246,16 @@ pub(crate) mod tests {
         .map(|stale| scorer.score_recognition(&stale));
         assert!(contested < alone - 4.0 && same == alone && ended > alone);
         assert_eq!(far, f64::NEG_INFINITY);
+    }
+
+    #[test]
+    fn recognition_is_likelier_where_radars_cover_the_reach_of_the_target() {
+        let (prior, own) = (create_prior(1), create_element(1, 0.0));
+        let [edge, inside] = [false, true].map(|is_inside_coverage| {
+            let stale = Element { is_inside_coverage, ..create_element(2, 100.0) };
+            Scorer::new(&prior, &own, Cycle(100), 0.0).score_recognition(&stale)
+        });
+        assert!(inside > edge + 0.9, "{inside}, {edge}");
     }
 
     #[test]

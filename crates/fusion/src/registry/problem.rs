@@ -253,8 +253,10 @@ impl Problem {
             is_whole_track,
             vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
             rivals: Vec::new(),
+            is_inside_coverage: false,
         };
         if element.has_long_gap() {
+            element.is_inside_coverage = survey.covers_reach(&measurement.estimate);
             element.rivals = survey.list_rivals(store, &element, cycle);
         }
         let evidence = (history.zip(radar))

@@ -20,6 +20,7 @@ use crate::{
         gater::{Gate, Gater},
         group::MAX_BREAK_CYCLES,
     },
+    estimate::{add_scaled, split_vector},
     model::score::{MAX_MANOEUVRE_GAP_S, Shares, compute_fit},
     scene::{ClutterModel, ShareModel},
     sensor::{Coverage, CoverageMap},
@@ -35,6 +36,8 @@ const CHUNK_TRACK_COUNT: usize = 2048;
 const FALSE_MERGE_COST: f64 = 1.0;
 /// Per m². Clutter comes in bursts and patches, so a radar that has shown none may have this much.
 const MIN_CLUTTER_DENSITY: f64 = 1e-9;
+/// A slower target may have accelerated to this speed while no radar held it.
+const MIN_REACH_SPEED_MPS: f64 = 5.0;
 /// Assumed for a radar that has not reported its sensor yet.
 const DEFAULT_RANGE_M: f64 = 12e3;
 
@@ -212,6 +215,18 @@ impl Survey {
         }
     }
 
+    /// Returns whether watching radars cover the reach of a target around its `predicted` position.
+    pub fn covers_reach(&self, predicted: &Estimate) -> bool {
+        let speed_mps = split_vector(predicted.velocity_mps).0.max(MIN_REACH_SPEED_MPS);
+        let radius_m = speed_mps * predicted.observation_age_s;
+        [[0.0, 0.0], [1.0, 0.0], [0.0, 1.0], [-1.0, 0.0], [0.0, -1.0]].into_iter().all(
+            |direction| {
+                let position_m = add_scaled(predicted.position_m, radius_m, direction);
+                self.coverage.list_radars(position_m, predicted.domain).next().is_some()
+            },
+        )
+    }
+
     /// Returns the tracks with current data that have begun since the last data of `stale`.
     pub fn list_rivals(&self, store: &Store, stale: &Element, cycle: Cycle) -> Vec<Rival> {
         let mut handles = Vec::new();
@@ -284,4 +299,29 @@ fn compute_target_density(radar: &RadarState, domain: Domain) -> f64 {
     let surveyed_count: u32 = radar.detection.iter().map(|model| model.track_count).sum();
     let new_count = radar.count_tracks().saturating_sub(surveyed_count as usize);
     (track_count.max(new_count as f64 / 2.0) + 1.0) / (PI * get_range_m(radar).powi(2))
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::DomainSet;
+
+    use super::*;
+    use crate::estimate::tests::create_estimate;
+
+    #[test]
+    fn the_reach_of_a_target_leaves_the_coverage_as_its_gap_grows() {
+        let coverage = CoverageMap::new(vec![Coverage {
+            radar: NodeId(1),
+            position_m: [0.0; 2],
+            range_m: 5e3,
+            domains: DomainSet::ALL,
+            weights: [3.0; 2],
+        }]);
+        let survey = Survey { coverage, ..Survey::default() };
+        let results = [60.0, 120.0].map(|observation_age_s| {
+            let estimate = create_estimate([0.0, 4e3], [10.0, 0.0]);
+            survey.covers_reach(&Estimate { observation_age_s, ..estimate })
+        });
+        assert_eq!(results, [true, false]);
+    }
 }

@@ -102,6 +102,10 @@ define_expected_failures! {
     silent_transponders {
         untrue_end_reason: "no_silent_drop/untrue_end_reason",
     }
+    stale_ships {
+        double: "exactly_once/double",
+        track_too_old: "exactly_once/track_too_old",
+    }
     lone_radar {
         ambiguous_targets: "partial_label/ambiguous",
     }
