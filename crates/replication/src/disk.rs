@@ -15,7 +15,7 @@ const MAX_TASK_COUNT: usize = 32;
 /// A slow disk always has writes waiting, so a task joins a batch after yielding to this many.
 const MAX_YIELD_COUNT: u32 = 3;
 /// A sample looks for a picture among this many entries.
-pub const MAX_SAMPLE_ENTRY_COUNT: usize = 64;
+const MAX_SAMPLE_ENTRY_COUNT: usize = 64;
 
 /// Work that no commit waits for.
 pub enum Task {

@@ -65,6 +65,24 @@ fn a_recovery_is_discarded_once_its_station_has_rejoined_the_others() {
 }
 
 #[test]
+fn a_recovery_is_discarded_also_if_its_image_ends_with_a_checkpoint() {
+    let mut cluster = create_recovered_tier(&[]);
+    let has_segment = |cluster: &Cluster| {
+        !cluster.stations[0].drive.file_system.list_directory("history").unwrap().is_empty()
+    };
+    cluster.run_until(seconds(60), has_segment).unwrap();
+    let backup = cluster.create_backup(0);
+    cluster.members = list_node_ids(&ALL);
+    resume_omitted_replicas(&mut cluster, 1);
+    cluster.erase_disk(0);
+    cluster.restart_station(0);
+    cluster.run_for(millis(3500));
+    roll_back_disk(&mut cluster, &backup, false);
+    cluster.start_with_configuration(0, &[0]);
+    expect_discarded_recovery(&mut cluster, &ALL);
+}
+
+#[test]
 fn a_restored_recovery_precedes_a_longer_history_that_its_station_has_not_rejoined() {
     let mut cluster = create_recovered_tier(&[]);
     let (backup, expected) = (cluster.create_backup(0), cluster.saved.clone());

@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, NodeId};
 use crate::{
     Entry, Incarnation, Lineage, LogPosition, StorageOrigin, StoredLog,
     consensus::Consensus,
-    disk::{MAX_SAMPLE_ENTRY_COUNT, StoredAdmission},
+    disk::StoredAdmission,
     forks::{
         Admission, ConfiguredReplicas, CycleSample, DowntimeSample, HistoryReport,
         RecoveryEvidence, Relation, Side,
@@ -19,6 +19,9 @@ use crate::{
 /// A history has continued from a stored log after this many further committed entries. An only
 /// member commits fewer between its start and the first status of a reachable replica.
 const CONTINUATION_ENTRY_COUNT: u64 = 5;
+/// A checkpoint omits the index of its picture, which is taken to be at most this many entries earlier.
+/// That allows for a recovery and three restarts, with two entries each.
+const MAX_PICTURE_DISTANCE: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct HistoryState {
@@ -60,7 +63,7 @@ impl HistoryState {
             start_cycle,
             start_picture_index: (log.entries.iter().rfind(|entry| entry.get_picture().is_some()))
                 .map_or(
-                    log.checkpoint.position.index.saturating_sub(MAX_SAMPLE_ENTRY_COUNT as u64),
+                    log.checkpoint.position.index.saturating_sub(MAX_PICTURE_DISTANCE),
                     |entry| entry.position.index,
                 ),
             origin: log.origin,
