@@ -244,3 +244,17 @@ fn the_source_of_a_dead_radar_does_not_hide_the_last_observation_of_another() {
         }
     }
 }
+
+#[test]
+fn a_new_leader_does_not_replace_the_fix_of_a_carried_track_with_an_older_one() {
+    let mut harbour = Harbour::create_with_ship(1);
+    harbour.run_cycles(25);
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.run_cycles(30);
+    harbour.transmitters[0].is_on = false;
+    let age_s = harbour.run_cycles(1)[0].observation_age_s;
+    harbour.restart_root_merge();
+    harbour.receivers = vec![Some(TransponderOutbox::default())];
+    harbour.add_message(0, |report| report.time = report.time.add_seconds(-20.0));
+    assert_eq!(harbour.run_cycles(3)[0].observation_age_s, age_s + 3);
+}

@@ -174,7 +174,9 @@ impl Transponders {
         let emitter = &mut self.emitters[key];
         let is_first = emitter.fix_count == 0;
         // A fix that was restored from a radar track has the time of the radars.
-        let is_superseded = is_older(emitter.time) && (!is_first || emitter.own_id.is_some());
+        let has_radar_time =
+            is_first && emitter.own_id.is_none() && emitter.radar_observation.is_some();
+        let is_superseded = is_older(emitter.time) && !has_radar_time;
         // The node would hold this fix for longer than the root holds the newer one.
         if is_superseded && fix.interval_s > emitter.fix.interval_s {
             reply.superseded.push((id, time));
