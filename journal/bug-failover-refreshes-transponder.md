@@ -33,3 +33,8 @@ The tests are that one and `failovers_do_not_postpone_the_silence_of_a_transpond
 **The remaining delay.** The cycle is now saved for every fix, unless fixes are at most 3 s apart, as those of ADS-B are
 (`a_failover_before_a_fix_is_overdue_does_not_postpone_silence`). The record of a class A ship then changes with each fix.
 Assuming the oldest possible fix would cost nothing, but would make `silent` up to 18 s early.
+
+**An upgrade** made moored ships stale and `silent`, as the independent test of the operator's tools found: a picture of the previous
+release has no interval, and the shortest was assumed. A fresh, self-reported ship at up to 2 kn now gets 180 s
+(`a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_fix`). One with a shorter interval corrects that
+with its next fix. If it falls silent during the upgrade itself, it goes stale up to 255 s late.

@@ -298,3 +298,16 @@ fn a_transponder_that_is_heard_without_a_position_is_not_silent() {
     }
     assert_eq!([50, 1].map(|count| harbour.run_single_track(count).1), [Confirmed, Silent]);
 }
+
+#[test]
+fn a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_fix() {
+    let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
+    harbour.set_visible(false);
+    harbour.run_cycles(15);
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().interval_s = 180);
+    harbour.run_cycles(10);
+    harbour.picture.control_state = ControlState::default();
+    harbour.receivers[0] = Some(TransponderOutbox::default());
+    harbour.restart_root_merge();
+    assert!(!harbour.run_cycles(170)[0].is_stale());
+}

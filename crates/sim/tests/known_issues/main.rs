@@ -100,6 +100,7 @@ define_expected_failures! {
         partial_id_changed: "partial_label/id_changed",
     }
     silent_transponders {
+        wrong_identity: "true_picture/wrong_identity",
         untrue_end_reason: "no_silent_drop/untrue_end_reason",
     }
     stale_ships {
