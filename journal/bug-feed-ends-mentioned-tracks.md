@@ -14,8 +14,8 @@ it gets the largest that CAT062 can state, 63.75 s.
 then took `observation_age_s` from 25 to 6, and `accuracy_m` from 1,240 to 137. They now go to 67 and 6,383, against
 29 and 1,699 without a restart. The test is `a_restart_does_not_refresh_a_coasting_track_without_an_age`.
 
-**Wrong again.** That age replaced the one that the root knew. See
-[bug-restart-ends-or-misdates-unobserved-track.md](bug-restart-ends-or-misdates-unobserved-track.md).
+**Undone.** That age [merged targets](bug-restart-ends-or-misdates-unobserved-track.md), which is worse, so the smallest is assumed again.
 
 **Tests.** `targets_that_are_rejected_for_a_missing_own_position_coast`,
-`a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts`.
+`a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts`,
+`a_track_that_coasts_when_it_is_first_heard_is_listed_as_coasting`.

@@ -17,3 +17,6 @@ that states 0 would then outweigh a receiver.
 **Cost.** A vessel that is moored in a current of over 1 m/s, with a manual position and a water log, has
 `no_own_position` unless OSD states the set and the drift. Its sentences equal those of a vessel under way, whose tracks
 would be wrong and fresh (`a_manual_position_in_a_current_needs_the_set_and_the_drift`).
+
+**Incomplete at first.** The GGA of a second receiver, which has no speed, cleared the motion again by the manual speed of 0. The
+independent test of the fix found that (`a_fix_without_a_speed_does_not_restore_a_manual_position`).

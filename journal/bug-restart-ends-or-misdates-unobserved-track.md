@@ -9,17 +9,19 @@ the tracks ended as `lost` and returned under new IDs.
 **Cause.** A new boot could only list a track, with a time, or leave it out, which ended it. It has no time for such a track.
 Two guesses of the age had failed: the smallest made tracks fresh, and the largest gave the merges.
 
-**Fix.** The node lists no such track, and names its number in each request. The root keeps the old boot's track of that
-number, with its own data, as if it coasted. The first observation is a new source, which resumes the track by the usual
-association. Until the node has read a whole scan, the root ends no track whose number it has not seen.
-A pause likewise no longer ends a track whose next record is a prediction: the next observation decides.
+**Tried and undone.** The node listed no such track, and named its number in each request. The root kept the old boot's track of that
+number until the first observation resumed it. On real processes the IDs and ages then stayed in all four cases, also across a failover.
+The independent test of that fix found four regressions:
 
-**Rejected.** Binding the number to the old ID at once. The sensor may have reused it while the node was down, and the node
-has no state to test that against.
+- If the tracker had given the number to another prediction, the first target stood twice. A number does not name one target across a restart.
+- A track ended if a second radar held it at the restart, or if its source had a spare number.
+- A partition omitted the track.
+- A coasting track that no root knew was missing, while its radar was shown as watching.
 
-**Tests.** `an_unobserved_track_keeps_its_id_and_its_age_across_a_reboot_and_a_failover` and the two after it, and
-`crates/formats/tests/input/unobserved.rs`. On real processes, with a restart after 12 s of coasting, the age went from 16 to
-66 and now goes on with 17. With FPLT, NOGO or no GNSS the IDs now stay, also after 30 s and across a failover.
+**Now.** A coasting track without an age again gets the smallest coasting age, which merges no targets
+(`a_restart_does_not_date_a_coasting_track_without_an_age_a_minute_back`). A pause no longer ends a track whose next record
+is a prediction (`a_pause_ends_no_track_that_coasts_without_an_age`).
 
-**Cost.** A request has an optional trailer. A track that no root knows is not shown until its first observation.
-A number that the sensor reuses while the node is down keeps the old track stale for as long as the new one has no observation.
+**Open.** The restart lowers the age (`a_restart_does_not_refresh`), and ends the tracks that have no usable record
+(`a_restart_keeps_a_track`). Not tried: listing the prediction with a flag in the report that says that its age is unknown, so that
+the root associates it by position and keeps its own data. A TTM in a GNSS outage has no position, so that would not cover it.

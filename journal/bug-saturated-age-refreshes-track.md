@@ -14,5 +14,3 @@
 
 **Wrong at first.** This rule was too broad, and was narrowed:
 [bug-saturated-secondary-age-freezes-track.md](bug-saturated-secondary-age-freezes-track.md).
-
-**Later.** A saturated age [starts no track](bug-restart-ends-or-misdates-unobserved-track.md).

@@ -15,5 +15,8 @@ each sender would freeze the primary-only targets in mixed traffic.
 neither CST nor PSR is. That age is then ignored, also before it saturates
 (`an_overdue_secondary_age_does_not_date_a_track_with_primary_plots`).
 
+That alone showed the predictions of a tracker without a primary radar as fresh, as the independent test of the fix found. The sender
+must now have shown one, by a PSR flag or age.
+
 **Open.** Without those flags, the records equal the predictions of a tracker that never sets CST
 (`a_track_that_is_not_coasted_stays_fresh_after_its_secondary_age_saturates`).

@@ -9,5 +9,10 @@ The strict gate after every pause was rejected: it would give manoeuvring target
 
 **Tests.** `a_number_reused_in_a_short_pause_names_a_new_source`, `the_backlog_of_a_pause_ends_tracks_and_updates_none`.
 
-**Open.** The end can be lost before the node reads it, in a full receive buffer or at a TCP server:
+**Incomplete at first**, as the independent test of the fix found. An end that was cut across datagrams was missed
+(`an_end_that_is_cut_across_datagrams_of_a_backlog_ends_its_track`). So was one that a TCP input discarded after a link outage.
+Such input cannot be read, so the strict gate applies after it, and after any pause of a TCP input
+(`only_an_update_at_its_prediction_continues_a_track_after_discarded_input`).
+
+**Open.** The end can be lost in a full UDP receive buffer:
 `a_number_reused_in_lost_input_names_a_new_source`.

@@ -14,3 +14,6 @@ track. A track that shows the transponder's own position still ends by the timeo
 **Test.** `a_transponder_that_is_heard_without_a_position_is_not_silent`.
 
 **Cost.** One byte for each report, and about 7 for each such address every 5 cycles.
+
+**Incomplete at first.** BaseStation lines with only a velocity or an altitude were still dropped. Any whole line now counts
+(`an_aircraft_combines_its_messages_and_other_lines_are_skipped`).

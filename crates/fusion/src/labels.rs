@@ -283,7 +283,6 @@ impl LabelTable {
             }),
             upload,
             last_states: if is_joining { self.last_states.clone() } else { Vec::new() },
-            unobserved: Default::default(),
         }
     }
 

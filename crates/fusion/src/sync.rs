@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, RadarHealth, RadarReport,
-    Scope, Track, TrackId, TrackNumber, UnobservedTracks,
+    Scope, Track, TrackId, TrackNumber,
 };
 
 use crate::estimate::{CovarianceExt, split_vector};
@@ -203,9 +203,6 @@ pub struct SyncRequest {
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
     pub last_states: Vec<(Cycle, Track)>,
-    /// The sender packs these separately.
-    #[serde(skip)]
-    pub unobserved: UnobservedTracks,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,11 +1,10 @@
-//! A reboot merges no targets that its radar held together, and ends none that its sensor continues.
+//! A reboot merges no targets that its radar held together.
 
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
 use sector::{Sector, Target};
-use trackmesh_fusion::Registry;
-use trackmesh_types::{EndReason, Scope, TrackId, UnobservedTracks};
+use trackmesh_types::EndReason;
 
 #[test]
 fn a_reboot_merges_no_two_ids_of_a_dense_grid() {
@@ -53,62 +52,6 @@ fn a_reboot_of_all_radars_moves_no_id_in_a_harbour() {
             );
         }
     }
-}
-
-/// Returns a sector whose radar has rebooted after 30 cycles without an observation of target 0, and
-/// the ID of that target. Target 1 is 800 m from it.
-fn reboot_with_unobserved_target() -> (Sector, TrackId) {
-    let targets = [0.0, 800.0].map(|east_m| Target::new([east_m, 0.0], [0.0, 8.0]));
-    let mut sector = Sector::new(1, 1, targets.into());
-    let picture = sector.run_cycles(12);
-    let id = sector.get_pure_ids(&picture)[0];
-    sector.radars[0].is_silent = true;
-    sector.run_cycles(30);
-    let radar = &mut sector.radars[0];
-    radar.reboot();
-    (radar.is_silent, radar.hidden_targets) = (false, [0].into());
-    radar.unobserved.is_incomplete = true;
-    sector.run_cycles(4);
-    sector.radars[0].unobserved = UnobservedTracks { numbers: vec![0], is_incomplete: false };
-    (sector, id)
-}
-
-#[test]
-fn an_unobserved_track_keeps_its_id_and_its_age_across_a_reboot_and_a_failover() {
-    let (mut sector, id) = reboot_with_unobserved_target();
-    for expected_age_s in 35..75 {
-        let picture = sector.run_cycle();
-        let track = picture.find_track(id).expect("the reboot has ended the track");
-        assert_eq!(picture.find_observation_age_s(track), expected_age_s);
-        assert_eq!(picture.tracks.len(), 2);
-        if expected_age_s == 55 {
-            sector.registry = Registry::new(Scope::Global, Some((&picture, None)), 600);
-            sector.radars[0].is_silent = true;
-        }
-        sector.radars[0].is_silent &= expected_age_s < 68;
-    }
-    sector.radars[0].hidden_targets.clear();
-    sector.radars[0].unobserved = UnobservedTracks::default();
-    let picture = sector.run_cycles(4);
-    assert_eq!(sector.get_pure_ids(&picture)[0], id);
-}
-
-#[test]
-fn an_unobserved_track_is_lost_once_its_sensor_ends_it() {
-    let (mut sector, id) = reboot_with_unobserved_target();
-    assert!(sector.run_cycles(20).find_track(id).is_some());
-    sector.radars[0].unobserved = UnobservedTracks::default();
-    let mut ended = (0..8).flat_map(|_| sector.run_cycle().ended);
-    assert!(ended.any(|ended| (ended.id, ended.reason) == (id, EndReason::Lost)));
-}
-
-#[test]
-fn a_new_target_of_its_radar_does_not_resume_an_unobserved_track() {
-    let (mut sector, id) = reboot_with_unobserved_target();
-    sector.run_cycles(2);
-    sector.targets.push(Target::new(sector.targets[0].predict_position(10.0), [0.0, 8.0]));
-    let picture = sector.run_cycles(10);
-    assert!(picture.find_track(id).unwrap().is_stale() && picture.tracks.len() == 3);
 }
 
 #[test]

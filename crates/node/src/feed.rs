@@ -95,11 +95,6 @@ impl Feed {
         }
     }
 
-    /// Returns the track numbers of the newest list.
-    pub fn iterate_numbers(&self) -> impl Iterator<Item = TrackNumber> {
-        self.held.iter().flat_map(|held| &held.list.tracks).map(|track| track.number)
-    }
-
     /// Returns why the feed is unusable, or `None` while it works.
     pub fn get_fault(&self, now: Now) -> Option<FeedFault> {
         let is_stale = has_timed_out(self.last_current_report, now);

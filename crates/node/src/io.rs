@@ -7,7 +7,7 @@ use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
     Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
     Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
-    TrackDescription, TrackList, UnobservedTracks,
+    TrackDescription, TrackList,
 };
 
 use crate::{Evaluation, Job};
@@ -48,8 +48,6 @@ pub enum Input<'a> {
     },
     /// What the radar states of its local tracks. It replaces the last such input.
     TrackDescriptions(Vec<TrackDescription>),
-    /// It follows the `TrackList` of its cycle, if there is one, and replaces the last such input.
-    UnobservedTracks(UnobservedTracks),
     /// Messages of transponders. Any node takes them.
     SelfReports(Vec<SelfReport>),
     /// The time that `Node::next_deadline` named has come.

@@ -120,10 +120,7 @@ impl Node {
                 roles.radar.iter_mut().for_each(|radar| radar.feed.set_driver_fault(fault))
             }
             Input::FeedWarmup { until } => {
-                roles.radar.iter_mut().for_each(|radar| radar.start_warmup(until))
-            }
-            Input::UnobservedTracks(tracks) => {
-                roles.radar.iter_mut().for_each(|radar| radar.set_unobserved_tracks(&tracks))
+                roles.radar.iter_mut().for_each(|radar| radar.warmup_deadline = until)
             }
             Input::TrackDescriptions(list) => roles.transponders.set_statements(list),
             Input::SelfReports(reports) => roles.transponders.add_self_reports(&context, reports),

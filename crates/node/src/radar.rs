@@ -1,6 +1,6 @@
 //! The radar role: reports each track list to the heads, and keeps its labels up to date.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use trackmesh_fusion::{
     ErrorProfile, LabelTable, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState, SensorState,
@@ -10,7 +10,7 @@ use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, FeedFault, GeoPoint, Instant,
     LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Shedding,
-    TrackList, UnixTime, UnobservedTracks,
+    TrackList, UnixTime,
 };
 
 use crate::{
@@ -55,8 +55,7 @@ pub struct Radar {
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
     /// See `Input::FeedWarmup`.
-    warmup_deadline: Instant,
-    unobserved: UnobservedTracks,
+    pub warmup_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
     reply_deadline: Instant,
     /// An urgent request was left out because the reply to the last one was under way.
@@ -95,7 +94,6 @@ impl Radar {
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
             warmup_deadline: Instant(0),
-            unobserved: UnobservedTracks::default(),
             reply_deadline: Instant(0),
             has_skipped_request: false,
             admission: Admission::default(),
@@ -113,20 +111,6 @@ impl Radar {
             rejected_count: 0,
             total_rejected_count: 0,
         }
-    }
-
-    pub fn start_warmup(&mut self, deadline: Instant) {
-        (self.warmup_deadline, self.unobserved.is_incomplete) = (deadline, true);
-    }
-
-    /// A track stays unobserved until it has a label, since the root merge may lack its first report.
-    pub fn set_unobserved_tracks(&mut self, tracks: &UnobservedTracks) {
-        let unlabelled = self.feed.iterate_numbers().filter(|&number| {
-            self.unobserved.numbers.binary_search(&number).is_ok()
-                && self.labels.get_label(number).is_none()
-        });
-        let numbers = BTreeSet::from_iter(unlabelled.chain(tracks.numbers.iter().copied()));
-        self.unobserved = UnobservedTracks { numbers: Vec::from_iter(numbers), ..*tracks };
     }
 
     pub fn get_position(&self) -> Option<GeoPoint> {
@@ -257,7 +241,6 @@ impl Radar {
             && context.mesh.get_sink().is_some_and(|sink| self.labels.is_synchronized(sink.scope))
             && self.get_feed_fault(context.now).is_none()
             && self.alignment.is_none()
-            && !self.unobserved.is_incomplete
     }
 
     fn has_election_ended(&self, context: &Context) -> bool {
@@ -403,8 +386,7 @@ impl Radar {
                 .iter()
                 .any(|last| last.1.profile.has_barometric_altitude),
         });
-        let mut request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
-        request.unobserved = self.unobserved.clone();
+        let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         let is_urgent = self.lacks_many_labels() || request.has_next_page;
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;

@@ -163,13 +163,3 @@ pub struct TrackList {
     pub profile: SensorProfile,
     pub tracks: Vec<LocalTrack>,
 }
-
-/// The tracks that a sensor continues, but that no list holds, because the node has had no
-/// observation of them. Only the root merge can know their state, from an earlier boot.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct UnobservedTracks {
-    /// Sorted.
-    pub numbers: Vec<TrackNumber>,
-    /// The node has yet to read a whole scan, so `numbers` may lack any number.
-    pub is_incomplete: bool,
-}

@@ -126,6 +126,11 @@ pub struct SystemTrack {
     pub observation_age_s: Option<f64>,
     /// Every stated age is saturated, but none is that of a primary radar. It is not encoded.
     pub has_only_expired_secondary_ages: bool,
+    /// The sensor of `observation_age_s` is overdue, but neither the track nor a primary radar is.
+    /// If the tracker has a primary radar, it has a newer plot. Only decoded.
+    pub may_have_newer_primary_plot: bool,
+    /// The record has a PSR age or flag. Only decoded.
+    pub shows_primary_radar: bool,
     /// Only the diagonal is encoded.
     pub position_covariance: Option<Covariance>,
     /// Only decoded.
@@ -166,6 +171,11 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
         observation_age_s: decode_observation_age_s(fields),
         has_only_expired_secondary_ages: decode_observation_age_s(fields) == Some(MAX_AGE_S)
             && decode_ages(fields).is_some_and(|ages| ages.get_slice(PRIMARY_RADAR_AGE).is_none()),
+        may_have_newer_primary_plot: decode_ages(fields)
+            .is_some_and(|ages| is_only_secondary_overdue(fields, &ages)),
+        shows_primary_radar: has_flag(fields.get_slice(STATUS_080).unwrap_or_default(), PSR)
+            || decode_ages(fields)
+                .is_some_and(|ages| decode_age_s(&ages, PRIMARY_RADAR_AGE).is_some()),
         position_covariance: accuracies.as_ref().and_then(|a| decode_covariance(a, position)),
         velocity_sigma_mps: get_accuracy(VELOCITY_SIGMAS)
             .map(|bytes| split_pair(bytes, read_unsigned, SPEED_UNIT_MPS))
@@ -200,21 +210,27 @@ fn decode_ages<'a>(fields: &Fields<'a>) -> Option<Fields<'a>> {
     Fields::take(&mut fields.get_slice(AGES_290)?, AGES).ok()
 }
 
+fn decode_age_s(ages: &Fields<'_>, number: usize) -> Option<f64> {
+    Some((read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S).min(MAX_AGE_S))
+}
+
 /// Returns the smallest age of any kind of sensor. `MAX_AGE_S` means that age or more.
-///
-/// Returns `None` if I062/080 says that this sensor is overdue, and that neither the track nor the
-/// primary radar is: the newest plot is then one whose age the record does not state.
 fn decode_observation_age_s(fields: &Fields<'_>) -> Option<f64> {
-    let (ages, status) = (decode_ages(fields)?, fields.get_slice(STATUS_080).unwrap_or_default());
-    let get_age_s =
-        |number| Some((read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S).min(MAX_AGE_S));
-    let age_s = (PRIMARY_RADAR_AGE..=AGES.len()).filter_map(get_age_s).min_by(f64::total_cmp)?;
-    let is_overdue = [(SECONDARY_RADAR_AGE, SSR), (MODE_S_AGE, MDS), (ADS_B_AGE, ADS)]
-        .into_iter()
-        .any(|(number, flag)| get_age_s(number) == Some(age_s) && has_flag(status, flag));
-    let has_primary_plots =
-        !has_flag(status, CST) && !has_flag(status, PSR) && get_age_s(PRIMARY_RADAR_AGE).is_none();
-    (!(is_overdue && has_primary_plots)).then_some(age_s)
+    let ages = decode_ages(fields)?;
+    (PRIMARY_RADAR_AGE..=AGES.len())
+        .filter_map(|number| decode_age_s(&ages, number))
+        .min_by(f64::total_cmp)
+}
+
+fn is_only_secondary_overdue(fields: &Fields<'_>, ages: &Fields<'_>) -> bool {
+    let status = fields.get_slice(STATUS_080).unwrap_or_default();
+    let is_overdue = |(number, flag)| {
+        has_flag(status, flag) && decode_age_s(ages, number) == decode_observation_age_s(fields)
+    };
+    [(SECONDARY_RADAR_AGE, SSR), (MODE_S_AGE, MDS), (ADS_B_AGE, ADS)].into_iter().any(is_overdue)
+        && !has_flag(status, CST)
+        && !has_flag(status, PSR)
+        && decode_age_s(ages, PRIMARY_RADAR_AGE).is_none()
 }
 
 /// Prefers a measured geometric altitude, and then a barometric one.

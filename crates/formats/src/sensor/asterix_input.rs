@@ -67,6 +67,7 @@ impl Sensor {
             }
             Record::Track(ref track) => {
                 sender.has_sent_targets = true;
+                sender.has_primary_radar |= track.shows_primary_radar;
                 let (key, is_nogo) = ((sender.id, track.number), sender.is_nogo(now));
                 if track.observation_age_s.is_some_and(|age_s| age_s < MAX_AGE_S) {
                     sender.numbers_with_age.insert(track.number);
@@ -74,8 +75,9 @@ impl Sensor {
                     sender.numbers_with_age.remove(&track.number);
                 }
                 // A sensor that has never seen the target says nothing about the age of its track.
-                if track.has_only_expired_secondary_ages
-                    && !sender.numbers_with_age.contains(&track.number)
+                if (track.has_only_expired_secondary_ages
+                    && !sender.numbers_with_age.contains(&track.number))
+                    || (track.may_have_newer_primary_plot && sender.has_primary_radar)
                 {
                     let track =
                         SystemTrack { observation_age_s: None, ..SystemTrack::clone(track) };
@@ -94,8 +96,9 @@ impl Sensor {
         is_nogo: bool,
     ) -> Result<(), SensorError> {
         let status = record.status;
-        // A saturated age is only a lower bound, so it dates no observation.
-        let is_coasting = status.is_coasting || record.observation_age_s == Some(MAX_AGE_S);
+        // A saturated age is only a lower bound, so it would make a known track ever younger.
+        let is_coasting = status.is_coasting
+            || (record.observation_age_s == Some(MAX_AGE_S) && self.tracks.has_track(key));
         // Only an observation may refresh a track. A prediction keeps it under its number.
         let is_observation =
             !(is_coasting || status.is_from_flight_plan || status.is_tentative || is_nogo);
@@ -119,24 +122,20 @@ impl Sensor {
             }
         } else if self.tracks.has_track(key) {
             self.tracks.coast_track(now, key);
-        } else if !status.is_tentative {
-            let is_usable = !(status.is_from_flight_plan || is_nogo);
-            match self.convert_coasting_record(now, record).filter(|_| is_usable) {
-                Some(track) => _ = self.tracks.update_track(now, key, None, track),
-                None => self.tracks.coast_track(now, key),
-            }
+        } else if !(status.is_from_flight_plan || status.is_tentative || is_nogo) {
+            self.add_coasting_track(now, key, record);
         }
         Ok(())
     }
 
-    /// Returns the last observation of a track that already coasts when it is first heard, as after
-    /// a restart of the node, if `record` states its age.
-    fn convert_coasting_record(&self, now: UnixTime, record: &SystemTrack) -> Option<LocalTrack> {
-        let age_s = record.observation_age_s.filter(|&age_s| age_s < MAX_AGE_S)?;
+    /// Lists a track that already coasts when it is first heard, as after a restart of the node.
+    fn add_coasting_track(&mut self, now: UnixTime, key: SenderTrack, record: &SystemTrack) {
         let min_age_s = self.build_profile().compute_coasting_age_s() + MAX_LEAD_S;
-        let record =
-            SystemTrack { observation_age_s: Some(age_s.max(min_age_s)), ..record.clone() };
-        self.convert_record(now, &record).ok()
+        let observation_age_s = Some(record.observation_age_s.unwrap_or(0.0).max(min_age_s));
+        let record = SystemTrack { observation_age_s, ..record.clone() };
+        if let Ok(track) = self.convert_record(now, &record) {
+            self.tracks.update_track(now, key, None, track);
+        }
     }
 
     fn convert_record(

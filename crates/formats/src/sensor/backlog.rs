@@ -6,12 +6,13 @@ use std::net::SocketAddr;
 use trackmesh_types::UnixTime;
 
 use super::{
+    nmea_input::NmeaInput,
     senders::{NmeaSender, SenderKey},
     state::Sensor,
 };
 use crate::{
     asterix::{self, Record},
-    nmea::{self, Framer, Sentence},
+    nmea::{self, Sentence},
 };
 
 impl Sensor {
@@ -27,15 +28,26 @@ impl Sensor {
         }
     }
 
-    /// Ends each track that a sentence in `bytes` from `address` states as lost.
-    pub fn add_nmea_backlog(&mut self, address: Option<SocketAddr>, bytes: &[u8]) {
-        for line in Framer::default().add_bytes(UnixTime(0), address, &[bytes, b"\n"].concat()) {
+    /// Ends each track that a sentence in `chunks` states as lost. Each chunk has its sender's address.
+    pub fn add_nmea_backlog(&mut self, chunks: &[(Option<SocketAddr>, Vec<u8>)]) {
+        // It can hold the start of the first sentence, and must not keep that of the last.
+        let mut framer = std::mem::take(&mut self.framers[NmeaInput::Radar as usize]);
+        let start = UnixTime(0);
+        let add_chunk = |(address, bytes): &(_, Vec<u8>)| framer.add_bytes(start, *address, bytes);
+        let mut lines = Vec::from_iter(chunks.iter().flat_map(add_chunk));
+        lines.extend(framer.take_expired_lines(start.add_seconds(1.0)));
+        for line in lines {
             if let Ok(Sentence::TargetLost { number }) = nmea::parse_sentence(&line.bytes) {
-                let host = address.map(|address| address.ip());
+                let host = line.address.map(|address| address.ip());
                 let sender = NmeaSender { host, names: nmea::read_sender_names(&line.bytes) };
                 self.end_sender_track(&SenderKey::Nmea(sender), number);
             }
         }
+    }
+
+    /// Records that input is being dropped unread, so that any track may have ended.
+    pub fn record_discarded_input(&mut self) {
+        self.tracks.expire_continuations();
     }
 
     fn end_sender_track(&mut self, sender: &SenderKey, number: u16) {

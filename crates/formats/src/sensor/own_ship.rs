@@ -58,8 +58,11 @@ impl OwnShip {
         if let Some(velocity_mps) = navigation.velocity_mps {
             self.velocities_mps.add_value(origin, time, velocity_mps);
         }
+        // A stated velocity is no news of this sentence, and can be that of a manual position.
+        let is_speed_from_position =
+            navigation.position.is_some() && self.find_velocity_mps(time).is_none();
         if !navigation.is_manual
-            && (navigation.position.is_some() || navigation.velocity_mps.is_some())
+            && (navigation.velocity_mps.is_some() || is_speed_from_position)
             && let Some(velocity_mps) = self.estimate_velocity_mps(time)
         {
             // At a departure, `velocity_mps` is still that of the last manual position.

@@ -60,6 +60,8 @@ pub struct Sender {
     key: SenderKey,
     last_message_time: UnixTime,
     pub has_sent_targets: bool,
+    /// A CAT062 record has shown that. Otherwise a PSR flag of 0 means nothing.
+    pub has_primary_radar: bool,
     /// When the tracker last declared its data unusable, unless it has revoked that.
     pub nogo_time: Option<UnixTime>,
     /// The last STTN bit of I065/040.
@@ -109,6 +111,7 @@ impl Senders {
             key,
             last_message_time: now,
             has_sent_targets: false,
+            has_primary_radar: false,
             nogo_time: None,
             renumbering_bit: None,
             numbers_with_age: BTreeSet::new(),

@@ -102,11 +102,6 @@ impl Sensor {
         self.tracks.list_descriptions(now)
     }
 
-    /// Returns the `numbers` of `UnobservedTracks`. Call it after `take_list`.
-    pub fn list_unobserved_numbers(&self) -> Vec<TrackNumber> {
-        self.tracks.list_unobserved_numbers()
-    }
-
     /// Returns why the feed is unusable, or `None` while it works.
     pub fn find_fault(&self, now: UnixTime) -> Option<FeedFault> {
         let timeout_s = self.convert_scans_to_s(MISSED_SCAN_LIMIT) + FEED_TIMEOUT_MARGIN_S;

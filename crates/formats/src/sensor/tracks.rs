@@ -106,8 +106,6 @@ pub struct TrackTable {
     last_spare_number: TrackNumber,
     /// The tracks whose next update would show that the scan period exceeds their timeout.
     timed_out_tracks: BTreeMap<SenderTrack, LocalTrack>,
-    /// The last mention of each track that has had no usable observation, and so has no entry.
-    unobserved_tracks: BTreeMap<SenderTrack, UnixTime>,
 }
 
 fn get_key_range(key: SenderTrack) -> RangeInclusive<EntryKey> {
@@ -124,7 +122,6 @@ impl TrackTable {
         sensor: Option<GeoPoint>,
         mut track: LocalTrack,
     ) -> Option<Update> {
-        self.unobserved_tracks.remove(&key);
         self.resolve_paused_tracks(now, key, Some(&track));
         let nearest = (self.entries.range_mut(get_key_range(key)))
             .filter_map(|(_, entry)| Some((entry.measure_distance_m(sensor, &track)?, entry)))
@@ -192,15 +189,16 @@ impl TrackTable {
             entry.last_message_time = entry.last_message_time.add_seconds(duration_s);
             entry.has_lost_input = true;
         }
-        self.unobserved_tracks.values_mut().for_each(|time| *time = time.add_seconds(duration_s));
+    }
+
+    /// Puts every track past its `continuation_deadline`.
+    pub fn expire_continuations(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.continuation_deadline = Some(UnixTime(0)));
     }
 
     /// Keeps the tracks under `key` in the list, with the time of their last observation.
     pub fn coast_track(&mut self, now: UnixTime, key: SenderTrack) {
         self.resolve_paused_tracks(now, key, None);
-        if !self.has_track(key) {
-            self.unobserved_tracks.insert(key, now);
-        }
         let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
         entries.filter(|entry| !entry.is_displaced).for_each(|entry| entry.last_message_time = now);
     }
@@ -233,11 +231,6 @@ impl TrackTable {
         descriptions.into_values().collect()
     }
 
-    /// Returns the senders' own numbers of the tracks without an observation, sorted.
-    pub fn list_unobserved_numbers(&self) -> Vec<TrackNumber> {
-        Vec::from_iter(BTreeSet::from_iter(self.unobserved_tracks.keys().map(|key| key.1)))
-    }
-
     pub fn has_track(&self, key: SenderTrack) -> bool {
         self.entries.range(get_key_range(key)).any(|(_, entry)| !entry.is_displaced)
     }
@@ -249,7 +242,6 @@ impl TrackTable {
 
     /// If `key` names several targets, the one that is no longer updated times out soon.
     pub fn end_track(&mut self, key: SenderTrack) {
-        self.unobserved_tracks.remove(&key);
         if let [entry_key] = self.displace_tracks(key)[..] {
             self.remove_entry(entry_key);
         }
@@ -257,7 +249,6 @@ impl TrackTable {
 
     pub fn end_sender_tracks(&mut self, sender: SenderId) {
         self.remove_entries(|key, _| key.0.0 == sender);
-        self.unobserved_tracks.retain(|key, _| key.0 != sender);
     }
 
     /// Ends the tracks that have timed out, and returns the others, sorted by number.
@@ -270,7 +261,6 @@ impl TrackTable {
             timed_out_tracks.extend(is_timed_out.then_some((key.0, entry.track)));
             is_timed_out
         });
-        self.unobserved_tracks.retain(|_, time| now.seconds_since(*time).abs() <= timeouts.track_s);
         self.timed_out_tracks.extend(timed_out_tracks);
         self.timed_out_tracks.retain(|_, track| {
             now.seconds_since(track.time).abs() <= MAX_SCAN_INTERVAL_S + MAX_LATENCY_S

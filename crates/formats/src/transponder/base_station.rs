@@ -121,7 +121,8 @@ impl BaseStationDecoder {
             is_inoperative: false,
         });
         let id = TransponderId::Icao(address);
-        let is_usable = fix.is_some() || !description.is_empty();
+        // Any whole message shows that the transponder is heard.
+        let is_usable = fix.is_some() || !description.is_empty() || fields.0.len() == FIELD_COUNT;
         Ok(is_usable.then_some(SelfReport { id, time: now, fix, description }))
     }
 

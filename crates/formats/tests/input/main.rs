@@ -7,5 +7,4 @@ mod navigation;
 mod nmea;
 mod support;
 mod transponders;
-mod unobserved;
 mod unreliable_values;

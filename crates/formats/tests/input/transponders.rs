@@ -110,6 +110,7 @@ fn an_aircraft_combines_its_messages_and_other_lines_are_skipped() {
     let fix = build_fix(5_145_735, -102_826, Some([2058, 0]));
     let fix = Fix { domain: Domain::Air, altitude_m: Some(11_278), interval_s: 1, ..fix };
     let expected = vec![
+        build_report(id, None, Description::default()),
         build_report(id, Some(fix), Description::default()),
         build_report(id, None, Description { callsign: "RYR1<2".to_owned(), ..Default::default() }),
         build_report(id, None, Description { squawk: Some(0o271), ..Default::default() }),

@@ -124,6 +124,41 @@ fn a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts() 
 }
 
 #[test]
+fn a_track_that_coasts_when_it_is_first_heard_is_listed_as_coasting() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, COASTING);
+    let list = sensor.take_list(get_time(0.0)).unwrap();
+    assert_eq!(list.tracks.len(), 1);
+    assert!(list.time.seconds_since(list.tracks[0].time) > list.profile.compute_coasting_age_s());
+}
+
+fn check_age_after_restart(coasting_duration_s: f64) {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, coasting_duration_s, COASTING);
+    let time = list_tracks(&mut sensor, coasting_duration_s)[0].time;
+    assert!(time <= MIDNIGHT, "the track is younger than its last observation");
+}
+
+#[test]
+fn a_restart_does_not_date_a_coasting_track_without_an_age_a_minute_back() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 5.0, COASTING);
+    assert!(list_tracks(&mut sensor, 5.0)[0].time >= MIDNIGHT);
+}
+
+#[test]
+#[should_panic(expected = "the track is younger")]
+fn a_restart_does_not_refresh_a_coasting_track_without_an_age() {
+    [5.0, 25.0, 63.0].into_iter().for_each(check_age_after_restart);
+}
+
+#[test]
+#[should_panic(expected = "the track is younger")]
+fn a_restart_does_not_refresh_a_track_that_has_coasted_for_minutes() {
+    check_age_after_restart(120.0);
+}
+
+#[test]
 fn an_aircraft_is_not_the_duplicate_of_a_ship() {
     for (speed_mps, expected) in [(8, &[Domain::Surface, Domain::Air][..]), (90, &[Domain::Air])] {
         let mut sensor = create_fixed_sensor();
@@ -176,8 +211,7 @@ fn a_saturated_age_does_not_refresh_a_track() {
         assert_eq!(list_tracks(&mut sensor, seconds.into())[0].time, MIDNIGHT);
     }
     Record { number: 1, age_code: Some(255), ..Record::default() }.add_to(&mut sensor, 71);
-    assert_eq!(count_tracks(&mut sensor, 71.0), Some(1));
-    assert_eq!(sensor.list_unobserved_numbers(), [1]);
+    assert_eq!(list_tracks(&mut sensor, 71.0)[1].time, get_time(71.0 - 63.75));
 }
 
 #[test]
@@ -438,13 +472,17 @@ fn a_helicopter_that_follows_a_fast_boat_does_not_hide_it() {
 
 #[test]
 fn an_overdue_secondary_age_does_not_date_a_track_with_primary_plots() {
-    for (flags, is_secondary_age, expected_s) in
-        [(0x20, true, 70.0), (0x60, true, 0.0), (0xa0, true, 0.0), (0x20, false, 0.0)]
-    {
+    for (first_flags, flags, is_secondary_age, expected_s) in [
+        (0x40, 0x20, true, 70.0),
+        (0x00, 0x20, true, 0.0),
+        (0x40, 0x60, true, 0.0),
+        (0x40, 0xa0, true, 0.0),
+        (0x40, 0x20, false, 0.0),
+    ] {
         let mut sensor = create_fixed_sensor();
         for seconds in (0..=70).step_by(2) {
             let age_code = Some((4 * seconds).min(255) as u8);
-            let age_flags = Some(if seconds < 6 { 0 } else { flags });
+            let age_flags = Some(if seconds < 6 { first_flags } else { flags });
             Record { age_code, is_secondary_age, age_flags, ..Record::default() }
                 .add_to(&mut sensor, seconds);
         }
@@ -486,6 +524,45 @@ fn the_speed_of_a_manual_position_does_not_outrank_a_measured_speed() {
 }
 
 #[test]
+#[should_panic(expected = "the restart ends a mentioned track")]
+fn a_restart_keeps_a_track_that_a_flight_plan_continues() {
+    let [restarted_count, expected_count] = [true, false].map(|is_restarted| {
+        let mut sensor = create_fixed_sensor();
+        if !is_restarted {
+            add_record(&mut sensor, 0.0, CONFIRMED);
+        }
+        add_record(&mut sensor, 2.0, &[1, 1, 1, 1, 0x02]);
+        count_tracks(&mut sensor, 2.0)
+    });
+    assert_eq!(expected_count, Some(1));
+    assert_eq!(restarted_count, expected_count, "the restart ends a mentioned track");
+}
+
+#[test]
+#[should_panic(expected = "the restart ends a mentioned track")]
+fn a_restart_keeps_a_track_in_a_gnss_outage() {
+    let [restarted_count, expected_count] = [true, false].map(|is_restarted| {
+        let (mut sensor, target) = (create_sensor(json!({})), build_target(7, 2.0, 90.0));
+        if !is_restarted {
+            add_sentences(&mut sensor, 0.0, &[FIX, &target]).unwrap();
+        }
+        add_sentences(&mut sensor, 6.0, &[&target]).unwrap_err();
+        count_tracks(&mut sensor, 6.0)
+    });
+    assert_eq!(expected_count, Some(1));
+    assert_eq!(restarted_count, expected_count, "the restart ends a mentioned track");
+}
+
+#[test]
+fn a_pause_ends_no_track_that_coasts_without_an_age() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    sensor.record_pause(30.0);
+    add_record(&mut sensor, 30.0, COASTING);
+    assert_eq!(list_tracks(&mut sensor, 30.0).pop().map(|track| track.time), Some(MIDNIGHT));
+}
+
+#[test]
 fn a_manual_position_in_a_current_needs_the_set_and_the_drift() {
     for (current, expected) in [("180,3", None), ("0,0", Some(FeedFault::NoOwnPosition))] {
         let mut sensor = create_sensor(json!({}));
@@ -495,5 +572,47 @@ fn a_manual_position_in_a_current_needs_the_set_and_the_drift() {
             add_sentences(&mut sensor, f64::from(seconds), &[&fix, &own_ship]).unwrap();
         }
         assert_eq!(find_fault(&sensor, 19.0), expected);
+    }
+}
+
+#[test]
+fn a_fix_without_a_speed_does_not_restore_a_manual_position() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..40 {
+        let (latitude, speed_kn) = (3 * (seconds.max(5) - 5), if seconds < 5 { 0 } else { 10 });
+        let (time, position) =
+            (format!("0000{seconds:02}"), format!("6300.{latitude:03},N,00430.0,W"));
+        let bodies = [
+            format!("GPRMC,{time},A,6300.0,N,00430.0,W,0,0,160127,,,M"),
+            format!("GNRMC,{time},A,{position},{speed_kn},0,160127,,,A"),
+            format!("GNGGA,{time},{position},1,9,1,5,M,41,M,,"),
+        ];
+        add_sentences(&mut sensor, f64::from(seconds), &bodies.each_ref().map(|b| &**b)).unwrap();
+    }
+    let position = sensor.take_list(get_time(39.0)).unwrap().sensor_position;
+    assert!(
+        position.to_ecef().distance_m(SITE.to_ecef()) > 180.0,
+        "the position is the manual one"
+    );
+}
+
+#[test]
+fn an_end_that_is_cut_across_datagrams_of_a_backlog_ends_its_track() {
+    let mut sensor = create_fixed_sensor();
+    add_sentences(&mut sensor, 0.0, &[&build_target(7, 2.0, 90.0)]).unwrap();
+    let (line, address) = (build_line("RATTM,7,2,90,T,0,0,T,,,K,,L"), "127.0.0.1:1".parse().ok());
+    sensor.add_nmea_backlog(&[(address, line[..12].to_vec()), (address, line[12..].to_vec())]);
+    assert_eq!(count_tracks(&mut sensor, 3.0), Some(0));
+}
+
+#[test]
+fn only_an_update_at_its_prediction_continues_a_track_after_discarded_input() {
+    for (range_km, expected_count) in [(3.02, 1), (3.42, 0)] {
+        let mut sensor = create_fixed_sensor();
+        add_sentences(&mut sensor, 0.0, &[&build_target(7, 3.0, 90.0)]).unwrap();
+        sensor.record_discarded_input();
+        add_sentences(&mut sensor, 5.5, &[&build_target(7, range_km, 90.0)]).unwrap();
+        let sources = list_positions(&mut sensor, 5.5).into_iter();
+        assert_eq!(sources.filter(|&(number, _)| number == 7).count(), expected_count);
     }
 }

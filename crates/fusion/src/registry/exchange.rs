@@ -59,7 +59,6 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     // The digest would show the missing labels only after a cycle without a changed binding.
     state.has_all_labels &= !(state.is_inherited && is_base_outdated);
     state.is_inherited = false;
-    state.unobserved.clone_from(&request.unobserved);
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
         if let Some(position) = locate_sensor(sensor).filter(|_| sensor.health.feed_ok) {

@@ -73,7 +73,7 @@ pub fn build_picture(
         let is_fresh = track.data.is_some_and(|data| data.cycle == cycle);
         Some(Outcome::Listed {
             track: convert_track(store, id, track)?,
-            end_cycle: is_ending(store, track).then_some(track.end_cycle),
+            end_cycle: track.has_ended.then_some(track.end_cycle),
             is_awaited: (is_fresh || track.awaited_cycle > cycle) && !track.has_ended,
         })
     };
@@ -91,9 +91,6 @@ pub fn build_picture(
             Some(Outcome::Listed { track, end_cycle, is_awaited }) => {
                 if track.origin.is_some() {
                     store.tracks[handle].origin = None;
-                }
-                if end_cycle.is_none() && track.is_stale() {
-                    postpone_end(store, handle);
                 }
                 picture.ending.extend(end_cycle.map(|end_cycle| (id, end_cycle)));
                 if let Some(record) = find_newer_observation(store, handle, &track) {
@@ -192,21 +189,6 @@ fn is_publishable(store: &Store, track: &TrackState) -> bool {
     !track.is_incomplete && track.sources.iter().any(|source| is_due(source) == Some(true))
 }
 
-/// Returns whether all sources of `track` have ended, and no sensor can be continuing one.
-fn is_ending(store: &Store, track: &TrackState) -> bool {
-    track.has_ended && track.sources.iter().all(|&source| store.is_continued(source) == Some(false))
-}
-
-/// The time to resume a track counts from the last picture in which a sensor continued it.
-fn postpone_end(store: &mut Store, handle: Handle) {
-    let (track, end_cycle) = (&store.tracks[handle], store.open_cycle + 1);
-    if track.has_ended && track.sources.iter().any(|&s| store.is_continued(s) == Some(true)) {
-        let track = &mut store.tracks[handle];
-        track.end_cycle = end_cycle;
-        track.vacancies.iter_mut().filter(|v| v.is_reboot).for_each(|v| v.end_cycle = end_cycle);
-    }
-}
-
 fn find_end_reason(
     store: &Store,
     track: &TrackState,
@@ -214,7 +196,7 @@ fn find_end_reason(
     expiry_cycle: Cycle,
 ) -> Option<EndReason> {
     let (data_cycle, cycle) = (track.data?.cycle, store.open_cycle);
-    if is_ending(store, track) && data_cycle + RESUMPTION_CYCLES < cycle {
+    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle {
         // After a reboot, requests precede the first reports by an unknown time.
         let could_report_restart = |source: &Source| {
             store.radars.get(&source.radar).is_none_or(|radar| {

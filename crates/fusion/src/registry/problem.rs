@@ -207,11 +207,8 @@ impl Problem {
             let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
             sensor.is_some_and(|sensor| !sensor.domains.air)
         };
-        let is_continued = |&source: &Source| store.is_continued(source) == Some(true);
-        let has_ended = track.has_ended && !sources.iter().any(is_continued);
         let is_of_current_boot = |source: &&Source| {
             !track.has_ended
-                || is_continued(source)
                 || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
         };
         let oldest_cycle = source_starts.iter().map(|start| start.1).min();
@@ -248,7 +245,7 @@ impl Problem {
             fresh_since: first_cycle.max(track.fresh_since),
             data_cycle: data.cycle,
             is_coasting,
-            has_ended,
+            has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
             is_whole_track,
             vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },

@@ -3,7 +3,6 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
     Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
-    UnobservedTracks,
 };
 
 use super::{alignment_state::AlignmentState, track::Handle};
@@ -100,7 +99,6 @@ pub struct RadarState {
     /// The bindings started from a saved picture or from an upload of all labels.
     pub has_all_labels: bool,
     pub sensor: Option<SensorState>,
-    pub unobserved: UnobservedTracks,
     /// Of `sensor`, in the plane of the registry.
     pub position_m: Option<[f64; 2]>,
     /// By domain.

@@ -197,7 +197,7 @@ fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> Tra
 }
 
 /// Returns the sources of `radar` that must have ended. A picture of archive version 1 can list
-/// those beside live ones, and any picture lists one of an earlier boot that its sensor continues.
+/// those beside live ones.
 fn restore_bindings(
     id: NodeId,
     radar: &mut RadarState,
@@ -214,7 +214,6 @@ fn restore_bindings(
     for (&SavedSource { source, is_known, .. }, track) in sources {
         if radar.boot != source.boot || radar.bindings.contains_key(&source.number) {
             ended_sources.push((track.handle, source));
-            radar.unobserved.numbers.extend((radar.boot != source.boot).then_some(source.number));
             continue;
         }
         // A radar that has not synced since `saved_cycle` then needs only the labels that are new in it.
@@ -235,7 +234,6 @@ fn restore_bindings(
         };
         radar.bindings.insert(source.number, binding);
     }
-    radar.unobserved.numbers.sort_unstable();
     ended_sources
 }
 

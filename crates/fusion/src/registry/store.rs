@@ -221,17 +221,6 @@ impl Store {
         self.radars.get(&source.radar).is_none_or(|radar| radar.is_inherited)
     }
 
-    /// Returns whether the sensor still continues `source`, which a reboot has ended, and the new
-    /// boot has had no observation of it. `None` means that the new boot cannot tell yet.
-    pub fn is_continued(&self, source: Source) -> Option<bool> {
-        let radar = self.radars.get(&source.radar).filter(|radar| {
-            radar.boot != source.boot && !radar.bindings.contains_key(&source.number)
-        });
-        let Some(RadarState { unobserved, .. }) = radar else { return Some(false) };
-        let is_listed = unobserved.numbers.binary_search(&source.number).is_ok();
-        (is_listed || !unobserved.is_incomplete).then_some(is_listed)
-    }
-
     /// Returns whether this is a partition root that may not have had a request of each radar yet.
     pub fn is_starting(&self) -> bool {
         matches!(self.scope, Scope::Partial { since, .. } if self.open_cycle <= since + START_CYCLES)

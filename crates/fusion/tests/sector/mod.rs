@@ -51,7 +51,6 @@ pub struct Radar {
     /// The targets that the radar does not see. Each restarts under a new number.
     pub hidden_targets: BTreeSet<usize>,
     pub filter: ListFilter,
-    pub unobserved: UnobservedTracks,
     /// Its reports and requests are lost.
     pub is_silent: bool,
     boot: Boot,
@@ -183,7 +182,6 @@ impl Sector {
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
                 is_silent: false,
-                unobserved: UnobservedTracks::default(),
                 filter: Box::new(|_| {}),
                 boot: 1,
                 labels: LabelTable::default(),
@@ -251,9 +249,8 @@ impl Sector {
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
             });
-            let mut request =
+            let request =
                 radar.labels.create_request(cycle, radar.boot, sensor, self.registry.get_scope());
-            request.unobserved = radar.unobserved.clone();
             let update = self.registry.handle_sync(id, &request, cycle).unwrap();
             radar.labels.apply_update(&update);
             if let Some(alignment) = update.alignment {

@@ -102,6 +102,11 @@ impl Port {
         }
     }
 
+    /// Returns whether a stream drops its lines, as it does after an outage or a pause.
+    pub fn is_discarding(&self, now: Instant) -> bool {
+        matches!(self, Self::Tcp(stream) if now < stream.discard_until)
+    }
+
     pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         match self {
             Self::Udp { socket, .. } => Some(socket.as_fd()),

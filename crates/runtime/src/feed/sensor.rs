@@ -9,7 +9,7 @@ use anyhow::Context;
 use serde::Deserialize;
 use trackmesh_formats::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
 use trackmesh_node::Input;
-use trackmesh_types::{Cycle, Instant, Now, UnixTime, UnobservedTracks};
+use trackmesh_types::{Cycle, Instant, Now, UnixTime};
 
 use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
@@ -21,8 +21,6 @@ const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 const MIN_CLOCK_STEP_S: f64 = 0.02;
 /// The root merge waits this long for the tracks of a new boot, before it ends those of the old one.
 const REBOOT_TOLERANCE_S: f64 = 2.0;
-/// Allows for the jitter of the first scan, and for the time to connect.
-const FIRST_SCAN_MARGIN_S: f64 = 1.0;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,13 +101,14 @@ impl SensorFeed {
         };
         for (protocol, port) in &mut self.ports {
             if is_backlog {
+                let mut nmea_chunks = Vec::new();
                 port.drain_backlog(now.monotonic, |address, bytes| match *protocol {
                     Protocol::Asterix => self.sensor.add_asterix_backlog(bytes),
-                    Protocol::Nmea(NmeaInput::Radar) => {
-                        self.sensor.add_nmea_backlog(address, bytes)
-                    }
-                    Protocol::Nmea(NmeaInput::Navigation) => {}
+                    Protocol::Nmea(_) => nmea_chunks.push((address, bytes.to_vec())),
                 });
+                if let Protocol::Nmea(NmeaInput::Radar) = protocol {
+                    self.sensor.add_nmea_backlog(&nmea_chunks);
+                }
             }
             let result = port.receive(now.monotonic, |address, bytes| {
                 let result = match *protocol {
@@ -121,6 +120,11 @@ impl SensorFeed {
                 result.unwrap_or_else(|error| log_error(&error));
             });
             result.unwrap_or_else(|error| log_error(&error));
+            if matches!(protocol, Protocol::Nmea(NmeaInput::Radar))
+                && port.is_discarding(now.monotonic)
+            {
+                self.sensor.record_discarded_input();
+            }
         }
         self.sensor.flush_nmea_input(now.wall).unwrap_or_else(|error| log_error(&error));
     }
@@ -146,13 +150,7 @@ impl Feed for SensorFeed {
             self.sensor.estimate_scan_period_s().map(|period_s| period_s.round() as u8);
         let fault = Input::FeedFault(self.sensor.find_fault(now.wall));
         let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions(now.wall));
-        let first_scan_end =
-            until + Duration::from_secs_f64(REBOOT_TOLERANCE_S + FIRST_SCAN_MARGIN_S);
-        let unobserved = Input::UnobservedTracks(UnobservedTracks {
-            numbers: self.sensor.list_unobserved_numbers(),
-            is_incomplete: now.monotonic < first_scan_end,
-        });
-        [fault].into_iter().chain(list).chain([descriptions, unobserved]).collect()
+        [fault].into_iter().chain(list).chain([descriptions]).collect()
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
@@ -190,7 +188,7 @@ mod tests {
         let network_time = UnixTime(time_ms as i64 * 1000);
         let now = Now { monotonic: Instant(time_ms * 1000), wall: network_time.add_seconds(0.3) };
         match &feed.poll_inputs(now, network_time)[..] {
-            [Input::FeedFault(fault), Input::TrackList(list), ..] => {
+            [Input::FeedFault(fault), Input::TrackList(list), _] => {
                 Some((list.tracks.iter().map(|track| track.time.0 / 1000).collect(), *fault))
             }
             _ => None,
