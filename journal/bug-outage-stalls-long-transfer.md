@@ -16,7 +16,7 @@ A bulk transfer that has made progress waits for its route until its six repairs
 With the first fix alone, the keyframe arrived by cycle 45 on 20 of 20 seeds.
 
 Three of those seeds still failed `a_slow_keyframe_arrives_on_every_seed`. It required 10 pictures in fixed cycles, and a random outage of
-the only link fell into them, in which no picture can arrive. It now requires a picture with all marks by the first of those cycles, and
-no gap of over 6 cycles up to the last.
+the only link fell into them, in which no picture can arrive. It keeps that assertion, with one scripted outage during the keyframe in place of
+the random ones. A first replacement, which allowed gaps of 6 cycles, was rejected in review as looser.
 
 **Cost.** A transfer to a dead receiver keeps its payload for up to 35 s at 1 Mbit/s, and sends at most 127 more fragments.

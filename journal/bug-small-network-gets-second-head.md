@@ -21,3 +21,4 @@ Of 600 search seeds from 800,000, `head_overloaded` went from 3 to 1, `headless_
 **Open** (`jammed_only_head`). If the first receipt of the fallback head takes over 150 ms, the replica still combines the reports, because
 their tracks would otherwise grow too old. `detour_to_jammed_head` shows that on 8 of 100 other seeds. A head whose receipts take over 90 ms
 after its outage still loses its range for a cycle (800,454).
+Seed 700,021 now breaks `head_overloaded` in cycle 20 instead (`a_small_network_keeps_balance_after_its_only_head_resigns`), which was not traced.

@@ -152,6 +152,17 @@ fn a_fixed_batch_keeps_every_promise() {
 }
 
 #[test]
+fn a_second_head_of_a_small_network_keeps_balance() {
+    assert_eq!(search_failures(700_484..=700_484), []);
+}
+
+#[test]
+#[should_panic(expected = r#"left: [(700021, "balance/head_overloaded")]"#)]
+fn a_small_network_keeps_balance_after_its_only_head_resigns() {
+    assert_eq!(search_failures(700_021..=700_021), []);
+}
+
+#[test]
 fn long_messages_reach_a_partition_root_through_another_replica() {
     // The radars restart while they are cut off, so their uploads of labels need several frames.
     let roots = [0, 20, 40].map(|x_km| format!("[[roots]]\nposition_km = [{x_km}, 0]\n")).concat();

@@ -14,7 +14,20 @@ const SCENARIO: &str = "
     roots = [{ position_km = [0, 0] }]
     radars = [{ kind = 'boat', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0] }]
     targets = [{ domain = 'surface', count = 600, area_km = [-3, -3, 8, 8], speed_mps = [1, 2] }]
-    faults = [{ action = 'kill', select = 'radar', count = 1, at_s = 15, duration_s = 1 }]";
+    [[faults]]
+    action = 'kill'
+    select = 'radar'
+    count = 1
+    at_s = 15
+    duration_s = 1";
+/// An outage of the only link during the keyframe.
+const OUTAGE: &str = "
+    [[faults]]
+    action = 'partition'
+    select = 'radar'
+    count = 1
+    at_s = 22
+    duration_s = 2";
 
 /// Fills the notes of all tracks, and records when the radar serves a global picture.
 #[derive(Default)]
@@ -45,43 +58,37 @@ impl Officer for NoteOfficer {
     fn handle_result(&mut self, _: u64, _: EditResult) {}
 }
 
-fn run_scenario(seed_offset: u64) -> NoteOfficer {
-    let mut scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
+/// Returns whether the radar serves 10 successive pictures with all marks near the end of the run.
+fn has_radar_recovered(mut scenario: Scenario, seed_offset: u64) -> bool {
     scenario.seed += seed_offset;
     let (officer, directory) =
         (Rc::new(RefCell::new(NoteOfficer::default())), tempfile::tempdir().unwrap());
     let options = Options { client_radar: Some(RADAR), ..Options::default() };
     simulate_with_officer(&scenario, options, directory.path(), Some(officer.clone()), drop)
         .unwrap();
-    officer.take()
-}
-
-/// Returns whether the radar serves 10 successive pictures with all marks near the end of the run.
-fn has_radar_recovered(seed_offset: u64) -> bool {
-    let NoteOfficer { saved_cycle, mut served, .. } = run_scenario(seed_offset);
+    let NoteOfficer { saved_cycle, mut served, .. } = officer.take();
     served.retain(|picture| (saved_cycle - 15..saved_cycle - 5).contains(&picture.cycle));
     served.len() == 10 && served[0].annotations.marks.len() >= 600
 }
 
 #[test]
 fn a_radar_serves_global_pictures_after_a_keyframe_of_over_ten_seconds() {
-    let recovered_count = (0..20).filter(|&seed_offset| has_radar_recovered(seed_offset)).count();
+    let scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
+    let recovered_count =
+        (0..20).filter(|&seed_offset| has_radar_recovered(scenario.clone(), seed_offset)).count();
     assert!(recovered_count >= 8, "recovered_count is {recovered_count}");
 }
 
-/// An outage of the only link skips two or three pictures. A second keyframe would skip over ten.
 #[test]
 fn a_slow_keyframe_arrives_on_every_seed() {
+    let text = [SCENARIO, OUTAGE].concat();
+    let mut scenario = Scenario::parse(&text, Path::new("test.toml")).unwrap();
+    // No picture can arrive in a random outage of the only link during the judged cycles.
+    scenario.radio.outage_share = 0.0;
     for seed_offset in 0..10 {
-        let NoteOfficer { saved_cycle, served, .. } = run_scenario(seed_offset);
-        let complete = served.iter().filter(|picture| picture.annotations.marks.len() >= 600);
-        let mut cycles = Vec::from_iter(complete.map(|picture| picture.cycle));
-        cycles.retain(|&cycle| cycle >= saved_cycle - 22);
         assert!(
-            cycles.first().is_some_and(|&first| first <= saved_cycle - 15)
-                && cycles.last().is_some_and(|&last| last >= saved_cycle - 6)
-                && cycles.windows(2).all(|pair| pair[1] <= pair[0] + 6),
-            "the radar has not recovered: seed_offset={seed_offset}, cycles={cycles:?}"
+            has_radar_recovered(scenario.clone(), seed_offset),
+            "the radar has not recovered: seed_offset={seed_offset}"
         );
     }
 }
