@@ -607,7 +607,7 @@ fn an_end_that_is_cut_across_datagrams_of_a_backlog_ends_its_track() {
 
 #[test]
 fn only_an_update_at_its_prediction_continues_a_track_after_discarded_input() {
-    for (range_km, expected_count) in [(3.02, 1), (3.42, 0)] {
+    for (range_km, expected_count) in [(3.02, 1), (3.33, 0)] {
         let mut sensor = create_fixed_sensor();
         add_sentences(&mut sensor, 0.0, &[&build_target(7, 3.0, 90.0)]).unwrap();
         sensor.record_discarded_input();
