@@ -34,9 +34,11 @@ pub struct RecoveryEvidence {
     /// The last term of the backup on which the sender's process started. It is 0 without a backup,
     /// and once the sender's history has continued from it.
     pub restored_term: u64,
-    /// The newest cycle of the log on which the sender's process started, if it follows the last
+    /// The newest cycle of the log on which the sender's process started, if that log holds the last
     /// `root recover`. `None` once the sender's history has continued from it with other members.
     pub start_cycle: Option<Cycle>,
+    /// `start_cycle` may be from before that recovery, and then says nothing of the time at which it ran.
+    pub is_start_before_recovery: bool,
     /// The sender has continued from `start_cycle` as the only member.
     pub has_continued: bool,
     /// The answer to `start_cycle`: the newest cycle of the sender's history that the receiver has
@@ -192,7 +194,10 @@ impl<'a> Side<'a> {
     /// Returns whether this station held the history of `other` after the last cycle of its own.
     /// A station holds one history at a time, so an operator had then discarded the own.
     pub fn has_rejoined(self, other: Self) -> bool {
-        self.is_after_last_cycle(other.report.get_evidence().shared_cycle)
+        let own = self.report.get_evidence();
+        // The station may instead have left before the recovery, so that must have no cycle to lose.
+        (!own.is_start_before_recovery || self.report.lineage.newest_cycle <= own.start_cycle)
+            && self.is_after_last_cycle(other.report.get_evidence().shared_cycle)
     }
 
     /// Returns whether the archives suggest `has_rejoined`. Wrong clocks at any time since the fork
@@ -385,13 +390,13 @@ impl<'a> Fork<'a> {
         let is_member = |node: &NodeId| other.report.members.contains(node);
         let is_configured = self.report.configured != ConfiguredReplicas::Different;
         if other.has_recovered {
-            // Only the cycles tell whether `other` resumed before or after this recovery.
+            // `other` can have resumed before or after this recovery, so it must not displace it.
             let is_unordered = self.is_chosen
                 && is_configured
                 && is_member(&self.node)
                 && !other.is_forced
-                && other.activity == Activity::Stopped
-                && other.cycle > self.cycle;
+                && (other.activity > self.activity
+                    || (other.activity == Activity::Stopped && other.cycle > self.cycle));
             return is_unordered.then_some(ForcedRecovery::Ambiguous);
         }
         let has_common_member = is_member(&self.node) || self.present_members.iter().any(is_member);

@@ -83,6 +83,24 @@ fn a_recovery_is_discarded_also_if_its_image_ends_with_a_checkpoint() {
 }
 
 #[test]
+fn a_recovery_is_discarded_also_if_it_has_saved_no_picture() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    cluster.isolate_station(0);
+    cluster.run_for(millis(3300));
+    cluster.force_recovery(0);
+    cluster.run_for(millis(300));
+    let backup = cluster.create_backup(0);
+    cluster.erase_disk(0);
+    cluster.cuts.clear();
+    cluster.restart_station(0);
+    cluster.run_for(seconds(5));
+    roll_back_disk(&mut cluster, &backup, false);
+    cluster.checks_promises = false;
+    cluster.start_with_configuration(0, &[0]);
+    expect_discarded_recovery(&mut cluster, &ALL);
+}
+
+#[test]
 fn a_restored_recovery_precedes_a_longer_history_that_its_station_has_not_rejoined() {
     let mut cluster = create_recovered_tier(&[]);
     let (backup, expected) = (cluster.create_backup(0), cluster.saved.clone());
@@ -280,8 +298,8 @@ fn a_discarded_recovery_whose_return_has_expired_does_not_abandon_restarted_repl
 }
 
 #[test]
-fn a_recovery_whose_station_restarted_before_its_first_picture_is_current() {
-    for isolation_s in [0, 20] {
+fn a_recovery_whose_station_restarted_before_its_first_picture_is_not_set_aside() {
+    for isolation_s in [2, 20] {
         let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
         let backup = cluster.create_backup(0);
         cluster.run_for(seconds(3));
@@ -296,7 +314,8 @@ fn a_recovery_whose_station_restarted_before_its_first_picture_is_current() {
         cluster.run_for(seconds(isolation_s));
         cluster.cuts.clear();
         cluster.run_for(seconds(5));
-        assert!(cluster.get_replica(0).is_leader(), "{}", cluster.describe_stations());
+        assert!(cluster.get_status(1).leader.is_none(), "{}", cluster.describe_stations());
+        assert!(isolation_s < 5 || cluster.get_replica(0).is_leader());
         assert_eq!(cluster.count_abandoned_archives(0), 0);
     }
 }
@@ -335,6 +354,47 @@ fn future_cycles_of_the_omitted_replicas_do_not_set_a_current_recovery_aside() {
 #[should_panic(expected = "`root recover` on a replica whose history is to continue")]
 fn future_cycles_of_the_omitted_replicas_do_not_stop_a_current_recovery() {
     restart_beside_future_cycles(500).expect_progress(seconds(3));
+}
+
+/// Restarts a current recovery beside replicas that it left out, and whose processes have run on.
+/// They restarted after the recovered backup, on clocks that were `clock_error_s` ahead.
+fn restart_beside_running_replicas(clock_error_s: u64, added: &[usize]) {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let (backup, first_cycle) = (cluster.create_backup(0), cluster.first_cycle);
+    cluster.first_cycle = first_cycle + clock_error_s;
+    cluster.power_cycle(&ALL);
+    cluster.run_for(seconds(5));
+    (1..3).for_each(|index| cluster.stations[index].is_paused = true);
+    [0, 3, 4].into_iter().for_each(|index| cluster.isolate_station(index));
+    cluster.cuts.retain(|(from, to)| [1, 2].contains(from) || [1, 2].contains(to));
+    (cluster.first_cycle, cluster.checks_promises) = (first_cycle, false);
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(3));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(15));
+    reset_expected_history(&mut cluster, 0);
+    cluster.members = list_node_ids(&[0]);
+    added.iter().for_each(|&new| cluster.replace_member(None, new));
+    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+    added.iter().for_each(|&index| cluster.kill_station(index));
+    cluster.cuts.clear();
+    cluster.power_cycle(&[0]);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.count_abandoned_archives(0), 0, "the current recovery was set aside");
+}
+
+#[test]
+fn omitted_replicas_that_restarted_after_the_backup_do_not_set_a_current_recovery_aside() {
+    for added in [&[][..], &[3, 4]] {
+        restart_beside_running_replicas(0, added);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the current recovery was set aside")]
+fn future_cycles_of_replicas_that_ran_on_do_not_set_a_current_recovery_aside() {
+    restart_beside_running_replicas(3600, &[]);
 }
 
 #[test]

@@ -108,9 +108,8 @@ impl HistoryState {
         let (lineage, members) = (consensus.compute_lineage(), consensus.list_members());
         let LogPosition { term: start_term, index: start_index } = self.start_position;
         let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
-        // A picture from before the recovery says nothing of the time at which that ran.
-        let is_recovery_stored =
-            lineage.find_forced_index().is_some_and(|index| index < self.start_picture_index);
+        let forced_index = lineage.find_forced_index();
+        let is_recovery_stored = forced_index.is_some_and(|index| index <= start_index);
         let own = consensus.get_incarnation().get_node();
         let is_only_member = members == [own];
         let start_cycle =
@@ -121,6 +120,8 @@ impl HistoryState {
                 _ => 0,
             },
             start_cycle,
+            is_start_before_recovery: start_cycle.is_some()
+                && forced_index >= Some(self.start_picture_index),
             has_continued: start_cycle.is_some() && !is_starting,
             downtime: None,
             shared_cycle: peer
