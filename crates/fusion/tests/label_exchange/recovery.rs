@@ -193,3 +193,37 @@ fn sources_that_have_yet_to_be_associated_are_no_samples_of_clutter() {
     let statuses = network.registry.list_radar_statuses(cycle);
     assert_eq!(statuses.iter().map(|s| s.unconfirmed_share).collect::<Vec<_>>(), [0.0; 4]);
 }
+
+/// Fails over from a picture with a new duplicate, whose two radars have had no request since a
+/// pause. Returns the number of sources in the fourth picture of the new leader.
+fn count_sources_after_failover_with_duplicate(has_earlier_picture: bool) -> usize {
+    let mut network = Network::new(3, 0);
+    network.radars[2].number_by_target.insert(0, 0);
+    network.run_cycles(3);
+    network.radars[..2].iter_mut().for_each(|radar| radar.is_cut_off = true);
+    let earlier = network.run_cycles(20);
+    for radar in &mut network.radars[..2] {
+        radar.number_by_target.insert(0, 0);
+        (radar.is_cut_off, radar.loses_requests) = (false, true);
+    }
+    let mut saved = network.run_cycle();
+    let sources = saved.tracks[0].sources.clone();
+    let id = saved.next_track_id;
+    saved.tracks.push(Track { id, sources: sources[..2].into(), ..saved.tracks[0].clone() });
+    (saved.tracks[0].sources, saved.next_track_id) = (sources[2..].into(), TrackId(id.0 + 1));
+    let earlier = has_earlier_picture.then_some(&earlier);
+    network.registry = Registry::new(Scope::Global, Some((&saved, earlier)), STALE_LIMIT_CYCLES);
+    network.radars.iter_mut().for_each(|radar| radar.loses_requests = false);
+    network.run_cycles(4).tracks.iter().map(|track| track.sources.len()).sum()
+}
+
+#[test]
+fn a_new_leader_with_the_earlier_picture_lists_each_source_once() {
+    assert_eq!(count_sources_after_failover_with_duplicate(true), 3);
+}
+
+#[test]
+#[should_panic(expected = "a source is listed twice")]
+fn a_new_leader_without_the_earlier_picture_lists_each_source_once() {
+    assert!(count_sources_after_failover_with_duplicate(false) <= 3, "a source is listed twice");
+}

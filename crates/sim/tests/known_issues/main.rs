@@ -132,6 +132,13 @@ define_expected_failures! {
         ambiguous_targets: "exactly_once/ambiguous",
         ambiguous_ids: "stable_ids/ambiguous",
     }
+    unsaved_ends {
+        ghost: "exactly_once/ghost",
+        ended_source_listed: "no_silent_drop/ended_source_listed",
+    }
+    cut_off_after_reboot {
+        id_changed: "stable_ids/id_changed",
+    }
     cut_off_during_track_break {
         id_changed: "stable_ids/id_changed",
     }
