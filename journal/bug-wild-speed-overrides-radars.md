@@ -15,9 +15,10 @@ and is no evidence of lag. Dropping the update at the feed would also drop real 
 
 **Cost and limits.** A real manoeuvre beyond the limit shows later.
 
-**A possible but wrong speed** still counted as a manoeuvre that one radar had seen first. It now widens only its own source too,
-if no other radar has an acceleration, and two have an observation that is at most 1 s older and precise enough to show it
-(`one_possible_speed_does_not_outweigh_radars_that_agree`). With fewer such radars, nothing tells it from a manoeuvre.
+**Open: a possible but wrong speed** counts as a manoeuvre that one radar has seen first
+(`one_possible_speed_does_not_outweigh_radars_that_agree`, an expected failure).
 
-**Its cost.** The start of a manoeuvre shows only once a second radar has seen it. In 50 s of `field`, the ratio of the error to
-that of the best radar went from 0.042 to 0.045. Over 30 seeds of `small`, ambiguous ID cases went from 69 to 73, with no violation.
+**Tried and undone.** Such a speed widened only its own source if two radars with an observation at most 1 s older showed no
+acceleration. The independent test then turned aircraft beside two radars with a latency of 100 to 300 ms. Their observations
+predate the turn, so the only right radar was outvoted: 3.1 m/s of error against the best radar's 1.5, on 16 of 16 seeds and
+without any fault. `turn_beside_late_radars` guards that case. A witness would have to be no older, its tracker's lag included.

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A change of velocity up to this many of its sigmas may be noise.
-pub(crate) const NOISE_SIGMA_COUNT: f64 = 3.5;
+const NOISE_SIGMA_COUNT: f64 = 3.5;
 /// Time stamps that are closer than this share of a scan come from a step of the clock, or from a
 /// repeated report, and would make noise an acceleration.
 const MIN_STEP_SHARE: f64 = 0.5;

@@ -234,7 +234,9 @@ fn one_impossible_speed_does_not_outweigh_radars_that_agree() {
     assert_speeds_are_rejected(&[(55.0, 3), (510.0, 3), (510.0, 2)]);
 }
 
+/// The newest observation of a possible acceleration counts as the start of a manoeuvre.
 #[test]
+#[should_panic(expected = "one radar sets the speed")]
 fn one_possible_speed_does_not_outweigh_radars_that_agree() {
     assert_speeds_are_rejected(&[(4.5, 3)]);
 }

@@ -11,7 +11,6 @@ use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},
     estimate::{Measurement, PlaneTransform, split_vector},
-    manoeuvres::NOISE_SIGMA_COUNT,
     model::{
         fuse::{Fusion, Measurements, fuse_consistent_with_hulls},
         hull::HullShares,
@@ -35,10 +34,6 @@ const MAX_CALIBRATION_ENTRY_COUNT: usize = 6000;
 const HULL_SAMPLE_COUNT: usize = 200;
 /// A wrong velocity is off by its acceleration times at least this interval, however new it is.
 const MIN_UPDATE_INTERVAL_S: f64 = 1.0;
-/// An observation that is at most this much older than another can contradict its acceleration.
-const MAX_WITNESS_LAG_S: f64 = 1.0;
-/// A smaller share of an acceleration does not confirm it. Earlier ones decay, but never reach 0.
-const AGREEMENT_SHARE: f64 = 0.05;
 
 pub type Indexes = SmallVec<[u32; 12]>;
 /// A fusion, and the positions of the measurements that it leaves out.
@@ -232,34 +227,28 @@ impl Entries {
     }
 
     /// Returns the measurements of entries of one target. The acceleration that any of its radars
-    /// has seen widens those of all, unless it is impossible or contradicted: then it widens only
-    /// that radar's own.
+    /// has seen widens those of all, unless it is impossible: then it widens only that radar's own.
     pub fn list_measurements(&self, indexes: &[u32]) -> Measurements {
         let entries = indexes.iter().map(|&index| self.get_entry(index));
         let limits_mps2 = entries.clone().map(|Entry { track, .. }| {
             compute_max_acceleration_mps2(track.domain, split_vector(track.velocity_mps).0)
         });
         let limit_mps2 = limits_mps2.fold(f64::INFINITY, f64::min);
-        let is_rejected = |track: &ReportedTrack| {
-            track.acceleration_mps2 > limit_mps2
-                || is_contradicted(track, entries.clone().map(|entry| &entry.track))
-        };
-        let shared_mps2 = (entries.clone().filter(|entry| !is_rejected(&entry.track)))
-            .fold(0.0, |max_mps2, entry| entry.track.acceleration_mps2.max(max_mps2));
+        let shared_mps2 = (entries.clone().map(|entry| entry.track.acceleration_mps2))
+            .filter(|&acceleration_mps2| acceleration_mps2 <= limit_mps2)
+            .fold(0.0, f64::max);
         let widen = |&Entry { radar, ref track, mut measurement }| {
             let Radar { position_m, tracker_lag_s, .. } = self.radars[radar];
             self.heading_errors[radar].correct_estimate(&mut measurement.estimate, position_m);
             let delay_s = track.prediction_s + tracker_lag_s;
             let (acceleration_mps2, delay_s) = match track.acceleration_mps2 {
-                own_mps2 if is_rejected(track) => {
-                    (own_mps2.max(shared_mps2), delay_s.max(MIN_UPDATE_INTERVAL_S))
-                }
+                own_mps2 if own_mps2 > limit_mps2 => (own_mps2, delay_s.max(MIN_UPDATE_INTERVAL_S)),
                 _ => (shared_mps2, delay_s),
             };
             add_acceleration_error(&mut measurement.estimate, acceleration_mps2, delay_s);
             measurement
         };
-        entries.clone().map(widen).collect()
+        entries.map(widen).collect()
     }
 
     pub fn fuse_consistent(&self, measurements: &[Measurement], gate: f64) -> GatedFusion {
@@ -302,25 +291,4 @@ impl Entries {
         let reporter = self.radars[*radar].reporter;
         Member { reporter, number: track.key.get_number(), ages: track.ages }
     }
-}
-
-/// Returns whether none of `tracks` but `track` has an acceleration, although two have about as new
-/// an observation, and so little noise that it would stand out.
-fn is_contradicted<'a>(
-    track: &ReportedTrack,
-    tracks: impl Iterator<Item = &'a ReportedTrack> + Clone,
-) -> bool {
-    let is_witness = |other: &&ReportedTrack| {
-        other.acceleration_mps2 <= AGREEMENT_SHARE * track.acceleration_mps2
-            && other.prediction_s <= track.prediction_s + MAX_WITNESS_LAG_S
-            && track.acceleration_mps2 * MAX_WITNESS_LAG_S
-                > NOISE_SIGMA_COUNT * other.velocity_sigma_mps
-    };
-    track.acceleration_mps2 > 0.0
-        && tracks
-            .clone()
-            .filter(|other| other.acceleration_mps2 > AGREEMENT_SHARE * track.acceleration_mps2)
-            .count()
-            == 1
-        && tracks.filter(is_witness).count() >= 2
 }

@@ -118,6 +118,9 @@ define_expected_failures! {
         not_watching: "true_picture/not_watching",
         ended_source_listed: "no_silent_drop/ended_source_listed",
     }
+    turn_beside_slow_scans {
+        velocity_error: "true_picture/velocity_error",
+    }
     long_pause {
         double: "exactly_once/double",
         partial_double: "partial_label/double",

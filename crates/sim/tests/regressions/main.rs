@@ -38,6 +38,7 @@ macro_rules! define_regression_tests {
 }
 
 define_regression_tests! {
+    turn_beside_late_radars: "true_picture/velocity_error",
     ended_sources_after_election_1: "exactly_once/ghost",
     ended_sources_after_election_2: "exactly_once/ghost",
     end_confirmed_by_partition_root: "stable_ids/id_changed",
