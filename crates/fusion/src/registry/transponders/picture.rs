@@ -8,8 +8,8 @@ use std::{borrow::Cow, sync::Arc};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Description, Domain, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackEvent,
-    TrackId, TrackOrigin, Transponder, TransponderStatus,
+    Cycle, Description, Domain, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackId,
+    TrackOrigin, Transponder, TransponderStatus,
 };
 
 use super::{
@@ -192,17 +192,9 @@ impl Transponders {
             return None;
         }
         emitter.origin = None;
-        let source_age_s = track.observation_age_s;
         carry_track(track, radar_age_s, emitter, store, cycle);
         if emitter.is_position_shown {
             picture.control_state.last_observations.remove_record(label.0);
-        }
-        // The track is no longer self-reported, so its sources bound its age. Its position stays.
-        if emitter.is_position_shown && is_unheard && source_age_s > track.observation_age_s {
-            let cycle =
-                cycle - u64::from(std::mem::replace(&mut track.observation_age_s, source_age_s));
-            let record = TrackEvent { track: label, cycle, value: () };
-            picture.control_state.last_observations.insert_record(record);
         }
         let departure_m = association::measure_departure_m(emitter, track, store, cycle);
         emitter.offset_m = departure_m.unwrap_or(emitter.offset_m);
