@@ -5,7 +5,10 @@
 **Symptom.** A track that a transponder had carried kept the age of the last fix when that fell silent. It was then not
 self-reported, and up to minutes younger than every source that it listed.
 
-**Cause and fix.** `carry_track` replaced the ages whatever the status. Such a track now states the age of its sources, and the
-picture saves the time of the fix as its last observation, for sightings and for the next leader.
+**Cause.** `carry_track` replaces the ages whatever the status.
 
-**Test.** `a_silent_transponder_leaves_its_track_the_observation_age_of_the_sources`.
+**Tried and undone.** The track stated the age of its sources. The independent test showed the result to be untrue: the age
+jumped from 59 to 100 s, while position, `accuracy_m` and `age_cycles` stayed those of the fix. The fix is the newest
+observation, so the true age and the bound by the listed sources conflict here. The true age stays.
+
+**Test.** `a_silent_transponder_leaves_its_track_the_observation_age_of_the_sources`, an expected failure.
