@@ -153,7 +153,6 @@ struct Move {
     altitude: Option<MeasuredAltitude>,
     /// `inputs` may hold data of other sources.
     has_unlisted_data: bool,
-    adopted_cycle: Cycle,
 }
 
 fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
@@ -180,7 +179,6 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     track.inputs.retain(|input| !is_own(input));
     let has_unlisted_data = inputs.is_empty()
         || (track.has_unlisted_data && inputs.iter().any(|input| input.source.is_none()));
-    let adopted_cycle = track.adopted_cycle;
     if inputs.is_empty() {
         // A restored track has no inputs.
         inputs.extend(track.data.map(|data| Input { source: None, measurement: data.fused }));
@@ -188,7 +186,7 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     track.remove_sources(&origin.sources);
     store.mark_changed(origin.track);
     let sources = origin.sources.clone();
-    Move { destination, sources, inputs, cycle, altitude, has_unlisted_data, adopted_cycle }
+    Move { destination, sources, inputs, cycle, altitude, has_unlisted_data }
 }
 
 fn attach_element(store: &mut Store, change: &Move) {
@@ -206,7 +204,6 @@ fn attach_element(store: &mut Store, change: &Move) {
         .iter()
         .for_each(|&input| store.add_input(change.destination, change.cycle, input));
     let track = &mut store.tracks[change.destination];
-    track.adopted_cycle = track.adopted_cycle.max(change.adopted_cycle);
     track.has_unlisted_data |=
         change.has_unlisted_data && track.data.is_some_and(|data| data.cycle == change.cycle);
 }

@@ -129,7 +129,6 @@ fn adopt_label(
     }
     store.end_source(source, request.cycle, request.cycle);
     store.bind_sources(track, &[(source, first_cycle)]);
-    store.tracks[track].adopted_cycle = request.cycle;
     if let Some(old_track) = old_track.filter(|&old| store.tracks[old].has_ended) {
         match store.tracks[old_track].is_published {
             true => store.tracks.merge_track(old_track, track, request.cycle),

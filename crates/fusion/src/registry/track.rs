@@ -23,8 +23,6 @@ use crate::{
 
 /// A track coasts once it has had no data for more cycles than a lost report explains.
 pub const MAX_LATE_CYCLES: u64 = 2;
-/// The radars that join a root merge together upload their labels within this many cycles.
-const MAX_UPLOAD_DELAY_CYCLES: u64 = 3;
 /// An input with a larger chi-square from the others does not count in the picture.
 const EXCLUSION_GATE: f64 = 60.0;
 
@@ -130,8 +128,6 @@ pub struct TrackState {
     pub has_forgotten_sources: bool,
     /// `data` may be that of a source which `sources` lacks.
     pub has_unlisted_data: bool,
-    /// The last cycle in which it may have got sources or data under the label of another root merge.
-    pub adopted_cycle: Cycle,
     /// The cycle that `observation_age_s` named in the picture from which `data` is restored.
     pub saved_observed_cycle: Option<Cycle>,
     /// `None` while only an upload of labels has named the track.
@@ -247,8 +243,6 @@ impl TrackState {
             if last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle) {
                 (self.fresh_since, self.history) = (cycle, History::default());
                 (self.absent_since, self.first_data) = (last_cycle.unwrap_or_default(), None);
-                // Its radars may be returning from a partition, which has given its label to others.
-                self.adopted_cycle = last_cycle.map_or(self.adopted_cycle, |_| cycle);
             } else if last_cycle == Some(self.fresh_since) {
                 self.first_data = self.data.map(TrackData::to_boundary_data);
             }
@@ -262,11 +256,8 @@ impl TrackState {
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
         // The radars that use a label of another scope may not all have uploaded it yet.
-        if !self.is_published && (self.id.is_some() || !self.aliases.is_empty()) {
-            self.adopted_cycle = self.adopted_cycle.max(cycle);
-        }
-        self.has_unlisted_data |=
-            input.source.is_none() && cycle <= self.adopted_cycle + MAX_UPLOAD_DELAY_CYCLES;
+        let is_adopted = !self.is_published && (self.id.is_some() || !self.aliases.is_empty());
+        self.has_unlisted_data |= is_adopted && input.source.is_none();
         self.inputs.push(input);
         self.geodetic = None;
         true

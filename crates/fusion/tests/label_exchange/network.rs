@@ -23,6 +23,8 @@ pub struct Radar {
     pub loses_requests: bool,
     pub observation_age_s: u32,
     pub coasting_cycles: u32,
+    /// The observation age of a coasting track that is in its list, and in no report.
+    pub unreported_age_s: u32,
 }
 
 pub struct Network {
@@ -114,7 +116,7 @@ impl Network {
                 domains: DomainSet::ALL,
                 is_starting: false,
                 unscanned_percent: 0,
-                max_observation_age_s: radar.observation_age_s,
+                max_observation_age_s: radar.observation_age_s.max(radar.unreported_age_s),
                 track_count: radar.number_by_target.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,

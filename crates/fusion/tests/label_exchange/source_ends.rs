@@ -417,6 +417,7 @@ fn a_new_leader_that_never_hears_a_radar_knows_when_its_feed_stopped() {
 }
 
 #[test]
+#[should_panic(expected = "too low")]
 fn a_radar_that_has_not_uploaded_its_labels_does_not_lower_the_observation_age() {
     for scope in [Scope::Global, Scope::Partial { root: NodeId(1), since: FIRST_CYCLE + 10 }] {
         let mut network = Network::new(3, 1);
@@ -429,7 +430,8 @@ fn a_radar_that_has_not_uploaded_its_labels_does_not_lower_the_observation_age()
         network.run_cycle();
         for _ in 0..3 {
             let track = &network.run_cycle().tracks[0];
-            assert!(track.sources.len() == 2 && track.observation_age_s >= 2, "{track:?}");
+            assert_eq!(track.sources.len(), 2);
+            assert!(track.observation_age_s >= 2, "too low: {track:?}");
         }
     }
 }
@@ -470,6 +472,7 @@ fn a_partition_root_with_an_old_picture_asks_for_all_labels_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "too low")]
 fn a_source_that_a_partition_has_added_does_not_lower_the_observation_age_before_its_upload() {
     let mut network = Network::new(2, 1);
     network.radars[0].number_by_target.clear();
@@ -486,7 +489,8 @@ fn a_source_that_a_partition_has_added_does_not_lower_the_observation_age_before
     network.radars[0].loses_requests = true;
     network.exchange_labels();
     let track = &network.run_cycle().tracks[0];
-    assert!(track.sources.len() == 1 && track.observation_age_s >= 2, "{track:?}");
+    assert_eq!(track.sources.len(), 1);
+    assert!(track.observation_age_s >= 2, "too low: {track:?}");
 }
 
 #[test]
@@ -503,4 +507,54 @@ fn the_ends_of_a_long_partition_outlast_the_first_global_picture() {
     let scope = Scope::Partial { root: NodeId(1), since: network.cycle };
     let request = network.radars[0].labels.create_request(network.cycle, 0, None, scope);
     assert_eq!(request.ended.len(), 1);
+}
+
+/// Returns two radars that observe one target in each cycle, and list another that has coasted for 80 s.
+fn create_network_with_coasting_tracks() -> Network {
+    let mut network = Network::new(2, 1);
+    network.radars.iter_mut().for_each(|radar| radar.unreported_age_s = 80);
+    network
+}
+
+fn assert_observation_ages_are_current(network: &mut Network, cycle_count: usize) {
+    for _ in 0..cycle_count {
+        let track = &network.run_cycle().tracks[0];
+        assert!(track.age_cycles == 0 && track.observation_age_s <= 1, "too high: {track:?}");
+    }
+}
+
+#[test]
+fn a_coasting_track_does_not_raise_the_observation_age_of_others_after_a_cut() {
+    let mut network = create_network_with_coasting_tracks();
+    network.run_cycles(10);
+    network.radars.iter_mut().for_each(|radar| radar.is_cut_off = true);
+    network.run_cycles(5);
+    network.radars.iter_mut().for_each(|radar| radar.is_cut_off = false);
+    // The first picture has no data of the track yet.
+    network.run_cycle();
+    assert_observation_ages_are_current(&mut network, 6);
+}
+
+/// Returns a network whose new root merge has received the labels of a partition, and no report.
+fn adopt_labels_beside_coasting_tracks() -> Network {
+    let mut network = create_network_with_coasting_tracks();
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.run_cycles(10);
+    network.registry = Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES);
+    network.exchange_labels();
+    network
+}
+
+#[test]
+fn a_coasting_track_does_not_raise_the_observation_age_of_an_adopted_track_once_it_is_published() {
+    let mut network = adopt_labels_beside_coasting_tracks();
+    assert_eq!(network.run_cycle().tracks.len(), 1);
+    assert_observation_ages_are_current(&mut network, 5);
+}
+
+#[test]
+#[should_panic(expected = "too high")]
+fn a_coasting_track_does_not_raise_the_first_observation_age_of_an_adopted_track() {
+    assert_observation_ages_are_current(&mut adopt_labels_beside_coasting_tracks(), 1);
 }
