@@ -18,3 +18,6 @@ the time at which it heard the beacon. A zone tests a stale beacon that is not d
 `the_repeated_position_of_an_inoperative_beacon_keeps_its_time_and_its_track` and
 `a_distress_beacon_that_is_stale_from_its_start_raises_one_entry_alarm`. A fix has one byte more.
 No message tells the age of a position that was never heard as valid. It starts at 94 s.
+
+**Open.** That breaks the definition of `observation_age_s`. A true answer needs a value for an unknown age in the API and the
+archive, which was not tried. The expected failure is `a_beacon_that_was_never_heard_with_a_valid_fix_does_not_understate_its_age`.

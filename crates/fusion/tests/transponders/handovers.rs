@@ -164,6 +164,18 @@ fn a_distress_beacon_without_a_fresh_position_has_one_stale_track() {
     }
 }
 
+#[test]
+#[should_panic(expected = "too low")]
+fn a_beacon_that_was_never_heard_with_a_valid_fix_does_not_understate_its_age() {
+    // The beacon has lost its fix before the start of the network.
+    const MIN_AGE_S: u32 = 300;
+    let mut harbour = create_harbour_for_beacon();
+    (0..MIN_AGE_S).for_each(|_| assert!(harbour.run_cycles(1).is_empty()));
+    add_beacon_message(&mut harbour, true);
+    let track = &harbour.run_cycles(3)[0];
+    assert!(track.observation_age_s >= MIN_AGE_S, "too low: {track:?}");
+}
+
 fn create_harbour_for_beacon() -> Harbour {
     let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
     harbour.set_visible(false);

@@ -113,6 +113,12 @@ define_expected_failures! {
     brief_restarts {
         false_coverage: "true_picture/false_coverage",
     }
+    few_biased_radars {
+        accuracy_optimistic: "true_picture/accuracy_optimistic",
+    }
+    late_first_lists {
+        false_coverage: "true_picture/false_coverage",
+    }
     one_way_radio_cut {
         picture_gap: "exactly_once/picture_gap",
         not_watching: "true_picture/not_watching",
