@@ -23,6 +23,8 @@ pub struct OwnShip {
     fixed_heading_deg: Option<f64>,
     /// Earth-centred coordinates.
     positions_m: History<3>,
+    /// Excludes manual positions, whose sender can be the selected one of `positions_m`.
+    measured_positions_m: History<3>,
     velocities_mps: History<2>,
     /// Unwrapped, so that successive values differ by at most 180.
     headings_deg: History<1>,
@@ -37,6 +39,7 @@ impl OwnShip {
             fixed_position: config.get_position(),
             fixed_heading_deg: config.heading_deg,
             positions_m: History::new(POSITION_TOLERANCE_M),
+            measured_positions_m: History::new(POSITION_TOLERANCE_M),
             velocities_mps: History::new(VELOCITY_TOLERANCE_MPS),
             headings_deg: History::new(HEADING_TOLERANCE_DEG),
             variation_deg: None,
@@ -45,15 +48,21 @@ impl OwnShip {
     }
 
     /// Adds the position and the velocity of `navigation`, which are valid at `time`.
-    /// A manual position does not follow the platform, so it is valid only at rest.
+    /// A manual position does not follow the platform, so it is valid only at rest, and while no
+    /// measured position contradicts it.
     pub fn add_fix(&mut self, origin: Origin<'_>, time: UnixTime, navigation: &Navigation) {
         let is_motion = |[east, north]: [f64; 2]| east.hypot(north) > MAX_STATIONARY_SPEED_MPS;
         let states_motion = navigation.velocity_mps.is_some_and(is_motion);
-        if navigation.is_manual && (self.is_moving || states_motion) {
+        if navigation.is_manual
+            && (self.is_moving || states_motion || self.is_contradicted(time, navigation))
+        {
             return;
         }
         if let Some(position) = navigation.position {
             self.positions_m.add_value(origin, time, position.to_ecef().0);
+            if !navigation.is_manual {
+                self.measured_positions_m.add_value(origin, time, position.to_ecef().0);
+            }
         }
         if let Some(velocity_mps) = navigation.velocity_mps {
             self.velocities_mps.add_value(origin, time, velocity_mps);
@@ -68,6 +77,14 @@ impl OwnShip {
             // At a departure, `velocity_mps` is still that of the last manual position.
             self.is_moving = states_motion || is_motion(velocity_mps);
         }
+    }
+
+    /// Returns whether the position measured at `time` is over `POSITION_TOLERANCE_M` from that of `fix`.
+    fn is_contradicted(&self, time: UnixTime, fix: &Navigation) -> bool {
+        let positions = fix.position.zip(self.measured_positions_m.find_value(time));
+        positions.is_some_and(|(position, (measured_m, _))| {
+            position.to_ecef().distance_m(Ecef(measured_m)) > POSITION_TOLERANCE_M
+        })
     }
 
     /// Prefers a true heading to a magnetic one, which needs a variation from any sentence.

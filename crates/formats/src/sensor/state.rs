@@ -93,6 +93,11 @@ impl Sensor {
         }
     }
 
+    /// Records that the input has no connection, so that a track that misses a scan may have ended.
+    pub fn record_disconnection(&mut self) {
+        self.tracks.limit_continuations(self.convert_scans_to_s(UPDATE_SCAN_LIMIT));
+    }
+
     pub fn estimate_scan_period_s(&self) -> Option<f64> {
         self.observer.estimate_scan_period_s()
     }

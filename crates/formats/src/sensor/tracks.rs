@@ -43,8 +43,9 @@ struct Entry {
     is_displaced: bool,
     /// Input has been lost since its last update, and its end may have been in that.
     has_lost_input: bool,
-    /// After a pause: when the track would have timed out. Its number may name another target from
-    /// then on, so only an update at its predicted position continues it.
+    /// After a pause: when the track would have timed out. After a closed connection: when it has
+    /// missed a scan. Its number may name another target from then on, so only an update at its
+    /// predicted position continues it.
     continuation_deadline: Option<UnixTime>,
     /// The track of another sender that is listed for the same target.
     original: Option<TrackNumber>,
@@ -182,12 +183,18 @@ impl TrackTable {
 
     /// Postpones the timeout of every track, which is `timeout_s`, by `duration_s`.
     pub fn record_pause(&mut self, duration_s: f64, timeout_s: f64) {
+        self.limit_continuations(timeout_s);
         for entry in self.entries.values_mut() {
-            entry
-                .continuation_deadline
-                .get_or_insert(entry.last_message_time.add_seconds(timeout_s));
             entry.last_message_time = entry.last_message_time.add_seconds(duration_s);
             entry.has_lost_input = true;
+        }
+    }
+
+    /// Sets each missing `continuation_deadline` to `timeout_s` after the last message of its track.
+    pub fn limit_continuations(&mut self, timeout_s: f64) {
+        for entry in self.entries.values_mut() {
+            let deadline = entry.last_message_time.add_seconds(timeout_s);
+            entry.continuation_deadline.get_or_insert(deadline);
         }
     }
 

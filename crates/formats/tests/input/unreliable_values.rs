@@ -616,3 +616,39 @@ fn only_an_update_at_its_prediction_continues_a_track_after_discarded_input() {
         assert_eq!(sources.filter(|&(number, _)| number == 7).count(), expected_count);
     }
 }
+
+/// Returns the own position in metres north of `SITE` after each second. One receiver has the manual
+/// position `SITE`. Another sends only GGA, `measure_north_m(seconds)` north of it.
+fn list_own_positions_m(measure_north_m: impl Fn(u32) -> f64) -> Vec<Option<f64>> {
+    let mut sensor = create_sensor(json!({}));
+    let add_fixes = |seconds: u32| {
+        let latitude = 6300.0 + measure_north_m(seconds) / 1857.0;
+        let manual = format!("GPRMC,0000{seconds:02},A,6300.0,N,00430.0,W,0,0,160127,,,M");
+        let measured = format!("GNGGA,0000{seconds:02},{latitude:.4},N,00430.0,W,1,9,1,5,M,41,M,,");
+        add_sentences(&mut sensor, seconds.into(), &[&manual, &measured, "RAHBT,1,A,0"]).unwrap();
+        let position = sensor.take_list(get_time(seconds.into()))?.sensor_position;
+        let has_position = find_fault(&sensor, seconds.into()).is_none();
+        has_position.then(|| position.to_ecef().distance_m(SITE.to_ecef()))
+    };
+    (0..60).map(add_fixes).collect()
+}
+
+#[test]
+fn a_fix_without_a_speed_replaces_a_manual_position_after_a_departure() {
+    for speed_mps in [2.0, 10.0] {
+        let measure_north_m = |seconds: u32| speed_mps * f64::from(seconds.saturating_sub(5));
+        for (seconds, north_m) in (0..).zip(list_own_positions_m(measure_north_m)) {
+            let error_m = (north_m.unwrap() - measure_north_m(seconds)).abs();
+            // `POSITION_TOLERANCE_M`, and the motion in one fix interval and `NAVIGATION_TIMEOUT_S`.
+            let limit_m = if seconds < 40 { 51.0 + 6.0 * speed_mps } else { 1.0 };
+            assert!(error_m <= limit_m, "the own position is {error_m:.0} m off at {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn noisy_fixes_of_a_moored_vessel_do_not_replace_a_manual_position() {
+    let noise_m = [0.0, 30.0, 4.0, 45.0, 12.0, 300.0, 200.0, 8.0];
+    let positions_m = list_own_positions_m(|seconds| noise_m[seconds as usize % noise_m.len()]);
+    assert!(positions_m.iter().all(|north_m| north_m.unwrap() < 1.0), "{positions_m:?}");
+}

@@ -107,6 +107,11 @@ impl Port {
         matches!(self, Self::Tcp(stream) if now < stream.discard_until)
     }
 
+    /// Returns whether a stream waits for its next connection attempt.
+    pub fn is_disconnected(&self) -> bool {
+        matches!(self, Self::Tcp(stream) if stream.socket.is_none())
+    }
+
     pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         match self {
             Self::Udp { socket, .. } => Some(socket.as_fd()),

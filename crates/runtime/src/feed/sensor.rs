@@ -120,10 +120,12 @@ impl SensorFeed {
                 result.unwrap_or_else(|error| log_error(&error));
             });
             result.unwrap_or_else(|error| log_error(&error));
-            if matches!(protocol, Protocol::Nmea(NmeaInput::Radar))
-                && port.is_discarding(now.monotonic)
-            {
-                self.sensor.record_discarded_input();
+            if let Protocol::Nmea(NmeaInput::Radar) = protocol {
+                if port.is_discarding(now.monotonic) {
+                    self.sensor.record_discarded_input();
+                } else if port.is_disconnected() {
+                    self.sensor.record_disconnection();
+                }
             }
         }
         self.sensor.flush_nmea_input(now.wall).unwrap_or_else(|error| log_error(&error));

@@ -1,6 +1,9 @@
-//! A TTM feed across steps of the wall clock, pauses and restarts.
+//! A TTM feed across steps of the wall clock, pauses, restarts and closed connections.
 
-use std::net::UdpSocket;
+use std::{
+    io::Write,
+    net::{TcpListener, UdpSocket},
+};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
@@ -13,8 +16,12 @@ struct Driver {
 
 impl Driver {
     fn new(scan_period_s: u32) -> Self {
+        Self::open_input("udp://127.0.0.1:0", scan_period_s)
+    }
+
+    fn open_input(input: &str, scan_period_s: u32) -> Self {
         let text = format!(
-            "input = 'udp://127.0.0.1:0'
+            "input = '{input}'
             sensor = {{ range_km = 20, scan_period_s = {scan_period_s}, position = [63, 4] }}"
         );
         let config = toml::from_str(&text).unwrap();
@@ -155,4 +162,45 @@ fn check_reuse_in_short_pause(is_end_received: bool) {
     driver.send_target(1.22);
     let is_absent = tracks.is_empty() || driver.poll_tracks(26).unwrap().is_empty();
     assert!(is_absent, "the source continues with another target");
+}
+
+/// A TCP server sends number 1 at 1 NM, closes the connection, and sends it at `range_nm` after
+/// `gap_s`. Returns whether the source continues. A scan takes 3 s.
+fn is_continued_after_close(gap_s: u64, range_nm: f64) -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut driver = Driver::open_input(&format!("tcp://{}", listener.local_addr().unwrap()), 3);
+    let send_and_close = |driver: &Driver, range_nm: f64| {
+        let mut server = listener.accept().unwrap().0;
+        write!(server, "$RATTM,1,{range_nm},0,T,0,0,T,,,N,,T\r\n").unwrap();
+        drop(server);
+        let flags = PollFlags::from_bits_retain(nix::libc::POLLRDHUP);
+        let entry = PollFd::new(driver.feed.ports[0].1.get_descriptor().unwrap(), flags);
+        poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
+    };
+    driver.poll_tracks(0);
+    send_and_close(&driver, 1.0);
+    for time_s in 1..=gap_s {
+        assert_eq!(driver.poll_tracks(time_s).unwrap().len(), 1);
+    }
+    send_and_close(&driver, range_nm);
+    driver.poll_tracks(gap_s + 1).unwrap() == [[1, 0, (range_nm * 100.0).round() as i64]]
+}
+
+#[test]
+fn a_closed_connection_hides_no_reuse_of_a_number() {
+    assert!(!is_continued_after_close(6, 1.164), "another target continues the source");
+    assert!(is_continued_after_close(6, 1.02));
+}
+
+#[test]
+fn a_server_that_closes_after_each_scan_keeps_a_manoeuvring_source() {
+    assert!(is_continued_after_close(3, 1.164));
+    assert!(is_continued_after_close(4, 1.164));
+}
+
+/// The received lines equal those of a manoeuvring target.
+#[test]
+#[should_panic(expected = "another target continues the source")]
+fn a_number_reused_within_one_scan_of_a_close_names_a_new_source() {
+    assert!(!is_continued_after_close(3, 1.164), "another target continues the source");
 }
