@@ -2,6 +2,10 @@
 
 **Found by** the independent test of the core fixes. In a cold start with a scan of 4 s and a latency of 2.5 s, one picture showed three radars as watching, and lacked about 100 of the 130 local tracks of each. Earlier releases have it too.
 
-**Likely cause.** A radar with an empty list says that it is starting for only 2 lists, although its latency keeps more of them empty.
+**Cause.** A radar with an empty list said that it was starting for only 2 lists, although its latency kept more of them empty.
 
-**Open.** The expected failure is `late_first_lists::false_coverage`.
+**Fix.** It says so for as long as its latency, if that is longer. With latencies of 2.1 to 8 s, all of 8 seeds failed before and pass now. Nothing changes up to 2 s.
+
+**Test.** `late_first_lists`.
+
+**Cost, and open.** A node cannot tell a sensor that has just started from an empty sea. So after a restart without a target in range, such a radar is not shown as watching for about its latency, which breaks `not_watching`. So does a cold start with a latency of 12 s. The fix stays, because unwatched sea that looks watched is worse. The expected failure is `restart_with_long_latency::not_watching`.

@@ -353,12 +353,15 @@ impl Radar {
         // After a pause, a request can precede the next list.
         let list_age_s = (context.now.monotonic - self.last_list_time).as_secs() as f64;
         let cycle_start = self.cycle_start.add_seconds(list_age_s);
+        // The lists of a sensor that has just started are empty for as long as its latency.
+        let latency_s = list.map_or(0.0, |list| list.profile.latency_s);
+        let starting_list_count = ELECTION_LIST_COUNT.max(latency_s.ceil() as u64);
         let sensor = Some(SensorState {
             position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
             track_count: self.count_tracks(),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
-            is_starting: (self.list_count <= ELECTION_LIST_COUNT && self.count_tracks() == 0)
+            is_starting: (self.list_count <= starting_list_count && self.count_tracks() == 0)
                 || (feed_fault.is_none() && list_age_s > 1.0),
             unscanned_percent: list.map_or(0, |list| {
                 (100.0 * (1.0 - list.profile.compute_scanned_share(self.list_count as f64))) as u8

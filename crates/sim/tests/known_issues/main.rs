@@ -116,8 +116,8 @@ define_expected_failures! {
     few_biased_radars {
         accuracy_optimistic: "true_picture/accuracy_optimistic",
     }
-    late_first_lists {
-        false_coverage: "true_picture/false_coverage",
+    restart_with_long_latency {
+        not_watching: "true_picture/not_watching",
     }
     one_way_radio_cut {
         picture_gap: "exactly_once/picture_gap",

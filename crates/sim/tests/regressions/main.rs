@@ -71,6 +71,7 @@ define_regression_tests! {
     unsaved_proposal: "no_silent_drop/wrong_age",
     source_age_after_pause: "no_silent_drop/untrue_end_reason",
     clock_step_in_pause: "true_picture/false_coverage",
+    late_first_lists: "true_picture/false_coverage",
 }
 
 #[test]
