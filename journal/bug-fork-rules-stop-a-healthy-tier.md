@@ -21,7 +21,7 @@ The first version compared the return with the cycles on which the process had s
 
 **What was undone.** At first such a return set the recovery aside, and the tier kept saving. The independent test of that fix lost saved cycles of a current recovery in two ways:
 
-- The station restarted before its first picture, so its last cycle was that of the backup. Such a cycle now discards a recovery only if that has saved nothing, and otherwise stops both sides during the first 5 entries. Ignoring it altogether, as the second attempt did, let the image of a recovery without a picture abandon a running tier.
+- The station restarted before its first picture, so its last cycle was that of the backup. Two further rules for such a log each lost cycles, and were removed: [`root recover` now waits for a picture](bug-recover-returns-before-a-picture.md).
 - The others had admitted the station before the recovery, on clocks that were ahead. Nothing but cycles orders the two events, so the return is now only a reason to stop. For the same reason, stopped replicas that have resumed since the fork no longer displace a configured recovery by their later cycles, nor do running ones by their activity.
 
 **Tests.** In `forced_recoveries.rs`: `does_not_abandon`, `before_its_first_picture`, `future_cycles` and `is_no_return`.

@@ -37,6 +37,8 @@ pub struct GroupStatus {
     pub reachable: Vec<NodeId>,
     /// Without a leader, the members and the retention limit can be out of date.
     pub is_leader_reachable: bool,
+    /// The newest saved picture is of the current term, so it follows every earlier recovery.
+    pub has_saved_in_term: bool,
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,

@@ -37,8 +37,6 @@ pub struct RecoveryEvidence {
     /// The newest cycle of the log on which the sender's process started, if that log holds the last
     /// `root recover`. `None` once the sender's history has continued from it with other members.
     pub start_cycle: Option<Cycle>,
-    /// `start_cycle` may be from before that recovery, and then says nothing of the time at which it ran.
-    pub is_start_before_recovery: bool,
     /// The sender has continued from `start_cycle` as the only member.
     pub has_continued: bool,
     /// The answer to `start_cycle`: the newest cycle of the sender's history that the receiver has
@@ -194,10 +192,7 @@ impl<'a> Side<'a> {
     /// Returns whether this station held the history of `other` after the last cycle of its own.
     /// A station holds one history at a time, so an operator had then discarded the own.
     pub fn has_rejoined(self, other: Self) -> bool {
-        let own = self.report.get_evidence();
-        // The station may instead have left before the recovery, so that must have no cycle to lose.
-        (!own.is_start_before_recovery || self.report.lineage.newest_cycle <= own.start_cycle)
-            && self.is_after_last_cycle(other.report.get_evidence().shared_cycle)
+        self.is_after_last_cycle(other.report.get_evidence().shared_cycle)
     }
 
     /// Returns whether the archives suggest `has_rejoined`. Wrong clocks at any time since the fork
@@ -391,7 +386,9 @@ impl<'a> Fork<'a> {
         let is_configured = self.report.configured != ConfiguredReplicas::Different;
         if other.has_recovered {
             // `other` can have resumed before or after this recovery, so it must not displace it.
+            // A recovery that leads has precedence by its rank.
             let is_unordered = self.is_chosen
+                && self.activity != Activity::Led
                 && is_configured
                 && is_member(&self.node)
                 && !other.is_forced

@@ -120,7 +120,10 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     drop((first, second));
     wait_for_status(directory, 4, |status| status.reachable.is_empty());
     expect_exit_code(directory, "root recover --config 4.toml", 2);
+    let get_saved_cycle = || wait_for_status(directory, 4, |_| true).replica.newest_saved_cycle;
+    let previous_cycle = get_saved_cycle();
     expect_exit_code(directory, "root recover --accept-data-loss --config 4.toml", 0);
+    assert!(get_saved_cycle() > previous_cycle, "`root recover` returned before a saved cycle");
     let newest_cycle = wait_for_cycle_after(directory, 4, newest_cycle + 1);
 
     expect_exit_code(directory, "root backup --to backup --config 4.toml", 0);

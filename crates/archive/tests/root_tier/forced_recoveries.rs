@@ -1,7 +1,7 @@
 //! A station on which `root recover` has run starts beside the replicas that it left out.
 
 use trackmesh_archive::{FileSystem, MemoryFileSystem};
-use trackmesh_replication::{AdminRequest, Command};
+use trackmesh_replication::{AdminRequest, AdminResponse, Command};
 use trackmesh_types::ReplicaState;
 
 use crate::{
@@ -82,8 +82,8 @@ fn a_recovery_is_discarded_also_if_its_image_ends_with_a_checkpoint() {
     expect_discarded_recovery(&mut cluster, &ALL);
 }
 
-#[test]
-fn a_recovery_is_discarded_also_if_it_has_saved_no_picture() {
+/// Returns a tier whose station 0 is about to start on the image of a recovery without a picture.
+fn roll_back_to_recovery_without_picture() -> Cluster {
     let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
     cluster.isolate_station(0);
     cluster.run_for(millis(3300));
@@ -96,7 +96,25 @@ fn a_recovery_is_discarded_also_if_it_has_saved_no_picture() {
     cluster.run_for(seconds(5));
     roll_back_disk(&mut cluster, &backup, false);
     cluster.checks_promises = false;
+    cluster
+}
+
+#[test]
+fn a_recovery_is_discarded_also_if_it_has_saved_no_picture() {
+    let mut cluster = roll_back_to_recovery_without_picture();
     cluster.start_with_configuration(0, &[0]);
+    expect_discarded_recovery(&mut cluster, &ALL);
+}
+
+#[test]
+fn a_recovery_without_a_picture_is_discarded_also_after_one_cycle_alone() {
+    let mut cluster = roll_back_to_recovery_without_picture();
+    cluster.isolate_station(0);
+    cluster.start_with_configuration(0, &[0]);
+    let previous_cycle = cluster.get_status(1).newest_saved_cycle;
+    let has_saved = |cluster: &Cluster| cluster.get_status(0).newest_saved_cycle > previous_cycle;
+    cluster.run_until(seconds(3), has_saved).unwrap();
+    cluster.cuts.clear();
     expect_discarded_recovery(&mut cluster, &ALL);
 }
 
@@ -297,27 +315,49 @@ fn a_discarded_recovery_whose_return_has_expired_does_not_abandon_restarted_repl
     restart_all_on_discarded_recovery(Some(60));
 }
 
+/// Recovers a backup on station 0, which restarts and meets the others after `isolation_s`.
+/// `is_interrupted`: the restart precedes the first picture, for which `root recover` waits.
+fn restart_after_recovery(is_interrupted: bool, isolation_s: u64) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    cluster.run_for(seconds(3));
+    cluster.checks_promises = false;
+    cluster.isolate_station(0);
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.run_for(millis(3300));
+    cluster.force_recovery(0);
+    let is_saved = (0..if is_interrupted { 3 } else { 30 }).any(|_| {
+        cluster.run_for(millis(100));
+        let response = cluster.send_admin_request(0, AdminRequest::GetStatus);
+        matches!(response, AdminResponse::Accepted(status) if status.has_saved_in_term)
+    });
+    assert_eq!(is_saved, !is_interrupted);
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(seconds(isolation_s));
+    cluster.cuts.clear();
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.count_abandoned_archives(0), 0, "the current recovery was set aside");
+    assert!(cluster.get_status(1).leader.is_none(), "{}", cluster.describe_stations());
+    cluster
+}
+
 #[test]
-fn a_recovery_whose_station_restarted_before_its_first_picture_is_not_set_aside() {
-    for isolation_s in [2, 20] {
-        let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
-        let backup = cluster.create_backup(0);
-        cluster.run_for(seconds(3));
-        cluster.checks_promises = false;
-        cluster.isolate_station(0);
-        cluster.restore_backup(0, &backup);
-        cluster.restart_station(0);
-        cluster.run_for(millis(3300));
-        cluster.force_recovery(0);
-        cluster.run_for(millis(300));
-        cluster.start_with_configuration(0, &[0]);
-        cluster.run_for(seconds(isolation_s));
-        cluster.cuts.clear();
-        cluster.run_for(seconds(5));
-        assert!(cluster.get_status(1).leader.is_none(), "{}", cluster.describe_stations());
-        assert!(isolation_s < 5 || cluster.get_replica(0).is_leader());
-        assert_eq!(cluster.count_abandoned_archives(0), 0);
+fn a_recovery_whose_station_restarts_as_soon_as_the_command_returns_is_current() {
+    for isolation_s in [0, 2, 20] {
+        assert!(restart_after_recovery(false, isolation_s).get_replica(0).is_leader());
     }
+}
+
+#[test]
+fn a_recovery_whose_station_restarted_before_its_first_picture_is_current_after_5_entries() {
+    assert!(restart_after_recovery(true, 20).get_replica(0).is_leader());
+}
+
+#[test]
+#[should_panic(expected = "the current recovery was set aside")]
+fn a_recovery_that_a_crash_interrupted_is_not_set_aside() {
+    restart_after_recovery(true, 2);
 }
 
 /// Restarts a current recovery beside the replicas that it left out, whose clocks were ahead.
@@ -354,6 +394,17 @@ fn future_cycles_of_the_omitted_replicas_do_not_set_a_current_recovery_aside() {
 #[should_panic(expected = "`root recover` on a replica whose history is to continue")]
 fn future_cycles_of_the_omitted_replicas_do_not_stop_a_current_recovery() {
     restart_beside_future_cycles(500).expect_progress(seconds(3));
+}
+
+#[test]
+fn a_second_recovery_resumes_a_current_recovery_that_future_cycles_have_stopped() {
+    let mut cluster = restart_beside_future_cycles(500);
+    reset_expected_history(&mut cluster, 0);
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(5));
+    assert!(cluster.get_replica(0).is_leader(), "{}", cluster.describe_stations());
+    cluster.expect_progress(seconds(3));
+    assert_eq!(cluster.count_abandoned_archives(0), 0);
 }
 
 /// Restarts a current recovery beside replicas that it left out, and whose processes have run on.

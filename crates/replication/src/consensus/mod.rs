@@ -81,8 +81,13 @@ impl Consensus {
         let (position, group) = (log.checkpoint.position, log.checkpoint.group.clone());
         let restored = AppliedState::restore(&log.checkpoint);
         let decode_error = restored.as_ref().err().cloned();
-        let applied =
-            restored.unwrap_or(AppliedState { position, group, picture: None, encoding: None });
+        let applied = restored.unwrap_or(AppliedState {
+            position,
+            group,
+            picture: None,
+            encoding: None,
+            picture_term: None,
+        });
         let stored_position = log.entries.last().map_or(position, |entry| entry.position);
         let mut window = LogWindow::default();
         window.reset_to(position);

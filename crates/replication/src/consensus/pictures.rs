@@ -124,6 +124,7 @@ impl Consensus {
             }
             self.applied.picture = Some(picture);
             self.applied.encoding = Some(encoded.clone());
+            self.applied.picture_term = Some(entry.position.term);
         }
         let index = entry.position.index;
         self.applied.position = entry.position;

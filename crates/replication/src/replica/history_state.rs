@@ -19,9 +19,6 @@ use crate::{
 /// A history has continued from a stored log after this many further committed entries. An only
 /// member commits fewer between its start and the first status of a reachable replica.
 const CONTINUATION_ENTRY_COUNT: u64 = 5;
-/// A checkpoint omits the index of its picture, which is taken to be at most this many entries earlier.
-/// That allows for a recovery and three restarts, with two entries each.
-const MAX_PICTURE_DISTANCE: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct HistoryState {
@@ -31,8 +28,6 @@ pub(super) struct HistoryState {
     start_position: LogPosition,
     /// The newest cycle of that log.
     start_cycle: Option<Cycle>,
-    /// A lower bound of the index of the picture of `start_cycle`.
-    start_picture_index: u64,
     origin: StorageOrigin,
     /// The newest cycle of the own history that each member has reported to this process.
     shared_cycles: BTreeMap<NodeId, Cycle>,
@@ -57,18 +52,7 @@ impl HistoryState {
             log.entries.last().map_or(log.checkpoint.position, |entry| entry.position);
         let picture = log.entries.iter().rev().find_map(Entry::get_picture);
         let start_cycle = picture.or(log.checkpoint.picture.as_ref()).map(|picture| picture.cycle);
-        Self {
-            configured,
-            start_position,
-            start_cycle,
-            start_picture_index: (log.entries.iter().rfind(|entry| entry.get_picture().is_some()))
-                .map_or(
-                    log.checkpoint.position.index.saturating_sub(MAX_PICTURE_DISTANCE),
-                    |entry| entry.position.index,
-                ),
-            origin: log.origin,
-            ..Self::default()
-        }
+        Self { configured, start_position, start_cycle, origin: log.origin, ..Self::default() }
     }
 
     /// Returns `None` unless `peer` asks for its admission, and its voter until the disk has found it.
@@ -108,8 +92,8 @@ impl HistoryState {
         let (lineage, members) = (consensus.compute_lineage(), consensus.list_members());
         let LogPosition { term: start_term, index: start_index } = self.start_position;
         let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
-        let forced_index = lineage.find_forced_index();
-        let is_recovery_stored = forced_index.is_some_and(|index| index <= start_index);
+        let is_recovery_stored =
+            lineage.find_forced_index().is_some_and(|index| index <= start_index);
         let own = consensus.get_incarnation().get_node();
         let is_only_member = members == [own];
         let start_cycle =
@@ -120,8 +104,6 @@ impl HistoryState {
                 _ => 0,
             },
             start_cycle,
-            is_start_before_recovery: start_cycle.is_some()
-                && forced_index >= Some(self.start_picture_index),
             has_continued: start_cycle.is_some() && !is_starting,
             downtime: None,
             shared_cycle: peer

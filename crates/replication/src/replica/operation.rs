@@ -155,6 +155,7 @@ impl Replica {
             is_retention_pending: self.retention.pending.is_some(),
             is_command_complete,
             is_leader_reachable,
+            has_saved_in_term: self.consensus.applied.picture_term == Some(self.get_term()),
         })
     }
 

@@ -274,7 +274,13 @@ fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()
             && status.replica.members.contains(&config.id)
             && status.replica.members.len() < 2 * participant_count
     };
-    let status = repeat_request(config, &AdminRequest::GetStatus, is_recovered)?;
+    repeat_request(config, &AdminRequest::GetStatus, is_recovered)?;
+    // The choice between two histories takes the newest cycle of a log for the time at which it ran.
+    let is_saved = |status: &GroupStatus| is_recovered(status) && status.has_saved_in_term;
+    let status = repeat_request(config, &AdminRequest::GetStatus, is_saved).context(
+        "the recovery has not saved a cycle yet. Keep the replica running until `trackmesh status` \
+         shows a new saved cycle, and set `replicas` to the members that it shows",
+    )?;
     println!("Recovered. The members are {}.", join_ids(&status.replica.members));
     if BTreeSet::from_iter(&status.replica.members) != BTreeSet::from_iter(&config.replicas) {
         println!(
