@@ -11,3 +11,5 @@
 **What failed.** Removing the whole rule lost saved cycles. Beside future cycles, the doubt about a return stops the recovered side, and the others then won by their cycles: 16 cycles answered 404 on real processes. Two tests with `set_a_current_recovery_aside` in their names failed too.
 
 **Test.** `a_second_recovery_resumes_a_current_recovery` in `forced_recoveries.rs`.
+
+**Open.** A recovered tier that has added members has no leader when it meets the others, so it still stops, and `root recover` on it has no effect (`a_grown_recovery_resumes_beside`). It resumes once the others are stopped. With its old `replicas`, a station is not covered by the rule, and its archive is set aside (`restarts_with_the_old_replicas`). Both are expected failures.

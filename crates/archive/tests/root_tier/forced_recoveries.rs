@@ -448,6 +448,63 @@ fn future_cycles_of_replicas_that_ran_on_do_not_set_a_current_recovery_aside() {
     restart_beside_running_replicas(3600, &[]);
 }
 
+/// Returns a recovered tier of `members` that has been down for 5 s. The replicas that it left out
+/// restarted after the recovered backup, and are still saving.
+fn stop_beside_saving_replicas(members: &[usize]) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    cluster.power_cycle(&ALL);
+    cluster.run_for(seconds(5));
+    cluster.checks_promises = false;
+    (1..3).for_each(|index| cluster.stations[index].is_paused = true);
+    [0, 3, 4].into_iter().for_each(|index| cluster.isolate_station(index));
+    cluster.cuts.retain(|(from, to)| [1, 2].contains(from) || [1, 2].contains(to));
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(3));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(15));
+    reset_expected_history(&mut cluster, 0);
+    cluster.members = list_node_ids(&[0]);
+    members[1..].iter().for_each(|&new| cluster.replace_member(None, new));
+    members.iter().for_each(|&index| cluster.kill_station(index));
+    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+    cluster.cuts.clear();
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+fn restart_grown_recovery() -> Cluster {
+    let mut cluster = stop_beside_saving_replicas(&[0, 3, 4]);
+    cluster.power_cycle(&[0, 3, 4]);
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn a_grown_recovery_resumes_beside_later_cycles() {
+    restart_grown_recovery().expect_progress(seconds(3));
+}
+
+#[test]
+fn a_grown_recovery_resumes_once_the_omitted_replicas_are_stopped() {
+    let mut cluster = restart_grown_recovery();
+    (1..3).for_each(|index| cluster.kill_station(index));
+    cluster.run_for(seconds(5));
+    cluster.expect_progress(seconds(3));
+    assert_eq!([0, 3, 4].map(|index| cluster.count_abandoned_archives(index)), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the current recovery was set aside")]
+fn a_recovery_that_restarts_with_the_old_replicas_is_not_set_aside() {
+    let mut cluster = stop_beside_saving_replicas(&[0]);
+    cluster.start_with_configuration(0, &ALL);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.count_abandoned_archives(0), 0, "the current recovery was set aside");
+}
+
 #[test]
 fn a_restart_between_the_backup_and_the_recovery_is_no_return() {
     let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
