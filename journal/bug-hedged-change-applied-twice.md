@@ -39,6 +39,6 @@ idle machine. They now wait for the address.
 The independent operator test closed the tab instead, which discards `sessionStorage`. The nonces are now in
 `localStorage`. That alone would let one tab cancel the pending change of another, which would then read the empty
 change's 200 as its own. So a nonce is stored only once its tab stops waiting: on an uncertain answer, or on
-`pagehide`. A browser that crashes within those 12 s forgets it. A Web Lock was tried first, but the independent test
+`pagehide`. Meanwhile it is in `sessionStorage`, which survives a crash of the tab. A Web Lock was tried first, but the independent test
 opened the console under a host alias, which is no secure context, and no change could be sent. The tests are "a second tab cancels the change of a closed tab" and "… spares
 the pending change of an open tab".

@@ -274,6 +274,9 @@ for (const isAnswered of [true, false])
       answer(504);
       await page.getByText("Not confirmed").waitFor();
     }
+    // A tab that crashes stores nothing on `pagehide`.
+    if (!isAnswered)
+      await page.evaluate(() => addEventListener("pagehide", () => localStorage.clear()));
     await page.reload();
     await pressButton(page, "Edit mark");
     await page.getByLabel("Note").fill("unarmed");

@@ -11,6 +11,7 @@ import { isSameZone, listMarkDifferences } from "./compare";
 import { getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
 
 const TOKEN_NAME = "write_token";
+const KEY_PREFIX = "unconfirmed_";
 /** A change takes up to a cycle, and a replica gives up after 8 s. */
 const HEDGE_DELAY_MS = 2500;
 const TIMEOUT_MS = 12_000;
@@ -152,20 +153,31 @@ async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   return {};
 }
 
+// What this tab awaited before it was reloaded is now unconfirmed.
+for (const key of Object.keys(sessionStorage).filter((name) => name.startsWith(KEY_PREFIX))) {
+  localStorage.setItem(key, "");
+  sessionStorage.removeItem(key);
+}
+
 async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
   // A merge moves a mark to another path, so the order holds for the whole collection.
-  const keyPrefix = `unconfirmed_${path.split("/")[2]}_`;
+  const keyPrefix = `${KEY_PREFIX}${path.split("/")[2]}_`;
   const failure = await cancelUnconfirmedChanges(keyPrefix);
   if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
   // A request outlives its tab. Any tab may cancel it, once this one no longer awaits the answer.
-  const storeNonce = () => {
-    if (path !== ACKNOWLEDGEMENT_PATH) localStorage.setItem(keyPrefix + String(nonce), "");
+  const key = keyPrefix + String(nonce);
+  const storeIn = (storage: Storage) => {
+    if (path !== ACKNOWLEDGEMENT_PATH) storage.setItem(key, "");
   };
+  const storeNonce = () => storeIn(localStorage);
+  // A tab that crashes gets no `pagehide`, but keeps its own storage.
+  storeIn(sessionStorage);
   addEventListener("pagehide", storeNonce);
   const answer = await sendRequest(nonce, method, path, body);
   removeEventListener("pagehide", storeNonce);
+  sessionStorage.removeItem(key);
   if (answer.status >= 500 && answer.status !== 503) {
     storeNonce();
     return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
