@@ -34,7 +34,7 @@ The tests are that one and `failovers_do_not_postpone_the_silence_of_a_transpond
 (`a_failover_before_a_fix_is_overdue_does_not_postpone_silence`). The record of a class A ship then changes with each fix.
 Assuming the oldest possible fix would cost nothing, but would make `silent` up to 18 s early.
 
-**An upgrade** made moored ships stale and `silent`, as the independent test of the operator's tools found: a picture of the previous
-release has no interval, and the shortest was assumed. A fresh, self-reported ship at up to 2 kn now gets 180 s
-(`a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_fix`). One with a shorter interval corrects that
-with its next fix. If it falls silent during the upgrade itself, it goes stale up to 255 s late.
+**Open: an upgrade** makes moored ships stale and `silent`, as the independent test of the operator's tools found: a picture of
+aedcfb8 has no interval, and the shortest is assumed. Assuming 180 s for a ship at up to 2 kn was tried and undone. It kept a slow
+ship fresh for minutes after it fell silent, and a false fresh is worse than a false stale. The expected failure is
+`a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_fix`.

@@ -300,6 +300,7 @@ fn a_transponder_that_is_heard_without_a_position_is_not_silent() {
 }
 
 #[test]
+#[should_panic(expected = "the moored ship is stale")]
 fn a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_fix() {
     let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
     harbour.set_visible(false);
@@ -309,5 +310,5 @@ fn a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_f
     harbour.picture.control_state = ControlState::default();
     harbour.receivers[0] = Some(TransponderOutbox::default());
     harbour.restart_root_merge();
-    assert!(!harbour.run_cycles(170)[0].is_stale());
+    assert!(!harbour.run_cycles(170)[0].is_stale(), "the moored ship is stale");
 }

@@ -31,8 +31,6 @@ const ANTENNA_SIGMA_SHARE: f64 = 0.25;
 const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];
 /// The longest interval of a ship under way.
 const RESTORED_AIS_INTERVAL_S: u8 = 30;
-/// A ship that is at most this fast, 2 kn, can have the longest interval.
-const MAX_STILL_SPEED_MPS: f64 = 1.0;
 /// A radar takes a few scans to start a track, so a position is unseen only after this long.
 const MIN_UNSEEN_CYCLES: u32 = 10;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
@@ -379,8 +377,7 @@ fn compute_last_observation(track: &Track, cycle: Cycle) -> (Fix, UnixTime) {
     (fix, cycle.start_time().add_seconds(-age_s))
 }
 
-/// Returns an interval with which `fix` is no fresher than the one behind `track`. A fresh ship at
-/// rest gets the longest: if its own is shorter, its next fix soon states that.
+/// Returns an interval with which `fix` is never fresher than the one behind `track`.
 fn infer_interval_s(track: &Track, transponder: Transponder, fix: Fix) -> u8 {
     let is_ais = matches!(transponder.id, TransponderId::Mmsi(_));
     let intervals_s = &STANDARD_INTERVALS_S[usize::from(is_ais)..];
@@ -393,8 +390,6 @@ fn infer_interval_s(track: &Track, transponder: Transponder, fix: Fix) -> u8 {
     } else if track.is_stale() {
         (1..=u8::MAX).rfind(|interval_s| compute_coasting_age_s(interval_s) <= fresh_age_s)
     } else {
-        let is_still = is_ais && track.speed_mps() <= MAX_STILL_SPEED_MPS;
-        let intervals_s = &intervals_s[if is_still { intervals_s.len() - 1 } else { 0 }..];
         let mut candidates_s = intervals_s.iter().copied().chain(180..=u8::MAX);
         candidates_s.find(|interval_s| compute_coasting_age_s(interval_s).round() >= fresh_age_s)
     };
