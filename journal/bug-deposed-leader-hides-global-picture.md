@@ -4,10 +4,8 @@
 
 **Cause.** A client accepted partial pictures after 2 s without a global one. The old leader served partial cycle 17 at 50 ms before the majority saved global cycle 17, which the client then had to refuse.
 
-**Fix.** The client waits 3 s while the newest picture of a reachable node is still global.
+**Tried and undone.** The client waited 3 s while the newest picture of a reachable node was still global. The independent test showed that this breaks the client's promise of partial pictures after 2 s, in every cut beside an idle node.
 
-**Test.** `a_deposed_leader_does_not_hide_the_first_picture_of_its_successor`.
-
-**Cost.** Beside an idle or stalled node, partial pictures begin 1 s later.
+**Test.** `a_deposed_leader_does_not_hide_the_first_picture_of_its_successor`, an expected failure.
 
 **Open.** Seed 251 has another cause. Without a backbone, two of five replicas are cut off one way, and the entries for the others need over 3 s on a busy shared channel. No fix has been tried. The expected failure is `one_way_radio_cut::picture_gap`.

@@ -19,9 +19,6 @@ const MAX_STALL_DOUBLINGS: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Partial pictures are accepted once no node has had a global one for this long.
 const GLOBAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The limit while a reachable node has no partial picture, and may be electing a leader. An accepted
-/// partial picture blocks the global one of its cycle.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Without any picture for this long, the client tries the next node.
 const PICTURE_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -198,8 +195,7 @@ impl Failover {
     pub fn next_deadline(&self, now: Instant) -> Instant {
         let deadlines = self.newest_global.into_iter().flat_map(|global| {
             let is_awaited = Some(global.cycle) > self.last_cycle;
-            [is_awaited.then_some(LAG_TOLERANCE), Some(GLOBAL_TIMEOUT), Some(ELECTION_TIMEOUT)]
-                .map(|timeout| Some(global.time + timeout?))
+            [is_awaited.then_some(global.time + LAG_TOLERANCE), Some(global.time + GLOBAL_TIMEOUT)]
         });
         deadlines.flatten().filter(|&time| time > now).fold(now + POLL_INTERVAL, Instant::min)
     }
@@ -207,13 +203,8 @@ impl Failover {
     fn accepts_partial(&self, now: Instant) -> bool {
         let is_informed = now - self.started_at >= GLOBAL_TIMEOUT
             || self.endpoints.iter().all(|endpoint| endpoint.has_answered);
-        let may_be_electing = (0..self.endpoints.len()).any(|index| {
-            self.is_reachable(now, index)
-                && self.endpoints[index].newest.is_some_and(|own| own.scope == Scope::Global)
-        });
-        let timeout = if may_be_electing { ELECTION_TIMEOUT } else { GLOBAL_TIMEOUT };
         let is_outdated = |global: KnownPicture| {
-            now - global.time >= timeout
+            now - global.time >= GLOBAL_TIMEOUT
                 || self.are_all_partial(now, global.cycle + GLOBAL_TIMEOUT.as_secs())
         };
         is_informed && self.newest_global.is_none_or(is_outdated)

@@ -121,6 +121,7 @@ fn partial_pictures_are_taken_only_after_two_seconds_without_a_global_one() {
 }
 
 #[test]
+#[should_panic(expected = "the partial picture blocks the global one")]
 fn a_deposed_leader_does_not_hide_the_first_picture_of_its_successor() {
     let mut failover = Failover::new(Instant(0), 2);
     let announce = |cycle, scope| Some(Announcement { cycle: Cycle(cycle), scope, age_ms: 0 });
@@ -129,8 +130,9 @@ fn a_deposed_leader_does_not_hide_the_first_picture_of_its_successor() {
     let now = Instant(2_450_000);
     failover.handle_heartbeat(now, 0, announce(2, PARTIAL));
     failover.handle_heartbeat(now, 1, announce(0, Scope::Global));
-    assert!(!failover.accept_picture(now, Cycle(2), PARTIAL));
-    assert!(failover.accept_picture(Instant(2_500_000), Cycle(2), Scope::Global));
+    failover.accept_picture(now, Cycle(2), PARTIAL);
+    let is_accepted = failover.accept_picture(Instant(2_500_000), Cycle(2), Scope::Global);
+    assert!(is_accepted, "the partial picture blocks the global one");
 }
 
 #[test]
