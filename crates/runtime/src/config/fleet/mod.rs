@@ -108,6 +108,12 @@ fn add_root_tier(nodes: &mut BTreeMap<u16, Node>, settings: &FleetSettings) -> a
     let radars: Vec<i64> = radars.map(|(&id, _)| id.into()).collect();
     let root_count = replicas.len();
     ensure!([1, 3, 5].contains(&root_count), "{root_count} rows are roots; expected 1, 3 or 5");
+    let mut lines = BTreeMap::new();
+    for (address, line) in roots().filter_map(|(_, node)| Some((node.backbone?, node.line))) {
+        if let Some(other_line) = lines.insert(address, line) {
+            bail!("line {line}: backbone {address} is also on line {other_line}");
+        }
+    }
     let addresses: Table = roots()
         .filter_map(|(id, node)| Some((id.to_string(), node.backbone?.to_string().into())))
         .collect();

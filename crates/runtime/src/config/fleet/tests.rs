@@ -61,6 +61,7 @@ fn each_fleet_error_names_its_line_and_cause() {
         ("22.2,2.5", "22.2,25", "line 6: feed.sensor.scan_period_s 25 is not in"),
         ("22.2,2.5", ",2.5", "line 6: missing field `range_km`"),
         ("192.0.2.3:7402", "", "backbone.addresses lacks replica 3"),
+        ("192.0.2.3:", "192.0.2.2:", "line 4: backbone 192.0.2.2:7402 is also on line 3"),
         ("Headland", "\"Headland", "line 5: the quote that opens field 3 is not closed"),
         ("name,", "latitude,", "column `lat` 2 times"),
     ];
