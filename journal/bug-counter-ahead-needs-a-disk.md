@@ -6,8 +6,17 @@
 
 **Cause.** The stored counter is above the clock's number, so only the disk can make the next number new.
 
-**Open; no safe rule exists.** Two successive starts on that disk read the same counter, so one more than it repeats a
+**Fix for a full disk.** Only the temporary file of an atomic replacement needs space. If that fails, the counter is
+overwritten in place. On a full tmpfs, the radar exited before, and now starts twice with successive boots. A
+copy-on-write file system may refuse that write too.
+
+**Test.** `a_counter_from_a_clock_ahead_advances_on_a_full_disk`.
+
+**Open for a disk that takes no write or sync.** Two successive starts on it read the same counter, so one more than it repeats a
 boot. The clock's number can equal a boot that was issued while the clock was ahead. A repeated boot lets a new target
 take an old source, which is worse than a refusal. Deleting the file starts the radar, with that risk.
 
-**Test.** `a_counter_from_a_clock_ahead_does_not_need_a_writable_disk`, an expected failure.
+A random number, or the sum of the counter and the clock, would be new. But the boot after the repair would then be
+smaller, and a new leader takes the largest boot in a saved picture for the current one.
+
+The expected failure is `a_counter_from_a_clock_ahead_does_not_need_a_writable_disk`.
