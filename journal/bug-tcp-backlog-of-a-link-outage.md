@@ -20,6 +20,4 @@ An outage of under 1 s can pass, with the delay of its retransmission: 1.4 s fro
 
 **Tests.** `lines_from_a_link_outage_are_discarded`, `a_quiet_server_loses_no_line`.
 
-**Open.** A link that answers probes but is too slow for the lines is not detected: 60 aircraft at 64 kbit/s had fresh
-tracks 2.8 km off. The growth of the lag of BaseStation's time fields could show it, but a clock step or an aggregator
-looks alike; this was not tried. The expected failure is `a_line_that_queued_on_a_slow_link_is_not_fresh`.
+A link that answers probes but is [too slow for the lines](bug-slow-link-queues-positions.md) is a separate bug.
