@@ -8,4 +8,4 @@
 
 **Test.** `late_first_lists`.
 
-**Cost, and open.** A node cannot tell a sensor that has just started from an empty sea. So after a restart without a target in range, such a radar is not shown as watching for about its latency, which breaks `not_watching`. So does a cold start with a latency of 12 s. The fix stays, because unwatched sea that looks watched is worse. The expected failure is `restart_with_long_latency::not_watching`.
+**Regression.** That alone [broke `not_watching`](bug-long-latency-not-watching.md).

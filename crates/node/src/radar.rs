@@ -134,6 +134,8 @@ impl Radar {
         clustering: &mut Clustering,
         CycleList { cycle, mut list, cycle_start, omitted_count }: CycleList,
     ) -> Option<RadarReport> {
+        let was_awaiting_tracks =
+            self.list_count > ELECTION_LIST_COUNT && self.is_awaiting_tracks();
         self.shedding.clutter_count = self.clutter_filter.filter_list(cycle, &mut list);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
         self.list_alignment = self.alignment;
@@ -174,6 +176,10 @@ impl Radar {
         }
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
+        if was_awaiting_tracks {
+            // The last request had no track count for the picture of `cycle`, which is still open.
+            self.send_request(context, true);
+        }
         let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
         self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
     }
@@ -342,7 +348,21 @@ impl Radar {
             && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
     }
 
+    /// Returns whether the next list may be the first with tracks. The lists of a sensor that has
+    /// started with its node are empty for as long as its latency.
+    fn is_awaiting_tracks(&self) -> bool {
+        let latency_s = self.last_list.as_ref().map_or(0.0, |(_, list)| list.profile.latency_s);
+        self.list_count <= ELECTION_LIST_COUNT.max(latency_s.ceil() as u64)
+            && self.count_tracks() == 0
+    }
+
+    /// Sends a request whose `SensorState` holds for the picture of the next cycle.
     pub fn send_sync_request(&mut self, context: &mut Context) {
+        self.send_request(context, false);
+    }
+
+    /// With `is_for_open_picture`, it holds only for the picture of the last list.
+    fn send_request(&mut self, context: &mut Context, is_for_open_picture: bool) {
         let sink = context.mesh.get_sink().filter(|_| context.is_due(self.warmup_deadline));
         let Some(sink) = sink else { return };
         let network_time = context.mesh.get_network_time(context.now);
@@ -353,15 +373,12 @@ impl Radar {
         // After a pause, a request can precede the next list.
         let list_age_s = (context.now.monotonic - self.last_list_time).as_secs() as f64;
         let cycle_start = self.cycle_start.add_seconds(list_age_s);
-        // The lists of a sensor that has just started are empty for as long as its latency.
-        let latency_s = list.map_or(0.0, |list| list.profile.latency_s);
-        let starting_list_count = ELECTION_LIST_COUNT.max(latency_s.ceil() as u64);
         let sensor = Some(SensorState {
             position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
             track_count: self.count_tracks(),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
-            is_starting: (self.list_count <= starting_list_count && self.count_tracks() == 0)
+            is_starting: (!is_for_open_picture && self.is_awaiting_tracks())
                 || (feed_fault.is_none() && list_age_s > 1.0),
             unscanned_percent: list.map_or(0, |list| {
                 (100.0 * (1.0 - list.profile.compute_scanned_share(self.list_count as f64))) as u8
@@ -394,7 +411,8 @@ impl Radar {
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
         }
-        let priority = if is_urgent { Priority::Control } else { Priority::Background };
+        let priority =
+            if is_urgent || is_for_open_picture { Priority::Control } else { Priority::Background };
         context.send_payload(
             Destination::Sink,
             priority,

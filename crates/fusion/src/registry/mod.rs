@@ -8,6 +8,7 @@ mod alignment_state;
 mod atlas;
 mod atlas_updates;
 mod backlog;
+mod common_error;
 mod decisions;
 mod detections;
 mod early;
@@ -151,8 +152,10 @@ impl Registry {
     }
 
     pub fn get_progress(&self) -> Progress {
-        let missing_count =
-            self.store.tracks.count_awaited() + self.overdue.count_awaited_radars(&self.store);
+        let radars = self.store.radars.values();
+        let missing_count = self.store.tracks.count_awaited()
+            + self.overdue.count_awaited_radars(&self.store)
+            + radars.filter(|radar| radar.is_first_list_awaited(self.store.open_cycle)).count();
         let expected_count = self.expected_count.max(missing_count);
         let new_count = self.new_source_count.div_ceil(self.sources_per_track);
         Progress { expected_count, missing_count, new_count }
@@ -253,6 +256,7 @@ impl Registry {
     pub fn correct_radars(&mut self, solver: &mut BiasSolver, cycle: Cycle) {
         alignment::mark_remote_radars(&mut self.store, self.root_position);
         alignment::correct_radars(&mut self.store, &self.survey, solver, cycle);
+        common_error::update_common_errors(&mut self.store, solver);
     }
 
     /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.

@@ -5,7 +5,7 @@ use trackmesh_types::{
     Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
 };
 
-use super::{alignment_state::AlignmentState, track::Handle};
+use super::{alignment_state::AlignmentState, common_error::CommonError, track::Handle};
 use crate::{
     association::history::History,
     sensor::DetectionModel,
@@ -113,6 +113,8 @@ pub struct RadarState {
     pub unconfirmed_count: usize,
     pub duplicate_alarm_until: Cycle,
     pub alignment: AlignmentState,
+    /// Of the last group of radars with which it has shared tracks.
+    pub common_error: CommonError,
 }
 
 impl RadarState {
@@ -149,6 +151,14 @@ impl RadarState {
 
     pub fn is_active(&self, cycle: Cycle) -> bool {
         cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle)) <= ACTIVE_CYCLES
+    }
+
+    /// Returns whether the list of `cycle` may be its first with tracks, and they have not arrived.
+    pub fn is_first_list_awaited(&self, cycle: Cycle) -> bool {
+        self.sensor.is_some_and(|sensor| match sensor.track_count {
+            0 => self.sync_cycle + 1 == cycle && sensor.is_starting && sensor.health.feed_ok,
+            _ => self.sync_cycle == cycle && self.bindings.is_empty(),
+        })
     }
 
     /// Returns whether labels of `version` are from another root merge, which may have given them to

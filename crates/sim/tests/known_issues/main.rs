@@ -113,11 +113,8 @@ define_expected_failures! {
     brief_restarts {
         false_coverage: "true_picture/false_coverage",
     }
-    few_biased_radars {
+    large_mean_bias {
         accuracy_optimistic: "true_picture/accuracy_optimistic",
-    }
-    restart_with_long_latency {
-        not_watching: "true_picture/not_watching",
     }
     one_way_radio_cut {
         picture_gap: "exactly_once/picture_gap",

@@ -72,6 +72,10 @@ define_regression_tests! {
     source_age_after_pause: "no_silent_drop/untrue_end_reason",
     clock_step_in_pause: "true_picture/false_coverage",
     late_first_lists: "true_picture/false_coverage",
+    restart_with_long_latency: "true_picture/not_watching",
+    joining_with_long_latency: "true_picture/not_watching",
+    first_tracks_when_established: "true_picture/not_watching",
+    few_biased_radars: "true_picture/accuracy_optimistic",
 }
 
 #[test]
