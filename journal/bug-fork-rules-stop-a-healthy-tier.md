@@ -28,4 +28,4 @@ The first version compared the return with the cycles on which the process had s
 
 **Cost.** Up to 17 segment reads for a month of history, once for each forked station. A reachable replica of the other side whose disk hangs delays the start of a recovered tier. A status is about 12 bytes longer if it comes from the only member of a recovered tier.
 
-**Open.** The healthy tier still stops (`stops_no_tier`, `does_not_block`). A current recovery now stops too if the other side has future cycles (`do_not_stop_a_current_recovery`). If retention has deleted the return and all others have restarted, the rules decide as if the station had stayed away (`whose_return_has_expired`). The next thing to try is to keep the last admissions in the checkpoint, with a new archive version.
+**Open.** The healthy tier still stops (`stops_no_tier`, `does_not_block`). A current recovery now stops too if the other side has future cycles (`do_not_stop_a_current_recovery`). A return that retention has deleted is [bounded by the oldest cycle](bug-current-recovery-is-set-aside.md).

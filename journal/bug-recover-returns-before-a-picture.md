@@ -14,4 +14,4 @@
 
 **Cost.** The command returns about one cycle later. It exits 2 if no cycle can be saved in 60 s.
 
-**Open.** A crash before the command returns still leaves such a log. If the station then hears left-out replicas that ran on, within 5 entries of its start, its archive is set aside (`a_recovery_that_a_crash_interrupted`, an expected failure). The removed rule stopped both sides in that case. The next thing to try is to store the clock's cycle in the entry of the recovery.
+**Later fix.** A crash before the command returns still leaves such a log, which left-out replicas that ran on [set aside](bug-current-recovery-is-set-aside.md) (`a_recovery_that_a_crash_interrupted`).

@@ -7,7 +7,7 @@ Raft assumes that a term and an index name one entry. A restore, a rollback of a
 | A tier ID from `root init` | Another tier only | A new entry kind | Rejected: forks share it |
 | An epoch at each `restore` | Some restores | None | Rejected: a rollback runs no command, and two counters collide |
 | A hash chain | Everything | A disk read on the leader before each join; released checkpoints have no hash | Rejected |
-| A random term for each recovery | Everything, but for about 1 in 2²⁹ | 4 more bytes for each term | Chosen: checkpoints already list term starts, so no file changes its layout |
+| A random term for each recovery | Everything, but for about 1 in 2²⁸ | 4 more bytes for each term | Chosen: checkpoints already list term starts, so no file changes its layout |
 
 A checkpoint keeps the last 64 term starts, and 256 earlier ones, two for each recovery: at least 128 recoveries in about 3 kB. With the last 64 alone, a day of elections would have made every backup unprovable. A status carries the starts from the latest that its receiver shares, which is normally one.
 
@@ -25,7 +25,7 @@ So `forks.rs` asks in turn: did a minority resume without an operator, does a cu
 
 ### A side that `root recover` created
 
-R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bug-fork-rules-stop-a-healthy-tier.md), which only keeps R from winning.
+R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bug-fork-rules-stop-a-healthy-tier.md), which only keeps R from winning. So does the remembered cycle, [unless the recovery ran on a voter](bug-current-recovery-is-set-aside.md).
 
 | Case | What the replicas know | Result | Test |
 |---|---|---|---|

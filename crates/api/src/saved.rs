@@ -66,12 +66,15 @@ fn create_refill_error() -> ApiError {
     ApiError::from_unavailable("this replica is still filling in its history")
 }
 
-/// Fails if the archive holds an abandoned history.
+/// Fails if the archive holds an abandoned or disputed history.
 async fn fetch_replica_status(hub: &Hub) -> Result<Option<ReplicaStatus>, ApiError> {
     match hub.fetch_status().await?.replica {
         Some(ReplicaStatus { partial_history: Some(PartialHistory::Abandoned), .. }) => {
             Err(ApiError::from_unavailable("the history of this replica was abandoned"))
         }
+        Some(ReplicaStatus { partial_history: Some(PartialHistory::Disputed), .. }) => Err(
+            ApiError::from_unavailable("the replicas hold two histories, and need `root recover`"),
+        ),
         replica => Ok(replica),
     }
 }

@@ -67,7 +67,7 @@ pub struct Maintenance {
     pub progress: HistoryProgress,
 }
 
-/// The entry that made `voter` a voter, and the first cycle after it, if the archive holds them.
+/// The result of `Storage::find_admission_index`, and the first cycle from that index on.
 #[derive(Clone, Copy)]
 pub struct StoredAdmission {
     pub voter: Incarnation,

@@ -8,7 +8,7 @@ use trackmesh_types::{Cycle, NodeId};
 use crate::{
     Lineage, LogPosition,
     recovery::Standing,
-    term::{get_generation, is_forced, is_random},
+    term::{get_generation, is_forced, is_forced_on_voter, is_random},
 };
 
 /// What a status tells one peer of the sender's history.
@@ -68,7 +68,7 @@ pub struct DowntimeSample {
 /// The last time at which the history of the sender made the receiver a voter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
-    /// The first cycle after it. `None` if it precedes the fork, or the archive lacks it.
+    /// The first cycle after it that the archive holds. `None` if it is known to precede the fork.
     pub cycle: Option<Cycle>,
 }
 
@@ -190,7 +190,7 @@ impl<'a> Side<'a> {
     }
 
     /// Returns whether this station held the history of `other` after the last cycle of its own.
-    /// A station holds one history at a time, so an operator had then discarded the own.
+    /// If that also followed the recovery, an operator had discarded the own history.
     pub fn has_rejoined(self, other: Self) -> bool {
         self.is_after_last_cycle(other.report.get_evidence().shared_cycle)
     }
@@ -199,6 +199,7 @@ impl<'a> Side<'a> {
     /// can cause that too, so it only keeps this side from abandoning `other`.
     fn may_have_rejoined(self, other: Self) -> bool {
         self.is_after_last_cycle(other.report.get_evidence().get_return_cycle())
+            || self.report.get_evidence().is_discarded
             || self.report.get_evidence().downtime.is_some_and(|sample| sample.is_down)
     }
 
@@ -259,7 +260,8 @@ impl<'a> Side<'a> {
 
     fn compare_forks(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
         use Precedence::{Disputed, Majority, Own, Peer};
-        let is_related = common_start.is_some();
+        let is_related = common_start.is_some()
+            || [self, peer].iter().any(|side| side.report.lineage.is_forked_at_start());
         let (own, peer) =
             (Fork::new(self, peer, common_start), Fork::new(peer, self, common_start));
         for (fork, other, loses) in [(&own, &peer, Peer), (&peer, &own, Own)] {
@@ -329,6 +331,16 @@ impl<'a> Fork<'a> {
         let terms = report.lineage.term_starts.iter().map(|start| start.term);
         let mut recovery_terms = terms.filter(|&term| get_generation(term) > generation).peekable();
         let has_forced_term = recovery_terms.clone().any(is_forced);
+        let is_chosen =
+            recovery_terms.clone().any(|term| is_forced(term) && term > evidence.restored_term);
+        // After a rollback, the station can have held later cycles of `other` before the recovery.
+        // So can a member that was added, and a station that has run `root recover` again.
+        let is_return_provable = recovery_terms.clone().next().is_some_and(|first| {
+            let mut forced_terms = recovery_terms.clone().filter(|&term| is_forced(term));
+            is_forced_on_voter(first)
+                && forced_terms.all(|term| get_generation(term) == get_generation(first))
+                && report.members == [standing.get_node()]
+        });
         Self {
             node: standing.get_node(),
             report,
@@ -340,8 +352,10 @@ impl<'a> Fork<'a> {
             cycle: report.lineage.newest_cycle.max(continuation_cycle),
             has_recovered: recovery_terms.peek().is_some(),
             is_forced: has_forced_term,
-            is_chosen: recovery_terms.any(|term| is_forced(term) && term > evidence.restored_term),
-            is_discarded: has_forced_term && (evidence.is_discarded || side.has_rejoined(other)),
+            is_chosen,
+            is_discarded: has_forced_term
+                && (is_return_provable || !is_chosen)
+                && (evidence.is_discarded || side.has_rejoined(other)),
             present_members,
         }
     }
@@ -384,19 +398,19 @@ impl<'a> Fork<'a> {
         }
         let is_member = |node: &NodeId| other.report.members.contains(node);
         let is_configured = self.report.configured != ConfiguredReplicas::Different;
+        let has_common_member = is_member(&self.node) || self.present_members.iter().any(is_member);
         if other.has_recovered {
             // `other` can have resumed before or after this recovery, so it must not displace it.
             // A recovery that leads has precedence by its rank.
-            let is_unordered = self.is_chosen
+            let has_other_members = self.report.members != other.report.members;
+            let is_unordered = (self.is_chosen || (is_configured && has_other_members))
                 && self.activity != Activity::Led
-                && is_configured
-                && is_member(&self.node)
+                && has_common_member
                 && !other.is_forced
                 && (other.activity > self.activity
                     || (other.activity == Activity::Stopped && other.cycle > self.cycle));
             return is_unordered.then_some(ForcedRecovery::Ambiguous);
         }
-        let has_common_member = is_member(&self.node) || self.present_members.iter().any(is_member);
         let is_longer = self.report.lineage.committed_index > other.report.lineage.committed_index;
         // The process of `other` has run since this station left, so it would have seen a return.
         let has_stayed_away = other.report.get_evidence().shared_cycle.is_some();

@@ -48,9 +48,18 @@ impl Lineage {
             || ![index_order, Ordering::Equal].contains(&cycle_order)
     }
 
-    /// Returns whether the logs conflict after a term that both record.
+    /// Returns whether the logs conflict, and can stem from one tier.
     pub(crate) fn is_fork_of(&self, other: &Self) -> bool {
-        self.find_common_start(other).is_some() && self.conflicts_with(other)
+        (self.find_common_start(other).is_some()
+            || self.is_forked_at_start()
+            || other.is_forked_at_start())
+            && self.conflicts_with(other)
+    }
+
+    /// Returns whether the log began with `root recover` on an empty disk. It then shares no term with
+    /// the replicas that were left out.
+    pub(crate) fn is_forked_at_start(&self) -> bool {
+        self.term_starts.first().is_some_and(|start| start.index == 1 && is_forced(start.term))
     }
 
     /// Returns the index at which the last `root recover` began.

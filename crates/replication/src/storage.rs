@@ -53,7 +53,8 @@ pub trait Storage {
     /// Stores or removes `pending` without using a block of the disk.
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()>;
 
-    /// Returns the index of the committed entry that made the present voter `voter` a voter.
+    /// Returns the index of the committed entry that made the present voter `voter` a voter, or an
+    /// upper bound if that entry is missing.
     fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64>;
 
     /// Returns the index of the first committed picture at or after `cycle`, if none is missing.

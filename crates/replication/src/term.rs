@@ -8,7 +8,8 @@
 //! | from 32 | The generation, which each recovery increments |
 //! | 31 | The recovery was unanimous |
 //! | 30 | The term is random. Earlier releases numbered their terms consecutively |
-//! | below 30 | 29 random bits, plus the number of elections since the recovery |
+//! | 29 | The recovery was forced on a voter |
+//! | below 29 | 28 random bits, plus the number of elections since the recovery |
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecoveryMode {
@@ -21,7 +22,8 @@ pub enum RecoveryMode {
 const GENERATION_SHIFT: u32 = 32;
 const UNANIMOUS_FLAG: u64 = 1 << 31;
 const RANDOM_FLAG: u64 = 1 << 30;
-const RANDOM_BIT_COUNT: u32 = 29;
+pub const FORCED_ON_VOTER_FLAG: u64 = 1 << 29;
+const RANDOM_BIT_COUNT: u32 = 28;
 
 /// The term before the first election of archives that the running processes have created.
 pub const INITIAL_TERM: u64 = RANDOM_FLAG;
@@ -46,6 +48,12 @@ pub fn is_random(term: u64) -> bool {
 /// Returns whether the generation of `term` began with `root recover`.
 pub fn is_forced(term: u64) -> bool {
     get_generation(term) > 0 && term & UNANIMOUS_FLAG == 0
+}
+
+/// Returns whether that `root recover` ran on a voter. Unlike the log of a replica that has just
+/// started, that of a voter holds every cycle of its history that the station has ever reported.
+pub fn is_forced_on_voter(term: u64) -> bool {
+    is_forced(term) && is_random(term) && term & FORCED_ON_VOTER_FLAG != 0
 }
 
 /// Returns whether no recovery lies between the terms. Consecutive terms cannot show that.

@@ -189,6 +189,8 @@ pub enum PartialHistory {
     Unrecoverable,
     /// The archive holds an abandoned history, so none of its cycles counts as saved.
     Abandoned,
+    /// The archive is one side of a fork, and `root recover` has yet to choose a side.
+    Disputed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_api::ApiConfig;
 use trackmesh_archive::{ArchiveReader, DiskFileSystem, FileSystem, MemoryFileSystem};
-use trackmesh_types::PartialHistory::{Abandoned, Temporary, Unrecoverable};
+use trackmesh_types::PartialHistory::{Abandoned, Disputed, Temporary, Unrecoverable};
 
 use crate::support::{TestNode, generate_pictures};
 
@@ -62,9 +62,11 @@ fn the_cycles_that_a_clock_step_skips_do_not_count_towards_a_track_history() {
 fn an_abandoned_history_is_not_served() {
     let pictures = generate_pictures(3, 2);
     let node = TestNode::start_root(&pictures);
-    node.status.lock().unwrap().replica.as_mut().unwrap().partial_history = Some(Abandoned);
     let picture_path = format!("/v1/pictures/{}", pictures[1].cycle);
-    for path in [&picture_path, "/v1/pictures", "/v1/tracks/1", "/v1/timeline?local=true"] {
-        assert_eq!(node.fetch_json(path).0, 503, "{path}");
+    for state in [Abandoned, Disputed] {
+        node.status.lock().unwrap().replica.as_mut().unwrap().partial_history = Some(state);
+        for path in [&picture_path, "/v1/pictures", "/v1/tracks/1", "/v1/timeline?local=true"] {
+            assert_eq!(node.fetch_json(path).0, 503, "{path}");
+        }
     }
 }

@@ -7,6 +7,7 @@ use trackmesh_types::ReplicaState;
 use crate::{
     cluster::{BACKBONE, Cluster, millis, seconds},
     operator::list_node_ids,
+    recovery_matrix::recover_side,
     stale_archives::{create_recovered_tier, recover_tier},
 };
 
@@ -310,7 +311,6 @@ fn a_discarded_recovery_does_not_abandon_restarted_replicas() {
 }
 
 #[test]
-#[should_panic(expected = "replicas 0 have abandoned its history")]
 fn a_discarded_recovery_whose_return_has_expired_does_not_abandon_restarted_replicas() {
     restart_all_on_discarded_recovery(Some(60));
 }
@@ -355,7 +355,6 @@ fn a_recovery_whose_station_restarted_before_its_first_picture_is_current_after_
 }
 
 #[test]
-#[should_panic(expected = "the current recovery was set aside")]
 fn a_recovery_that_a_crash_interrupted_is_not_set_aside() {
     restart_after_recovery(true, 2);
 }
@@ -443,7 +442,6 @@ fn omitted_replicas_that_restarted_after_the_backup_do_not_set_a_current_recover
 }
 
 #[test]
-#[should_panic(expected = "the current recovery was set aside")]
 fn future_cycles_of_replicas_that_ran_on_do_not_set_a_current_recovery_aside() {
     restart_beside_running_replicas(3600, &[]);
 }
@@ -488,6 +486,15 @@ fn a_grown_recovery_resumes_beside_later_cycles() {
 }
 
 #[test]
+fn a_grown_recovery_resumes_after_root_recover() {
+    let mut cluster = restart_grown_recovery();
+    assert!(recover_side(&mut cluster, &[0, 3, 4]));
+    cluster.run_for(seconds(5));
+    cluster.expect_progress(seconds(3));
+    (1..3).for_each(|index| cluster.expect_wait(index, "have abandoned its history"));
+}
+
+#[test]
 fn a_grown_recovery_resumes_once_the_omitted_replicas_are_stopped() {
     let mut cluster = restart_grown_recovery();
     (1..3).for_each(|index| cluster.kill_station(index));
@@ -497,7 +504,6 @@ fn a_grown_recovery_resumes_once_the_omitted_replicas_are_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "the current recovery was set aside")]
 fn a_recovery_that_restarts_with_the_old_replicas_is_not_set_aside() {
     let mut cluster = stop_beside_saving_replicas(&[0]);
     cluster.start_with_configuration(0, &ALL);
@@ -522,4 +528,69 @@ fn a_restart_between_the_backup_and_the_recovery_is_no_return() {
     cluster.run_for(seconds(10));
     (1..3).for_each(|index| cluster.expect_wait(index, "have abandoned its history"));
     assert!(cluster.get_replica(0).is_leader());
+}
+
+#[test]
+fn root_recover_replaces_a_round_that_a_participant_refuses() {
+    let mut cluster = Cluster::initialize_tier(&[0, 1, 2, 3, 4], BACKBONE, 1);
+    (2..5).for_each(|index| cluster.kill_station(index));
+    cluster.checks_promises = false;
+    for _ in 0..2 {
+        cluster.run_for(seconds(4));
+        assert!(recover_side(&mut cluster, &[0, 1]));
+        cluster.run_for(millis(2500));
+        cluster.expect_progress(seconds(3));
+        // Its configuration still names five replicas, so it refuses a unanimous round of two.
+        cluster.power_cycle(&[1]);
+    }
+}
+
+/// Returns a tier that runs on, while its isolated station 0 leads a recovery of an empty disk.
+fn recover_empty_disk() -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    cluster.checks_promises = false;
+    cluster.erase_disk(0);
+    cluster.isolate_station(0);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(4));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(10));
+    cluster
+}
+
+#[test]
+fn a_recovery_of_an_empty_disk_abandons_the_omitted_replicas() {
+    let mut cluster = recover_empty_disk();
+    cluster.cuts.clear();
+    for _ in 0..2 {
+        cluster.run_for(seconds(3));
+        (1..3).for_each(|index| cluster.expect_wait(index, "have abandoned its history"));
+        assert!(cluster.get_replica(0).is_leader());
+        cluster.start_with_configuration(0, &[0]);
+    }
+    reset_expected_history(&mut cluster, 0);
+    cluster.members = list_node_ids(&[0]);
+    (1..3).for_each(|new| cluster.replace_member(None, new));
+}
+
+#[test]
+fn an_operator_decides_on_a_recovery_of_an_empty_disk_that_can_be_discarded() {
+    for (is_discarded, configured, restarted) in
+        [(false, &ALL[..], &[][..]), (true, &[0], &[]), (true, &[0], &[1, 2])]
+    {
+        let mut cluster = recover_empty_disk();
+        let image = cluster.create_backup(0);
+        cluster.erase_disk(0);
+        cluster.cuts.clear();
+        cluster.power_cycle(if is_discarded { &[0] } else { &[] });
+        cluster.run_for(seconds(5));
+        roll_back_disk(&mut cluster, &image, false);
+        cluster.power_cycle(restarted);
+        cluster.start_with_configuration(0, configured);
+        cluster.run_for(seconds(3));
+        ALL.into_iter().for_each(|index| cluster.expect_wait(index, "`root recover` on a replica"));
+        reset_expected_history(&mut cluster, 1);
+        assert!(recover_side(&mut cluster, &[1, 2]));
+        cluster.expect_one_history(&ALL);
+    }
 }

@@ -13,6 +13,7 @@ mod operator;
 mod random_faults;
 mod random_operations;
 mod read_only_logs;
+mod recovery_matrix;
 mod released_tier;
 mod replacement;
 mod retention;

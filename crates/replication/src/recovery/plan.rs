@@ -129,10 +129,12 @@ impl Survey<'_> {
         let nodes: Vec<NodeId> = proposal.participants.iter().map(|id| id.get_node()).collect();
         let is_obstacle = |other: &Candidate| {
             !nodes.contains(&other.get_node())
-                && (other.relation == Relation::Forked(Precedence::Peer)
-                    || (other.standing.knows_leader
-                        && !other.is_forked()
-                        && self.check_other_tier(other.members).is_ok()))
+                && (matches!(
+                    other.relation,
+                    Relation::Forked(Precedence::Peer | Precedence::Disputed)
+                ) || (other.standing.knows_leader
+                    && !other.is_forked()
+                    && self.check_other_tier(other.members).is_ok()))
         };
         proposal.is_superseding(&self.own.standing)
             || is_forced(proposal.round.term)

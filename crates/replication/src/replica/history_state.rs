@@ -110,7 +110,7 @@ impl HistoryState {
                 .filter(|peer| peer.history.get_evidence().start_cycle.is_some())
                 .and_then(|peer| self.shared_cycles.get(&peer.standing.get_node()).copied()),
             admission: peer.and_then(|peer| self.find_admission(consensus, &lineage, peer)?.ok()),
-            is_discarded: self.is_discarded,
+            is_discarded: self.is_discarded && start_cycle.is_some(),
         };
         let configured = match &self.configured[..] {
             [_] => ConfiguredReplicas::Alone,

@@ -34,7 +34,12 @@ impl Replica {
             && self.recovery.obstacle != Some(Obstacle::NotMember);
         let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
-        let is_abandoned = matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)));
+        let partial_history = match self.recovery.obstacle {
+            Some(Obstacle::Abandoned(_)) => Some(PartialHistory::Abandoned),
+            Some(Obstacle::Disputed(_)) => Some(PartialHistory::Disputed),
+            _ if is_partial && self.is_refill_exhausted() => Some(PartialHistory::Unrecoverable),
+            _ => is_partial.then_some(PartialHistory::Temporary),
+        };
         ReplicaStatus {
             state: match self.consensus.node.raft.state {
                 _ if !is_voter => ReplicaState::Recovering,
@@ -52,13 +57,7 @@ impl Replica {
                 .as_ref()
                 .map(|picture| picture.cycle),
             history_complete,
-            partial_history: (is_partial || is_abandoned).then(|| {
-                match self.is_refill_exhausted() {
-                    _ if is_abandoned => PartialHistory::Abandoned,
-                    true => PartialHistory::Unrecoverable,
-                    false => PartialHistory::Temporary,
-                }
-            }),
+            partial_history,
             waiting_for: self.describe_wait(),
             disk_full_in_days: (self.retention.time_until_full)
                 .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
@@ -160,7 +159,7 @@ impl Replica {
     }
 
     fn force_recovery(&mut self, now: Instant) -> Result<(), String> {
-        if self.recovery.is_coordinating() {
+        if self.recovery.is_round_forced_or_complete() {
             return Ok(());
         }
         match self.borrow_recovery().force_round(now) {

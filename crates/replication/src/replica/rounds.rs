@@ -16,7 +16,7 @@ use crate::{
         Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader,
         plan::{Candidate, Survey},
     },
-    term::draw_recovery_term,
+    term::{FORCED_ON_VOTER_FLAG, draw_recovery_term, is_forced},
 };
 
 /// While a majority of the voters are left, elections get this many retry intervals first.
@@ -55,6 +55,12 @@ impl RecoveryState {
     pub fn is_coordinating(&self) -> bool {
         self.round.is_some() || self.completed_round.is_some()
     }
+
+    /// Returns false for a unanimous round that a participant can still refuse.
+    pub fn is_round_forced_or_complete(&self) -> bool {
+        self.completed_round.is_some()
+            || self.round.as_ref().is_some_and(|(round, _)| is_forced(round.proposal.round.term))
+    }
 }
 
 /// Plans, coordinates and joins rounds, on the parts of a replica that this takes.
@@ -74,8 +80,10 @@ impl Recovery<'_> {
     }
 
     fn plan_surveyed_round(&self, survey: &Survey, mode: RecoveryMode) -> Result<Round, Obstacle> {
-        let draw_term = |last_term| draw_recovery_term(mode, last_term, advance_nonce(*self.nonce));
-        survey.plan_round(mode, draw_term)
+        let is_forced_on_voter = mode == RecoveryMode::Forced && survey.own.standing.is_voter;
+        let flag = if is_forced_on_voter { FORCED_ON_VOTER_FLAG } else { 0 };
+        let nonce = advance_nonce(*self.nonce);
+        survey.plan_round(mode, |last_term| draw_recovery_term(mode, last_term, nonce) | flag)
     }
 
     fn create_survey<'a>(&'a self, now: Instant, members: &'a [NodeId]) -> Survey<'a> {
