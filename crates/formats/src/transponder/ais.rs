@@ -159,6 +159,7 @@ fn convert_message(message: AisMessage, bytes: &[u8], time: UnixTime) -> Option<
             (report.mmsi, fix.map(|fix| Fix { domain: Domain::Air, altitude_m, ..fix }), none)
         }
         AisMessage::AidToNavigationReport(report) if !report.virtual_aid => {
+            is_inoperative = report.utc_second == INOPERATIVE_TIME_STAMP;
             let fix = create_fix(report.latitude, report.longitude, Some([0; 2]), STILL_INTERVAL_S);
             (report.mmsi, fix, describe_ship([&report.name, ""], None, 0))
         }

@@ -297,3 +297,13 @@ fn irregular_time_stamps_without_a_queue_cost_at_most_one_line() {
     assert_eq!(count(|s| (60 * s, 60 * s)), 0, "a quiet receiver");
     assert_eq!(count(|s| (s + s / 100 * 3600, s)), 1, "a step of the node's clock");
 }
+
+#[test]
+fn the_position_of_an_inoperative_aid_to_navigation_is_no_fix() {
+    // Message 21 with the time stamps 61 (manual input) and 63.
+    let lines = [
+        "!AIVDM,1,1,,A,E>jFJ0dQ00000000000000000000:C;PB1T8000000vP00,4*11",
+        "!AIVDM,1,1,,A,E>jFJ0dQ00000000000000000000:C;PB1T8000000wP00,4*10",
+    ];
+    assert_eq!(lines.map(|line| decode_text(Ais, line).0[0].fix.is_some()), [true, false]);
+}

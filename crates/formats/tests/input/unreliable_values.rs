@@ -663,3 +663,61 @@ fn noisy_fixes_of_a_moored_vessel_do_not_replace_a_manual_position() {
     let positions_m = list_own_positions_m(|seconds| noise_m[seconds as usize % noise_m.len()]);
     assert!(positions_m.iter().all(|north_m| north_m.unwrap() < 1.0), "{positions_m:?}");
 }
+
+/// Adds a manual RMC and VTG, and a GGA if `measured_m` is set. Both are north of 63° N.
+fn add_manual_fix(sensor: &mut Sensor, seconds: u32, manual_m: f64, measured_m: Option<f64>) {
+    let format_position = |north_m: f64| format!("{:.4},N,00430.0,W", 6300.0 + north_m / 1852.0);
+    let manual = format!("GPRMC,,A,{},0,0,160127,,,M", format_position(manual_m));
+    add_sentences(sensor, seconds.into(), &[&manual, "GPVTG,0.0,T,,M,0.0,N,0.0,K,M"]).unwrap();
+    if let Some(north_m) = measured_m {
+        let measured = format!("GNGGA,,{},1,08,1.0,0,M,0,M,,", format_position(north_m));
+        add_sentences(sensor, seconds.into(), &[&measured]).unwrap();
+    }
+}
+
+/// Returns a sensor at 50 s, whose vessel has left its manual position and stopped 400 m away.
+fn create_departed_sensor() -> Sensor {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..=50 {
+        add_manual_fix(&mut sensor, seconds, 0.0, Some(f64::from(10 * seconds.min(40))));
+    }
+    sensor
+}
+
+#[test]
+fn a_replaced_manual_position_returns_only_after_an_operator_changes_it() {
+    for (manual_m, expected) in [(0.0, Some(FeedFault::NoOwnPosition)), (400.0, None)] {
+        let mut sensor = create_departed_sensor();
+        (51..70).for_each(|seconds| add_manual_fix(&mut sensor, seconds, 0.0, None));
+        add_manual_fix(&mut sensor, 70, manual_m, None);
+        add_sentences(&mut sensor, 70.0, &["RAHBT,1,A,0"]).unwrap();
+        assert_eq!(find_fault(&sensor, 70.0), expected);
+    }
+}
+
+#[test]
+fn the_speed_of_a_replaced_manual_position_converts_no_relative_vector() {
+    let mut sensor = create_departed_sensor();
+    assert!(add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,R,,,N,,T"]).is_err());
+    assert!(add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,T,,,N,,T"]).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "the own position is lost")]
+fn a_rare_fix_from_a_distant_antenna_does_not_interrupt_a_manual_position() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..40 {
+        add_manual_fix(&mut sensor, seconds, 0.0, (seconds % 10 == 5).then_some(70.0));
+        add_sentences(&mut sensor, seconds.into(), &["RAHBT,1,A,0"]).unwrap();
+        assert_eq!(find_fault(&sensor, f64::from(seconds) + 0.5), None, "the own position is lost");
+    }
+}
+
+/// The input equals that of a running sensor over an empty sea, which must be shown as watching.
+#[test]
+#[should_panic(expected = "the feed works before its first latency")]
+fn a_sensor_within_its_first_latency_is_not_watching() {
+    let mut sensor = create_sensor(json!({ "position": [63, -4.5], "latency_s": 8 }));
+    add_sentences(&mut sensor, 15.0, &["RAHBT,1,A,0"]).unwrap();
+    assert!(find_fault(&sensor, 16.0).is_some(), "the feed works before its first latency");
+}

@@ -122,11 +122,13 @@ impl SensorFeed {
                 };
                 result.unwrap_or_else(|error| log_error(&error));
             });
+            // After a timeout, the next connection is already open.
+            let is_disconnected = result.is_err() || port.is_disconnected();
             result.unwrap_or_else(|error| log_error(&error));
             if let Protocol::Nmea(NmeaInput::Radar) = protocol {
                 if port.is_discarding(now.monotonic) {
                     self.sensor.record_discarded_input();
-                } else if port.is_disconnected() {
+                } else if is_disconnected {
                     self.sensor.record_disconnection();
                 }
             }

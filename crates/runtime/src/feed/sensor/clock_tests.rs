@@ -204,3 +204,28 @@ fn a_server_that_closes_after_each_scan_keeps_a_manoeuvring_source() {
 fn a_number_reused_within_one_scan_of_a_close_names_a_new_source() {
     assert!(!is_continued_after_close(3, 1.164), "another target continues the source");
 }
+
+#[test]
+fn a_silent_connection_hides_no_reuse_of_a_number() {
+    for (range_nm, is_continued) in [(1.02, true), (1.18, false)] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut driver =
+            Driver::open_input(&format!("tcp://{}", listener.local_addr().unwrap()), 8);
+        let accept_and_send = |driver: &Driver, range_nm: f64| {
+            let mut server = listener.accept().unwrap().0;
+            server
+                .write_all(format!("$RATTM,1,{range_nm},0,T,0,0,T,,,N,,T\r\n").as_bytes())
+                .unwrap();
+            let entry =
+                PollFd::new(driver.feed.ports[0].1.get_descriptor().unwrap(), PollFlags::POLLIN);
+            poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
+            server
+        };
+        driver.poll_tracks(0);
+        let _silent_server = accept_and_send(&driver, 1.0);
+        (1..=16).for_each(|time_s| _ = driver.poll_tracks(time_s));
+        let _server = accept_and_send(&driver, range_nm);
+        let continued_tracks = [[1, 0, (range_nm * 100.0).round() as i64]];
+        assert_eq!(driver.poll_tracks(17).unwrap() == continued_tracks, is_continued);
+    }
+}
