@@ -12,6 +12,3 @@
 **Tests.** `a_replaced_manual_position_returns_only_after_an_operator_changes_it`, `the_speed_of_a_replaced_manual_position_converts_no_relative_vector`.
 
 **Cost.** If a wrong receiver replaces a right manual position and then fails, the feed has `no_own_position` until the entry changes or the node restarts.
-
-**Open.** A fix every 10 s from an antenna over 50 m away suspends the manual position without replacing it, so the feed has short faults
-(`a_rare_fix_from_a_distant_antenna_does_not_interrupt_a_manual_position`). Ignoring rare fixes would hide a departure altogether; no fix was tried.

@@ -63,6 +63,8 @@ pub struct Radar {
     admission: Admission,
     clutter_filter: ClutterFilter,
     list_count: u64,
+    /// The `list_count` before the first list without a feed fault. A sensor can start after its node.
+    sensor_start_index: Option<u64>,
     /// The network already had heads when this radar started.
     has_found_heads: bool,
     last_list: Option<(Cycle, TrackList)>,
@@ -99,6 +101,7 @@ impl Radar {
             admission: Admission::default(),
             clutter_filter: ClutterFilter::default(),
             list_count: 0,
+            sensor_start_index: None,
             has_found_heads: false,
             last_list: None,
             last_list_time: Instant(0),
@@ -135,7 +138,7 @@ impl Radar {
         CycleList { cycle, mut list, cycle_start, omitted_count }: CycleList,
     ) -> Option<RadarReport> {
         let was_awaiting_tracks =
-            self.list_count > ELECTION_LIST_COUNT && self.is_awaiting_tracks();
+            self.count_sensor_lists() > ELECTION_LIST_COUNT && self.is_awaiting_tracks();
         self.shedding.clutter_count = self.clutter_filter.filter_list(cycle, &mut list);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
         self.list_alignment = self.alignment;
@@ -152,6 +155,9 @@ impl Radar {
         self.record_rejected_tracks(&list, list.tracks.len() - report.tracks.len());
         let direct_report =
             self.select_tracks(context, &list, omitted_count, &mut report, &mut absent_tracks);
+        if self.get_feed_fault(context.now).is_none() {
+            self.sensor_start_index.get_or_insert(self.list_count);
+        }
         self.list_count += 1;
         if self.rate_control.is_rate_limited()
             && self.has_election_ended(context)
@@ -348,11 +354,15 @@ impl Radar {
             && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
     }
 
+    fn count_sensor_lists(&self) -> u64 {
+        self.list_count - self.sensor_start_index.unwrap_or(0)
+    }
+
     /// Returns whether the next list may be the first with tracks. The lists of a sensor that has
-    /// started with its node are empty for as long as its latency.
+    /// just started are empty for as long as its latency.
     fn is_awaiting_tracks(&self) -> bool {
         let latency_s = self.last_list.as_ref().map_or(0.0, |(_, list)| list.profile.latency_s);
-        self.list_count <= ELECTION_LIST_COUNT.max(latency_s.ceil() as u64)
+        self.count_sensor_lists() <= ELECTION_LIST_COUNT.max(latency_s.ceil() as u64)
             && self.count_tracks() == 0
     }
 

@@ -16,6 +16,9 @@ struct Driver {
     events: Vec<Event>,
     job_duration: Duration,
     sensor_position: GeoPoint,
+    track_count: u16,
+    /// The cycles whose pictures show the radar as watching.
+    watching_cycles: Vec<Cycle>,
     /// With the time at which it finishes.
     running_job: Option<(Instant, Job)>,
 }
@@ -25,7 +28,7 @@ fn to_now(time: Instant) -> Now {
 }
 
 impl Driver {
-    fn start_radar() -> Self {
+    fn create_radar() -> Self {
         let config = NodeConfig {
             id: NodeId(1),
             boot: 1,
@@ -41,14 +44,20 @@ impl Driver {
         let mut node = Node::new_radar(config, to_now(Instant(0)));
         node.delegate_jobs();
         let (time, job_duration) = (Instant(0), Duration::ZERO);
-        let mut driver = Self {
+        Self {
             node,
             time,
             events: Vec::new(),
             job_duration,
             sensor_position: GeoPoint::default(),
+            track_count: TRACK_COUNT,
+            watching_cycles: Vec::new(),
             running_job: None,
-        };
+        }
+    }
+
+    fn start_radar() -> Self {
+        let mut driver = Self::create_radar();
         (0..START_STEP).for_each(|_| driver.run_cycle());
         driver.events.clear();
         driver
@@ -61,6 +70,11 @@ impl Driver {
             match output {
                 Output::Event(event) => self.events.push(event),
                 Output::Job(job) => self.running_job = Some((self.time + self.job_duration, job)),
+                Output::Picture(Publication { picture, .. })
+                    if picture.radars.iter().any(|r| r.age_cycles == 0 && r.feed_ok) =>
+                {
+                    self.watching_cycles.push(picture.cycle)
+                }
                 _ => {}
             }
         }
@@ -82,7 +96,7 @@ impl Driver {
             velocity_sigma_mps: 1.0,
             altitude_sigma_m: 60.0,
         };
-        let tracks = (0..TRACK_COUNT).map(create_track).collect();
+        let tracks = (0..self.track_count).map(create_track).collect();
         let (sensor_position, sensor_range_m) = (self.sensor_position, 3e4);
         self.send_input(Input::TrackList(TrackList {
             time,
@@ -156,4 +170,15 @@ fn tracks_that_are_too_far_from_the_sensor_are_counted_and_are_a_feed_fault() {
         assert_eq!(status.feed_fault, expected_fault);
         assert_eq!(status.counters["tracks_rejected"], u64::from(TRACK_COUNT));
     }
+}
+
+#[test]
+fn the_lists_before_a_sensor_has_started_do_not_count_as_its_first() {
+    let mut driver = Driver { track_count: 0, ..Driver::create_radar() };
+    for step in 0..START_STEP + 5 {
+        driver.send_input(Input::Subscribe { area: None, after: None });
+        driver.send_input(Input::FeedFault((step < START_STEP).then_some(FeedFault::NoData)));
+        driver.run_cycle();
+    }
+    assert_eq!(driver.watching_cycles.first(), Some(&(FIRST_CYCLE + START_STEP + 3)));
 }

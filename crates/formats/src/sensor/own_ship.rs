@@ -9,6 +9,8 @@ use super::{
 use crate::nmea::Navigation;
 
 const POSITION_TOLERANCE_M: f64 = 50.0;
+/// The length of the largest ships.
+const MAX_ANTENNA_DISTANCE_M: f64 = 400.0;
 const VELOCITY_TOLERANCE_MPS: f64 = 2.0;
 const HEADING_TOLERANCE_DEG: f64 = 4.0;
 /// A faster change of heading or of position is a step, and is not extrapolated.
@@ -97,19 +99,20 @@ impl OwnShip {
         let is_other_in_use =
             self.positions_m.get_newest_value().is_some_and(|m| !is_near(Ecef(m)));
         let is_replaced = match self.measured_positions_m.find_value(time) {
-            Some((measured_m, _)) => {
-                !is_near(Ecef(measured_m)) && (was_replaced || is_other_in_use)
-            }
+            Some(_) => self.is_contradicted(time, fix) && (was_replaced || is_other_in_use),
             None => was_replaced,
         };
         self.replaced_manual_position = is_replaced.then_some(point);
     }
 
-    /// Returns whether the position measured at `time` is over `POSITION_TOLERANCE_M` from that of `fix`.
+    /// Returns whether the position measured at `time` is too far from that of `fix`.
     fn is_contradicted(&self, time: UnixTime, fix: &Navigation) -> bool {
+        // Fixes that are too rare for a rate cannot replace `fix`, so they must rule it out.
+        let has_rate = self.measured_positions_m.compute_rate().is_some();
+        let tolerance_m = if has_rate { POSITION_TOLERANCE_M } else { MAX_ANTENNA_DISTANCE_M };
         let positions = fix.position.zip(self.measured_positions_m.find_value(time));
         positions.is_some_and(|(position, (measured_m, _))| {
-            position.to_ecef().distance_m(Ecef(measured_m)) > POSITION_TOLERANCE_M
+            position.to_ecef().distance_m(Ecef(measured_m)) > tolerance_m
         })
     }
 

@@ -703,7 +703,6 @@ fn the_speed_of_a_replaced_manual_position_converts_no_relative_vector() {
 }
 
 #[test]
-#[should_panic(expected = "the own position is lost")]
 fn a_rare_fix_from_a_distant_antenna_does_not_interrupt_a_manual_position() {
     let mut sensor = create_sensor(json!({}));
     for seconds in 0..40 {
@@ -711,6 +710,22 @@ fn a_rare_fix_from_a_distant_antenna_does_not_interrupt_a_manual_position() {
         add_sentences(&mut sensor, seconds.into(), &["RAHBT,1,A,0"]).unwrap();
         assert_eq!(find_fault(&sensor, f64::from(seconds) + 0.5), None, "the own position is lost");
     }
+}
+
+#[test]
+#[should_panic(expected = "the manual position is in use")]
+fn a_rare_fix_replaces_a_manual_position_after_a_departure() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..100 {
+        add_manual_fix(
+            &mut sensor,
+            seconds,
+            0.0,
+            (seconds % 10 == 5).then_some(f64::from(3 * seconds)),
+        );
+    }
+    let position = sensor.take_list(get_time(99.0)).unwrap().sensor_position;
+    assert!(position.lat_deg > 63.002, "the manual position is in use");
 }
 
 /// The input equals that of a running sensor over an empty sea, which must be shown as watching.
