@@ -59,6 +59,8 @@ struct End {
     first_sequence: Option<u32>,
     /// The root merge has acknowledged it since the last `restart_pages`.
     is_delivered: bool,
+    /// No request carried it in `cycle`, and its number has not been reused since.
+    is_delayed: bool,
     /// The version of the first reply that confirmed it. The end is repeated until a newer picture
     /// is saved, because the root's unsaved state is lost in a failover.
     confirmed: Option<Cycle>,
@@ -94,6 +96,8 @@ pub struct LabelTable {
     past_ends: VecDeque<End>,
     last_states: Vec<(Cycle, Track)>,
     list_cycle: Cycle,
+    /// Of the last request, which the root merge takes to hold every end up to that cycle.
+    request_cycle: Cycle,
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
     scope_cycle: Cycle,
@@ -127,9 +131,28 @@ impl LabelTable {
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {
-            // After a pause, the track may have ended long before this list.
-            self.add_end(*number, entry.label, entry.first_cycle..entry.listed + 1);
+            // After a pause, the track may have ended long before this list. But a new root merge would
+            // take an end up to `request_cycle` for that of an earlier track with this number.
+            let last_cycle = entry.listed.max(self.request_cycle.min(cycle));
+            self.add_end(*number, entry.label, entry.first_cycle..last_cycle + 1);
         }
+        self.repeat_delayed_ends();
+    }
+
+    /// A saved picture counts an omitted request as received, so a new root merge may take a delayed
+    /// end for that of an earlier track. A reuse of its number adds an end in the cycle before.
+    fn repeat_delayed_ends(&mut self) {
+        for end in &mut self.ends {
+            end.is_delayed |= self.request_cycle < end.cycle && end.cycle + 1 == self.list_cycle;
+        }
+        let mut repeated_ends = Vec::new();
+        for end in self.past_ends.iter_mut().chain(&mut self.ends).filter(|end| end.is_delayed) {
+            let Some(entry) = self.entries.get(&end.number) else { continue };
+            end.is_delayed = false;
+            let cycles = end.first_cycle..entry.first_cycle - 1;
+            repeated_ends.extend((end.cycle < cycles.end).then_some((end.number, cycles)));
+        }
+        repeated_ends.into_iter().for_each(|(number, cycles)| self.add_end(number, None, cycles));
     }
 
     /// Counts lists that this node has not processed, as in a pause. Call it before `update_numbers`.
@@ -229,6 +252,7 @@ impl LabelTable {
         sensor: Option<SensorState>,
         sink_scope: Scope,
     ) -> SyncRequest {
+        self.request_cycle = cycle;
         self.ends.drain(..self.ends.len().saturating_sub(MAX_END_COUNT));
         self.past_ends.drain(..self.past_ends.len().saturating_sub(MAX_END_COUNT));
         if self.request_scope.replace(sink_scope) != Some(sink_scope) {
@@ -435,6 +459,7 @@ impl LabelTable {
             cycle,
             first_sequence: None,
             is_delivered: false,
+            is_delayed: false,
             confirmed: None,
         });
     }

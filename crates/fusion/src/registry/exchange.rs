@@ -71,8 +71,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     state.recent_ends = earlier_ends.chain(ends.clone()).collect();
     for (number, end_cycle) in ends {
         let source = Source { radar, boot: request.boot, number };
-        // A source from `end_cycle` on is a new one with the same number.
-        if store.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle) {
+        if store.find_binding(source).is_some_and(|binding| binding.is_ended_by(end_cycle)) {
             store.end_synced_source(source, end_cycle, request.cycle, earlier_bound);
         }
     }

@@ -116,7 +116,7 @@ fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> 
             let state = store.radars.get_mut(&radar)?;
             state.recent_ends.insert(number, cycle);
             let source = Source { radar, boot: state.boot, number };
-            let track = store.find_binding(source).filter(|b| b.first_cycle < cycle)?.track;
+            let track = store.find_binding(source).filter(|b| b.is_ended_by(cycle))?.track;
             store.end_reported_source(source, cycle, cycle);
             let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
             (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
@@ -202,7 +202,14 @@ impl Row {
                 // The radar has used the number again, so the source that had it has ended.
                 store.end_reported_source(source, first_cycle, self.report_cycle);
             }
+            // A restored binding may be that of an earlier source, which ended in `first_cycle - 1` or
+            // before. The data is dropped until a request has stated the ends up to that cycle.
+            let may_have_ended = |binding: &Binding| {
+                binding.is_ended_by(first_cycle - 1)
+                    && store.radars[&source.radar].sync_cycle + 1 < first_cycle
+            };
             match store.find_binding(source) {
+                Some(binding) if may_have_ended(binding) => continue,
                 Some(binding) if tracks.contains(&binding.track) => {}
                 Some(binding) => tracks.push(binding.track),
                 None if store.radars[&source.radar].alignment.is_suspended() => {}

@@ -219,9 +219,11 @@ fn find_end_reason(
             true => RESUMPTION_CYCLES,
             false => MAX_RESUMPTION_CYCLES,
         };
-        if track.end_cycle + cycle_count <= cycle
-            || list_unused_names(store, track).next().is_none()
-        {
+        // An upload of labels binds a reused number before the report that may resume `track`.
+        let is_reported_again = |&source: &Source| {
+            store.find_binding(source).is_some_and(|b| store.tracks[b.track].data.is_some())
+        };
+        if track.end_cycle + cycle_count <= cycle || track.sources.iter().all(is_reported_again) {
             return Some(EndReason::Lost);
         }
     }

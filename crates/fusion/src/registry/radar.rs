@@ -39,6 +39,10 @@ pub struct Binding {
     pub is_relabelled: bool,
     /// It comes from a saved picture, and `first_cycle` is the last request of its radar before that.
     pub is_restored: bool,
+    /// A picture holds no first cycle. A source from one can have begun this long after `first_cycle`.
+    pub start_margin_cycles: u8,
+    /// Such a source can have had its last list this long before `first_cycle`.
+    pub end_margin_cycles: u8,
     /// Other sources are responsible for the track. It last changed after `assigned_cycle`.
     pub is_redundant: bool,
     pub assigned_cycle: Cycle,
@@ -52,7 +56,12 @@ impl Binding {
 
     /// Returns whether a source with its track number that began in `first_cycle` is a later one.
     pub fn is_older_than(&self, first_cycle: Cycle) -> bool {
-        self.first_cycle + if self.is_restored { RESTORED_START_CYCLES } else { 0 } < first_cycle
+        self.first_cycle + self.start_margin_cycles.into() < first_cycle
+    }
+
+    /// Returns whether an end of its track number in `end_cycle` is not that of an earlier source.
+    pub fn is_ended_by(&self, end_cycle: Cycle) -> bool {
+        self.first_cycle < end_cycle + self.end_margin_cycles.into()
     }
 }
 
@@ -305,6 +314,8 @@ mod tests {
             changed: cycle,
             is_relabelled: false,
             is_restored: false,
+            start_margin_cycles: 0,
+            end_margin_cycles: 0,
             is_redundant: false,
             assigned_cycle: cycle,
         };

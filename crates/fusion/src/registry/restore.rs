@@ -64,7 +64,8 @@ struct Chunk {
 struct TrackSummary {
     handle: Handle,
     id: TrackId,
-    /// The cycle of its data, if it has only one source.
+    data_cycle: Cycle,
+    /// The cycle in which its source was last observed, if it has only one.
     single_source_cycle: Option<Cycle>,
     is_new: bool,
 }
@@ -179,7 +180,7 @@ fn assume_radar_ages(saved: &Picture, track: &Track, end_cycle: Option<Cycle>) -
 
 fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> TrackSummary {
     let SavedTrack { id, sources, data, end_cycle, observed_cycle, is_stale, is_new } = track;
-    let single_source_cycle = (sources.len() == 1).then_some(data.cycle);
+    let single_source_cycle = observed_cycle.filter(|_| sources.len() == 1);
     let handle = store.tracks.insert_track(TrackState {
         id: Some(id),
         is_published: store.scope == Scope::Global,
@@ -193,7 +194,7 @@ fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> Tra
         ..TrackState::default()
     });
     store.tracks.set_awaited(handle, !is_stale);
-    TrackSummary { handle, id, single_source_cycle, is_new }
+    TrackSummary { handle, id, data_cycle: data.cycle, single_source_cycle, is_new }
 }
 
 /// Returns the sources of `radar` that must have ended. A picture of archive version 1 can list
@@ -218,23 +219,41 @@ fn restore_bindings(
         }
         // A radar that has not synced since `saved_cycle` then needs only the labels that are new in it.
         let changed = if is_known { earlier_cycle } else { saved_cycle };
-        // The only source of a track was alive in the cycle of its data, also without a request.
-        let alive_cycle = (track.single_source_cycle)
-            .map_or(radar.sync_cycle, |cycle| radar.sync_cycle.max(cycle - RESTORED_START_CYCLES));
+        let known_end_cycle = compute_known_end_cycle(track, radar.sync_cycle);
+        let first_cycle = if track.is_new { changed } else { changed.min(known_end_cycle) };
         let binding = Binding {
             track: track.handle,
-            first_cycle: if track.is_new { changed } else { changed.min(alive_cycle) },
+            first_cycle,
             bound_cycle: if is_known { changed - 10 } else { changed },
             label: Some(track.id),
             changed,
             is_relabelled: false,
             is_restored: !track.is_new,
+            start_margin_cycles: saved_cycle.cycles_since(first_cycle).min(RESTORED_START_CYCLES)
+                as u8,
+            end_margin_cycles: first_cycle
+                .cycles_since(known_end_cycle)
+                .try_into()
+                .unwrap_or(u8::MAX),
             is_redundant: false,
             assigned_cycle: Cycle(0),
         };
         radar.bindings.insert(source.number, binding);
     }
     ended_sources
+}
+
+/// Returns the last cycle in which an end of a track number is that of an earlier source than the one
+/// in `track`. The picture holds all ends of the radar up to `sync_cycle`.
+fn compute_known_end_cycle(track: &TrackSummary, sync_cycle: Cycle) -> Cycle {
+    // Without an observation after `sync_cycle`, the data may be that of another radar's ended source.
+    if track.single_source_cycle > Some(sync_cycle) {
+        sync_cycle.max(track.data_cycle - 1)
+    } else if track.is_new {
+        sync_cycle.max(track.data_cycle - RESTORED_START_CYCLES)
+    } else {
+        sync_cycle
+    }
 }
 
 /// Gives a track that has no data the state that its only source had in its last `cycle`.

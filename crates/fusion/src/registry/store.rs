@@ -96,6 +96,8 @@ impl Store {
                 changed: cycle,
                 is_relabelled: false,
                 is_restored: false,
+                start_margin_cycles: 0,
+                end_margin_cycles: 0,
                 is_redundant: false,
                 assigned_cycle: Cycle(0),
             };

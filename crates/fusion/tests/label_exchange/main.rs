@@ -6,4 +6,5 @@ mod network;
 mod paging;
 mod partitions;
 mod recovery;
+mod reused_numbers;
 mod source_ends;

@@ -21,6 +21,8 @@ pub struct Radar {
     /// The reports to the head are lost, and the requests to the root merge are not.
     pub has_dead_head: bool,
     pub loses_requests: bool,
+    /// Its feed is silent, and its requests go on.
+    pub has_no_list: bool,
     pub observation_age_s: u32,
     pub coasting_cycles: u32,
     /// The observation age of a coasting track that is in its list, and in no report.
@@ -72,7 +74,7 @@ impl Network {
         let cycle = self.cycle;
         let mut combiner = Combiner::default();
         self.reported_count = 0;
-        for (index, radar) in self.radars.iter_mut().enumerate() {
+        for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.has_no_list) {
             radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
             if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
                 let mut report = create_report(NodeId(index as u16), radar, cycle);
