@@ -40,6 +40,7 @@ paths:
           in: query
           description: Equals `after`. The client holds that global picture, so a delta may follow.
           schema: { $ref: "#/components/schemas/Cycle" }
+        - $ref: "#/components/parameters/base_checksum"
       responses:
         "200":
           description: Binary frames, or one picture on each line with blank lines as heartbeats
@@ -142,6 +143,7 @@ paths:
           in: query
           description: A saved cycle that the client holds, so a binary answer may be a delta.
           schema: { $ref: "#/components/schemas/Cycle" }
+        - $ref: "#/components/parameters/base_checksum"
       responses:
         "200": { $ref: "#/components/responses/Picture" }
         default: { $ref: "#/components/responses/Error" }
@@ -334,6 +336,13 @@ components:
       in: query
       description: The last cycle that the client has.
       schema: { $ref: "#/components/schemas/Cycle" }
+    base_checksum:
+      name: base_checksum
+      in: query
+      description: >-
+        The checksum of the client's picture of `base`, as in the header `Picture-Checksum` of a
+        saved picture in binary. Without a match, the answer is a keyframe.
+      schema: { type: integer, minimum: 0, maximum: 4294967295 }
     bbox:
       name: bbox
       in: query

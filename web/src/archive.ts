@@ -81,15 +81,18 @@ export function fetchSavedPicture(
       return undefined;
     };
     try {
-      const query = `format=binary${base ? `&base=${base.cycle}` : ""}`;
-      const response = await fetchPath(`/v1/pictures/${lookup.cycle}?${query}`);
+      const query = base?.checksum ? `&base=${base.cycle}&base_checksum=${base.checksum}` : "";
+      const response = await fetchPath(`/v1/pictures/${lookup.cycle}?format=binary${query}`);
+      const checksum = response.headers.get("picture-checksum") ?? undefined;
       const decoder = new FrameDecoder(base);
       for (
         let chunk, reader = response.body?.getReader();
         (chunk = (await reader?.read())?.value);
       ) {
         reportProgress();
-        for (const frame of decoder.decodeChunk(chunk)) return { ...frame, url };
+        for (const { picture, encoded } of decoder.decodeChunk(chunk)) {
+          return { picture, encoded: { ...encoded, checksum }, url };
+        }
       }
       throw new RangeError(`the answer for cycle ${lookup.cycle} is truncated`);
     } catch (error) {

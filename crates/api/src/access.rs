@@ -14,7 +14,7 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-use crate::{ApiConfig, error::ApiError, hub::Hub};
+use crate::{ApiConfig, error::ApiError, hub::Hub, message::CHECKSUM_HEADER};
 
 pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: Next) -> Response {
     let origin = request.headers().get(header::ORIGIN).cloned();
@@ -40,6 +40,10 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     if let Some(origin) = origin {
         headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        headers.insert(
+            header::ACCESS_CONTROL_EXPOSE_HEADERS,
+            HeaderValue::from_static(CHECKSUM_HEADER),
+        );
     }
     response
 }

@@ -2,13 +2,19 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bytes::Bytes;
 use trackmesh_formats::text::{PICTURE_SUFFIX, TextFormat};
 use trackmesh_types::{Area, Changes, Cycle, Picture, Track};
-use trackmesh_wire::{SubsetEncoder, encode_picture, read_picture_header, stream::StreamHeader};
+use trackmesh_wire::{
+    SubsetEncoder, compute_picture_checksum, encode_picture, read_picture_header,
+    stream::StreamHeader,
+};
 
 use crate::{
     backlog::{Answer, Charge, MemoryMeter, Segment, lock_mutex},
@@ -19,6 +25,8 @@ use crate::{
 const ESTIMATED_TRACK_BYTES: usize = 200;
 const PRIVATE_BUFFER: u32 = 0;
 const RADAR_BUFFER: u32 = 1;
+
+static NEXT_PICTURE_ID: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -56,6 +64,9 @@ impl View {
 /// A picture without its encodings, so that it is cheap to keep as a base.
 pub struct TiledPicture {
     pub picture: Arc<Picture>,
+    /// Unique in this process, whereas different pictures can have the same cycle.
+    id: u64,
+    checksum: OnceLock<u32>,
     tiles: OnceLock<Tiles>,
     _charge: Charge,
 }
@@ -63,7 +74,16 @@ pub struct TiledPicture {
 impl TiledPicture {
     pub fn new(meter: &MemoryMeter, picture: Arc<Picture>) -> Arc<Self> {
         let _charge = meter.create_charge(picture.tracks.len() * ESTIMATED_TRACK_BYTES);
-        Arc::new(Self { picture, tiles: OnceLock::new(), _charge })
+        let id = NEXT_PICTURE_ID.fetch_add(1, Ordering::Relaxed);
+        Arc::new(Self { picture, id, checksum: OnceLock::new(), tiles: OnceLock::new(), _charge })
+    }
+
+    /// Returns the checksum of the picture that a client of `area` has decoded.
+    pub fn compute_checksum(&self, area: Area) -> u32 {
+        match area {
+            Some(area) => compute_picture_checksum(&self.picture.crop_to(&area)),
+            None => *self.checksum.get_or_init(|| compute_picture_checksum(&self.picture)),
+        }
     }
 
     fn get_tiles(&self) -> &Tiles {
@@ -100,8 +120,8 @@ pub struct Encodings {
     own_changes: OnceLock<Changes>,
     /// Indexed by [`TextFormat`].
     text_parts: [OnceLock<TextParts>; 2],
-    /// Names each base by its cycle, so that a picture does not keep all earlier ones alive.
-    binary_parts: Mutex<HashMap<Option<Cycle>, Arc<BinaryParts>>>,
+    /// Names each base by its ID, so that a picture does not keep all earlier ones alive.
+    binary_parts: Mutex<HashMap<Option<u64>, Arc<BinaryParts>>>,
 }
 
 impl Encodings {
@@ -110,13 +130,17 @@ impl Encodings {
         Self { tiled, meter: meter.clone(), own_changes, text_parts, binary_parts }
     }
 
-    /// Adopts an output of `encode_picture`, unless it is of another picture.
-    pub fn insert_encoding(&self, encoding: Bytes) {
+    /// Adopts an output of `encode_picture`, unless it is of another picture, or is a delta against
+    /// another cycle than that of `previous`, a whole picture of the same scope and history.
+    pub fn insert_encoding(&self, encoding: Bytes, previous: Option<&TiledPicture>) {
         let picture = &self.tiled.picture;
         if let Ok(header) = read_picture_header(&encoding)
             && (header.cycle, header.scope) == (picture.cycle, picture.scope)
         {
-            self.get_binary_parts(header.base_cycle).whole_picture.get_or_init(|| encoding);
+            let base = previous.filter(|base| Some(base.picture.cycle) == header.base_cycle);
+            if base.is_some() || header.base_cycle.is_none() {
+                self.get_binary_parts(base).whole_picture.get_or_init(|| encoding);
+            }
         }
     }
 
@@ -135,7 +159,7 @@ impl Encodings {
                 }
             }
         } else if view.area.is_none()
-            && self.get_binary_parts(view.get_base_cycle()).whole_picture.get().is_none()
+            && self.get_binary_parts(view.base.as_deref()).whole_picture.get().is_none()
         {
             let encodings = self.clone();
             return Ok(tokio::task::spawn_blocking(move || encodings.build_answer(view)).await?);
@@ -150,15 +174,15 @@ impl Encodings {
         }
     }
 
-    fn get_binary_parts(&self, base_cycle: Option<Cycle>) -> Arc<BinaryParts> {
-        lock_mutex(&self.binary_parts).entry(base_cycle).or_default().clone()
+    fn get_binary_parts(&self, base: Option<&TiledPicture>) -> Arc<BinaryParts> {
+        lock_mutex(&self.binary_parts).entry(base.map(|base| base.id)).or_default().clone()
     }
 
     /// The blocks of a delta follow the IDs in an area, so only the other sections can be shared.
     fn build_frame(&self, view: View) -> Answer {
         let (picture, base_cycle) = (&self.tiled.picture, view.get_base_cycle());
         let base = view.base.as_ref().map(|base| &*base.picture);
-        let parts = self.get_binary_parts(base_cycle);
+        let parts = self.get_binary_parts(view.base.as_deref());
         let body = if view.area.is_none() {
             let encode = || self.meter.charge_buffer(encode_picture(picture, base));
             parts.whole_picture.get_or_init(encode).clone()

@@ -14,6 +14,9 @@ use trackmesh_types::Area;
 
 use crate::{backlog::Answer, encodings::Format, error::ApiError, hub::Hub};
 
+/// Holds the `base_checksum` that names the saved picture in a binary answer.
+pub const CHECKSUM_HEADER: &str = "picture-checksum";
+
 pub type Parameters<T> = Result<Query<T>, QueryRejection>;
 
 /// Refuses a request that has any query parameter.

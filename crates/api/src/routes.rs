@@ -73,6 +73,7 @@ struct LiveQuery {
     #[serde(default)]
     scope: ScopeFilter,
     base: Option<u64>,
+    base_checksum: Option<u32>,
 }
 
 impl LiveQuery {
@@ -141,7 +142,8 @@ async fn get_stream(
     if selection.get_priority() != Priority::High {
         connection.lower_priority().await;
     }
-    let body = Cursor::new(hub, connection, selection, query.base.map(Cycle)).into_body();
+    let base = query.base.map(Cycle).zip(query.base_checksum);
+    let body = Cursor::new(hub, connection, selection, base).into_body();
     Ok(match selection.format {
         Format::Binary => build_response(Format::Binary, body),
         _ => ([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response(),

@@ -25,7 +25,10 @@ use crate::{
     encodings::{Encodings, Format, TiledPicture, View},
     error::ApiError,
     hub::{Hub, run_job},
-    message::{NoParameters, Parameters, build_answer_response, build_job_response, parse_area},
+    message::{
+        CHECKSUM_HEADER, NoParameters, Parameters, build_answer_response, build_job_response,
+        parse_area,
+    },
     timeline::{TimeLookup, TimelineJson},
 };
 
@@ -39,6 +42,7 @@ const MAX_TRACK_CYCLES: u64 = 86_400;
 #[serde(deny_unknown_fields)]
 pub struct SavedQuery {
     base: Option<u64>,
+    base_checksum: Option<u32>,
     bbox: Option<String>,
     format: Option<Format>,
 }
@@ -187,10 +191,12 @@ pub async fn get_saved_picture(
 ) -> Result<Response, ApiError> {
     let (cycle, query) = (Cycle(cycle?.0), query?);
     let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
-    let base = query.base.filter(|_| format == Format::Binary).map(Cycle);
+    let base = query.base.filter(|_| format == Format::Binary).map(Cycle).zip(query.base_checksum);
     connection.lower_priority().await;
     let encode = || encode_saved_picture(&hub, cycle, base, format, area);
-    Ok(build_answer_response(&hub, format, require_cycle(&hub, cycle, encode).await?))
+    let (answer, checksum) = require_cycle(&hub, cycle, encode).await?;
+    let headers = checksum.map(|checksum| [(CHECKSUM_HEADER, checksum)]);
+    Ok((headers, build_answer_response(&hub, format, answer)).into_response())
 }
 
 /// Returns the saved picture of `cycle`.
@@ -220,24 +226,29 @@ async fn require_cycle<T, F: Future<Output = Result<Option<T>, ApiError>>>(
         .ok_or_else(|| ApiError::from_not_found(format!("this replica has no saved cycle {cycle}")))
 }
 
-/// Returns `None` if this replica lacks `cycle`, and a keyframe if it cannot read `base`.
+/// Returns `None` if this replica lacks `cycle`, and a keyframe unless it has a picture with the
+/// cycle and the checksum of `base`. A binary answer comes with its own checksum.
 async fn encode_saved_picture(
     hub: &Arc<Hub>,
     cycle: Cycle,
-    base: Option<Cycle>,
+    base: Option<(Cycle, u32)>,
     format: Format,
     area: Area,
-) -> Result<Option<Answer>, ApiError> {
+) -> Result<Option<(Answer, Option<u32>)>, ApiError> {
     let history = get_history(hub)?;
     let build = move |hub: &Hub| {
         // In a replay the archive has just read `base`, and continues from there.
-        let base = base.and_then(|base| load_picture(hub, &*history, base).ok()?);
+        let base = base.and_then(|(base_cycle, checksum)| {
+            let base = load_picture(hub, &*history, base_cycle).ok()?;
+            base.filter(|base| base.compute_checksum(area) == checksum)
+        });
         let Some(tiled) = load_picture(hub, &*history, cycle)? else { return Ok(None) };
+        let checksum = (format == Format::Binary).then(|| tiled.compute_checksum(area));
         let encodings = (hub.get_newest().map(|newest| newest.encodings.clone()))
             .filter(|newest| Arc::ptr_eq(&newest.tiled, &tiled))
             .unwrap_or_else(|| Encodings::new(&hub.backlog.meter, tiled).into());
         let changes = encodings.get_own_changes().clone();
-        Ok(Some(encodings.build_answer(View { format, area, changes, base })))
+        Ok(Some((encodings.build_answer(View { format, area, changes, base }), checksum)))
     };
     hub.build_saved_answer(build).await
 }

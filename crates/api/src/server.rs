@@ -101,7 +101,13 @@ impl ApiServer {
     pub fn publish_picture(&self, publication: Publication, encoding: Option<Bytes>) {
         let snapshot = Snapshot::new(&self.hub.backlog.meter, publication);
         if let Some(encoding) = encoding {
-            snapshot.encodings.insert_encoding(encoding);
+            let previous = self.hub.get_newest().filter(|previous| {
+                let Picture { scope, cycle, .. } = *previous.picture;
+                (scope, previous.area) == (snapshot.picture.scope, None)
+                    && !snapshot.change_log.may_be_abandoned(scope, cycle)
+            });
+            let previous = previous.as_ref().map(|previous| &*previous.encodings.tiled);
+            snapshot.encodings.insert_encoding(encoding, previous);
         }
         self.hub.publish_snapshot(snapshot);
     }

@@ -54,20 +54,27 @@ pub struct Cursor {
     pictures: watch::Receiver<()>,
     slot: Slot<Arc<TiledPicture>>,
     max_age: Duration,
+    /// The picture that the client holds differs from that of this node for the same cycle.
+    has_base_mismatch: bool,
     /// Without `after`, this read has to complete before the first global picture is sent.
     confirmation: Option<BoxFuture<'static, ()>>,
 }
 
 impl Cursor {
-    /// Starts after `selection.after`. `base` names a global picture that the client holds.
+    /// Starts after `selection.after`. `base` is the cycle and the checksum of a global picture that
+    /// the client holds.
     pub fn new(
         hub: Arc<Hub>,
         connection: Connection,
         selection: Selection,
-        base: Option<Cycle>,
+        base: Option<(Cycle, u32)>,
     ) -> Self {
         let slot = hub.backlog.create_slot();
-        slot.start_answer(None, base.and_then(|cycle| hub.find_recent_picture(cycle)));
+        let (base_cycle, checksum) = base.unzip();
+        let mut base = base_cycle.and_then(|cycle| hub.find_recent_picture(cycle));
+        let has_base_mismatch =
+            base.take_if(|base| Some(base.compute_checksum(selection.area)) != checksum).is_some();
+        slot.start_answer(None, base);
         Self {
             confirmation: (selection.after.is_none())
                 .then(|| Box::pin(confirm_newest_picture(hub.clone(), selection.area)) as _),
@@ -77,6 +84,7 @@ impl Cursor {
             pictures: hub.watch_pictures(selection.get_priority()),
             slot,
             max_age: MAX_LIVE_AGE,
+            has_base_mismatch,
             hub,
         }
     }
@@ -157,6 +165,9 @@ impl Cursor {
             });
             scopes.record_delivery(client, picture.cycle);
         }
+        changes.reset |= std::mem::take(&mut self.has_base_mismatch)
+            || after
+                .is_some_and(|after| snapshot.change_log.may_be_abandoned(picture.scope, after));
         let base = self.slot.take_base().filter(|base| base.picture.scope == picture.scope);
         (self.selection.after, self.confirmation) = (Some(picture.cycle), None);
         self.selection.after_scope = Some(picture.scope);

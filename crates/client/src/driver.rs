@@ -9,7 +9,7 @@ use tokio::{
     time::sleep,
 };
 use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope};
-use trackmesh_wire::stream::Announcement;
+use trackmesh_wire::{compute_picture_checksum, stream::Announcement};
 
 use crate::{
     ClientError, Failover, Route, Update,
@@ -189,6 +189,7 @@ impl Driver {
             ("after", after.map(|cycle| cycle.to_string())),
             ("after_scope", self.last_offered.map(|(_, scope)| scope.to_string())),
             ("base", base.map(|picture| picture.cycle.to_string())),
+            ("base_checksum", base.map(|picture| compute_picture_checksum(picture).to_string())),
             ("bbox", self.area.map(|area| area.to_string())),
             ("scope", (!route.accepts_partial).then(|| "global".into())),
         ];

@@ -206,6 +206,8 @@ pub struct PictureRequest {
     pub area: Option<BoundingBox>,
     /// The last picture of `area` that the requester has.
     pub base: Option<(Scope, Cycle)>,
+    /// From `compute_picture_checksum`, or 0 without `base`.
+    pub base_checksum: u32,
     /// The clients of the requester need the changes after this cycle.
     pub after: Option<Cycle>,
     /// In the scope of `base`, the requester lacks only the changes after `base`.
@@ -222,6 +224,8 @@ pub struct PictureReply {
     pub picture: Option<Vec<u8>>,
     /// The requested changes that the sink has and `picture` lacks.
     pub changes: Vec<Arc<ChangeLogEntry>>,
+    /// The sink has another picture for `request.base` than the requester.
+    pub has_base_mismatch: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

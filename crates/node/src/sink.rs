@@ -342,6 +342,9 @@ impl Sink {
             .outputs
             .extend(std::iter::from_fn(|| replica.poll_job(now)).map(Output::ReplicaJob));
         self.edits.advance(context, replica);
+        if replica.get_newest_saved().is_none() {
+            pictures.abandon_saved_pictures();
+        }
         let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
             SinkOffer::Global

@@ -58,6 +58,8 @@ impl Changes {
 #[derive(Clone, Debug, Default)]
 pub struct ChangeLog {
     entries: BTreeMap<(Cycle, Scope), Arc<ChangeLogEntry>>,
+    /// The last global cycle that this node had from another history than its current one.
+    last_abandoned_cycle: Option<Cycle>,
 }
 
 /// The changes of one picture.
@@ -91,6 +93,17 @@ impl ChangeLog {
 
     pub fn insert_log(&mut self, other: Self) {
         other.entries.into_iter().for_each(|((_, scope), entry)| self.insert_entry(scope, entry));
+    }
+
+    /// Removes the global entries, because the pictures after `last_cycle` are of another history.
+    pub fn abandon_history(&mut self, last_cycle: Cycle) {
+        self.entries.retain(|&(_, scope), _| scope != Scope::Global);
+        self.last_abandoned_cycle = self.last_abandoned_cycle.max(Some(last_cycle));
+    }
+
+    /// Returns whether this node may have served `cycle` of `scope` from another history.
+    pub fn may_be_abandoned(&self, scope: Scope, cycle: Cycle) -> bool {
+        scope == Scope::Global && Some(cycle) <= self.last_abandoned_cycle
     }
 
     /// Iterates from the entry of `picture` back through its scope, until cycle `after` or a gap.

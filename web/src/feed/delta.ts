@@ -46,6 +46,8 @@ export interface EncodedPicture {
   radars: EncodedRadar[];
   tracks: EncodedTrack[];
   annotations: Annotations;
+  /** The value of `base_checksum` that names it. Only a saved picture comes with one. */
+  checksum?: string;
 }
 
 /** A delta needs the `base` that it was encoded against, and a keyframe ignores it. */

@@ -128,11 +128,10 @@ export class LiveFeed {
       scope === "any" && partial.url === url && partial.receivedAt > global.receivedAt;
     const { encoded } = continuesPartial ? partial : global;
     const after = encoded ? `&after=${encoded.cycle}&after_scope=${encoded.scopeName}` : "";
-    const base = encoded && !continuesPartial ? `&base=${encoded.cycle}` : "";
-    const streamUrl = `${url}/v1/stream?scope=${scope}${after}${base}`;
+    const streamUrl = `${url}/v1/stream?scope=${scope}${after}`;
     const { body } = await sendRequest(streamUrl, this.nodes.token, controller.signal);
     const reader = body?.getReader();
-    const decoder = (stream.decoder = new FrameDecoder(encoded));
+    const decoder = (stream.decoder = new FrameDecoder());
     for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
       for (const frame of decoder.decodeChunk(chunk)) {
         if (!controller.signal.aborted) this.handleFrame(frame, url);

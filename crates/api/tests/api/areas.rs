@@ -5,7 +5,7 @@ use std::{io::Read, sync::Arc};
 use trackmesh_formats::{geojson, json};
 use trackmesh_types::{BoundingBox, Changes, GeoPoint, NodeId, Picture, RadarCoverage};
 use trackmesh_wire::{
-    encode_picture,
+    compute_picture_checksum, encode_picture,
     stream::{StreamFrame, StreamHeader},
 };
 
@@ -59,20 +59,26 @@ fn each_area_and_format_equals_the_encoding_of_the_cropped_picture() {
     for area in list_areas(&pictures[4]) {
         for format in ["json", "geojson", "binary"] {
             let bbox = area.map_or(String::new(), |area| format!("&bbox={area}"));
+            let format_base = |base: &Picture| {
+                let cropped = area.map_or(base.clone(), |area| base.crop_to(&area));
+                format!("base={}&base_checksum={}", base.cycle, compute_picture_checksum(&cropped))
+            };
             for base in &pictures[2..4] {
                 // Only a picture that was just published is live.
                 node.publish_pictures(&pictures[2..]);
                 let (after, pair) = (base.cycle, [&**base, &*pictures[4]]);
                 let changes = publication.change_log.collect_changes(after, pair[1]).unwrap();
                 let expected = encode_plainly(format, area, pair, changes);
-                let path = format!("/v1/stream?format={format}&after={after}&base={after}{bbox}");
+                let base = format_base(base);
+                let path = format!("/v1/stream?format={format}&after={after}&{base}{bbox}");
                 let mut actual = vec![0; expected.len()];
                 node.build_request(&path).send().unwrap().read_exact(&mut actual).unwrap();
                 assert!(actual == expected, "{path}");
             }
             let changes = Changes::from_picture(&pictures[1]);
             let expected = encode_plainly(format, area, [&pictures[0], &pictures[1]], changes);
-            let path = format!("/v1/pictures/101?format={format}&base=100{bbox}");
+            let path =
+                format!("/v1/pictures/101?format={format}&{}{bbox}", format_base(&pictures[0]));
             let actual = node.build_request(&path).send().unwrap().bytes().unwrap();
             assert!(actual == expected, "{path}");
         }

@@ -78,6 +78,8 @@ pub struct Pictures {
     is_behind: bool,
     /// Also covers the pictures that were not published.
     pub change_log: ChangeLog,
+    /// The cycle of the last picture from the replica of this node.
+    last_saved_cycle: Option<Cycle>,
 }
 
 impl Pictures {
@@ -92,6 +94,7 @@ impl Pictures {
             annotations: AnnotationKeeper::default(),
             is_behind: true,
             change_log: ChangeLog::default(),
+            last_saved_cycle: None,
         }
     }
 
@@ -132,7 +135,18 @@ impl Pictures {
         let publication = self.create_publication(picture.clone());
         self.offer_publication(context, publication);
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
+        if picture.scope == Scope::Global {
+            self.last_saved_cycle = Some(picture.cycle);
+        }
         self.server.add_picture(picture);
+    }
+
+    /// Call it while the replica has no saved picture. If it had one, it has set its history aside.
+    pub fn abandon_saved_pictures(&mut self) {
+        if let Some(last_cycle) = self.last_saved_cycle.take() {
+            self.change_log.abandon_history(last_cycle);
+            self.server.remove_global_pictures();
+        }
     }
 
     /// Call it in the idle half of each cycle, so that the next picture does not wait for it.

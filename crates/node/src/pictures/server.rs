@@ -11,7 +11,7 @@ use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Scope,
 };
-use trackmesh_wire::encode_picture;
+use trackmesh_wire::{compute_picture_checksum, encode_picture};
 
 use crate::{
     Output,
@@ -60,6 +60,11 @@ impl Server {
         if self.recent.len() == RECENT_PICTURE_COUNT {
             self.recent.pop_front();
         }
+    }
+
+    pub fn remove_global_pictures(&mut self) {
+        self.recent.retain(|picture| picture.scope != Scope::Global);
+        self.unarchived_after = Cycle(0);
     }
 
     pub fn get_newest_picture(&self) -> Option<&Arc<Picture>> {
@@ -128,7 +133,12 @@ impl Server {
             }
             let request = state.request.clone();
             let reply = if has_newest {
-                PictureReply { request, picture: None, changes: Vec::new() }
+                PictureReply {
+                    request,
+                    picture: None,
+                    changes: Vec::new(),
+                    has_base_mismatch: false,
+                }
             } else {
                 let base = (self.recent.iter())
                     .chain(self.sent_pictures.get(&origin).map(|(picture, _)| picture))
@@ -175,20 +185,23 @@ fn needs_archive(after: Cycle, newest: &Picture, change_log: &ChangeLog) -> bool
         && !change_log.has_changes(after, newest)
 }
 
-fn build_reply(
+pub(super) fn build_reply(
     request: PictureRequest,
     newest: &Picture,
     base: Option<&Picture>,
     change_log: &ChangeLog,
 ) -> PictureReply {
-    let after = select_first_cycle(&request, newest);
+    // The requester logs the changes of each picture that it gets, also if `after` excludes them.
+    let after = select_first_cycle(&request, newest).min(newest.cycle - 1);
     // `newest` holds its own changes, except for the origins outside the area.
     let entries = change_log.iterate_entries(after, newest).filter(|entry| {
         entry.cycle < newest.cycle || (request.area.is_some() && !entry.changes.origins.is_empty())
     });
-    let base = base.map(|base| crop_picture(base, request.area));
+    let mut base = base.map(|base| crop_picture(base, request.area));
+    let has_base_mismatch =
+        base.take_if(|base| compute_picture_checksum(base) != request.base_checksum).is_some();
     let picture = Some(encode_picture(&crop_picture(newest, request.area), base.as_deref()));
-    PictureReply { changes: entries.cloned().collect(), picture, request }
+    PictureReply { changes: entries.cloned().collect(), picture, request, has_base_mismatch }
 }
 
 fn crop_picture(picture: &Picture, area: Option<BoundingBox>) -> Cow<'_, Picture> {
@@ -221,6 +234,7 @@ mod tests {
                 sequence: 1,
                 area: None,
                 base: Some((scope, base.cycle)),
+                base_checksum: compute_picture_checksum(&base),
                 after: Some(Cycle(8)),
                 has_changes_to_base,
                 needs_confirmation: false,

@@ -7,7 +7,7 @@ use trackmesh_types::{
     BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Publication, Scope,
     unite_areas,
 };
-use trackmesh_wire::{decode_picture, read_picture_header};
+use trackmesh_wire::{compute_picture_checksum, decode_picture, read_picture_header};
 
 use crate::{
     context::Context,
@@ -135,6 +135,7 @@ impl Subscriber {
                 sequence: context.mesh.get_network_time(context.now).0 as u64,
                 area,
                 base: base.map(|base| (base.picture.scope, base.picture.cycle)),
+                base_checksum: base.map_or(0, |base| compute_picture_checksum(&base.picture)),
                 after,
                 has_changes_to_base: base
                     .zip(after)
@@ -169,6 +170,9 @@ impl Subscriber {
         let base = self.base.take().map(|base| base.picture);
         let is_delta = read_picture_header(bytes).ok()?.base_cycle.is_some();
         let picture = Arc::new(decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?);
+        if let Some((Scope::Global, cycle)) = request.base.filter(|_| reply.has_base_mismatch) {
+            change_log.abandon_history(cycle);
+        }
         change_log.record_picture(&picture);
         for entry in &reply.changes {
             change_log.insert_entry(picture.scope, entry.clone());
@@ -195,7 +199,79 @@ fn get_first_cycle(scope: Scope) -> Cycle {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use trackmesh_types::{TrackId, TrackOrigin};
+    use trackmesh_wire::generate_sample_picture;
+
+    use super::{super::server::build_reply, *};
+
+    /// Pulls the last of `sink_pictures` into a subscriber that holds `base`, and returns the result.
+    fn pull_picture(
+        sink_pictures: &[Picture; 2],
+        base: Option<&Picture>,
+        area: Option<BoundingBox>,
+        after: Cycle,
+    ) -> Publication {
+        let (mut sink_log, mut own_log) = <(ChangeLog, ChangeLog)>::default();
+        sink_pictures.iter().for_each(|picture| sink_log.record_picture(picture));
+        base.into_iter().for_each(|picture| own_log.record_picture(picture));
+        let request = PictureRequest {
+            sequence: 1,
+            area,
+            base: base.map(|base| (base.scope, base.cycle)),
+            base_checksum: base.map_or(0, compute_picture_checksum),
+            after: Some(after),
+            has_changes_to_base: base.is_some(),
+            needs_confirmation: false,
+        };
+        let [sink_base, newest] = sink_pictures;
+        let reply = build_reply(request.clone(), newest, base.and(Some(sink_base)), &sink_log);
+        let base = base.map(|base| Publication {
+            picture: base.clone().into(),
+            area,
+            change_log: own_log.clone(),
+            pulled_after: None,
+        });
+        let pending = Some(PendingRequest {
+            request,
+            scope: Scope::Global,
+            token: 0,
+            retry_time: Instant(0),
+        });
+        let mut subscriber = Subscriber { base, pending, ..Subscriber::default() };
+        subscriber.handle_reply(&reply, &mut own_log).unwrap().0.unwrap()
+    }
+
+    fn generate_sink_pictures() -> [Picture; 2] {
+        let first = generate_sample_picture(None, Cycle(100), 20, 1);
+        let second = generate_sample_picture(Some(&first), Cycle(101), 20, 1);
+        [first, second]
+    }
+
+    #[test]
+    fn a_base_of_another_history_is_replaced_by_a_keyframe() {
+        let pictures = generate_sink_pictures();
+        for is_fork in [false, true] {
+            let mut base = pictures[0].clone();
+            base.tracks.iter_mut().for_each(|track| track.position.lat_e5 += i32::from(is_fork));
+            let pulled = pull_picture(&pictures, Some(&base), None, base.cycle);
+            assert!(*pulled.picture == pictures[1], "is_fork: {is_fork}");
+            assert_eq!(pulled.change_log.may_be_abandoned(Scope::Global, base.cycle), is_fork);
+            let entry_count = pulled.change_log.iterate_entries(Cycle(0), &pulled.picture).count();
+            assert_eq!(entry_count, if is_fork { 1 } else { 2 });
+        }
+    }
+
+    #[test]
+    fn the_pull_of_an_area_logs_the_origins_outside_it_for_any_after() {
+        let mut pictures = generate_sink_pictures();
+        let origin = Some(TrackOrigin::Replaces(TrackId(7)));
+        pictures[1].tracks[0].origin = origin;
+        for after in [100, 101, 102].map(Cycle) {
+            let pulled = pull_picture(&pictures, None, Some(BoundingBox::EMPTY), after);
+            let changes = pulled.change_log.collect_changes(Cycle(100), &pulled.picture).unwrap();
+            assert_eq!(changes.find_origin(pictures[1].tracks[0].id), origin, "after {after}");
+        }
+    }
 
     #[test]
     fn a_request_for_no_tracks_leaves_the_area_of_the_other_clients() {
@@ -236,6 +312,7 @@ mod tests {
             sequence: 1,
             area: None,
             base: None,
+            base_checksum: 0,
             after: Some(Cycle(90)),
             has_changes_to_base: false,
             needs_confirmation: false,
@@ -248,7 +325,8 @@ mod tests {
             ..Picture::create_empty(Cycle(120), scope)
         };
         let picture = Some(trackmesh_wire::encode_picture(&picture, None));
-        let reply = PictureReply { request, picture, changes: Vec::new() };
+        let reply =
+            PictureReply { request, picture, changes: Vec::new(), has_base_mismatch: false };
         let (publication, _) = subscriber.handle_reply(&reply, &mut ChangeLog::default()).unwrap();
         assert!(publication.unwrap().needs_pull(Cycle(106)));
     }

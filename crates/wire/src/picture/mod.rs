@@ -6,6 +6,7 @@
 mod alignment;
 mod annotations;
 mod block;
+mod checksum;
 mod column;
 mod cursor;
 mod decoder;
@@ -26,6 +27,7 @@ mod tests;
 
 use self::sections::Sections;
 pub use self::{
+    checksum::compute_picture_checksum,
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
     encoder::{MIN_PARALLEL_TRACK_COUNT, encode_picture},
