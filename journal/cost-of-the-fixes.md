@@ -27,3 +27,18 @@ directories in memory the period and the difference disappear. Same method; ever
 | `--data` on tmpfs, 40 s | 124, 120, 132 | 138, 121, 123 |
 
 Deployed radars each have their own disk, so the write was left as it is.
+
+## Four scenarios
+
+`trackmesh up SCENARIO --duration-s 45` with `--data` on tmpfs, on seeds 9100, 9200, 9201 and 9202. The same machine type,
+three alternating runs. The host delayed the virtual CPUs most in the second run of each commit.
+
+| scenario | p99 in ms, aedcfb8 | 8c86171 | median cores, aedcfb8 | 8c86171 |
+|---|---|---|---|---|
+| `reference` | 133, 241, 128 | 124, 199, 135 | 3.96 | 4.02 |
+| `field` | 232, 266, 203 | 212, 212, 212 | 4.26 | 4.33 |
+| `narrowband` | 293, 354, 393 | 340, 314, 328 | 3.70 | 3.96 |
+| `shared-channel` | 745, 749, 685 | 749, 660, 377 | 4.27 | 4.63 |
+
+No median p99 is above the earlier range. Only `field` broke promises: 2, 2 and 1 violations at aedcfb8, and 10, 2 and 7 at
+8c86171, of which 5, 2 and 3 were of `exactly_once`. Each commit ran its own checker, and the later one excuses less.
