@@ -192,7 +192,7 @@ impl Problem {
     ) {
         let cycle = self.cycle;
         let (track, sources) = (&store.tracks[origin.track], &origin.sources);
-        let measurement = data.predict_to(cycle);
+        let measurement = track.predict_for_association(data, cycle);
         // A tentative source that carries the stale sources of its track has the past of that track.
         let tentative = origin.tentative.filter(|_| sources.len() == 1);
         let tentative = tentative.and_then(|source| store.find_binding(source));

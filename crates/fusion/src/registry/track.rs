@@ -13,10 +13,11 @@ use crate::{
         element::{BoundaryData, Vacancy},
         history::History,
     },
-    estimate::Measurement,
+    estimate::{CovarianceExt, Measurement},
     model::{
         fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, project_plot},
         motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
+        score::MAX_MANOEUVRE_GAP_S,
         slant::SquaredAltitude,
     },
 };
@@ -132,6 +133,8 @@ pub struct TrackState {
     pub saved_observed_cycle: Option<Cycle>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
+    /// The fix of the transponder that last steered `data`, predicted to the cycle in which it did.
+    pub carrying_fix: Option<Box<TrackData>>,
     /// The data of `fresh_since`, once `data` is newer.
     pub first_data: Option<Arc<BoundaryData>>,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
@@ -171,6 +174,27 @@ impl TrackState {
 
     pub fn is_coasting(&self, cycle: Cycle) -> bool {
         self.has_ended || self.data.is_none_or(|data| data.cycle + MAX_LATE_CYCLES < cycle)
+    }
+
+    /// Predicts `data` to `cycle` for an association. If a transponder carries the track, its target
+    /// can have manoeuvred unseen only since the last fix.
+    pub fn predict_for_association(&self, data: TrackData, cycle: Cycle) -> Measurement {
+        let mut measurement = data.predict_to(cycle);
+        let estimate = &mut measurement.estimate;
+        // After a longer gap, `score_recognition` limits the distance from the steered prediction.
+        if let Some(fix) = self.carrying_fix.as_deref().filter(|fix| fix.cycle + 1 >= cycle)
+            && self.is_coasting(cycle)
+            && estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
+        {
+            let fix = fix.predict_to(cycle).estimate;
+            if fix.observation_age_s < estimate.observation_age_s {
+                estimate.observation_age_s = fix.observation_age_s;
+                estimate.position_covariance =
+                    estimate.position_covariance.add(fix.position_covariance);
+                estimate.velocity_variance += fix.velocity_variance;
+            }
+        }
+        measurement
     }
 
     pub fn add_sources(&mut self, added: &[Source]) {

@@ -270,3 +270,71 @@ fn a_new_leader_does_not_replace_the_fix_of_a_carried_track_with_an_older_one() 
     harbour.add_message(0, |report| report.time = report.time.add_seconds(-20.0));
     assert_eq!(harbour.run_cycles(3)[0].observation_age_s, age_s + 3);
 }
+
+/// Hides an aircraft with ADS-B from the radars for 4 cycles. They then find the aircraft with
+/// `turning_index`, which has turned off that course. Index 1 has no transponder.
+fn run_aircraft_gap(seed: u64, turning_index: usize) -> (Harbour, TrackId) {
+    let aircraft = Target { altitude_m: Some(2000.0), ..Target::new([-4e3, 3e3], [200.0, 0.0]) };
+    let mut harbour = Harbour::new(seed, &[aircraft; 2], 0);
+    let run_cycle = |harbour: &mut Harbour, hidden_targets: &[usize]| {
+        for radar in &mut harbour.sector.radars {
+            radar.hidden_targets = hidden_targets.iter().copied().collect();
+        }
+        let position_m = harbour.sector.targets[0].predict_position(1.0);
+        let position = harbour.sector.plane.unproject(position_m).to_geo_point().into();
+        harbour.add_message(0, |report| {
+            let fix = report.fix.as_mut().unwrap();
+            (fix.position, report.time) = (position, report.time.add_seconds(1.0));
+            (fix.domain, fix.altitude_m, fix.interval_s) = (Domain::Air, Some(2000), 1);
+            report.id = TransponderId::Icao(1);
+        });
+        harbour.run_cycles(1);
+    };
+    (0..20).for_each(|_| run_cycle(&mut harbour, &[1]));
+    let (id, ..) = harbour.run_single_track(0);
+    for _ in 0..4 {
+        harbour.sector.targets[turning_index].turn_by(if turning_index == 0 { 6.0 } else { 20.0 });
+        run_cycle(&mut harbour, &[0, 1]);
+    }
+    (0..3).for_each(|_| run_cycle(&mut harbour, &[1 - turning_index]));
+    (harbour, id)
+}
+
+#[test]
+fn another_aircraft_does_not_resume_a_track_that_a_transponder_carries() {
+    for seed in SEEDS {
+        let (harbour, id) = run_aircraft_gap(seed, 1);
+        assert_eq!(harbour.picture.tracks[0].id, id);
+        assert!(harbour.measure_error_m() < 100.0, "seed {seed}: the ID has left its aircraft");
+        assert_eq!(harbour.picture.tracks.len(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_turning_aircraft_resumes_the_track_that_its_transponder_carries() {
+    for seed in SEEDS {
+        let (mut harbour, id) = run_aircraft_gap(seed, 0);
+        assert_eq!(harbour.run_single_track(0), (id, Confirmed, 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_false_position_that_passes_another_ship_does_not_name_it() {
+    for seed in SEEDS {
+        // The second false fix is near enough to the second ship for a long hull to explain it.
+        let ships =
+            [Target::new([0.0, 1000.0], [5.0, 0.0]), Target::new([0.0, 3000.0], [5.0, 0.0])];
+        let mut harbour = Harbour::new(seed, &ships, 0);
+        harbour.run_cycles(10);
+        for east_m in [None, Some(650.0), Some(350.0), Some(650.0)] {
+            let [ship_east_m, north_m] = harbour.sector.targets[0].position_m;
+            let position_m = east_m.map_or([ship_east_m, north_m], |m| [ship_east_m + m, 3000.0]);
+            let position = harbour.sector.plane.unproject(position_m).to_geo_point().into();
+            harbour.add_message(0, |report| report.fix.as_mut().unwrap().position = position);
+            for track in harbour.run_cycles(10).to_vec() {
+                let is_other_ship = harbour.sector.list_targets(&track).contains(&1);
+                assert!(!is_other_ship || track.identity.is_none(), "seed {seed}");
+            }
+        }
+    }
+}

@@ -20,7 +20,11 @@ use crate::{
         score::{Fit, Shares, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
-    registry::{store::Store, survey::Survey, track::Handle},
+    registry::{
+        store::Store,
+        survey::Survey,
+        track::{Handle, TrackData},
+    },
     sensor::Coverage,
 };
 
@@ -68,6 +72,7 @@ struct Choice {
 
 struct Row {
     key: EmitterKey,
+    bound: Option<Handle>,
     choices: SmallVec<[Choice; 2]>,
     /// The emitter has a fix that its history lacks, and radar data to test it against.
     is_tested: bool,
@@ -186,6 +191,7 @@ pub fn steer_carried_track(emitter: &Emitter, store: &mut Store, cycle: Cycle) -
     let elapsed_s = cycle.cycles_since(data.cycle) as f64;
     data.fused.estimate.position_m = add_scaled(own.position_m, -elapsed_s, own.velocity_mps);
     data.fused.estimate.velocity_mps = own.velocity_mps;
+    track.carrying_fix = Some(Box::new(TrackData { cycle, fused: own.into() }));
     Some(())
 }
 
@@ -252,7 +258,9 @@ fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle:
     // A false merge ends an ID, so a first binding that is in doubt waits for a further fix.
     let may_wait = old_label.is_none()
         && (emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES) || !row.is_tested);
-    let choice = choice.filter(|choice| !may_wait || is_clear(row, choice));
+    // A position that disagrees may be false, so its fit to another track is a first binding too.
+    let is_first = |choice: &Choice| emitter.disagrees() && Some(choice.handle) != row.bound;
+    let choice = choice.filter(|choice| !(may_wait || is_first(choice)) || is_clear(row, choice));
     emitter.label = choice.map(|choice| choice.id);
     if emitter.label.is_some() {
         emitter.doubt_cycle = None;
@@ -312,7 +320,8 @@ impl Context<'_> {
             });
         }
         let is_new = emitter.time != emitter.scored_time || !emitter.is_examined;
-        Row { key, choices, is_tested: is_new && (bound.is_none() || tested.is_some()) }
+        let is_tested = is_new && (bound.is_none() || tested.is_some());
+        Row { key, bound: bound.map(|(handle, _)| handle), choices, is_tested }
     }
 
     /// A restored track has no inputs, and may have the position of its transponder.
