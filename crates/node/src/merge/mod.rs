@@ -196,6 +196,8 @@ impl Merge {
         let (now, arrival_cycle) = (context.now.monotonic, context.get_cycle());
         let (cycle, track_count) = (message.report.cycle, message.report.tracks.len());
         let elapsed = now - context.get_cycle_start(cycle);
+        // Otherwise the first picture would show this data at an instant before its observation.
+        self.urgent_cycle = self.urgent_cycle.map(|urgent_cycle| urgent_cycle.max(cycle));
         self.arrival_times.record_arrival(cycle, elapsed, track_count);
         self.budget.record_report(elapsed, &message.report.tracks);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
