@@ -107,6 +107,18 @@ define_expected_failures! {
         double: "exactly_once/double",
         track_too_old: "exactly_once/track_too_old",
     }
+    crowd_beside_partition {
+        ambiguous_targets: "partial_label/ambiguous",
+    }
+    overlapping_partitions {
+        missing_target: "partial_label/missing_target",
+        source_unlisted: "partial_label/source_unlisted",
+    }
+    subsecond_clock_error {
+        not_fresh: "partial_label/not_fresh",
+        wrong_age: "partial_label/wrong_age",
+        loads_unaccounted: "balance/loads_unaccounted",
+    }
     lone_radar {
         ambiguous_targets: "partial_label/ambiguous",
     }

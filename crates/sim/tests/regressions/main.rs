@@ -54,6 +54,7 @@ define_regression_tests! {
     jammed_radar_combines_twice_1: "balance/loads_unaccounted",
     jammed_radar_combines_twice_2: "balance/loads_unaccounted",
     clock_error_during_partition: "balance/loads_unaccounted",
+    partition_root_before_cycle_start: "partial_label/not_fresh",
     groups_part: "partial_label/missing_target",
     late_global_picture: "partial_label/no_partial_picture",
     incomplete_first_partial_picture: "partial_label/missing_target",

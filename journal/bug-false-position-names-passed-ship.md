@@ -1,0 +1,16 @@
+# A false position names a ship that it passes
+
+**Found by** a sweep of `tour`, as seed 960004 (`wrong_identity`).
+
+**Symptom.** A ship's AIS position jumped by 1.7 km, to about 200 m from another ship. That ship then showed its identity for a minute.
+
+**Cause.** Only an emitter without a binding had to fit clearly or wait for a further fix. One that disagreed with its track moved to
+any other with a positive score, here 0.7 nats at a cost of 14.9. A failover then restored the binding as a confirmed one.
+
+**Fix.** For an emitter that disagrees, a move to another track counts as a first binding. So a true position that has disagreed
+with a wrong track can reach the right one a fix later.
+
+**Wrong guess.** The first test put the false position 120 m from a ship with the same velocity. That is a clear fit, and still
+binds. It is the open bug of `silent_transponders`.
+
+**Test.** `a_false_position_that_passes_another_ship_does_not_name_it`.
