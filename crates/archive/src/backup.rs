@@ -48,7 +48,7 @@ pub fn back_up_archive(
 ) -> Result<CopySummary, ArchiveError> {
     require_archive(source.as_ref())?;
     backup.lock_for_writing()?;
-    Ok(copy_archive(source.as_ref(), backup.as_ref(), true)?.0)
+    Ok(copy_archive(source.as_ref(), backup.as_ref(), ReadMode::Live)?.0)
 }
 
 /// Copies `backup` into `destination`, which holds no archive, or an interrupted restore.
@@ -63,7 +63,7 @@ pub fn restore_archive(
     }
     destination.lock_for_writing()?;
     destination.write_file_atomically(RESTORING_PATH, &[])?;
-    let (summary, last_index) = copy_archive(backup.as_ref(), destination, false)?;
+    let (summary, last_index) = copy_archive(backup.as_ref(), destination, ReadMode::Restore)?;
     destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
     Ok(summary)
 }
@@ -73,16 +73,25 @@ fn require_archive(file_system: &dyn FileSystem) -> Result<(), ArchiveError> {
     contains_archive(file_system)?.then_some(()).ok_or(ArchiveError::NotFound)
 }
 
-/// Also returns the last index of the copied log. If `is_live`, a write to `source` may be running.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadMode {
+    /// The source of a backup. A write may be running.
+    Live,
+    /// The source of a restore. A read error fails it, since a finished restore cannot be repeated.
+    Restore,
+    Destination,
+}
+
+/// Also returns the last index of the copied log.
 fn copy_archive(
     source: &dyn FileSystem,
     destination: &dyn FileSystem,
-    is_live: bool,
+    read_mode: ReadMode,
 ) -> Result<(CopySummary, u64), ArchiveError> {
     let mut destination = Destination::verify_files(destination)?;
     let mut attempt_count = 1;
     loop {
-        match Source::read_files(source, is_live).and_then(|it| destination.copy_files(&it)) {
+        match Source::read_files(source, read_mode).and_then(|it| destination.copy_files(&it)) {
             Err(ArchiveError::Io(error))
                 if error.kind() == io::ErrorKind::NotFound
                     && attempt_count < COPY_ATTEMPT_COUNT =>
@@ -102,11 +111,22 @@ struct LoadedFile {
 }
 
 impl LoadedFile {
-    /// Returns `None` if the file is unreadable, or its checkpoint is damaged.
-    fn read_file(file_system: &dyn FileSystem, path: &str) -> Result<Option<Self>, ArchiveError> {
+    /// Returns `None` if the checkpoint is damaged, or on a read error that `read_mode` tolerates.
+    fn read_file(
+        file_system: &dyn FileSystem,
+        path: &str,
+        read_mode: ReadMode,
+    ) -> Result<Option<Self>, ArchiveError> {
         use io::ErrorKind::{NotFound, PermissionDenied};
         let bytes = match file_system.read_file(path) {
-            Err(error) if !matches!(error.kind(), NotFound | PermissionDenied) => return Ok(None),
+            Err(error) if !matches!(error.kind(), NotFound | PermissionDenied) => {
+                return match read_mode {
+                    ReadMode::Restore => {
+                        Err(ArchiveError::UnreadableBackup { path: path.to_owned(), error })
+                    }
+                    ReadMode::Live | ReadMode::Destination => Ok(None),
+                };
+            }
             result => result?,
         };
         let segment = match Segment::parse(path, &bytes) {
@@ -137,6 +157,7 @@ fn insert_if_longer(catalog: &mut Catalog, file: SegmentFile) {
 
 struct Source<'a> {
     file_system: &'a dyn FileSystem,
+    read_mode: ReadMode,
     /// The last one reaches furthest, and becomes the log of the copy.
     logs: Vec<LoadedFile>,
     /// By first index, and the longest first.
@@ -146,35 +167,39 @@ struct Source<'a> {
 
 impl<'a> Source<'a> {
     /// Reads the log before it lists the history, so that no segment is sealed unseen.
-    fn read_files(file_system: &'a dyn FileSystem, is_live: bool) -> Result<Self, ArchiveError> {
+    fn read_files(
+        file_system: &'a dyn FileSystem,
+        read_mode: ReadMode,
+    ) -> Result<Self, ArchiveError> {
         let (mut logs, mut damaged_paths) =
-            read_logs(file_system, list_log_paths(file_system)?, is_live)?;
+            read_logs(file_system, list_log_paths(file_system)?, read_mode)?;
         let mut history = list_history_files(file_system)?;
         history.sort_by_key(|file| (file.span.first_index, Reverse(file.span.last_index)));
         if let Some(last) = history.iter().max_by_key(|file| file.span.last_index)
             && logs.last().is_none_or(|log| log.span.last_index < last.span.last_index)
         {
             damaged_paths.extend(logs.is_empty().then(|| LOG_DIRECTORY.to_owned()));
-            logs.extend(LoadedFile::read_file(file_system, &last.path)?);
+            logs.extend(LoadedFile::read_file(file_system, &last.path, read_mode)?);
             logs.sort_by_key(LoadedFile::compute_progress);
         }
         let last_index = logs.last().map_or(0, |log| log.segment.get_last_position().index);
         read_unreadable_logs(file_system, last_index, |path| {
             let (kept_logs, damaged_kept_paths) =
-                read_logs(file_system, vec![path.to_owned()], is_live)?;
+                read_logs(file_system, vec![path.to_owned()], read_mode)?;
             let last_index = kept_logs.last().map(|log| log.segment.get_last_position().index);
             damaged_paths.extend(damaged_kept_paths);
             logs.extend(kept_logs);
             Ok(last_index)
         })?;
         logs.sort_by_key(LoadedFile::compute_progress);
-        Ok(Self { file_system, logs, history, damaged_paths })
+        Ok(Self { file_system, read_mode, logs, history, damaged_paths })
     }
 
     fn read_entry(&self, index: u64) -> Result<Option<Entry>, ArchiveError> {
         let has_entry = |span: Span| span.first_index < index && index <= span.last_index;
         let file = self.history.iter().find(|file| has_entry(file.span));
-        let loaded = file.map(|file| LoadedFile::read_file(self.file_system, &file.path));
+        let loaded =
+            file.map(|file| LoadedFile::read_file(self.file_system, &file.path, self.read_mode));
         let loaded = loaded.transpose()?.flatten();
         let mut entries =
             self.logs.iter().chain(&loaded).flat_map(|it| it.segment.get_committed_entries());
@@ -215,7 +240,8 @@ impl<'a> Source<'a> {
 
     /// Reads the log again, because the replica may have logged an expiry and deleted since.
     fn read_expiry(&self) -> Result<Cycle, ArchiveError> {
-        let (logs, _) = read_logs(self.file_system, list_log_paths(self.file_system)?, true)?;
+        let (logs, _) =
+            read_logs(self.file_system, list_log_paths(self.file_system)?, self.read_mode)?;
         let logged = self.logs.iter().chain(&logs).map(|log| log.segment.compute_expiry());
         let pending = read_pending_retention(self.file_system)?;
         Ok(logged.chain(pending.map(|pending| pending.expired_before)).max().unwrap_or_default())
@@ -226,13 +252,15 @@ impl<'a> Source<'a> {
 fn read_logs(
     file_system: &dyn FileSystem,
     paths: Vec<String>,
-    is_live: bool,
+    read_mode: ReadMode,
 ) -> Result<(Vec<LoadedFile>, BTreeSet<String>), ArchiveError> {
     let (mut logs, mut damaged_paths) = (Vec::new(), BTreeSet::new());
     for path in paths {
-        let log = LoadedFile::read_file(file_system, &path)?;
+        let log = LoadedFile::read_file(file_system, &path, read_mode)?;
         let tail = log.as_ref().map(|log| log.split_bytes().1);
-        if !tail.is_some_and(|tail| tail.is_empty() || (is_live && is_unfinished_record(tail))) {
+        if !tail.is_some_and(|tail| {
+            tail.is_empty() || (read_mode == ReadMode::Live && is_unfinished_record(tail))
+        }) {
             damaged_paths.insert(path);
         }
         logs.extend(log);
@@ -252,10 +280,10 @@ struct Destination<'a> {
 
 impl<'a> Destination<'a> {
     fn verify_files(file_system: &'a dyn FileSystem) -> Result<Self, ArchiveError> {
-        let found = Source::read_files(file_system, false)?;
+        let found = Source::read_files(file_system, ReadMode::Destination)?;
         let (mut verified, mut damaged_history) = (Catalog::default(), Vec::new());
         for file in &found.history {
-            match LoadedFile::read_file(file_system, &file.path)? {
+            match LoadedFile::read_file(file_system, &file.path, found.read_mode)? {
                 Some(loaded) if loaded.span.contains(file.span) => {
                     insert_if_longer(&mut verified, file.clone());
                 }
@@ -309,7 +337,7 @@ impl<'a> Destination<'a> {
         if self.contains_span(file.span) {
             return Ok(());
         }
-        let loaded = match LoadedFile::read_file(source.file_system, &file.path) {
+        let loaded = match LoadedFile::read_file(source.file_system, &file.path, source.read_mode) {
             // Retention deletes in the order of the copy, and can stay ahead of it for hours.
             Err(ArchiveError::Io(error))
                 if error.kind() == io::ErrorKind::NotFound

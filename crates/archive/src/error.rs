@@ -16,6 +16,11 @@ pub enum ArchiveError {
     Unchecked,
     #[error("a `root restore` into the directory was interrupted; run it again")]
     InterruptedRestore,
+    #[error(
+        "cannot read {path}: {error}. Run `root restore` again. If the error persists, restore \
+         from a copy of the backup without that file"
+    )]
+    UnreadableBackup { path: String, error: std::io::Error },
     #[error("a stored picture is invalid: {0}")]
     InvalidPicture(#[from] trackmesh_wire::DecodeError),
     #[error("the directory already holds an archive")]

@@ -134,6 +134,29 @@ fn an_interrupted_copy_can_be_repeated_and_no_replica_starts_on_it() {
 }
 
 #[test]
+fn a_restore_with_a_read_error_can_be_repeated_and_no_replica_starts_on_it() {
+    let pictures = generate_pictures(25, 2);
+    let backup = create_backup(write_disk(&pictures, 10));
+    for path in [list_paths(&backup, SHARD_PATH), list_paths(&backup, "log")].concat() {
+        let disk = create_disk();
+        backup.set_unreadable_prefix(Some(&path));
+        let result = restore_archive(backup.clone(), disk.clone());
+        assert!(matches!(Archive::open(disk.clone()), Err(ArchiveError::InterruptedRestore)));
+        assert!(result.unwrap_err().to_string().contains(&path));
+        backup.set_unreadable_prefix(None);
+
+        // If the error is permanent, the restore finishes from a copy without that file.
+        let [partial_backup, partial_disk] = [&backup, &disk].map(|it| Arc::new(it.copy_disk()));
+        partial_backup.remove_file(&path).unwrap();
+        assert!(!restore_archive(partial_backup, partial_disk.clone()).unwrap().is_complete());
+        Archive::open(partial_disk).unwrap();
+
+        assert!(restore_archive(backup.clone(), disk.clone()).unwrap().is_complete());
+        assert!(read_all_pictures(&Archive::open(disk).unwrap().create_reader()) == pictures);
+    }
+}
+
+#[test]
 fn a_backup_without_its_log_restores_its_history_and_is_reported() {
     let pictures = generate_pictures(25, 2);
     let backup = create_backup(write_disk(&pictures, 10));
