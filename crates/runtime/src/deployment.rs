@@ -5,7 +5,10 @@ use std::{
     io,
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -20,7 +23,7 @@ use trackmesh_types::Role;
 use crate::{
     boot, clock,
     config::{BackboneConfig, Config},
-    daemon::{Daemon, DaemonSetup, Platform, RoleSetup},
+    daemon::{Daemon, DaemonSetup, Platform, RoleSetup, register_reload_signal},
     feed, keys,
     link::UdpLink,
 };
@@ -46,15 +49,17 @@ fn open_archive(directory: &Path, has_peers: bool) -> Result<Archive, ArchiveErr
     Archive::open_replica(create_file_system(), has_peers)
 }
 
-/// Runs the node of `config`, which was read from `config_path`, until SIGINT or SIGTERM.
-pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
+/// Runs the node that `config_path` configures, until SIGINT or SIGTERM.
+pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
+    let is_reload_requested = register_reload_signal()?;
+    let config = &Config::load(config_path, role)?;
     let _span = tracing::info_span!("node", id = config.id.0).entered();
     config.list_warnings().into_iter().for_each(|warning| tracing::warn!("{warning}"));
     let keys = keys::read_key_file(&config.key_file)?;
     let api = load_api_config(config)?;
     // The ports also keep a second process from opening the data directory of this node.
     let mut link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
-    spawn_address_reloader(&mut link, config_path.to_owned())?;
+    spawn_address_reloader(&mut link, config_path.to_owned(), &is_reload_requested)?;
     // A root has no sources to number, and must start on a full disk.
     let boot = match config.get_role() {
         Role::Radar => boot::advance_boot(&config.data_directory, clock::read_wall_clock())?,
@@ -90,8 +95,13 @@ pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
         stale_limit: config.get_stale_limit(),
         declared_radars: config.radars.clone(),
     };
-    let mut daemon =
-        Daemon::open(DaemonSetup { node, role, api, key_file: config.key_file.clone() })?;
+    let mut daemon = Daemon::open(DaemonSetup {
+        node,
+        role,
+        api,
+        key_file: config.key_file.clone(),
+        is_reload_requested,
+    })?;
     if config.get_role() == Role::Radar {
         daemon.keep_cycle_offset(&config.data_directory);
     }
@@ -109,7 +119,11 @@ pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
 
 /// Reads `backbone.addresses` again on each SIGHUP. A restart would end the vote of this replica,
 /// which stops all saving while another station is down.
-fn spawn_address_reloader(link: &mut UdpLink, config_path: PathBuf) -> anyhow::Result<()> {
+fn spawn_address_reloader(
+    link: &mut UdpLink,
+    config_path: PathBuf,
+    is_reload_requested: &AtomicBool,
+) -> anyhow::Result<()> {
     let Some(sender) = link.open_address_channel() else { return Ok(()) };
     let reload_addresses = move || {
         let backbone = Config::load(&config_path, Role::Root)?.backbone;
@@ -118,9 +132,10 @@ fn spawn_address_reloader(link: &mut UdpLink, config_path: PathBuf) -> anyhow::R
         anyhow::Ok(sender.send(addresses)?)
     };
     let (mut signals, span) = (Signals::new([SIGHUP])?, tracing::Span::current());
+    let earlier_signal = is_reload_requested.load(Ordering::SeqCst).then_some(SIGHUP);
     thread::Builder::new().name("reload".into()).spawn(move || {
         let _span = span.entered();
-        for _ in signals.forever() {
+        for _ in earlier_signal.into_iter().chain(signals.forever()) {
             if let Err(error) = reload_addresses() {
                 tracing::error!("keeping the previous backbone addresses: {error:#}");
             }

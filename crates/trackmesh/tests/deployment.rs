@@ -4,14 +4,19 @@ mod common;
 
 use std::{
     fs,
+    io::Write,
     net::UdpSocket,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
     time::Duration,
 };
 
 use common::{Program, run_command, wait_until};
-use nix::sys::signal::Signal;
+use nix::{
+    libc::O_NONBLOCK,
+    sys::{signal::Signal, stat::Mode},
+    unistd::mkfifo,
+};
 use trackmesh_client::{Client, ClientConfig, NodeClient};
 use trackmesh_formats::native_feed::encode_track_list;
 use trackmesh_runtime::clock;
@@ -139,4 +144,33 @@ fn two_radars_give_one_track_through_a_change_of_key() {
         node.send_signal(Signal::SIGTERM);
         assert_eq!(node.wait_for_exit_code(), Some(0));
     }
+}
+
+#[test]
+fn a_starting_radar_survives_sighup_and_reloads_its_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    write_config(path, 9);
+    // Another multicast group separates this radar from the nodes of the other test.
+    let config = fs::read_to_string(path.join("9.toml")).unwrap();
+    fs::write(path.join("9.toml"), config.replace(".1', rate", ".9', rate")).unwrap();
+    run_command(path, "keygen new.key").unwrap();
+    let (key, key_path) = (fs::read(path.join("new.key")).unwrap(), path.join("network.key"));
+    // A FIFO blocks the radar in its read of the key file until the writer closes it.
+    let wait_for_reader = || {
+        wait_until("the radar reads its key file", || {
+            fs::File::options().write(true).custom_flags(O_NONBLOCK).open(&key_path).ok()
+        })
+    };
+    mkfifo(&key_path, Mode::S_IRWXU).unwrap();
+    let radar = Program::start(path, "radar --config 9.toml");
+    let mut writer = wait_for_reader();
+    writer.write_all(&key).unwrap();
+    fs::remove_file(&key_path).unwrap();
+    mkfifo(&key_path, Mode::S_IRWXU).unwrap();
+    radar.send_signal(Signal::SIGHUP);
+    drop(writer);
+    wait_for_reader().write_all(&key).unwrap();
+    radar.send_signal(Signal::SIGTERM);
+    assert_eq!(radar.wait_for_exit_code(), Some(0));
 }

@@ -13,7 +13,7 @@ use trackmesh_node::NodeConfig;
 use trackmesh_runtime::{
     clock,
     config::DEFAULT_STALE_LIMIT,
-    daemon::{Daemon, DaemonSetup, RoleSetup},
+    daemon::{Daemon, DaemonSetup, RoleSetup, register_reload_signal},
     deployment::get_api_thread_count,
     endpoint::Endpoint,
     feed::{FeedConfig, TransponderConfig, open_feed, open_transponder_feed},
@@ -59,6 +59,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
             feed: open_feed(&FeedConfig::Native { listen, sensor: Default::default() })?,
         }
     };
+    let is_reload_requested = register_reload_signal()?;
     let keys = keys::read_key_file(&plan.key_file)?;
     let api = ApiConfig {
         address: plan.placement.get_bind_address(id, Port::Main).into(),
@@ -82,7 +83,8 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         declared_radars: Vec::new(),
     };
     let key_file = plan.key_file.clone();
-    let mut daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;
+    let mut daemon =
+        Daemon::open(DaemonSetup { node, role: role_setup, api, key_file, is_reload_requested })?;
     for format in FORMATS.into_iter().filter(|_| plan.receivers.contains(&id)) {
         let input = Endpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
         let config = TransponderConfig { format, input, multicast_interface: None };

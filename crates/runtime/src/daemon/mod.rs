@@ -5,8 +5,9 @@ mod platform;
 mod worker;
 
 use std::{
+    io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use anyhow::Context;
@@ -40,6 +41,16 @@ pub struct DaemonSetup {
     pub api: ApiConfig,
     /// Read again on SIGHUP.
     pub key_file: PathBuf,
+    /// From `register_reload_signal`.
+    pub is_reload_requested: Arc<AtomicBool>,
+}
+
+/// Returns a flag that SIGHUP sets. Call it before reading any file that SIGHUP reloads, so that
+/// the signal neither ends a starting node nor is lost.
+pub fn register_reload_signal() -> io::Result<Arc<AtomicBool>> {
+    let is_reload_requested = Arc::default();
+    signal_hook::flag::register(SIGHUP, Arc::clone(&is_reload_requested))?;
+    Ok(is_reload_requested)
 }
 
 /// A node whose sockets are open, but which has not started.
@@ -53,11 +64,10 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn open(setup: DaemonSetup) -> anyhow::Result<Self> {
-        let DaemonSetup { node, role, api, key_file } = setup;
-        let [is_stop_requested, is_reload_requested] = [(); 2].map(|()| Arc::default());
+        let DaemonSetup { node, role, api, key_file, is_reload_requested } = setup;
+        let is_stop_requested = Arc::default();
         signal_hook::flag::register(SIGINT, Arc::clone(&is_stop_requested))?;
         signal_hook::flag::register(SIGTERM, Arc::clone(&is_stop_requested))?;
-        signal_hook::flag::register(SIGHUP, Arc::clone(&is_reload_requested))?;
         let requests = RequestQueue::new()?;
         let (history, _admin) = match &role {
             RoleSetup::Radar { .. } => {

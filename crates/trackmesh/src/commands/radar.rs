@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use trackmesh_runtime::{config::Config, deployment};
+use trackmesh_runtime::deployment;
 use trackmesh_types::Role;
 
 use super::outcome::Outcome;
@@ -15,6 +15,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    deployment::run_node(&Config::load(&arguments.config, Role::Radar)?, &arguments.config)?;
+    deployment::run_node(&arguments.config, Role::Radar)?;
     Ok(Outcome::Success)
 }

@@ -20,9 +20,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     // clap cannot require an argument that subcommands share.
     let path = arguments.config.context("the argument --config <FILE> is required")?;
-    let config = Config::load(&path, Role::Root)?;
     match arguments.command {
-        Some(command) => command.run(&config),
-        None => deployment::run_node(&config, &path).map(|()| Outcome::Success),
+        Some(command) => command.run(&Config::load(&path, Role::Root)?),
+        None => deployment::run_node(&path, Role::Root).map(|()| Outcome::Success),
     }
 }
