@@ -36,9 +36,9 @@ answer is pending. The tests are "a reload does not forget an unconfirmed change
 Both raced with the delayed update of the address, from which the reloaded page takes its selection, and failed on an
 idle machine. They now wait for the address.
 
-The independent operator test closed the tab instead, which discards `sessionStorage`. The nonces are now in
-`localStorage`. That alone would let one tab cancel the pending change of another, which would then read the empty
-change's 200 as its own. So a nonce is stored only once its tab stops waiting: on an uncertain answer, or on
-`pagehide`. Meanwhile it is in `sessionStorage`, which survives a crash of the tab. A Web Lock was tried first, but the independent test
-opened the console under a host alias, which is no secure context, and no change could be sent. The tests are "a second tab cancels the change of a closed tab" and "… spares
-the pending change of an open tab".
+The independent operator test closed the tab instead, which discards `sessionStorage`. The nonces moved to
+`localStorage`. That alone let one tab cancel the pending change of another, which then read the empty
+change's 200 as its own. So a nonce was stored only once its tab stopped waiting: on an uncertain answer, or on
+`pagehide`. Meanwhile it was in `sessionStorage`. A Web Lock was tried first, but the independent test
+opened the console under a host alias, which is no secure context, and no change could be sent.
+[Duplicated](bug-duplicated-tab-cancels-change.md) and [crashed](bug-crashed-tab-change-lands-late.md) tabs broke that design.

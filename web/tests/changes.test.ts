@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
+import type { Page } from "playwright-core";
+
 import type { Zone } from "../src/marks/api";
 import {
   locateInChart,
@@ -238,24 +240,20 @@ void test("the copies of a change share an ID, and the next change has another",
 
 void test("an unconfirmed change is cancelled before the next change of a mark", async (t) => {
   const { page, network } = await openMarkForm(t);
-  const saveNote = async (note: string) => {
-    await page.getByLabel("Note").fill(note);
-    await pressButton(page, "Save");
-  };
   const answerRequest = async (status: number) => {
     const { target, body, answer } = await network.waitForChange();
     const nonce = network.changeIds.at(-1)?.split("-")[1];
     answer(status);
     return { target, body, nonce };
   };
-  await saveNote("armed");
+  await saveNote(page, "armed");
   const { nonce } = await answerRequest(504);
   await page.getByText("Not confirmed").waitFor();
   const cancellation = { target: "POST /v1/acknowledgements", body: { alarms: [] }, nonce };
-  await saveNote("");
+  await saveNote(page, "");
   assert.deepEqual(await answerRequest(504), cancellation);
   await page.getByText("Not saved. An earlier change").waitFor();
-  await saveNote("");
+  await saveNote(page, "");
   assert.deepEqual(await answerRequest(200), cancellation);
   const change = await answerRequest(200);
   assert.deepEqual(change.body, { note: "", expected: { note: "" } });
@@ -275,8 +273,7 @@ for (const isAnswered of [true, false])
       await page.getByText("Not confirmed").waitFor();
     }
     // A tab that crashes stores nothing on `pagehide`.
-    if (!isAnswered)
-      await page.evaluate(() => addEventListener("pagehide", () => localStorage.clear()));
+    if (!isAnswered) await page.evaluate(() => void (Storage.prototype.setItem = () => undefined));
     await page.reload();
     await pressButton(page, "Edit mark");
     await page.getByLabel("Note").fill("unarmed");
@@ -286,24 +283,60 @@ for (const isAnswered of [true, false])
     assert.equal(network.changeIds.at(-1)?.split("-")[1], nonce);
   });
 
-for (const isClosed of [true, false])
-  void test(`a second tab ${isClosed ? "cancels the change of a closed" : "spares the pending change of an open"} tab`, async (t) => {
+async function saveNote(page: Page, note: string) {
+  await page.getByLabel("Note").fill(note);
+  await pressButton(page, "Save");
+}
+
+/** Without `noopener` in `features`, the tab is a duplicate: it gets a copy of `sessionStorage`. */
+async function openSecondMarkForm(page: Page, features: string): Promise<Page> {
+  const [secondTab] = await Promise.all([
+    page.waitForEvent("popup"),
+    page.evaluate((text) => void open(location.href, "_blank", text), features),
+  ]);
+  // A page that is opened under a host alias is no secure context.
+  await secondTab.evaluate(() => Reflect.deleteProperty(Navigator.prototype, "locks"));
+  await pressButton(secondTab, "Edit mark");
+  return secondTab;
+}
+
+for (const tabState of ["closed", "crashed", "open"])
+  void test(`a second tab cancels the pending change of a tab that is ${tabState}`, async (t) => {
     const { page, network } = await openMarkForm(t);
-    await page.getByLabel("Note").fill("armed");
-    await pressButton(page, "Save");
+    const secondTab = await openSecondMarkForm(page, "noopener");
+    await saveNote(page, "armed");
     await network.waitForChange();
-    const [secondTab] = await Promise.all([
-      page.waitForEvent("popup"),
-      page.evaluate(() => void open(location.href, "_blank", "noopener")),
-    ]);
-    if (isClosed) await page.goto("about:blank");
-    // A page that is opened under a host alias is no secure context.
-    await secondTab.evaluate(() => Reflect.deleteProperty(Navigator.prototype, "locks"));
-    await pressButton(secondTab, "Edit mark");
-    await secondTab.getByLabel("Note").fill("unarmed");
-    await pressButton(secondTab, "Save");
+    const nonce = network.changeIds[0].split("-")[1];
+    // A tab that crashes stores nothing on `pagehide`.
+    if (tabState === "crashed")
+      await page.evaluate(() => void (Storage.prototype.setItem = () => undefined));
+    if (tabState !== "open") await page.goto("about:blank");
+    await saveNote(secondTab, "unarmed");
     let change = await network.waitForChange();
     // The first tab may have sent further copies.
     while (JSON.stringify(change.body).includes('"armed"')) change = await network.waitForChange();
-    assert.equal(change.target, isClosed ? "POST /v1/acknowledgements" : "PATCH /v1/marks/63");
+    assert.deepEqual([change.target, change.body], ["POST /v1/acknowledgements", { alarms: [] }]);
+    assert.ok(network.changeIds.every((id) => id.endsWith(`-${nonce}`)));
   });
+
+void test("a duplicated tab does not cancel a change that waits for the write token", async (t) => {
+  const { page, network } = await openMarkForm(t);
+  await saveNote(page, "armed");
+  (await network.waitForChange()).answer(401);
+  await page.getByLabel("Write token", { exact: true }).waitFor();
+  await saveNote(await openSecondMarkForm(page, ""), "unarmed");
+  assert.equal((await network.waitForChange()).target, "PATCH /v1/marks/63");
+});
+
+void test("a change of a mark does not overtake the pending one of its tab", async (t) => {
+  const { page, network } = await openMarkForm(t);
+  await saveNote(page, "armed");
+  const { answer } = await network.waitForChange();
+  await searchFor(page, "64");
+  await pressButton(page, "Watch");
+  answer(504);
+  const cancellation = await network.waitForChange();
+  assert.equal(cancellation.target, "POST /v1/acknowledgements");
+  cancellation.answer(409);
+  assert.equal((await network.waitForChange()).target, "PATCH /v1/marks/64");
+});

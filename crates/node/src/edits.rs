@@ -10,7 +10,8 @@ use std::{collections::BTreeMap, time::Duration};
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    ControlState, Cycle, Edit, EditError, EditOutcome, EditResult, Instant, NodeId, Picture,
+    AnnotationEdit, ControlState, Cycle, Edit, EditError, EditOutcome, EditResult, Instant, NodeId,
+    Picture,
 };
 
 use crate::{
@@ -178,6 +179,12 @@ fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<(), EditError> {
         Edit::Roster { action, radars } => {
             apply_action(picture, *action, radars).map_err(EditError::Invalid)
         }
+        // The cancelled change shares this outcome, so a success would report it as saved.
+        Edit::IdentifiedAnnotation(_, AnnotationEdit::Acknowledge { alarms })
+            if alarms.is_empty() =>
+        {
+            Err(EditError::Conflict("a later request cancelled this change".to_owned()))
+        }
         Edit::Annotation(edit) | Edit::IdentifiedAnnotation(_, edit) => {
             apply_annotation_edit(picture, edit)
         }
@@ -216,7 +223,7 @@ fn get_saved_cycle(replica: &Replica) -> Option<Cycle> {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{AnnotationEdit, Scope};
+    use trackmesh_types::{ChangeId, Scope};
 
     use super::*;
 
@@ -229,6 +236,23 @@ mod tests {
         let mut picture = Picture::create_empty(base.cycle + 1, Scope::Global);
         edits.apply_edits(&mut picture, Some(base));
         picture
+    }
+
+    #[test]
+    fn a_change_and_its_cancellation_share_a_success_only_if_the_change_is_first() {
+        let id = ChangeId { saved_cycle: Cycle(100), nonce: 7 };
+        for (alarm_lists, is_saved) in [([vec![0], vec![]], true), ([vec![], vec![0]], false)] {
+            let mut edits = Edits::default();
+            for (request_id, alarms) in (0..).zip(alarm_lists) {
+                let edit = Edit::IdentifiedAnnotation(id, AnnotationEdit::Acknowledge { alarms });
+                let request = EditRequest { request_id, saved_cycle: Some(Cycle(100)), edit };
+                edits.handle_message(Instant::default(), NodeId(2), EditMessage::Request(request));
+            }
+            let mut picture = Picture::create_empty(Cycle(101), Scope::Global);
+            edits.apply_edits(&mut picture, None);
+            let result = find_result(&picture.control_state, CLIENT_ORIGIN, id.nonce).unwrap();
+            assert_eq!(result.is_ok(), is_saved, "{result:?}");
+        }
     }
 
     #[test]

@@ -50,6 +50,10 @@ class Answer extends Error {
   ) {
     super(message.charAt(0).toUpperCase() + message.slice(1));
   }
+
+  get isUncertain(): boolean {
+    return this.status >= 500 && this.status !== 503;
+  }
 }
 
 /** Set while changes wait for the write token. */
@@ -153,42 +157,39 @@ async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   return {};
 }
 
-// What this tab awaited before it was reloaded is now unconfirmed.
-for (const key of Object.keys(sessionStorage).filter((name) => name.startsWith(KEY_PREFIX))) {
-  localStorage.setItem(key, "");
-  sessionStorage.removeItem(key);
+/** The last change of this tab in each collection, by key prefix. */
+const lastChanges = new Map<string, Promise<ChangeResult>>();
+
+/** Waits for the earlier changes of this tab, which it would otherwise cancel. */
+function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
+  // A merge moves a mark to another path, so the order holds for the whole collection.
+  const keyPrefix = getKeyPrefix(path);
+  const send = () => submitChange(method, path, body);
+  if (path === ACKNOWLEDGEMENT_PATH || writeObstacle.value) return send();
+  const result = lastChanges.get(keyPrefix)?.then(send, send) ?? send();
+  lastChanges.set(keyPrefix, result);
+  return result;
 }
 
-async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
+function getKeyPrefix(path: string): string {
+  return `${KEY_PREFIX}${path.split("/")[2]}_`;
+}
+
+async function submitChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
-  // A merge moves a mark to another path, so the order holds for the whole collection.
-  const keyPrefix = `${KEY_PREFIX}${path.split("/")[2]}_`;
-  const failure = await cancelUnconfirmedChanges(keyPrefix);
+  const failure = await cancelUnconfirmedChanges(getKeyPrefix(path));
   if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
-  // A request outlives its tab. Any tab may cancel it, once this one no longer awaits the answer.
-  const key = keyPrefix + String(nonce);
-  const storeIn = (storage: Storage) => {
-    if (path !== ACKNOWLEDGEMENT_PATH) storage.setItem(key, "");
-  };
-  const storeNonce = () => storeIn(localStorage);
-  // A tab that crashes gets no `pagehide`, but keeps its own storage.
-  storeIn(sessionStorage);
-  addEventListener("pagehide", storeNonce);
   const answer = await sendRequest(nonce, method, path, body);
-  removeEventListener("pagehide", storeNonce);
-  sessionStorage.removeItem(key);
-  if (answer.status >= 500 && answer.status !== 503) {
-    storeNonce();
-    return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
-  }
+  if (answer.isUncertain) return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
   if (answer.status === 200) return {};
   return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
 }
 
 /**
  * Sends an empty change under the nonce of each unconfirmed change of `keyPrefix`. A nonce has one
- * outcome, so afterwards that change has taken effect or never will. Returns the failure, if any.
+ * outcome, so afterwards that change has taken effect or never will, and a tab that still awaits it
+ * gets 200 or 409 accordingly. Returns the failure, if any.
  */
 async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult | undefined> {
   for (const key of Object.keys(localStorage)) {
@@ -230,7 +231,11 @@ async function sendRequest(
     return answer;
   };
   const { urls } = state.getReplicas();
+  // A request outlives its tab, which can crash without any event.
+  const key = getKeyPrefix(path) + String(nonce);
+  if (path !== ACKNOWLEDGEMENT_PATH) localStorage.setItem(key, "");
   const answer = await requestAny(urls, TIMEOUT_MS, request, HEDGE_DELAY_MS).catch(selectRefusal);
+  if (!answer.isUncertain) localStorage.removeItem(key);
   if (answer.status !== 401) return answer;
   const newToken = await askForToken(token !== "");
   if (newToken === undefined) return new Answer(401, "a change needs the write token");
