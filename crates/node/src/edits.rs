@@ -125,8 +125,7 @@ impl Edits {
     pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
         let (now, saved) = (context.now.monotonic, replica.get_newest_saved());
         let find_saved_result = |origin, request: &EditRequest| {
-            let (origin, request_id) = get_outcome_key(origin, request);
-            find_result(&saved.as_ref()?.control_state, origin, request_id)
+            find_answer(&saved.as_ref()?.control_state, origin, request)
         };
         self.received.retain(|&Received { origin, ref request, expiry }| {
             let Some(result) = find_saved_result(origin, request) else {
@@ -161,17 +160,29 @@ impl Edits {
 }
 
 impl Received {
-    /// Returns whether the request has certainly had no outcome. One that is older than an expired
-    /// outcome, as after a suspend of its replica, may have had that one.
+    /// Returns whether the request has certainly had no outcome.
     fn is_new(&self, state: &ControlState) -> bool {
-        let saved_cycle = match self.request.edit {
-            Edit::IdentifiedAnnotation(id, _) => self.request.saved_cycle.min(Some(id.saved_cycle)),
-            _ => self.request.saved_cycle,
-        };
         let (origin, request_id) = get_outcome_key(self.origin, &self.request);
-        saved_cycle >= state.expired_outcome_cycle
+        !predates_expired_outcome(state, &self.request)
             && find_result(state, origin, request_id).is_none()
     }
+}
+
+/// A request that is older than an expired outcome, as after a suspend of its replica, may have had
+/// that one.
+fn predates_expired_outcome(state: &ControlState, request: &EditRequest) -> bool {
+    let saved_cycle = match request.edit {
+        Edit::IdentifiedAnnotation(id, _) => request.saved_cycle.min(Some(id.saved_cycle)),
+        _ => request.saved_cycle,
+    };
+    saved_cycle < state.expired_outcome_cycle
+}
+
+/// Omits an error that can be that of a cancellation after the expiry of the request's success.
+fn find_answer(state: &ControlState, origin: NodeId, request: &EditRequest) -> Option<EditResult> {
+    let (origin, request_id) = get_outcome_key(origin, request);
+    find_result(state, origin, request_id)
+        .filter(|result| result.is_ok() || !predates_expired_outcome(state, request))
 }
 
 fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<(), EditError> {
@@ -252,6 +263,26 @@ mod tests {
             edits.apply_edits(&mut picture, None);
             let result = find_result(&picture.control_state, CLIENT_ORIGIN, id.nonce).unwrap();
             assert_eq!(result.is_ok(), is_saved, "{result:?}");
+        }
+    }
+
+    #[test]
+    fn a_late_cancellation_does_not_refuse_a_change_that_may_have_been_saved() {
+        let id = ChangeId { saved_cycle: Cycle(100), nonce: 7 };
+        let edit = Edit::IdentifiedAnnotation(id, AnnotationEdit::Acknowledge { alarms: vec![0] });
+        let request = EditRequest { request_id: 1, saved_cycle: Some(Cycle(130)), edit };
+        let error = EditError::Conflict("cancelled".to_owned());
+        let mut state = ControlState::default();
+        state.outcomes.insert_record(EditOutcome {
+            sequence: 0,
+            cycle: Cycle(130),
+            origin: CLIENT_ORIGIN,
+            request_id: id.nonce,
+            error: Some(error.clone()),
+        });
+        for (expired_cycle, expected) in [(100, Some(Err(error))), (101, None)] {
+            state.expired_outcome_cycle = Some(Cycle(expired_cycle));
+            assert_eq!(find_answer(&state, NodeId(2), &request), expected);
         }
     }
 
