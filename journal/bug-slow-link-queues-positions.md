@@ -1,20 +1,23 @@
-# Positions that queued on a slow link passed as fresh
+# Positions that queue on a slow link pass as fresh
 
 **Found by** the test of the fix for [link outages](bug-tcp-backlog-of-a-link-outage.md): 60 aircraft at 64 kbit/s had fresh tracks 2.8 km off.
 
-**Cause.** A line is dated by its arrival, and the server's queue grew without limit.
+**Cause.** A line is dated by its arrival, and the server's queue grows without limit.
 
-**Fix.** The logged time of a BaseStation line shows how much the delay has grown. If that exceeds 1.5 s for 1 s, the node
-discards the queue by connecting again. On real processes, with a server that sent its queue at half speed, an aircraft at
-200 m/s was 2,742 m off after 28 s before, and is at most 418 m off now.
+**Attempt.** The logged time of a BaseStation line shows how much the delay has grown. If that exceeded 1.5 s for 1 s, the node
+discarded the queue by connecting again. With a server that sent its queue at half speed, the error of an aircraft at
+200 m/s fell from 2,742 m after 28 s to at most 418 m.
 
-**Rejected.** Dating lines by that time needs the offset of the receiver's clock, and one wrong offset would hide all aircraft
-for good. A wrong detection costs only a connection.
+**Reverted.** The independent test of the fix found that one long burst looks like a growing queue. A server wrote 100 aircraft
+every 6 s, and a link of 64 kbit/s took 3.5 s for them. The node cut every burst at the same line, so 24 aircraft never appeared.
+Without the attempt all 100 appear, at most 350 m off.
 
-**Tests.** `a_line_that_queued_on_a_slow_link_is_not_fresh`, `a_connection_whose_lines_fall_behind_their_time_stamps_is_replaced`,
-`irregular_time_stamps_without_a_queue_cost_at_most_one_line`.
+A new connection also empties neither a queue that the server shares among its connections, nor one on the path of a UDP input.
+Both still gave fresh tracks 5.1 km off. AIS and lines without a time were not covered.
 
-**Cost.** Each 1.5 s that the node's clock gains on the receiver's costs a connection and 300 ms of lines. A slowed replay has the same effect.
+**Rejected.** Dating lines by their logged time needs the offset of the receiver's clock, and one wrong offset would hide all aircraft
+for good.
 
-**Open.** AIS, lines without a time, and lines whose times are out of order still pass
-(`a_line_without_a_time_that_queued_on_a_slow_link_is_not_fresh`). So does a delay that a connection has from its start.
+**Open.** The expected failure is `a_line_that_queued_on_a_slow_link_is_not_fresh`. Not tried: dating each line earlier by the
+growth of its delay, and discarding none. That must tell a queue from a step or drift of either clock.
+`a_long_burst_on_a_slow_link_loses_no_line` fails with the attempt.

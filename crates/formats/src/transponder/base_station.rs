@@ -2,16 +2,13 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use jiff::civil::Time;
 use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
 
-use super::{error::TransponderError, position::convert_position, queue_delay::QueueDelayMonitor};
+use super::{error::TransponderError, position::convert_position};
 use crate::nmea::{KNOT_MPS, convert_polar};
 
 // The indexes of the fields.
 pub(super) const ADDRESS: usize = 4;
-/// When the receiver wrote the line, in its own time zone.
-const LOGGED_TIME: usize = 9;
 pub(super) const CALLSIGN: usize = 10;
 pub(super) const ALTITUDE_FT: usize = 11;
 pub(super) const SPEED_KN: usize = 12;
@@ -36,7 +33,6 @@ pub struct BaseStationDecoder {
     velocities: BTreeMap<u32, (UnixTime, [i16; 2])>,
     /// The second in which the old velocities were last removed.
     pruned_second: i64,
-    queue_delay: QueueDelayMonitor,
 }
 
 struct Fields<'a>(Vec<&'a str>);
@@ -91,12 +87,6 @@ impl BaseStationDecoder {
         if has_open_field && last_index <= SQUAWK {
             return Err(TransponderError::TruncatedLine { index: last_index });
         }
-        if let Ok(time) = fields.get_text(LOGGED_TIME).parse::<Time>() {
-            self.queue_delay.record_line(now, time.duration_since(Time::midnight()).as_secs_f64());
-        }
-        if self.queue_delay.has_backlog {
-            return Err(TransponderError::Backlog);
-        }
         let parse_address =
             |text: &str| u32::from_str_radix(text, 16).ok().filter(|&a| a <= MAX_ADDRESS);
         // Decoders send keep-alive lines, and replies without an address, as address 0.
@@ -134,11 +124,6 @@ impl BaseStationDecoder {
         // Any whole message shows that the transponder is heard.
         let is_usable = fix.is_some() || !description.is_empty() || fields.0.len() == FIELD_COUNT;
         Ok(is_usable.then_some(SelfReport { id, time: now, fix, description }))
-    }
-
-    /// See `TransponderDecoder::take_backlog_flag`.
-    pub fn take_backlog_flag(&mut self) -> bool {
-        self.queue_delay.has_backlog && std::mem::take(&mut self.queue_delay).has_backlog
     }
 
     fn store_velocity(&mut self, now: UnixTime, address: u32, velocity_dm_s: [i16; 2]) {

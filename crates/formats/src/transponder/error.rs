@@ -1,7 +1,5 @@
 //! Why a message is rejected.
 
-use super::queue_delay::MAX_QUEUE_DELAY_S;
-
 /// Further lines in one second are dropped unread, so a flood cannot delay the node.
 pub const MAX_LINES_PER_SECOND: u32 = 10_000;
 
@@ -22,9 +20,4 @@ pub enum TransponderError {
     TruncatedLine { index: usize },
     #[error("over {MAX_LINES_PER_SECOND} lines arrive in a second, and the rest is dropped")]
     Flood,
-    #[error(
-        "BaseStation lines have fallen over {MAX_QUEUE_DELAY_S} s behind their time stamps, and the \
-         queued ones are discarded; check the rate of the link"
-    )]
-    Backlog,
 }

@@ -6,7 +6,6 @@ mod encoder;
 mod error;
 mod format;
 mod position;
-mod queue_delay;
 
 use std::net::SocketAddr;
 
@@ -39,15 +38,6 @@ impl TransponderDecoder {
             TransponderFormat::BaseStation => LineDecoder::BaseStation(Default::default()),
         };
         Self { lines, rate: (0, 0) }
-    }
-
-    /// Returns whether the lines have fallen behind their time stamps. They are rejected from then on
-    /// until this call, after which the caller must discard the queued input.
-    pub fn take_backlog_flag(&mut self) -> bool {
-        match &mut self.lines {
-            LineDecoder::Ais(..) => false,
-            LineDecoder::BaseStation(decoder) => decoder.take_backlog_flag(),
-        }
     }
 
     /// Appends the usable messages of a datagram, or of whole lines of a stream, to `reports`.

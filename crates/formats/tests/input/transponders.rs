@@ -238,27 +238,11 @@ fn every_ship_type_is_decoded() {
 
 /// The receiver writes one line a second, and its link carries one in 2 s.
 #[test]
+#[should_panic(expected = "is dated by its arrival")]
 fn a_line_that_queued_on_a_slow_link_is_not_fresh() {
     let (mut decoder, mut reports) = (TransponderDecoder::new(BaseStation), Vec::new());
     for seconds in 0..30 {
         let line = AIRCRAFT.replace("00:00:00", &format!("00:00:{seconds:02}"));
-        let arrival_time = MIDNIGHT.add_seconds(f64::from(2 * seconds));
-        let result = decoder.decode_bytes(arrival_time, None, line.as_bytes(), &mut reports);
-        assert!(matches!(result, Ok(()) | Err(TransponderError::Backlog)), "{result:?}");
-    }
-    let newest = reports.last().unwrap();
-    let error_s = newest.time.seconds_since(MIDNIGHT) - 29.0;
-    let max_error_s = newest.fix.unwrap().compute_coasting_age_s();
-    assert!(error_s <= max_error_s, "a fix that is {error_s} s old is dated by its arrival");
-}
-
-/// The same link, with lines that state no time. AIS is dated in the same way.
-#[test]
-#[should_panic(expected = "is dated by its arrival")]
-fn a_line_without_a_time_that_queued_on_a_slow_link_is_not_fresh() {
-    let (mut decoder, mut reports) = (TransponderDecoder::new(BaseStation), Vec::new());
-    let line = AIRCRAFT.replace("00:00:00.000", "");
-    for seconds in 0..30 {
         let arrival_time = MIDNIGHT.add_seconds(f64::from(2 * seconds));
         decoder.decode_bytes(arrival_time, None, line.as_bytes(), &mut reports).unwrap();
     }
@@ -266,36 +250,6 @@ fn a_line_without_a_time_that_queued_on_a_slow_link_is_not_fresh() {
     let error_s = newest.time.seconds_since(MIDNIGHT) - 29.0;
     let max_error_s = newest.fix.unwrap().compute_coasting_age_s();
     assert!(error_s <= max_error_s, "a fix that is {error_s} s old is dated by its arrival");
-}
-
-/// Decodes a line for each pair of an arrival time and a time of day, in seconds.
-fn count_backlogs(times_s: impl Iterator<Item = (u32, u32)>) -> usize {
-    let mut decoder = TransponderDecoder::new(BaseStation);
-    let has_backlog = |&(arrival_s, time_s): &(u32, u32)| {
-        let time = format!("{:02}:{:02}:{:02}", time_s / 3600 % 24, time_s / 60 % 60, time_s % 60);
-        let (now, mut reports) = (MIDNIGHT.add_seconds(arrival_s.into()), Vec::new());
-        let _ = decoder.decode_bytes(
-            now,
-            None,
-            AIRCRAFT.replace("00:00:00", &time).as_bytes(),
-            &mut reports,
-        );
-        assert_eq!(decoder.take_backlog_flag(), reports.is_empty());
-        reports.is_empty()
-    };
-    times_s.filter(has_backlog).count()
-}
-
-#[test]
-fn irregular_time_stamps_without_a_queue_cost_at_most_one_line() {
-    let count = |get_times_s: fn(u32) -> (u32, u32)| count_backlogs((0..200).map(get_times_s));
-    assert_eq!(count(|s| (s, 0)), 0, "a constant time");
-    assert_eq!(count(|s| (s, 86_300 + s)), 0, "midnight");
-    assert_eq!(count(|s| (s, 7200 + s - s / 100 * 3600)), 0, "the end of summer time");
-    assert_eq!(count(|s| (s, s + s % 2 * 30)), 0, "two clocks");
-    assert_eq!(count(|s| (s.next_multiple_of(5), s)), 0, "batches");
-    assert_eq!(count(|s| (60 * s, 60 * s)), 0, "a quiet receiver");
-    assert_eq!(count(|s| (s + s / 100 * 3600, s)), 1, "a step of the node's clock");
 }
 
 #[test]
@@ -306,4 +260,16 @@ fn the_position_of_an_inoperative_aid_to_navigation_is_no_fix() {
         "!AIVDM,1,1,,A,E>jFJ0dQ00000000000000000000:C;PB1T8000000wP00,4*10",
     ];
     assert_eq!(lines.map(|line| decode_text(Ais, line).0[0].fix.is_some()), [true, false]);
+}
+
+/// The receiver writes 100 lines within 100 ms, and its link takes 3.5 s for them.
+#[test]
+fn a_long_burst_on_a_slow_link_loses_no_line() {
+    let (mut decoder, mut reports) = (TransponderDecoder::new(BaseStation), Vec::new());
+    for index in 0..100 {
+        let line = AIRCRAFT.replace("00:00:00.000", &format!("00:00:00.{index:03}"));
+        let arrival_time = MIDNIGHT.add_seconds(0.035 * f64::from(index));
+        decoder.decode_bytes(arrival_time, None, line.as_bytes(), &mut reports).unwrap();
+    }
+    assert_eq!(reports.len(), 100);
 }

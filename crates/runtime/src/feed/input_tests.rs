@@ -2,7 +2,7 @@
 
 use std::{
     io::Write,
-    net::{SocketAddr, TcpListener, TcpStream, UdpSocket},
+    net::{SocketAddr, TcpListener, UdpSocket},
 };
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -53,29 +53,6 @@ fn lines_that_a_server_has_queued_during_a_pause_are_discarded() {
         count_reports(feed, time_ms)
     });
     assert_eq!(counts, [0, 1]);
-}
-
-#[test]
-fn a_connection_whose_lines_fall_behind_their_time_stamps_is_replaced() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let feed = &mut *open_input(&format!("tcp://{}", listener.local_addr().unwrap()));
-    count_reports(feed, 0);
-    let send_line = |feed: &mut dyn Feed, mut connection: &TcpStream, logged_ms: u64, time_ms| {
-        let line = format!(
-            "MSG,3,1,1,4CA2D6,1,,,,00:00:{:06.3},,37000,,,51.4,-1.0,,,0,0,0,0\r\n",
-            logged_ms as f64 / 1e3
-        );
-        connection.write_all(line.as_bytes()).unwrap();
-        wait_until_readable(get_descriptor(feed));
-        count_reports(feed, time_ms)
-    };
-    let old_connection = listener.accept().unwrap().0;
-    let counts = [1000, 2000, 3000, 4000, 5000, 6000]
-        .map(|time_ms| send_line(feed, &old_connection, time_ms / 2, time_ms));
-    assert_eq!(counts, [1, 1, 1, 1, 1, 0]);
-    assert_eq!(feed.next_deadline(), Instant(6_000_000));
-    count_reports(feed, 6000);
-    assert_eq!(send_line(feed, &listener.accept().unwrap().0, 6400, 6400), 1);
 }
 
 #[test]

@@ -67,11 +67,6 @@ impl Feed for TransponderFeed {
             result.unwrap_or_else(|error| log_error(&error));
         });
         result.unwrap_or_else(|error| log_error(&error));
-        if self.decoder.take_backlog_flag() {
-            self.port.drain_backlog(now.monotonic, |_, _| {});
-            // The next poll opens the new connection.
-            self.deadline = now.monotonic;
-        }
         Vec::from_iter(
             (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports)),
         )
