@@ -1,22 +1,20 @@
-//! The cycle offset, a recent cycle and what a radar has observed of its sensor, kept across its restarts.
+//! The cycle offset, a recent cycle and the observed scan period of a radar, kept across its restarts.
 
 use std::{fs, path::Path, sync::Arc};
 
-use trackmesh_formats::asterix::DataSource;
 use trackmesh_node::StoredTime;
 use trackmesh_types::Cycle;
 
 use crate::boot::replace_file;
 
-/// The file has one line with the offset in seconds, and may have a second with the cycle, a
-/// third with the scan period in seconds, and one with SAC/SIC for each of `primary_sources`.
+/// The file has one line with the offset in seconds, and may have a second with the cycle and a
+/// third with the scan period in seconds.
 pub struct CycleOffsetFile {
     /// A pending write holds a second reference.
     path: Arc<Path>,
     pub time: StoredTime,
-    /// Both are written with the next `time`.
+    /// It is written with the next `time`.
     pub scan_period_s: Option<u8>,
-    pub primary_sources: Vec<DataSource>,
 }
 
 impl CycleOffsetFile {
@@ -30,12 +28,7 @@ impl CycleOffsetFile {
             cycle: lines.next().and_then(|line| line.parse().ok()).map(Cycle),
         };
         let scan_period_s = lines.next().and_then(|line| line.parse().ok());
-        let parse_source = |line: &str| {
-            let (sac, sic) = line.split_once('/')?;
-            Some(DataSource { sac: sac.parse().ok()?, sic: sic.parse().ok()? })
-        };
-        let primary_sources = lines.filter_map(parse_source).collect();
-        Self { path: path.into(), time, scan_period_s, primary_sources }
+        Self { path: path.into(), time, scan_period_s }
     }
 
     /// Returns the blocking write of `time`, unless that is stored or another write is pending.
@@ -45,13 +38,11 @@ impl CycleOffsetFile {
         }
         self.time = time;
         let (path, scan_period_s) = (self.path.clone(), self.scan_period_s);
-        let format_source = |DataSource { sac, sic }: &_| format!("{sac}/{sic}\n");
-        let sources: String = self.primary_sources.iter().map(format_source).collect();
         Some(move || {
             let [cycle, scan_period] =
                 [time.cycle.map(|cycle| cycle.0), scan_period_s.map(u64::from)]
                     .map(|value| value.map(|value| value.to_string()).unwrap_or_default());
-            let text = format!("{}\n{cycle}\n{scan_period}\n{sources}", time.cycle_offset_s);
+            let text = format!("{}\n{cycle}\n{scan_period}\n", time.cycle_offset_s);
             if let Err(error) = replace_file(&path, text.as_bytes()) {
                 tracing::warn!(%error, path = %path.display(), "cannot store the cycle offset");
             }
@@ -82,10 +73,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut file = CycleOffsetFile::open(directory.path());
         file.scan_period_s = Some(10);
-        file.primary_sources = vec![DataSource { sac: 1, sic: 2 }, DataSource { sac: 255, sic: 0 }];
         file.prepare_write(StoredTime { cycle_offset_s: 0, cycle: Some(Cycle(5)) }).unwrap()();
         assert_eq!(CycleOffsetFile::open(directory.path()).scan_period_s, Some(10));
-        assert_eq!(CycleOffsetFile::open(directory.path()).primary_sources, file.primary_sources);
     }
 
     #[test]

@@ -11,9 +11,7 @@ use super::{
     state::{MAX_LEAD_S, Sensor},
     tracks::SenderTrack,
 };
-use crate::asterix::{
-    self, Altitude, AltitudeKind, DataSource, MAX_AGE_S, Record, ServiceStatus, SystemTrack,
-};
+use crate::asterix::{self, Altitude, AltitudeKind, MAX_AGE_S, Record, ServiceStatus, SystemTrack};
 
 /// The largest height of a ship above the ellipsoid, from which the sea is up to 106 m away.
 const MAX_SHIP_ELLIPSOID_HEIGHT_M: f64 = 110.0;
@@ -38,17 +36,6 @@ impl Sensor {
         results.into_iter().collect()
     }
 
-    /// Returns the trackers that have shown a primary radar. It omits those that are only restored,
-    /// so that a replaced tracker does not inherit one for ever.
-    pub fn list_primary_sources(&self) -> Vec<DataSource> {
-        self.senders.list_primary_sources()
-    }
-
-    /// Takes the last result of `list_primary_sources` before a restart.
-    pub fn restore_primary_sources(&mut self, sources: &[DataSource]) {
-        self.senders.restored_primary_sources = sources.to_vec();
-    }
-
     fn add_record(&mut self, now: UnixTime, record: &Record) -> Result<(), SensorError> {
         let (source, is_simulated) = match record {
             Record::Track(track) => (track.source, track.status.is_simulated),
@@ -64,7 +51,6 @@ impl Sensor {
             self.health.record_ignored_input(now, cause);
             return Ok(());
         }
-        let had_primary_radar = self.senders.restored_primary_sources.contains(&source);
         let sender = self.senders.record_message(now, SenderKey::Asterix(source));
         let sender = sender.ok_or(SensorError::Capacity)?;
         match *record {
@@ -91,8 +77,7 @@ impl Sensor {
                 // A sensor that has never seen the target says nothing about the age of its track.
                 if (track.has_only_expired_secondary_ages
                     && !sender.numbers_with_age.contains(&track.number))
-                    || (track.may_have_newer_primary_plot
-                        && (sender.has_primary_radar || had_primary_radar))
+                    || (track.may_have_newer_primary_plot && sender.has_primary_radar)
                 {
                     let track =
                         SystemTrack { observation_age_s: None, ..SystemTrack::clone(track) };

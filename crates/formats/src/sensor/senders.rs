@@ -82,8 +82,6 @@ impl Sender {
 pub struct Senders {
     senders: Vec<Sender>,
     next_id: SenderId,
-    /// The result of `list_primary_sources` before the restart of this node.
-    pub restored_primary_sources: Vec<DataSource>,
 }
 
 impl Senders {
@@ -93,14 +91,6 @@ impl Senders {
         let index = index.or_else(|| self.insert_sender(now, key))?;
         self.senders[index].last_message_time = now;
         Some(&mut self.senders[index])
-    }
-
-    pub fn list_primary_sources(&self) -> Vec<DataSource> {
-        let to_source = |sender: &Sender| match sender.key {
-            SenderKey::Asterix(source) if sender.has_primary_radar => Some(source),
-            _ => None,
-        };
-        self.senders.iter().filter_map(to_source).collect()
     }
 
     pub fn find_id(&self, key: &SenderKey) -> Option<SenderId> {

@@ -364,7 +364,6 @@ impl<P: Platform> EventLoop<P> {
         let (file, time) = (&mut self.services.cycle_offset_file, self.node.get_stored_time());
         if let Some((file, feed)) = file.as_mut().zip(self.feed.as_ref()) {
             file.scan_period_s = feed.get_scan_period_s().or(file.scan_period_s);
-            file.primary_sources = feed.list_primary_sources();
         }
         if let Some(write_file) = file.as_mut().and_then(|file| file.prepare_write(time)) {
             self.workers.start_task(Worker::Disk, move || {

@@ -132,7 +132,6 @@ impl Daemon {
         };
         if let Some(file) = &services.cycle_offset_file {
             node.restore_time(file.time);
-            feed.iter_mut().for_each(|feed| feed.restore_primary_sources(&file.primary_sources));
             if let Some((feed, scan_period_s)) = feed.as_mut().zip(file.scan_period_s) {
                 feed.restore_scan_period(scan_period_s);
             }

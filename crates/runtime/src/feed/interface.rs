@@ -1,6 +1,5 @@
 //! The interface through which the daemon polls its inputs.
 
-use trackmesh_formats::asterix::DataSource;
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 
@@ -25,12 +24,4 @@ pub trait Feed {
 
     /// Takes the last result of `get_scan_period_s` before a restart. Call it before the first poll.
     fn restore_scan_period(&mut self, _scan_period_s: u8) {}
-
-    /// Returns the CAT062 trackers that have shown a primary radar.
-    fn list_primary_sources(&self) -> Vec<DataSource> {
-        Vec::new()
-    }
-
-    /// Takes the last result of `list_primary_sources` before a restart.
-    fn restore_primary_sources(&mut self, _sources: &[DataSource]) {}
 }

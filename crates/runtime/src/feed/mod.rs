@@ -12,10 +12,7 @@ use std::net::SocketAddr;
 
 use anyhow::ensure;
 use serde::Deserialize;
-use trackmesh_formats::{
-    asterix::DataSource,
-    sensor::{NativeConfig, NmeaInput},
-};
+use trackmesh_formats::sensor::{NativeConfig, NmeaInput};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 
@@ -91,10 +88,6 @@ impl Feed for Vec<Box<dyn Feed>> {
 
     fn get_scan_period_s(&self) -> Option<u8> {
         self.iter().find_map(|feed| feed.get_scan_period_s())
-    }
-
-    fn list_primary_sources(&self) -> Vec<DataSource> {
-        self.iter().flat_map(|feed| feed.list_primary_sources()).collect()
     }
 }
 

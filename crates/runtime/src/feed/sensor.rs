@@ -7,10 +7,7 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
-use trackmesh_formats::{
-    asterix::DataSource,
-    sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig},
-};
+use trackmesh_formats::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
 use trackmesh_node::Input;
 use trackmesh_types::{Cycle, Instant, Now, UnixTime};
 
@@ -170,14 +167,6 @@ impl Feed for SensorFeed {
 
     fn get_scan_period_s(&self) -> Option<u8> {
         self.scan_period_s
-    }
-
-    fn list_primary_sources(&self) -> Vec<DataSource> {
-        self.sensor.list_primary_sources()
-    }
-
-    fn restore_primary_sources(&mut self, sources: &[DataSource]) {
-        self.sensor.restore_primary_sources(sources);
     }
 
     fn restore_scan_period(&mut self, scan_period_s: u8) {
