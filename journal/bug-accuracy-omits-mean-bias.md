@@ -4,10 +4,10 @@
 
 **Cause, by the code.** The solver states the variance of a bias as if all other radars were exact. The mean bias of n overlapping radars, 20 m / √n on each axis, is unobservable and stays in every track. The picture adds only a constant 5 m.
 
-**Fix.** The root merge groups the radars that tracks link, and computes the variance of each group's translation and
-rotation. The rotation matters for distant targets of radars that are close together. The sigmas of the biases come from the
-scatter of the group's estimates, with 2 degrees of freedom for the prior, so that unbiased radars add less.
-`accuracy_m` includes that variance in place of the 5 m if it is larger.
+**Attempt.** The root merge grouped the radars that tracks link, and computed the variance of each group's translation and
+rotation. The rotation matters for distant targets of radars that are close together. The sigmas of the biases came from the
+scatter of the group's estimates, with 2 degrees of freedom for the prior, so that unbiased radars added less.
+`accuracy_m` included that variance in place of the 5 m if it was larger.
 
 Seeds with `accuracy_optimistic`, before and after, of 20 each. The targets are spread over 10 km.
 
@@ -18,13 +18,22 @@ Seeds with `accuracy_optimistic`, before and after, of 20 each. The targets are 
 | 5 | 7, 0 | 8, 2 |
 | 10 | 5, 1 | 5, 3 |
 
-None of 240 seeds with smaller biases or none fails, so none is `accuracy_pessimistic`.
+None of 240 seeds with smaller biases or none failed. The mean bias is one draw for a whole run, and a large draw
+explained 5 of the 8 remaining seeds.
 
-**Test.** `few_biased_radars`.
+**Reverted.** The simulated targets were near. The independent test of the fix used real processes, with two radars 500 m
+apart and targets at up to 25 km, and found five regressions:
 
-**Cost.** A larger `accuracy_m` widens the exit margin of zones and the covariance of restored tracks. With 3 radars, a
-reboot and two failovers, 150 seeds had 50 violations of `stable_ids` before and 52 after.
+| case | without the attempt | with it |
+|---|---|---|
+| Aligned radars, with an RMS error of 16 m | `accuracy_m` 25 | 81, with 56% of the tracks within a fifth of it |
+| One radar moves 60 km away, with an RMS error of 22 m | `accuracy_m` 26 | 353, since it kept the centre of its old group |
+| A ship leaves a zone by 300 m and enters again | 2 alarms | 1 alarm |
+| A moored ship's radar track moves 330 m off its AIS fix | `disagrees` | `confirmed` |
+| During a restart of the root, 10 boats end and 10 others appear 550 m off | no ID moves | all 10 move |
 
-**Open.** The mean bias is one draw for a whole run, so a draw of 3 sigma puts a large share of the tracks beyond the limit.
-That explains 5 of the 8 remaining seeds, whose shares fell from 10 to 84% to 1 to 34%. In the other 3, under 2% are beyond it, although the RMS error is below
-`accuracy_m`; the one that was repeated passes over 150 s. The expected failure is `large_mean_bias::accuracy_optimistic`.
+A lost alarm and moved IDs are worse than an optimistic `accuracy_m`.
+
+**Open.** The expected failure is `few_biased_radars::accuracy_optimistic`. Zones, the departure from an AIS fix and restored
+tracks need the error without the common part, so a fix must first carry that separately, also in saved pictures.
+The first case would remain: shared tracks cannot tell two aligned radars from two with the same heading bias.

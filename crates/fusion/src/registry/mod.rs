@@ -8,7 +8,6 @@ mod alignment_state;
 mod atlas;
 mod atlas_updates;
 mod backlog;
-mod common_error;
 mod decisions;
 mod detections;
 mod early;
@@ -256,7 +255,6 @@ impl Registry {
     pub fn correct_radars(&mut self, solver: &mut BiasSolver, cycle: Cycle) {
         alignment::mark_remote_radars(&mut self.store, self.root_position);
         alignment::correct_radars(&mut self.store, &self.survey, solver, cycle);
-        common_error::update_common_errors(&mut self.store, solver);
     }
 
     /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.

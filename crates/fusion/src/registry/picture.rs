@@ -33,7 +33,7 @@ const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
-/// No number of radars averages this away: the local mean of their biases, and the offset of the
+/// No number of radars averages this away: the mean of their position biases, and the offset of the
 /// echo of a small target.
 const COMMON_ERROR_M: f64 = 5.0;
 /// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
@@ -252,11 +252,8 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
     let converted = track.geodetic.filter(|_| data.cycle == cycle);
     let GeodeticState { position, velocity_dm_s, velocity_remainder } =
         converted.or_else(|| GeodeticState::compute(&store.atlas, estimate))?;
-    let radar = track.sources.iter().find_map(|source| store.radars.get(&source.radar));
-    let common_variance =
-        radar.map_or(0.0, |r| r.common_error.compute_variance(estimate.position_m));
     let mut variance = estimate.position_covariance.trace()
-        + common_variance.max(COMMON_ERROR_M.powi(2))
+        + COMMON_ERROR_M.powi(2)
         + SlantPlot::find(&measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
     if age_cycles > 0 {
         let seconds = estimate.observation_age_s;

@@ -5,7 +5,7 @@ use trackmesh_types::{
     Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
 };
 
-use super::{alignment_state::AlignmentState, common_error::CommonError, track::Handle};
+use super::{alignment_state::AlignmentState, track::Handle};
 use crate::{
     association::history::History,
     sensor::DetectionModel,
@@ -122,8 +122,6 @@ pub struct RadarState {
     pub unconfirmed_count: usize,
     pub duplicate_alarm_until: Cycle,
     pub alignment: AlignmentState,
-    /// Of the last group of radars with which it has shared tracks.
-    pub common_error: CommonError,
 }
 
 impl RadarState {

@@ -125,7 +125,7 @@ define_expected_failures! {
     brief_restarts {
         false_coverage: "true_picture/false_coverage",
     }
-    large_mean_bias {
+    few_biased_radars {
         accuracy_optimistic: "true_picture/accuracy_optimistic",
     }
     one_way_radio_cut {

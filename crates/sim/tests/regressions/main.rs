@@ -76,7 +76,7 @@ define_regression_tests! {
     restart_with_long_latency: "true_picture/not_watching",
     joining_with_long_latency: "true_picture/not_watching",
     first_tracks_when_established: "true_picture/not_watching",
-    few_biased_radars: "true_picture/accuracy_optimistic",
+    aligned_adjacent_radars: "true_picture/accuracy_pessimistic",
 }
 
 #[test]
