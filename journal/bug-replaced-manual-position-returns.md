@@ -7,8 +7,14 @@
 
 **Cause.** The contradiction applied only while a measurement was current, and only to sentences with a position.
 
-**Fix.** Once a measured position has replaced a manual one, all manual fixes are ignored until the entry changes or a measurement agrees.
+**Attempt.** Once a measured position had replaced a manual one, all manual fixes were ignored until the entry changed or a measurement agreed.
 
-**Tests.** `a_replaced_manual_position_returns_only_after_an_operator_changes_it`, `the_speed_of_a_replaced_manual_position_converts_no_relative_vector`.
+**Reverted.** The independent test of the fix found that this defeats the purpose of a manual position. An operator switched a receiver that was
+100 m or 2 km off to the true position, and 40 of 40 pictures had `no_own_position`. Two wrong fixes within a manual period did the same.
+The first case is now the test `a_manual_position_replaces_wrong_fixes_that_have_stopped`.
 
-**Cost.** If a wrong receiver replaces a right manual position and then fails, the feed has `no_own_position` until the entry changes or the node restarts.
+**Rejected.** Requiring that the manual position was in use, and then contradicted for 5 s, would pass both cases. A wrong receiver
+that is switched off later would still disable a right manual position for good.
+
+**Open.** The expected failures are `a_replaced_manual_position_returns_only_after_an_operator_changes_it` and
+`the_speed_of_a_replaced_manual_position_converts_no_relative_vector`. Not tried: ignoring a manual speed only while a current fix contradicts the manual position.

@@ -27,8 +27,6 @@ pub struct OwnShip {
     positions_m: History<3>,
     /// Excludes manual positions, whose sender can be the selected one of `positions_m`.
     measured_positions_m: History<3>,
-    /// The last manual position, if a measured one that contradicts it has replaced it.
-    replaced_manual_position: Option<Ecef>,
     velocities_mps: History<2>,
     /// Unwrapped, so that successive values differ by at most 180.
     headings_deg: History<1>,
@@ -44,7 +42,6 @@ impl OwnShip {
             fixed_heading_deg: config.heading_deg,
             positions_m: History::new(POSITION_TOLERANCE_M),
             measured_positions_m: History::new(POSITION_TOLERANCE_M),
-            replaced_manual_position: None,
             velocities_mps: History::new(VELOCITY_TOLERANCE_MPS),
             headings_deg: History::new(HEADING_TOLERANCE_DEG),
             variation_deg: None,
@@ -58,14 +55,8 @@ impl OwnShip {
     pub fn add_fix(&mut self, origin: Origin<'_>, time: UnixTime, navigation: &Navigation) {
         let is_motion = |[east, north]: [f64; 2]| east.hypot(north) > MAX_STATIONARY_SPEED_MPS;
         let states_motion = navigation.velocity_mps.is_some_and(is_motion);
-        if navigation.is_manual {
-            self.update_replaced_manual_position(time, navigation);
-        }
         if navigation.is_manual
-            && (self.replaced_manual_position.is_some()
-                || self.is_moving
-                || states_motion
-                || self.is_contradicted(time, navigation))
+            && (self.is_moving || states_motion || self.is_contradicted(time, navigation))
         {
             return;
         }
@@ -88,21 +79,6 @@ impl OwnShip {
             // At a departure, `velocity_mps` is still that of the last manual position.
             self.is_moving = states_motion || is_motion(velocity_mps);
         }
-    }
-
-    /// The loss of the measured position does not make a replaced one true again. A new entry or an
-    /// agreeing measurement does.
-    fn update_replaced_manual_position(&mut self, time: UnixTime, fix: &Navigation) {
-        let Some(point) = fix.position.map(GeoPoint::to_ecef) else { return };
-        let is_near = |other: Ecef| point.distance_m(other) <= POSITION_TOLERANCE_M;
-        let was_replaced = self.replaced_manual_position.is_some_and(is_near);
-        let is_other_in_use =
-            self.positions_m.get_newest_value().is_some_and(|m| !is_near(Ecef(m)));
-        let is_replaced = match self.measured_positions_m.find_value(time) {
-            Some(_) => self.is_contradicted(time, fix) && (was_replaced || is_other_in_use),
-            None => was_replaced,
-        };
-        self.replaced_manual_position = is_replaced.then_some(point);
     }
 
     /// Returns whether the position measured at `time` is too far from that of `fix`.

@@ -687,21 +687,38 @@ fn create_departed_sensor() -> Sensor {
 }
 
 #[test]
+#[should_panic(expected = "the manual position is 400 m off")]
 fn a_replaced_manual_position_returns_only_after_an_operator_changes_it() {
     for (manual_m, expected) in [(0.0, Some(FeedFault::NoOwnPosition)), (400.0, None)] {
         let mut sensor = create_departed_sensor();
         (51..70).for_each(|seconds| add_manual_fix(&mut sensor, seconds, 0.0, None));
         add_manual_fix(&mut sensor, 70, manual_m, None);
         add_sentences(&mut sensor, 70.0, &["RAHBT,1,A,0"]).unwrap();
-        assert_eq!(find_fault(&sensor, 70.0), expected);
+        let error_m = 400.0 - manual_m;
+        assert_eq!(find_fault(&sensor, 70.0), expected, "the manual position is {error_m} m off");
     }
 }
 
 #[test]
+#[should_panic(expected = "the manual speed is in use")]
 fn the_speed_of_a_replaced_manual_position_converts_no_relative_vector() {
     let mut sensor = create_departed_sensor();
-    assert!(add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,R,,,N,,T"]).is_err());
+    let result = add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,R,,,N,,T"]);
+    assert!(result.is_err(), "the manual speed is in use");
     assert!(add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,T,,,N,,T"]).is_ok());
+}
+
+#[test]
+fn a_manual_position_replaces_wrong_fixes_that_have_stopped() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..=25 {
+        let (latitude, mode) = if seconds < 15 { (6301, 'A') } else { (6300, 'M') };
+        let fix = format!("GPRMC,,A,{latitude}.0,N,00430.0,W,0,0,160127,,,{mode}");
+        add_sentences(&mut sensor, seconds.into(), &[&fix, "RAHBT,1,A,0"]).unwrap();
+    }
+    assert_eq!(find_fault(&sensor, 25.0), None);
+    let position = sensor.take_list(get_time(25.0)).unwrap().sensor_position;
+    assert!((position.lat_deg - 63.0).abs() < 1e-5, "{position:?}");
 }
 
 #[test]
