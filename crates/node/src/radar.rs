@@ -391,7 +391,8 @@ impl Radar {
             is_starting: (!is_for_open_picture && self.is_awaiting_tracks())
                 || (feed_fault.is_none() && list_age_s > 1.0),
             unscanned_percent: list.map_or(0, |list| {
-                (100.0 * (1.0 - list.profile.compute_scanned_share(self.list_count as f64))) as u8
+                let elapsed_s = self.count_sensor_lists() as f64;
+                (100.0 * (1.0 - list.profile.compute_scanned_share(elapsed_s))) as u8
             }),
             max_observation_age_s: (list.iter().flat_map(|list| &list.tracks))
                 .map(|track| cycle_start.seconds_since(track.time).ceil() as u32)

@@ -17,6 +17,9 @@ struct Driver {
     job_duration: Duration,
     sensor_position: GeoPoint,
     track_count: u16,
+    profile: SensorProfile,
+    /// The cycle of the first picture with an `unseen` transponder.
+    first_unseen_cycle: Option<Cycle>,
     /// The cycles whose pictures show the radar as watching.
     watching_cycles: Vec<Cycle>,
     /// With the time at which it finishes.
@@ -51,6 +54,8 @@ impl Driver {
             job_duration,
             sensor_position: GeoPoint::default(),
             track_count: TRACK_COUNT,
+            profile: SensorProfile::default(),
+            first_unseen_cycle: None,
             watching_cycles: Vec::new(),
             running_job: None,
         }
@@ -73,7 +78,14 @@ impl Driver {
                 Output::Picture(Publication { picture, .. })
                     if picture.radars.iter().any(|r| r.age_cycles == 0 && r.feed_ok) =>
                 {
-                    self.watching_cycles.push(picture.cycle)
+                    self.watching_cycles.push(picture.cycle);
+                    let mut transponders = picture
+                        .tracks
+                        .iter()
+                        .filter_map(|track| track.identity.as_ref()?.transponder);
+                    if transponders.any(|t| t.status == TransponderStatus::Unseen) {
+                        self.first_unseen_cycle.get_or_insert(picture.cycle);
+                    }
                 }
                 _ => {}
             }
@@ -102,7 +114,7 @@ impl Driver {
             time,
             sensor_position,
             sensor_range_m,
-            profile: Default::default(),
+            profile: self.profile,
             tracks,
         }));
     }
@@ -181,4 +193,33 @@ fn the_lists_before_a_sensor_has_started_do_not_count_as_its_first() {
         driver.run_cycle();
     }
     assert_eq!(driver.watching_cycles.first(), Some(&(FIRST_CYCLE + START_STEP + 3)));
+}
+
+#[test]
+fn a_ship_is_unseen_only_10_s_after_the_first_scan_has_been_listed() {
+    let fix = Fix {
+        domain: Domain::Surface,
+        position: GeoPoint { lat_deg: 0.03, lon_deg: 0.0 }.into(),
+        velocity_dm_s: Some([0; 2]),
+        altitude_m: None,
+        interval_s: 10,
+        is_inoperative: false,
+    };
+    let delays_s = [0, 30].map(|start_step| {
+        let profile = SensorProfile { latency_s: 15.0, scan_period_s: 4.0, ..Default::default() };
+        let mut driver = Driver { track_count: 0, profile, ..Driver::create_radar() };
+        for step in 0..start_step + 35 {
+            driver.send_input(Input::Subscribe { area: None, after: None });
+            driver.send_input(Input::FeedFault((step < start_step).then_some(FeedFault::NoData)));
+            driver.send_input(Input::SelfReports(vec![SelfReport {
+                id: TransponderId::Mmsi(257_000_001),
+                time: to_now(driver.time).wall,
+                fix: Some(fix),
+                description: Description::default(),
+            }]));
+            driver.run_cycle();
+        }
+        driver.first_unseen_cycle.map(|cycle| cycle.cycles_since(FIRST_CYCLE + start_step))
+    });
+    assert!(matches!(delays_s, [Some(28..=30), Some(28..=30)]), "unseen after {delays_s:?} s");
 }

@@ -203,8 +203,12 @@ pub fn is_covered(emitter: &Emitter, store: &Store, survey: &Survey, cycle: Cycl
             let others =
                 radars.filter(|r| split_vector(subtract(position_m, r.position_m)).0 > MIN_RANGE_M);
             // The weight of a radar follows the share of its tracks that are bound, so it needs some.
+            // An empty list shows an absence only after the first scan and its latency.
             let get_weight = |coverage: &Coverage| match store.radars.get(&coverage.radar) {
-                Some(radar) if radar.count_tracks() == 0 => {
+                Some(radar)
+                    if radar.count_tracks() == 0
+                        && radar.sensor.is_some_and(|s| s.unscanned_percent == 0) =>
+                {
                     -libm::log(radar.detection[domain as usize].get_miss_probability())
                 }
                 _ => coverage.weights[domain as usize],
