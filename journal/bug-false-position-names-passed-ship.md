@@ -7,10 +7,11 @@
 **Cause.** Only an emitter without a binding had to fit clearly or wait for a further fix. One that disagreed with its track moved to
 any other with a positive score, here 0.7 nats at a cost of 14.9. A failover then restored the binding as a confirmed one.
 
-**Fix.** For an emitter that disagrees, a move to another track counts as a first binding. So a true position that has disagreed
-with a wrong track can reach the right one a fix later.
+**Failed attempt, undone.** For an emitter that disagrees, a move to another track counted as a first binding. The independent test of
+that change found 12 or 13 of 25 transponders on no track for 4 to 10 pictures, because a refused move also unbinds the emitter from its
+own ship. After the further fix, it could still name the other ship. Dropping doubtful choices before the assignment was not tried.
 
 **Wrong guess.** The first test put the false position 120 m from a ship with the same velocity. That is a clear fit, and still
 binds. It is the open bug of `silent_transponders`.
 
-**Test.** `a_false_position_that_passes_another_ship_does_not_name_it`.
+**Test.** The expected failure `a_false_position_that_passes_another_ship_does_not_name_it`.

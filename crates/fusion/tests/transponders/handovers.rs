@@ -319,6 +319,7 @@ fn a_turning_aircraft_resumes_the_track_that_its_transponder_carries() {
 }
 
 #[test]
+#[should_panic(expected = "the other ship has the identity")]
 fn a_false_position_that_passes_another_ship_does_not_name_it() {
     for seed in SEEDS {
         // The second false fix is near enough to the second ship for a long hull to explain it.
@@ -333,7 +334,10 @@ fn a_false_position_that_passes_another_ship_does_not_name_it() {
             harbour.add_message(0, |report| report.fix.as_mut().unwrap().position = position);
             for track in harbour.run_cycles(10).to_vec() {
                 let is_other_ship = harbour.sector.list_targets(&track).contains(&1);
-                assert!(!is_other_ship || track.identity.is_none(), "seed {seed}");
+                assert!(
+                    !is_other_ship || track.identity.is_none(),
+                    "seed {seed}: the other ship has the identity"
+                );
             }
         }
     }

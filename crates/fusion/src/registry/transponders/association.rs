@@ -72,7 +72,6 @@ struct Choice {
 
 struct Row {
     key: EmitterKey,
-    bound: Option<Handle>,
     choices: SmallVec<[Choice; 2]>,
     /// The emitter has a fix that its history lacks, and radar data to test it against.
     is_tested: bool,
@@ -262,9 +261,7 @@ fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle:
     // A false merge ends an ID, so a first binding that is in doubt waits for a further fix.
     let may_wait = old_label.is_none()
         && (emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES) || !row.is_tested);
-    // A position that disagrees may be false, so its fit to another track is a first binding too.
-    let is_first = |choice: &Choice| emitter.disagrees() && Some(choice.handle) != row.bound;
-    let choice = choice.filter(|choice| !(may_wait || is_first(choice)) || is_clear(row, choice));
+    let choice = choice.filter(|choice| !may_wait || is_clear(row, choice));
     emitter.label = choice.map(|choice| choice.id);
     if emitter.label.is_some() {
         emitter.doubt_cycle = None;
@@ -324,8 +321,7 @@ impl Context<'_> {
             });
         }
         let is_new = emitter.time != emitter.scored_time || !emitter.is_examined;
-        let is_tested = is_new && (bound.is_none() || tested.is_some());
-        Row { key, bound: bound.map(|(handle, _)| handle), choices, is_tested }
+        Row { key, choices, is_tested: is_new && (bound.is_none() || tested.is_some()) }
     }
 
     /// A restored track has no inputs, and may have the position of its transponder.
