@@ -32,8 +32,4 @@ Never discarding a recovery needs no bit, but also stops the 24 cases that have 
 
 **Cost.** The disk image of a discarded recovery now stops a healthy tier if that recovery ran after a restart, or has added members. So does a recovered station that was down for longer than the other side's retention. A term has 28 random bits, not 29.
 
-**Open.**
-
-- A restored backup of a recovery is still discarded without proof (`not_set_aside_by_future_cycles`), or if its station has the old `replicas`: 72 of the 288 current cases, from 86. `a_backup_of_a_discarded_forced_recovery_is_set_aside` demands the opposite of the same reports.
-- If both sides ran `root recover` since the fork, the one that leads wins (`not_set_aside_by_an_earlier_recovery`). That is also how an operator's choice takes effect. The next thing to try is to require that the station has promised the winning round.
-- A discarded recovery with added members that resumes before it hears the others abandons them, as any leading recovery does.
+**Later fixes.** [A restored backup](bug-restored-recovery-is-set-aside.md), [a recovery on both sides](bug-earlier-recovery-displaces-a-later-one.md) and [added members](bug-added-members-ignore-a-dispute.md).

@@ -10,4 +10,4 @@
 
 **Tests.** `a_recovery_of_an_empty_disk_abandons_the_omitted_replicas`, `an_operator_decides_on_a_recovery_of_an_empty_disk_that_can_be_discarded`.
 
-**Cost.** If a tier began with `root recover` and not with `root init`, its archive looks like such a fork to every other tier. If the left-out side has ever run `root recover`, [the side that leads wins](bug-current-recovery-is-set-aside.md).
+**Cost.** If a tier began with `root recover` and not with `root init`, its archive looks like such a fork to every tier [with other members](bug-foreign-recovered-archive-stops-a-tier.md). If the left-out side has ever run `root recover`, [both sides stop](bug-earlier-recovery-displaces-a-later-one.md).

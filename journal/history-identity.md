@@ -35,7 +35,7 @@ R is the recovered side, on station X. M is the side that it left out, which lis
 | X is restored and configured for R; M ran on | M saw X leave, and not return | R | `a_restored_recovery_precedes` |
 | The same, but M restarted | Proof 1 | Operator | `an_operator_decides_on_a_recovery` |
 | X restarts on its disk, configured for M | Proof 2 | Operator | The same, and `with_its_old_configuration` |
-| X is restored and configured for M; no return was seen | Proof 1 or 2 | Operator if R is longer, else M | The same, and `a_backup_of_a_discarded_forced_recovery` |
+| X is restored and configured for M; no return was seen | Proof 1 or 2 | Operator if R is longer, else M, and [X keeps its archive](bug-restored-recovery-is-set-aside.md) | The same, and `a_backup_of_a_discarded_forced_recovery` |
 | X is no member of M | A test on a spare | M | `a_spare_with_a_tested_backup` |
 | X has an empty or older disk, configured for R; only M is reachable | Proof 3 | X waits | `does_not_follow_the_leader_of`, `with_an_empty_disk_names` |
 | The same, and R's other members start | They are ahead of X, and list it | R | `does_not_join_the_abandoned`, `resumes_beside_the_abandoned_leader` |

@@ -1,6 +1,7 @@
 //! How the histories of two replicas relate, and which side of a fork continues.
 //!
-//! Both replicas apply the same rule to the same two reports, so they reach the same result.
+//! Both replicas apply the same rule to the same two reports, so they reach the same result. The
+//! exception is `Fork::is_protected_from`: one side continues, and the other keeps its archive.
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, NodeId};
@@ -35,9 +36,9 @@ pub struct RecoveryEvidence {
     /// and once the sender's history has continued from it.
     pub restored_term: u64,
     /// The newest cycle of the log on which the sender's process started, if that log holds the last
-    /// `root recover`. `None` once the sender's history has continued from it with other members.
+    /// `root recover`. `None` for its other members, once the sender's history has continued from it.
     pub start_cycle: Option<Cycle>,
-    /// The sender has continued from `start_cycle` as the only member.
+    /// The sender has continued from `start_cycle`.
     pub has_continued: bool,
     /// The answer to `start_cycle`: the newest cycle of the sender's history that the receiver has
     /// reported to the sender's process.
@@ -49,6 +50,19 @@ pub struct RecoveryEvidence {
     pub downtime: Option<DowntimeSample>,
     /// The `shared_cycle` from a replica of another history is later than `start_cycle`.
     pub is_discarded: bool,
+    pub dispute: Option<Dispute>,
+    /// The sender promised a forced round while it heard of the last `root recover` of the receiver.
+    pub has_later_recovery: bool,
+}
+
+/// The sender has a disputed fork with a replica that is not one of its members. Members that were
+/// added after the fork need this report, because the other side has no evidence about them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Dispute {
+    /// For any other reason than `Downtime`. An old copy of a current history can cause it.
+    Unordered,
+    /// The sender held the other history at a cycle at which its own was down.
+    Downtime,
 }
 
 impl RecoveryEvidence {
@@ -152,10 +166,13 @@ impl HistoryReport {
         (is_unproven && other.newest_cycle? < own.newest_cycle?).then_some(other.committed_index)
     }
 
-    /// Returns the cycle at which `node`, the only member of this recovered history, held that of the
-    /// sender of `answer`, if it has saved later cycles. Its archive then shows whether it was away.
-    pub fn find_downtime_cycle(&self, node: NodeId, answer: RecoveryEvidence) -> Option<Cycle> {
-        self.get_evidence().start_cycle.and(answer.admission).filter(|_| self.members == [node])?;
+    /// Returns the cycle at which the sender held the history of `peer`, which is no member, if this
+    /// recovered history has later cycles. Its archive then shows whether it was down.
+    pub fn find_downtime_cycle(&self, peer: NodeId, answer: RecoveryEvidence) -> Option<Cycle> {
+        self.get_evidence()
+            .start_cycle
+            .and(answer.admission)
+            .filter(|_| !self.members.contains(&peer))?;
         answer.get_return_cycle().filter(|&cycle| Some(cycle) < self.lineage.newest_cycle)
     }
 
@@ -210,8 +227,9 @@ impl<'a> Side<'a> {
 
     /// Returns whether a side has yet to read what `may_have_rejoined` needs from its archive.
     fn is_waiting_for_archive(self, other: Self) -> bool {
+        let peer = other.standing.get_node();
         let (own, other) = (self.report.get_evidence(), other.report.get_evidence());
-        let downtime_cycle = self.report.find_downtime_cycle(self.standing.get_node(), other);
+        let downtime_cycle = self.report.find_downtime_cycle(peer, other);
         own.start_cycle.is_some()
             && (other.admission.is_none()
                 || downtime_cycle != own.downtime.map(|sample| sample.cycle))
@@ -251,17 +269,25 @@ impl<'a> Side<'a> {
         let is_doubted = |side: Self, other: Self| {
             Fork::new(side, other, common_start).is_forced && side.may_have_rejoined(other)
         };
+        let is_protected = self.report.lineage.is_fork_of(&peer.report.lineage)
+            && Fork::new(self, peer, common_start).is_protected_from(&Fork::new(
+                peer,
+                self,
+                common_start,
+            ));
         match self.compare_forks(peer, common_start) {
             Precedence::Own if is_doubted(self, peer) => Precedence::Disputed,
-            Precedence::Peer if is_doubted(peer, self) => Precedence::Disputed,
+            Precedence::Peer if is_doubted(peer, self) || is_protected => Precedence::Disputed,
             precedence => precedence,
         }
     }
 
     fn compare_forks(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
         use Precedence::{Disputed, Majority, Own, Peer};
+        // A recovery that kept the members ran on a majority of them, so the majority decides.
         let is_related = common_start.is_some()
-            || [self, peer].iter().any(|side| side.report.lineage.is_forked_at_start());
+            || (self.report.members != peer.report.members
+                && [self, peer].iter().any(|side| side.report.lineage.is_forked_at_start()));
         let (own, peer) =
             (Fork::new(self, peer, common_start), Fork::new(peer, self, common_start));
         for (fork, other, loses) in [(&own, &peer, Peer), (&peer, &own, Own)] {
@@ -311,6 +337,8 @@ enum ForcedRecovery {
 /// One side of a fork, after the last term that both share.
 struct Fork<'a> {
     node: NodeId,
+    /// The current term of the replica, which a promise raises above those of its log.
+    term: u64,
     report: &'a HistoryReport,
     activity: Activity,
     cycle: Option<Cycle>,
@@ -318,8 +346,10 @@ struct Fork<'a> {
     is_forced: bool,
     /// `is_forced`, by a `root recover` that did not come with a restored backup.
     is_chosen: bool,
-    /// `is_forced`, and this station has held another history since.
+    /// `is_forced`, and by the cycles this station has held another history since.
     is_discarded: bool,
+    /// `is_discarded` cannot result from wrong clocks.
+    is_return_provable: bool,
     present_members: &'a [NodeId],
 }
 
@@ -343,6 +373,7 @@ impl<'a> Fork<'a> {
         });
         Self {
             node: standing.get_node(),
+            term: standing.term,
             report,
             activity: match (standing.knows_leader, standing.is_voter) {
                 (true, _) => Activity::Led,
@@ -356,8 +387,40 @@ impl<'a> Fork<'a> {
             is_discarded: has_forced_term
                 && (is_return_provable || !is_chosen)
                 && (evidence.is_discarded || side.has_rejoined(other)),
+            is_return_provable,
             present_members,
         }
+    }
+
+    /// Returns whether this replica has promised a forced round of `other` while it held its present
+    /// log. That proves that an operator chose `other` after every recovery of this side.
+    fn has_promised_recovery_of(&self, other: &Self) -> bool {
+        let has_term = |fork: &Self| {
+            fork.report.lineage.term_starts.iter().any(|start| start.term == self.term)
+        };
+        is_forced(self.term) && has_term(other) && !has_term(self)
+    }
+
+    fn has_superseded_peer(&self) -> bool {
+        self.activity > Activity::Stopped && self.report.get_evidence().has_later_recovery
+    }
+
+    /// Returns whether a leader of `other` would set this recovery aside, with neither a command of
+    /// an operator nor a proof that it was discarded. A second common member keeps its own copy of
+    /// a current recovery.
+    fn is_protected_from(&self, other: &Self) -> bool {
+        let common_members =
+            self.report.members.iter().filter(|node| other.report.members.contains(node));
+        // This is no proof, but it is how a backup from before a total restore joins its tier.
+        let is_old_backup = !self.is_chosen
+            && self.report.configured == ConfiguredReplicas::Different
+            && other.has_recovered;
+        self.is_forced
+            && common_members.eq([&self.node])
+            && !is_old_backup
+            && self.report.members != other.report.members
+            && !(self.is_discarded && self.is_return_provable)
+            && !self.has_promised_recovery_of(other)
     }
 
     /// Returns whether a minority of the members of `other` has resumed without an operator.
@@ -399,10 +462,24 @@ impl<'a> Fork<'a> {
         let is_member = |node: &NodeId| other.report.members.contains(node);
         let is_configured = self.report.configured != ConfiguredReplicas::Different;
         let has_common_member = is_member(&self.node) || self.present_members.iter().any(is_member);
-        if other.has_recovered {
+        let has_other_members = self.report.members != other.report.members;
+        if self.is_chosen && other.is_chosen && has_other_members {
+            if self.has_superseded_peer() {
+                return Some(ForcedRecovery::Current);
+            }
+            // A restarted side can have a leader before it hears `other`, which must decide nothing.
+            let evidence = self.report.get_evidence();
+            let has_restarted = evidence.start_cycle.is_some()
+                && (!evidence.has_continued || self.report.members == [self.node]);
+            let is_ordered = (self.activity > Activity::Stopped && !has_restarted)
+                || other.is_discarded
+                || other.has_superseded_peer()
+                || self.has_promised_recovery_of(other)
+                || other.has_promised_recovery_of(self);
+            return (has_common_member && !is_ordered).then_some(ForcedRecovery::Ambiguous);
+        } else if other.has_recovered {
             // `other` can have resumed before or after this recovery, so it must not displace it.
             // A recovery that leads has precedence by its rank.
-            let has_other_members = self.report.members != other.report.members;
             let is_unordered = (self.is_chosen || (is_configured && has_other_members))
                 && self.activity != Activity::Led
                 && has_common_member

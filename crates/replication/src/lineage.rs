@@ -64,10 +64,15 @@ impl Lineage {
 
     /// Returns the index at which the last `root recover` began.
     pub(crate) fn find_forced_index(&self) -> Option<u64> {
+        self.find_forced_start().map(|start| start.index)
+    }
+
+    /// Returns the first entry of the last `root recover`.
+    pub(crate) fn find_forced_start(&self) -> Option<LogPosition> {
         let last = self.term_starts.iter().rfind(|start| is_forced(start.term))?;
         let is_same =
             |start: &&LogPosition| get_generation(start.term) == get_generation(last.term);
-        self.term_starts.iter().find(is_same).map(|start| start.index)
+        self.term_starts.iter().find(is_same).copied()
     }
 
     /// Returns whether the committed entries end before the first term that `later` records. The

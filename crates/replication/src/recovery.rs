@@ -107,10 +107,17 @@ pub enum Obstacle {
     Forked(Vec<NodeId>),
     #[error(
         "`root recover` on a replica whose history is to continue, because replicas {} hold another \
-         with other members",
+         with other members. If they still save, this replica joins them once it is restarted \
+         with its archive moved away",
         join_nodes(.0)
     )]
     Disputed(Vec<NodeId>),
+    #[error(
+        "`root recover` on a replica whose history is to continue, because replicas {} are also \
+         members of another",
+        join_nodes(.0)
+    )]
+    DisputedMembers(Vec<NodeId>),
     #[error(
         "replicas {}, which its configuration names. If its log has the present members, set \
          `replicas = [{}]`",

@@ -546,8 +546,7 @@ fn root_recover_replaces_a_round_that_a_participant_refuses() {
 }
 
 /// Returns a tier that runs on, while its isolated station 0 leads a recovery of an empty disk.
-fn recover_empty_disk() -> Cluster {
-    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+fn recover_empty_disk(mut cluster: Cluster) -> Cluster {
     cluster.checks_promises = false;
     cluster.erase_disk(0);
     cluster.isolate_station(0);
@@ -560,7 +559,7 @@ fn recover_empty_disk() -> Cluster {
 
 #[test]
 fn a_recovery_of_an_empty_disk_abandons_the_omitted_replicas() {
-    let mut cluster = recover_empty_disk();
+    let mut cluster = recover_empty_disk(Cluster::initialize_tier(&ALL, BACKBONE, 1));
     cluster.cuts.clear();
     for _ in 0..2 {
         cluster.run_for(seconds(3));
@@ -578,7 +577,7 @@ fn an_operator_decides_on_a_recovery_of_an_empty_disk_that_can_be_discarded() {
     for (is_discarded, configured, restarted) in
         [(false, &ALL[..], &[][..]), (true, &[0], &[]), (true, &[0], &[1, 2])]
     {
-        let mut cluster = recover_empty_disk();
+        let mut cluster = recover_empty_disk(Cluster::initialize_tier(&ALL, BACKBONE, 1));
         let image = cluster.create_backup(0);
         cluster.erase_disk(0);
         cluster.cuts.clear();
@@ -593,4 +592,39 @@ fn an_operator_decides_on_a_recovery_of_an_empty_disk_that_can_be_discarded() {
         assert!(recover_side(&mut cluster, &[1, 2]));
         cluster.expect_one_history(&ALL);
     }
+}
+
+#[test]
+fn the_archive_of_another_tier_that_began_with_root_recover_is_set_aside() {
+    let mut other_tier = Cluster::initialize_tier(&ALL, BACKBONE, 2);
+    other_tier.checks_promises = false;
+    ALL.into_iter().for_each(|index| other_tier.erase_disk(index));
+    other_tier.power_cycle(&ALL);
+    other_tier.run_for(seconds(3));
+    other_tier.force_recovery(0);
+    other_tier.run_for(seconds(5));
+    for restarted in [&ALL[..1], &ALL] {
+        let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+        cluster.run_for(seconds(30));
+        roll_back_disk(&mut cluster, &other_tier.create_backup(0), false);
+        cluster.power_cycle(restarted);
+        expect_discarded_recovery(&mut cluster, &ALL);
+    }
+}
+
+#[test]
+fn a_recovery_of_an_empty_disk_is_not_set_aside_by_a_recovery_before_the_fork() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    cluster.kill_station(2);
+    cluster.power_cycle(&[0, 1]);
+    cluster.run_for(seconds(2));
+    assert!(recover_side(&mut cluster, &[0, 1]));
+    cluster.run_for(seconds(2));
+    cluster.restart_station(2);
+    cluster.run_for(seconds(3));
+    let mut cluster = recover_empty_disk(cluster);
+    cluster.cuts.clear();
+    cluster.run_for(seconds(5));
+    assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [0; 3]);
+    (1..3).for_each(|index| cluster.expect_wait(index, "have abandoned its history"));
 }

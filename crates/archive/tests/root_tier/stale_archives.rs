@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use trackmesh_archive::{ArchiveReader, MemoryFileSystem};
+use trackmesh_types::PartialHistory;
 
 use crate::{
     cluster::{BACKBONE, Cluster, millis, seconds},
@@ -46,7 +47,7 @@ fn get_disk(cluster: &Cluster, index: usize) -> MemoryFileSystem {
 }
 
 #[test]
-fn a_backup_of_a_discarded_forced_recovery_is_set_aside() {
+fn a_backup_of_a_discarded_forced_recovery_neither_stops_nor_enters_the_tier() {
     for (configured, restarted) in [(&ALL[..], &[][..]), (&ALL, &[1, 2]), (&[0], &[])] {
         let (mut cluster, trial) = create_tested_tier(&[0]);
         cluster.restore_backup(0, &trial.create_backup(0));
@@ -60,8 +61,20 @@ fn a_backup_of_a_discarded_forced_recovery_is_set_aside() {
             cluster.checks_promises = true;
         }
         cluster.expect_progress(millis(1500));
+        if !restarted.is_empty() {
+            cluster.expect_one_history(&ALL);
+            assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [1, 0, 0]);
+            continue;
+        }
+        cluster.expect_one_history(&[1, 2]);
+        // A current recovery sends the same reports, if the clocks of the others were ahead.
+        cluster.expect_wait(0, "with its archive moved away");
+        assert_eq!(cluster.get_status(0).partial_history, Some(PartialHistory::Disputed));
+        assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [0; 3]);
+        cluster.erase_disk(0);
+        cluster.start_with_configuration(0, configured);
+        cluster.expect_progress(millis(1500));
         cluster.expect_one_history(&ALL);
-        assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [1, 0, 0]);
     }
 }
 
@@ -233,4 +246,19 @@ fn a_long_backup_of_a_discarded_recovery_does_not_stop_the_tier() {
     cluster.restart_station(0);
     cluster.run_for(seconds(10));
     assert!(cluster.get_status(1).leader.is_some(), "the tier has stopped");
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn a_former_member_does_not_stop_a_total_restore_onto_fewer_members() {
+    let mut cluster = Cluster::initialize_tier(&[0, 1, 2, 3, 4], BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    cluster.run_for(seconds(3));
+    let old_disk = get_disk(&cluster, 2);
+    cluster.restore_after_total_loss(&[0, 1], &backup);
+    cluster.run_for(seconds(10));
+    cluster.stations[2].drive.file_system = old_disk;
+    cluster.start_with_configuration(2, &ALL);
+    cluster.run_for(seconds(3));
+    cluster.expect_progress(seconds(3));
 }

@@ -208,6 +208,7 @@ impl RecoveryModel {
             relation: Relation::Level,
             members,
             is_restored: false,
+            dispute: None,
         };
         let others = (0..3).filter(|&other| other != index).map(create_candidate).collect();
         let survey = Survey {

@@ -7,7 +7,7 @@ use trackmesh_types::NodeId;
 use super::{Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing};
 use crate::{
     MAX_MEMBER_COUNT,
-    forks::{Precedence, Relation},
+    forks::{Dispute, Precedence, Relation},
     term::is_forced,
 };
 
@@ -18,11 +18,16 @@ pub struct Candidate<'a> {
     /// By its own log.
     pub members: &'a [NodeId],
     pub is_restored: bool,
+    pub dispute: Option<Dispute>,
 }
 
 impl Candidate<'_> {
     fn get_node(&self) -> NodeId {
         self.standing.get_node()
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.relation == Relation::Forked(Precedence::Disputed)
     }
 
     fn is_forked(&self) -> bool {
@@ -90,14 +95,22 @@ impl Survey<'_> {
         Ok(Round { proposal, members, promises: Vec::new() })
     }
 
+    pub fn list_disputed_peers(&self) -> Vec<NodeId> {
+        list_nodes(&self.others, Candidate::is_disputed)
+    }
+
     /// Fails if the own history must not continue.
     pub fn check_forks(&self, mode: RecoveryMode) -> Result<(), Obstacle> {
-        let preceding = list_nodes(&self.others, |other| {
+        let is_preceding = |other: &Candidate| {
             other.relation == Relation::Forked(Precedence::Peer) && !self.is_outvoted_backup(other)
-        });
-        let disputed = list_nodes(&self.others, |other| {
-            other.relation == Relation::Forked(Precedence::Disputed)
-        });
+        };
+        // A stopped side cannot resume without its disputed member, so it has abandoned nothing.
+        let is_blocked = |other: &Candidate| {
+            let mut members = self.others.iter().filter(|c| other.members.contains(&c.get_node()));
+            !other.standing.knows_leader && members.any(|c| c.is_disputed() || c.dispute.is_some())
+        };
+        let preceding = list_nodes(&self.others, |other| is_preceding(other) && !is_blocked(other));
+        let disputed = list_nodes(&self.others, |other| other.is_disputed() || is_preceding(other));
         if !preceding.is_empty() {
             Err(Obstacle::Abandoned(preceding))
         } else if !disputed.is_empty() && mode == RecoveryMode::Unanimous {

@@ -84,8 +84,7 @@ impl Replica {
         history.admissions.retain(|&node, _| self.peers.get_peer(node).is_some());
         history.downtimes.retain(|&node, _| self.peers.get_peer(node).is_some());
         let report = history.create_report(&self.consensus, Some(peer));
-        let own = self.consensus.get_incarnation().get_node();
-        if let Some(cycle) = report.find_downtime_cycle(own, peer.history.get_evidence())
+        if let Some(cycle) = report.find_downtime_cycle(requester, peer.history.get_evidence())
             && report.get_evidence().downtime.is_none()
             && let Some(recovery_index) = report.lineage.find_forced_index()
         {

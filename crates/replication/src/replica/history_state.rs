@@ -9,7 +9,7 @@ use crate::{
     consensus::Consensus,
     disk::StoredAdmission,
     forks::{
-        Admission, ConfiguredReplicas, CycleSample, DowntimeSample, HistoryReport,
+        Admission, ConfiguredReplicas, CycleSample, Dispute, DowntimeSample, HistoryReport,
         RecoveryEvidence, Relation, Side,
     },
     peers::Status,
@@ -37,6 +37,9 @@ pub(super) struct HistoryState {
     pub downtimes: BTreeMap<NodeId, DowntimeSample>,
     /// See `RecoveryEvidence::is_discarded`.
     pub is_discarded: bool,
+    pub dispute: Option<Dispute>,
+    /// The first entries of the recoveries that peers reported at the last promise of a forced round.
+    pub earlier_recoveries: Vec<LogPosition>,
     /// By the peer whose committed index they have.
     pub samples: BTreeMap<NodeId, CycleSample>,
     /// The leader of this term is known to continue the own history.
@@ -87,20 +90,35 @@ impl HistoryState {
         self.shared_cycles.retain(|node, _| members.contains(node));
     }
 
+    fn is_starting(&self, lineage: &Lineage) -> bool {
+        lineage.committed_index < self.start_position.index + CONTINUATION_ENTRY_COUNT
+    }
+
+    /// Returns whether the last `root recover` of `lineage` preceded the start of this process.
+    fn is_recovery_stored(&self, lineage: &Lineage) -> bool {
+        lineage.find_forced_index().is_some_and(|index| index <= self.start_position.index)
+    }
+
+    /// Returns whether the `dispute` of another member stops this replica even if it votes.
+    pub fn is_stopped_by(&self, consensus: &Consensus, dispute: Dispute) -> bool {
+        let lineage = consensus.compute_lineage();
+        self.is_recovery_stored(&lineage)
+            && (dispute == Dispute::Downtime || self.is_starting(&lineage))
+    }
+
     /// `peer` is the last status of the receiver.
     pub fn create_report(&self, consensus: &Consensus, peer: Option<&Status>) -> HistoryReport {
         let (lineage, members) = (consensus.compute_lineage(), consensus.list_members());
-        let LogPosition { term: start_term, index: start_index } = self.start_position;
-        let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
-        let is_recovery_stored =
-            lineage.find_forced_index().is_some_and(|index| index <= start_index);
+        let (is_starting, is_recovery_stored) =
+            (self.is_starting(&lineage), self.is_recovery_stored(&lineage));
         let own = consensus.get_incarnation().get_node();
-        let is_only_member = members == [own];
+        let is_for_nonmember = members == [own]
+            || peer.is_some_and(|peer| !members.contains(&peer.standing.get_node()));
         let start_cycle =
-            self.start_cycle.filter(|_| is_recovery_stored && (is_starting || is_only_member));
+            self.start_cycle.filter(|_| is_recovery_stored && (is_starting || is_for_nonmember));
         let evidence = RecoveryEvidence {
             restored_term: match self.origin {
-                StorageOrigin::Restored if is_starting => start_term,
+                StorageOrigin::Restored if is_starting => self.start_position.term,
                 _ => 0,
             },
             start_cycle,
@@ -111,6 +129,13 @@ impl HistoryState {
                 .and_then(|peer| self.shared_cycles.get(&peer.standing.get_node()).copied()),
             admission: peer.and_then(|peer| self.find_admission(consensus, &lineage, peer)?.ok()),
             is_discarded: self.is_discarded && start_cycle.is_some(),
+            dispute: self.dispute,
+            has_later_recovery: peer.map(|peer| &peer.history.lineage).is_some_and(|other| {
+                other
+                    .find_forced_start()
+                    .is_some_and(|start| self.earlier_recoveries.contains(&start))
+                    && lineage.conflicts_with(other)
+            }),
         };
         let configured = match &self.configured[..] {
             [_] => ConfiguredReplicas::Alone,
@@ -127,7 +152,8 @@ impl HistoryState {
             sample: peer.and_then(|peer| self.samples.get(&peer.standing.get_node()).copied()),
         };
         if let Some(peer) = peer
-            && let Some(cycle) = report.find_downtime_cycle(own, peer.history.get_evidence())
+            && let Some(cycle) =
+                report.find_downtime_cycle(peer.standing.get_node(), peer.history.get_evidence())
         {
             let downtime = self.downtimes.get(&peer.standing.get_node()).copied();
             let downtime = downtime.filter(|sample| sample.cycle == cycle);

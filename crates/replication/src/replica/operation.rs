@@ -36,7 +36,9 @@ impl Replica {
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let partial_history = match self.recovery.obstacle {
             Some(Obstacle::Abandoned(_)) => Some(PartialHistory::Abandoned),
-            Some(Obstacle::Disputed(_)) => Some(PartialHistory::Disputed),
+            Some(Obstacle::Disputed(_) | Obstacle::DisputedMembers(_)) => {
+                Some(PartialHistory::Disputed)
+            }
             _ if is_partial && self.is_refill_exhausted() => Some(PartialHistory::Unrecoverable),
             _ => is_partial.then_some(PartialHistory::Temporary),
         };

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Incarnation, LogPosition,
     consensus::Consensus,
-    forks::Relation,
+    forks::{Dispute, Relation},
     peers::{Peer, Peers},
     recovery::{
         Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader,
@@ -110,11 +110,18 @@ impl Recovery<'_> {
                 relation,
                 members: &status.history.members,
                 is_restored: status.history.is_restored,
+                dispute: status.history.get_evidence().dispute,
             }
         });
         let is_restored = history.is_restored(self.consensus);
         Survey {
-            own: Candidate { standing, relation: Relation::Level, members, is_restored },
+            own: Candidate {
+                standing,
+                relation: Relation::Level,
+                members,
+                is_restored,
+                dispute: None,
+            },
             others: others.collect(),
             configured: &history.configured,
             is_discarded,
@@ -141,8 +148,11 @@ impl Recovery<'_> {
         }
         let members = self.consensus.list_members();
         let survey = self.create_survey(now, &members);
-        let plan = self.plan_surveyed_round(&survey, RecoveryMode::Unanimous);
-        self.state.history.is_discarded = survey.is_discarded;
+        let plan = (survey.check_forks(RecoveryMode::Unanimous))
+            .and_then(|()| self.check_member_disputes(&survey))
+            .and_then(|()| self.plan_surveyed_round(&survey, RecoveryMode::Unanimous));
+        (self.state.history.is_discarded, self.state.history.dispute) =
+            (survey.is_discarded, self.find_dispute(&survey));
         self.state.obstacle = plan.as_ref().err().cloned();
         match plan {
             Ok(round) => {
@@ -153,11 +163,41 @@ impl Recovery<'_> {
             Err(Obstacle::LogCopy(_)) => {}
             Err(obstacle) => {
                 (self.state.possible_since, self.state.copy_request) = (None, None);
-                if matches!(obstacle, Obstacle::Abandoned(_) | Obstacle::Disputed(_)) {
+                if matches!(
+                    obstacle,
+                    Obstacle::Abandoned(_) | Obstacle::Disputed(_) | Obstacle::DisputedMembers(_)
+                ) {
                     self.stop_voting(now);
                 }
             }
         }
+    }
+
+    fn find_dispute(&self, survey: &Survey) -> Option<Dispute> {
+        let classify_dispute = |node| match self.state.history.downtimes.get(&node) {
+            Some(sample) if sample.is_down => Dispute::Downtime,
+            _ => Dispute::Unordered,
+        };
+        let peers = survey.list_disputed_peers().into_iter();
+        peers.filter(|node| !survey.own.members.contains(node)).map(classify_dispute).max()
+    }
+
+    /// Fails if a member with the own history reports a dispute that applies to this replica too.
+    fn check_member_disputes(&self, survey: &Survey) -> Result<(), Obstacle> {
+        let members = survey.others.iter().filter(|other| {
+            other.relation.is_same_history()
+                && survey.own.members.contains(&other.standing.get_node())
+        });
+        let is_active = survey.own.standing.is_voter
+            || members.clone().chain([&survey.own]).any(|member| member.standing.knows_leader);
+        let is_disputed = |member: &&Candidate| {
+            member.dispute.is_some_and(|dispute| {
+                !is_active || self.state.history.is_stopped_by(self.consensus, dispute)
+            })
+        };
+        let disputed: Vec<NodeId> =
+            members.filter(is_disputed).map(|member| member.standing.get_node()).collect();
+        if disputed.is_empty() { Ok(()) } else { Err(Obstacle::DisputedMembers(disputed)) }
     }
 
     pub(super) fn is_election_preferred(&mut self, now: Instant) -> bool {
@@ -252,6 +292,11 @@ impl Recovery<'_> {
         });
         if is_confirmed && !proposal.is_superseding(&standing) {
             self.state.history.verified_term = proposal.round.term;
+        }
+        if is_forced(proposal.round.term) && !proposal.is_superseding(&standing) {
+            let peers = self.peers.iterate_nodes().filter_map(|node| self.peers.get_peer(node));
+            self.state.history.earlier_recoveries =
+                peers.filter_map(|peer| peer.status.history.lineage.find_forced_start()).collect();
         }
         self.renew_incarnation(proposal.round.term);
         self.state.promise = Some(proposal.round);
