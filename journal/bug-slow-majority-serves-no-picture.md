@@ -13,3 +13,5 @@ A limit of 500 ms would have matched the definition of "able to write", but woul
 **Test.** `no_replica_offers_the_global_scope_while_a_majority_of_the_disks_is_stalled`, `a_stalled_disk_counts_again_although_no_picture_is_proposed`, `syncs_that_leave_a_picture_current_keep_the_global_scope`.
 
 **Cost.** While a majority needs over 1.6 s for a write, no cycle is saved. Before, one was saved for each sync, and from 2.8 s on never served. On real processes the longest gap between pictures, at the change to partial ones, was 4.2 s.
+
+A stall of over 22 s also leaves the global tracks without data for that long. If the radars of a ship are then paused and it has changed its speed, another radar's source can give it a second track. That is the open bug of [unrecognized ships](bug-covered-ship-not-recognized.md). The scenario of `search` seed 93, with a stall of 25 s, shows it on 5 of seeds 15 to 46, and on none at aedcfb8.

@@ -75,6 +75,8 @@ pub struct Element {
     pub clutter: ClutterPrior,
     /// The first cycle of its oldest source.
     pub first_cycle: Cycle,
+    /// The root had none of its data before this cycle, which is 0 if unknown.
+    pub known_since: Cycle,
     /// The root has had no data of it between these two cycles, and has had since the second.
     pub absent_since: Cycle,
     pub fresh_since: Cycle,
@@ -128,12 +130,18 @@ impl Element {
         let (earlier, later) = self.order_by_data(other);
         let since_resumption =
             (earlier.data_cycle + 1).cycles_since(later.fresh_since.max(earlier.fresh_since));
-        let before_absence = if later.absent_since == Cycle(0) {
+        let before_absence = if later.absent_since == Cycle(0) || later.is_known_only_after(earlier)
+        {
             0
         } else {
             (later.absent_since.min(earlier.data_cycle) + 1).cycles_since(earlier.fresh_since)
         };
         if earlier.is_coasting { since_resumption.max(before_absence) } else { 0 }
+    }
+
+    /// Returns whether the root got all of its data after the newest data of `earlier`.
+    fn is_known_only_after(&self, earlier: &Self) -> bool {
+        self.known_since > earlier.data_cycle
     }
 
     /// Returns first the element whose newest data the root has had for longer.
@@ -169,7 +177,8 @@ impl Element {
     pub fn find_compatibility(&self, other: &Self) -> Compatibility {
         let (earlier, later) = self.order_by_data(other);
         let has_overlapped = later.fresh_since + MAX_OVERLAP_CYCLES < earlier.data_cycle
-            || earlier.fresh_since + MAX_OVERLAP_CYCLES < later.absent_since;
+            || (earlier.fresh_since + MAX_OVERLAP_CYCLES < later.absent_since
+                && !later.is_known_only_after(earlier));
         // The first list of a boot can hold sources that are already coasting.
         let was_compared = earlier.has_ended || earlier.first_cycle <= earlier.data_cycle;
         let has_overlapped = has_overlapped && was_compared;
@@ -205,6 +214,7 @@ pub(crate) mod tests {
             support: 3.0,
             clutter: ClutterPrior { density: 1e-9, track_density: 1e-9, first_cycle: Cycle(1) },
             first_cycle: Cycle(1),
+            known_since: Cycle(1),
             absent_since: Cycle(0),
             fresh_since: Cycle(1),
             data_cycle: Cycle(100),

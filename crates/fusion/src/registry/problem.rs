@@ -237,6 +237,7 @@ impl Problem {
             radars,
             support: survey.sum_support(sources, &measurement.estimate),
             first_cycle: oldest_cycle.unwrap_or(Cycle(0)),
+            known_since: first_cycle,
             absent_since: if first_cycle > track.absent_since {
                 Cycle(0)
             } else {

@@ -1,9 +1,9 @@
 //! What a partition root makes of the picture that it starts from, and of the radars that join it.
 
-use trackmesh_fusion::Registry;
+use trackmesh_fusion::{Registry, build_own_picture};
 use trackmesh_types::*;
 
-use crate::network::{Network, STALE_LIMIT_CYCLES, list_ids};
+use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
 
 fn start_partition(network: &mut Network, base: Option<&Picture>) {
     let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
@@ -158,4 +158,32 @@ fn a_label_that_a_partition_gave_to_another_source_of_the_radar_displaces_no_liv
     let picture = network.run_cycles(3);
     network.assert_consistent(&picture);
     assert_eq!(picture.find_track(id).unwrap().sources[0].number, 0);
+}
+
+#[test]
+fn the_last_state_of_an_ended_source_does_not_prevent_a_resumption() {
+    let mut network = Network::new(2, 1);
+    let saved = network.run_cycles(5);
+    start_partition(&mut network, None);
+    for radar in &mut network.radars {
+        *radar = Radar { boot: 1, number_by_target: [(0, 7)].into(), ..Radar::default() };
+    }
+    assert!(network.run_cycles(8).tracks[0].id.is_partial());
+    let (radar, cycle) = (&mut network.radars[0], network.cycle);
+    let last_report = create_report(NodeId(0), radar, cycle);
+    radar.number_by_target.clear();
+    radar.labels.update_numbers(cycle + 1, std::iter::empty());
+    radar.labels.keep_last_states(build_own_picture(&last_report, 0, &radar.labels));
+    network.run_cycles(4);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    // A request to another partition root carries the last state, and reaches the global scope
+    // before any report. The data of the partial label then has a gap of 4 cycles.
+    let other_scope = Scope::Partial { root: NodeId(1), since: network.cycle };
+    let request = network.radars[0].labels.create_request(network.cycle, 1, None, other_scope);
+    assert_eq!(request.last_states.len(), 1);
+    network.registry.handle_sync(NodeId(0), &request, saved.cycle);
+    network.exchange_labels();
+    let picture = network.run_cycles(4);
+    assert_eq!(list_ids(&picture), list_ids(&saved));
+    network.assert_consistent(&picture);
 }

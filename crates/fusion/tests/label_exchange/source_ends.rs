@@ -168,6 +168,25 @@ fn the_picture_waits_for_a_source_in_the_last_cycle_that_may_lack_it() {
 }
 
 #[test]
+#[should_panic(expected = "the open picture does not await")]
+fn the_picture_waits_for_an_overdue_track_after_a_lost_request() {
+    let missing_counts = [false, true].map(|loses_request| {
+        let mut network = Network::new(1, 1);
+        network.run_cycles(3);
+        network.radars[0].has_dead_head = true;
+        network.run_cycles(2);
+        // The report that bypasses the head is lost too.
+        network.loss = 1.0;
+        network.send_reports();
+        (network.loss, network.radars[0].loses_requests) = (0.0, loses_request);
+        assert_eq!(network.close_cycle().tracks[0].age_cycles, 3);
+        network.registry.get_progress().missing_count
+    });
+    assert_eq!(missing_counts[0], 1);
+    assert_eq!(missing_counts[1], 1, "the open picture does not await a track with age_cycles 3");
+}
+
+#[test]
 fn a_listed_source_of_an_earlier_boot_does_not_unbind_its_radar_in_a_failover() {
     let mut network = Network::new(2, 5);
     network.radars[0].boot = 2;
