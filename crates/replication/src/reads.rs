@@ -39,8 +39,13 @@ impl Reads {
             return None;
         }
         self.retry_at = now + retry_timeout;
+        Some(self.allocate_round())
+    }
+
+    /// Returns a round number above all earlier ones. A leader drops any other as a duplicate.
+    pub fn allocate_round(&mut self) -> u64 {
         self.next_round += 1;
-        Some(self.next_round - 1)
+        self.next_round - 1
     }
 
     pub fn finish_round(&mut self, round: u64, index: u64) {

@@ -19,3 +19,4 @@ mod replacement;
 mod retention;
 mod slow_disks;
 mod stale_archives;
+mod stale_leaders;

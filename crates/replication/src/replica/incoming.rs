@@ -128,6 +128,9 @@ impl Replica {
         }
         let last_index = self.consensus.node.raft.raft_log.last_index();
         let Some(converted) = message.to_raft(sender, last_index) else { return };
+        if !is_log_copy(&converted) && !self.check_leader_confirmation(&converted) {
+            return self.handle_unconfirmed_message(now, sender, converted.msg_type, message);
+        }
         if !is_log_copy(&converted)
             && !self.admit_message(now, sender, converted.msg_type, message.term)
         {

@@ -7,6 +7,7 @@ mod history;
 mod history_state;
 mod incoming;
 mod jobs;
+mod leader_confirmation;
 mod log_copy;
 mod operation;
 mod outgoing;
@@ -30,6 +31,7 @@ pub use self::event::ReplicaEvent;
 use self::{
     health::StorageHealth,
     history_state::HistoryState,
+    leader_confirmation::LeaderConfirmation,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rounds::{Recovery, RecoveryState, advance_nonce},
@@ -93,6 +95,7 @@ pub struct Replica {
     refill: Refill,
     retention: RetentionState,
     recovery: RecoveryState,
+    leader_confirmation: LeaderConfirmation,
     /// On a leader: the members that an operator has asked for, and when that request expires.
     requested_members: Option<(Vec<NodeId>, Instant)>,
     submission: Option<Submission>,
@@ -144,6 +147,7 @@ impl Replica {
                 ..Default::default()
             },
             recovery: RecoveryState::new(HistoryState::new(&members, &log)),
+            leader_confirmation: LeaderConfirmation::default(),
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
             peers: Peers::new(link_rate_bit_s),
