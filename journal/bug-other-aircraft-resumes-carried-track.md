@@ -16,3 +16,8 @@ aircraft resume the track 890 m away, after a turn of 80°.
 
 **Tests.** `another_aircraft_does_not_resume_a_track_that_a_transponder_carries`, and as its control
 `a_turning_aircraft_resumes_the_track_that_its_transponder_carries`.
+
+**Independent test.** With two aircraft on one path and turns of 12 to 20° a second, the other one took the ID in 95 of 180 cases, against 166
+before, and always after a gap of 2 s (`takes_no_id_before_a_transponder`). The fix has a cost: of 480 boats that turned by 15 to 20° a
+second in a radar gap, 105 stood twice, against 98 (`turns_sharply_between_two_fixes`). It was kept, since a moved ID is worse than a double.
+Both are expected failures, and no fix was tried.

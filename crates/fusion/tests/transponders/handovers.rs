@@ -271,9 +271,9 @@ fn a_new_leader_does_not_replace_the_fix_of_a_carried_track_with_an_older_one() 
     assert_eq!(harbour.run_cycles(3)[0].observation_age_s, age_s + 3);
 }
 
-/// Hides an aircraft with ADS-B from the radars for 4 cycles. They then find the aircraft with
+/// Hides an aircraft with ADS-B from the radars for `gap_cycles`. They then find the one with
 /// `turning_index`, which has turned off that course. Index 1 has no transponder.
-fn run_aircraft_gap(seed: u64, turning_index: usize) -> (Harbour, TrackId) {
+fn run_aircraft_gap(seed: u64, turning_index: usize, gap_cycles: u64) -> (Harbour, TrackId) {
     let aircraft = Target { altitude_m: Some(2000.0), ..Target::new([-4e3, 3e3], [200.0, 0.0]) };
     let mut harbour = Harbour::new(seed, &[aircraft; 2], 0);
     let run_cycle = |harbour: &mut Harbour, hidden_targets: &[usize]| {
@@ -292,7 +292,7 @@ fn run_aircraft_gap(seed: u64, turning_index: usize) -> (Harbour, TrackId) {
     };
     (0..20).for_each(|_| run_cycle(&mut harbour, &[1]));
     let (id, ..) = harbour.run_single_track(0);
-    for _ in 0..4 {
+    for _ in 0..gap_cycles {
         harbour.sector.targets[turning_index].turn_by(if turning_index == 0 { 6.0 } else { 20.0 });
         run_cycle(&mut harbour, &[0, 1]);
     }
@@ -302,8 +302,18 @@ fn run_aircraft_gap(seed: u64, turning_index: usize) -> (Harbour, TrackId) {
 
 #[test]
 fn another_aircraft_does_not_resume_a_track_that_a_transponder_carries() {
+    assert_id_stays_with_transponder(4);
+}
+
+#[test]
+#[should_panic(expected = "the ID has left its aircraft")]
+fn another_aircraft_takes_no_id_before_a_transponder_carries_it() {
+    assert_id_stays_with_transponder(2);
+}
+
+fn assert_id_stays_with_transponder(gap_cycles: u64) {
     for seed in SEEDS {
-        let (harbour, id) = run_aircraft_gap(seed, 1);
+        let (harbour, id) = run_aircraft_gap(seed, 1, gap_cycles);
         assert_eq!(harbour.picture.tracks[0].id, id);
         assert!(harbour.measure_error_m() < 100.0, "seed {seed}: the ID has left its aircraft");
         assert_eq!(harbour.picture.tracks.len(), 2, "seed {seed}");
@@ -313,7 +323,7 @@ fn another_aircraft_does_not_resume_a_track_that_a_transponder_carries() {
 #[test]
 fn a_turning_aircraft_resumes_the_track_that_its_transponder_carries() {
     for seed in SEEDS {
-        let (mut harbour, id) = run_aircraft_gap(seed, 0);
+        let (mut harbour, id) = run_aircraft_gap(seed, 0, 4);
         assert_eq!(harbour.run_single_track(0), (id, Confirmed, 2), "seed {seed}");
     }
 }
@@ -339,6 +349,32 @@ fn a_false_position_that_passes_another_ship_does_not_name_it() {
                     "seed {seed}: the other ship has the identity"
                 );
             }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a double at 20 degrees per second")]
+fn a_boat_that_turns_sharply_between_two_fixes_is_one_track() {
+    for turn_rate_deg in [3.0, 20.0] {
+        for seed in SEEDS {
+            let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [15.0, 0.0])], 0);
+            harbour.run_cycles(10);
+            harbour.add_message(0, |_| {});
+            harbour.run_single_track(5);
+            for radar in &mut harbour.sector.radars {
+                radar.hidden_targets = [0].into();
+            }
+            for _ in 0..6 {
+                harbour.sector.targets[0].turn_by(turn_rate_deg);
+                harbour.run_cycles(1);
+            }
+            harbour.sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
+            let track_count = harbour.run_cycles(7).len();
+            assert_eq!(
+                track_count, 1,
+                "seed {seed}: a double at {turn_rate_deg} degrees per second"
+            );
         }
     }
 }
