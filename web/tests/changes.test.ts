@@ -328,15 +328,40 @@ void test("a duplicated tab does not cancel a change that waits for the write to
   assert.equal((await network.waitForChange()).target, "PATCH /v1/marks/63");
 });
 
-void test("a change of a mark does not overtake the pending one of its tab", async (t) => {
+for (const track of ["63", "64"])
+  void test(`a change does not overtake a pending one of ${track === "63" ? "the same" : "a merged"} track`, async (t) => {
+    const { page, network } = await openMarkForm(t);
+    await pressButton(page, "Cancel");
+    await pressButton(page, "Watch");
+    const { answer } = await network.waitForChange();
+    if (track === "64") {
+      Object.assign(network.content, {
+        tracks: [buildTrack("64")],
+        ended: [{ id: "63", reason: "merged", into: "64" }],
+      });
+      await page.waitForURL(/track=64/);
+    }
+    await pressButton(page, track === "63" ? "Edit mark" : "Name or classify");
+    await saveNote(page, "armed");
+    answer(504);
+    const cancellation = await network.waitForChange();
+    assert.equal(cancellation.target, "POST /v1/acknowledgements");
+    cancellation.answer(409);
+    assert.equal((await network.waitForChange()).target, `PATCH /v1/marks/${track}`);
+  });
+
+void test("a pending change delays no change of another mark, and a reload needs confirmation", async (t) => {
   const { page, network } = await openMarkForm(t);
   await saveNote(page, "armed");
-  const { answer } = await network.waitForChange();
+  await network.waitForChange();
   await searchFor(page, "64");
   await pressButton(page, "Watch");
-  answer(504);
-  const cancellation = await network.waitForChange();
-  assert.equal(cancellation.target, "POST /v1/acknowledgements");
-  cancellation.answer(409);
   assert.equal((await network.waitForChange()).target, "PATCH /v1/marks/64");
+  const dialogTypes: string[] = [];
+  page.on("dialog", (dialog) => {
+    dialogTypes.push(dialog.type());
+    void dialog.accept();
+  });
+  await page.reload();
+  assert.deepEqual(dialogTypes, ["beforeunload"]);
 });

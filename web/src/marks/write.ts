@@ -157,18 +157,39 @@ async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   return {};
 }
 
-/** The last change of this tab in each collection, by key prefix. */
-const lastChanges = new Map<string, Promise<ChangeResult>>();
+/** The path of each change of this tab that has no result yet. */
+const pendingPaths = new Map<Promise<ChangeResult>, string>();
+/** The nonces of the changes whose answers this tab awaits. */
+const awaitedNonces = new Set<bigint>();
 
-/** Waits for the earlier changes of this tab, which it would otherwise cancel. */
+addEventListener("beforeunload", (event) => {
+  if (pendingPaths.size > 0) event.preventDefault();
+});
+
+/** Waits for this tab's earlier changes of the same mark or zone. */
 function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
-  // A merge moves a mark to another path, so the order holds for the whole collection.
-  const keyPrefix = getKeyPrefix(path);
+  const predecessors = [...pendingPaths]
+    .filter(([, earlierPath]) => !writeObstacle.value && mayShareTarget(earlierPath, path))
+    .map(([result]) => result);
   const send = () => submitChange(method, path, body);
-  if (path === ACKNOWLEDGEMENT_PATH || writeObstacle.value) return send();
-  const result = lastChanges.get(keyPrefix)?.then(send, send) ?? send();
-  lastChanges.set(keyPrefix, result);
-  return result;
+  const result = predecessors.length > 0 ? Promise.allSettled(predecessors).then(send) : send();
+  pendingPaths.set(result, path);
+  return result.finally(() => pendingPaths.delete(result));
+}
+
+function mayShareTarget(path: string, otherPath: string): boolean {
+  const [collection, id] = path.split(/[/?]/).slice(2);
+  const [otherCollection, otherId] = otherPath.split(/[/?]/).slice(2);
+  if (collection !== otherCollection || path === ACKNOWLEDGEMENT_PATH) return false;
+  // A merge moves a mark to another path.
+  return id === otherId || (collection === "marks" && [id, otherId].some(mayHaveMerged));
+}
+
+function mayHaveMerged(track: string): boolean {
+  const frame = state.livePicture.value?.frame;
+  if (frame && findTrack(frame, track) !== undefined) return false;
+  const end = frame?.annotations.marks.find((mark) => mark.track === track)?.end;
+  return end === undefined || end.reason === "merged";
 }
 
 function getKeyPrefix(path: string): string {
@@ -180,7 +201,9 @@ async function submitChange(method: string, path: string, body?: object): Promis
   const failure = await cancelUnconfirmedChanges(getKeyPrefix(path));
   if (failure) return failure;
   const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
+  awaitedNonces.add(nonce);
   const answer = await sendRequest(nonce, method, path, body);
+  awaitedNonces.delete(nonce);
   if (answer.isUncertain) return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
   if (answer.status === 200) return {};
   return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
@@ -195,6 +218,8 @@ async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult
   for (const key of Object.keys(localStorage)) {
     if (!key.startsWith(keyPrefix)) continue;
     const nonce = BigInt(key.slice(keyPrefix.length));
+    // `sendChange` has waited for the awaited changes that may have the same target.
+    if (awaitedNonces.has(nonce) || localStorage.getItem(key) === null) continue;
     const answer = await sendRequest(nonce, "POST", ACKNOWLEDGEMENT_PATH, { alarms: [] });
     if (!FINAL_STATUSES.includes(answer.status))
       return { error: `Not saved. An earlier change is still unconfirmed. ${answer.message}.` };
