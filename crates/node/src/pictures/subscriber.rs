@@ -199,10 +199,14 @@ fn get_first_cycle(scope: Scope) -> Cycle {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{TrackId, TrackOrigin};
+    use trackmesh_mesh::{Mesh, MeshConfig};
+    use trackmesh_types::{KeyRing, LinkConfig, NetworkKey, NodeId, Now, TrackId, TrackOrigin};
     use trackmesh_wire::generate_sample_picture;
 
-    use super::{super::server::build_reply, *};
+    use super::{
+        super::{Pictures, server::build_reply},
+        *,
+    };
 
     /// Pulls the last of `sink_pictures` into a subscriber that holds `base`, and returns the result.
     fn pull_picture(
@@ -259,6 +263,40 @@ mod tests {
             let entry_count = pulled.change_log.iterate_entries(Cycle(0), &pulled.picture).count();
             assert_eq!(entry_count, if is_fork { 1 } else { 2 });
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a track of the saved picture has neither an end nor a reset")]
+    fn a_replica_that_pulls_another_history_resets_its_streams() {
+        let [sink_base, newest] = generate_sink_pictures();
+        let (mut saved, abandoned_id) = (sink_base.clone(), TrackId(9999));
+        saved.tracks.last_mut().unwrap().id = abandoned_id;
+        let (id, after) = (NodeId(2), saved.cycle);
+        let now = Now { monotonic: Instant(0), wall: newest.cycle.start_time() };
+        let radio = LinkConfig { rate_bit_s: 1e6, mtu_bytes: 1200 };
+        let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
+        let config =
+            MeshConfig { id, seed: [0; 32], keys, radio, backbone: None, is_replica: true };
+        let (mesh, outputs) = (&mut Mesh::new(config, now), &mut Default::default());
+        let context = &mut Context { id, now, mesh, outputs };
+        let mut pictures = Pictures::new(id, radio.rate_bit_s, Default::default());
+        pictures.add_local_picture(context, saved.into());
+        pictures.subscribe(now.monotonic, None, Some(after));
+
+        let Pictures { subscriber, change_log, .. } = &mut pictures;
+        subscriber.advance(context, Some(Scope::Global), None);
+        let request = subscriber.pending.as_ref().unwrap().request.clone();
+        let base = request.base.and(Some(&sink_base));
+        let reply = build_reply(request, &newest, base, &ChangeLog::default());
+        subscriber.handle_reply(&reply, change_log).unwrap();
+
+        let has_end_or_reset = change_log.collect_changes(after, &newest).is_some_and(|changes| {
+            changes.reset || changes.ended.iter().any(|ended| ended.id == abandoned_id)
+        });
+        assert!(
+            has_end_or_reset || change_log.may_be_abandoned(Scope::Global, after),
+            "a track of the saved picture has neither an end nor a reset"
+        );
     }
 
     #[test]
