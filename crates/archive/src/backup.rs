@@ -17,7 +17,7 @@ use crate::{
     segment::{Segment, Span, is_unfinished_record},
 };
 
-/// A copy starts again if the running replica renames a file before it is read.
+/// A backup starts again if the running replica renames a file before it is read.
 const COPY_ATTEMPT_COUNT: usize = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -90,10 +90,32 @@ fn copy_archive(
 ) -> Result<(CopySummary, u64), ArchiveError> {
     let mut destination = Destination::verify_files(destination)?;
     let mut attempt_count = 1;
+    let mut required_index = None;
+    let mut attempt_copy = || {
+        let files = Source::read_files(source, read_mode)?;
+        require_archive(source)?;
+        // Rotation and retention never shorten the committed log.
+        let committed_index = files.logs.last().map(|log| log.span.last_index);
+        if committed_index < required_index {
+            return Err(ArchiveError::SourceChanged);
+        }
+        required_index = committed_index;
+        let last_index = destination.copy_files(&files)?;
+        destination.require_verified_files()?;
+        // A finished restore cannot be repeated, so it omits only files that are still absent.
+        if read_mode == ReadMode::Restore
+            && (last_index == 0 || !destination.summary.is_complete())
+            && Source::read_files(source, read_mode)?.collect_paths() != files.collect_paths()
+        {
+            return Err(ArchiveError::SourceChanged);
+        }
+        Ok(last_index)
+    };
     loop {
-        match Source::read_files(source, read_mode).and_then(|it| destination.copy_files(&it)) {
+        match attempt_copy() {
             Err(ArchiveError::Io(error))
                 if error.kind() == io::ErrorKind::NotFound
+                    && read_mode == ReadMode::Live
                     && attempt_count < COPY_ATTEMPT_COUNT =>
             {
                 attempt_count += 1;
@@ -195,6 +217,11 @@ impl<'a> Source<'a> {
         Ok(Self { file_system, read_mode, logs, history, damaged_paths })
     }
 
+    fn collect_paths(&self) -> BTreeSet<&String> {
+        let log_paths = self.logs.iter().map(|log| &log.path);
+        log_paths.chain(self.history.iter().map(|file| &file.path)).collect()
+    }
+
     fn read_entry(&self, index: u64) -> Result<Option<Entry>, ArchiveError> {
         let has_entry = |span: Span| span.first_index < index && index <= span.last_index;
         let file = self.history.iter().find(|file| has_entry(file.span));
@@ -291,6 +318,16 @@ impl<'a> Destination<'a> {
             }
         }
         Ok(Self { found, verified, damaged_history, summary: CopySummary::default() })
+    }
+
+    /// Fails if a file has been removed since it was verified.
+    fn require_verified_files(&self) -> Result<(), ArchiveError> {
+        let mut paths = BTreeSet::from_iter(list_log_paths(self.found.file_system)?);
+        paths.extend(list_history_files(self.found.file_system)?.into_iter().map(|file| file.path));
+        match self.verified.segments.values().find(|file| !paths.contains(&file.path)) {
+            Some(file) => Err(ArchiveError::DestinationChanged { path: file.path.clone() }),
+            None => Ok(()),
+        }
     }
 
     fn contains_span(&self, span: Span) -> bool {
@@ -401,7 +438,12 @@ impl<'a> Destination<'a> {
     fn write_file(&mut self, path: &str, bytes: &[u8]) -> Result<(), ArchiveError> {
         self.found.file_system.write_file_atomically(path, bytes)?;
         self.summary.copied_bytes += bytes.len() as u64;
-        let is_stored = self.found.file_system.read_file(path)? == bytes;
+        let is_stored = match self.found.file_system.read_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Err(ArchiveError::DestinationChanged { path: path.to_owned() });
+            }
+            result => result? == bytes,
+        };
         is_stored.then_some(()).ok_or_else(|| ArchiveError::Damaged { path: path.to_owned() })
     }
 }

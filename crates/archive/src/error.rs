@@ -29,4 +29,8 @@ pub enum ArchiveError {
     NotFound,
     #[error("the directory holds a backup of another archive, or a newer backup")]
     ForeignBackup,
+    #[error("files of the source were absent during the copy; run the command again")]
+    SourceChanged,
+    #[error("{path} was removed from the destination during the copy; run the command again")]
+    DestinationChanged { path: String },
 }

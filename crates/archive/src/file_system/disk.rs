@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -56,6 +56,8 @@ pub struct DiskFileSystem {
     lock: OnceLock<File>,
     /// `lock_for_writing` has left the creation of `root`, and its lock, to the first write.
     is_lock_deferred: AtomicBool,
+    /// After `with_pinned_root`, the first directory found at `root`.
+    pinned_root: Option<OnceLock<File>>,
 }
 
 impl DiskFileSystem {
@@ -65,11 +67,44 @@ impl DiskFileSystem {
             faults: Arc::default(),
             lock: OnceLock::new(),
             is_lock_deferred: AtomicBool::new(false),
+            pinned_root: None,
         }
     }
 
     pub fn with_faults(self, faults: Arc<DiskFaults>) -> Self {
         Self { faults, ..self }
+    }
+
+    /// Once `root` has existed, every operation fails while it is unmounted, moved or replaced.
+    /// A directory reads as absent only if the listing of its parent confirms that.
+    pub fn with_pinned_root(self) -> Self {
+        Self { pinned_root: Some(OnceLock::new()), ..self }
+    }
+
+    fn verify_pinned_root(&self) -> io::Result<()> {
+        let Some(pinned_root) = &self.pinned_root else { return Ok(()) };
+        let Some(directory) = pinned_root.get() else {
+            // The trailing separator refuses a FIFO, whose `open` would block.
+            return match File::open(self.root.join("")) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                result => result.map(|directory| drop(pinned_root.set(directory))),
+            };
+        };
+        let (expected, actual) = (directory.metadata()?, fs::metadata(&self.root)?);
+        if (expected.dev(), expected.ino()) != (actual.dev(), actual.ino()) {
+            let root = self.root.display();
+            return Err(io::Error::other(format!("{root} was unmounted or replaced")));
+        }
+        Ok(())
+    }
+
+    /// Returns whether a pinned root contains `path`, according to the listing of its parent.
+    fn is_in_pinned_root(&self, path: &str) -> io::Result<bool> {
+        if self.pinned_root.as_ref().and_then(OnceLock::get).is_none() {
+            return Ok(false);
+        }
+        let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
+        Ok(path.is_empty() || self.list_directory(parent)?.iter().any(|entry| entry.name == name))
     }
 
     /// Runs `operation` on the absolute path, and names that path in its error.
@@ -79,7 +114,9 @@ impl DiskFileSystem {
         operation: impl FnOnce(&Path) -> io::Result<T>,
     ) -> io::Result<T> {
         let path = self.root.join(path);
-        operation(&path)
+        self.verify_pinned_root()
+            .and_then(|()| operation(&path))
+            .and_then(|value| self.verify_pinned_root().map(|()| value))
             .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     }
 
@@ -162,8 +199,14 @@ impl FileSystem for DiskFileSystem {
             Ok(DirectoryEntry { name: entry.file_name().to_string_lossy().into_owned(), length })
         };
         let mut entries: Vec<DirectoryEntry> =
-            self.access(path, |path| match fs::read_dir(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            self.access(path, |directory| match fs::read_dir(directory) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    if !self.is_in_pinned_root(path)? {
+                        return Ok(Vec::new());
+                    }
+                    // A running replica may have created `directory` since the first attempt.
+                    fs::read_dir(directory)?.map(describe).collect()
+                }
                 listing => listing?.map(describe).collect(),
             })?;
         entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));

@@ -1,10 +1,17 @@
 //! A backup or a restore that reports no problem holds every cycle of its source.
 
-use std::{io, sync::Arc};
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use trackmesh_archive::{
-    Archive, ArchiveError, DirectoryEntry, FileSystem, MemoryFileSystem, back_up_archive,
-    restore_archive,
+    Archive, ArchiveError, DirectoryEntry, DiskFileSystem, FileSystem, MemoryFileSystem,
+    back_up_archive, restore_archive,
 };
 use trackmesh_replication::{Entry, LogPosition, Payload, Storage, StorageOrigin};
 use trackmesh_types::Picture;
@@ -341,4 +348,164 @@ fn a_backup_that_ends_without_a_picture_is_extended_after_the_log_has_dropped_it
     archive.save_checkpoint(&checkpoint).unwrap();
     archive.seal_previous_log();
     assert!(back_up_archive(disk, backup).unwrap().is_complete());
+}
+
+/// Calls `hook` before each read and listing, with the count of the earlier ones.
+struct HookedDisk<F> {
+    disk: Arc<DiskFileSystem>,
+    call_count: AtomicUsize,
+    hook: F,
+}
+
+impl<F: Fn(usize) + Send + Sync> FileSystem for HookedDisk<F> {
+    fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
+        (self.hook)(self.call_count.fetch_add(1, Ordering::Relaxed));
+        self.disk.read_file(path)
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        (self.hook)(self.call_count.fetch_add(1, Ordering::Relaxed));
+        self.disk.list_directory(path)
+    }
+
+    fn lock_for_writing(&self) -> io::Result<()> {
+        self.disk.lock_for_writing()
+    }
+
+    fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.write_tail(path, offset, bytes)
+    }
+
+    fn sync_file(&self, path: &str) -> io::Result<()> {
+        self.disk.sync_file(path)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename_file(from, to)
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.disk.remove_file(path)
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        self.disk.get_free_bytes()
+    }
+}
+
+fn open_pinned_directory(path: &Path) -> Arc<DiskFileSystem> {
+    Arc::new(DiskFileSystem::new(path).with_pinned_root())
+}
+
+/// Replaces `paths` with empty directories, as an unmount does, from each read or listing of their
+/// archive in turn, and for several durations.
+fn check_copies_with_unmounted_paths(
+    is_restore: bool,
+    paths: &'static [&str],
+    durations: &[usize],
+) {
+    let pictures = generate_pictures(25, 2);
+    let copy_archive = if is_restore { restore_archive } else { back_up_archive };
+    for &duration in durations {
+        for start_index in 1.. {
+            let directory = tempfile::tempdir().unwrap();
+            let open_disk = |name| open_pinned_directory(&directory.path().join(name));
+            back_up_archive(write_disk(&pictures, 10), open_disk("source")).unwrap();
+            fs::create_dir(directory.path().join("destination")).unwrap();
+            let root = directory.path().to_owned();
+            let set_mounted = move |is_mounted: bool| {
+                for (index, path) in paths.iter().enumerate() {
+                    let (path, moved_path) = (root.join(path), root.join(index.to_string()));
+                    if is_mounted && moved_path.exists() {
+                        fs::remove_dir_all(&path).unwrap();
+                        fs::rename(moved_path, path).unwrap();
+                    } else if !is_mounted && path.exists() {
+                        fs::rename(&path, moved_path).unwrap();
+                        fs::create_dir(path).unwrap();
+                    }
+                }
+            };
+            let set_mounted_in_hook = set_mounted.clone();
+            let hooked_disk = Arc::new(HookedDisk {
+                disk: open_disk(paths[0].split('/').next().unwrap()),
+                call_count: AtomicUsize::new(0),
+                hook: move |index: usize| {
+                    if index == start_index || index == start_index + duration {
+                        set_mounted_in_hook(index != start_index);
+                    }
+                },
+            });
+            let result = match paths[0].starts_with("source") {
+                true => copy_archive(hooked_disk.clone(), open_disk("destination")),
+                false => copy_archive(open_disk("source"), hooked_disk.clone()),
+            };
+            let call_count = Arc::into_inner(hooked_disk).unwrap().call_count.into_inner();
+            set_mounted(true);
+            let context = format!("{paths:?} from call {start_index} for {duration}: {result:?}");
+            if result.is_err() && is_restore {
+                let is_empty = open_disk("destination").list_directory("").unwrap().is_empty();
+                assert!(is_empty || Archive::open(open_disk("destination")).is_err(), "{context}");
+            }
+            if !result.is_ok_and(|summary| is_restore || summary.is_complete()) {
+                let summary = copy_archive(open_disk("source"), open_disk("destination"));
+                assert!(summary.expect(&context).is_complete(), "{context}");
+            }
+            let archive = Archive::open(open_disk("destination")).expect(&context);
+            assert!(read_all_pictures(&archive.create_reader()) == pictures, "{context}");
+            if call_count <= start_index {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_copy_from_an_unmounted_source_fails_and_can_be_repeated() {
+    for is_restore in [false, true] {
+        check_copies_with_unmounted_paths(is_restore, &["source"], &[2, 1000]);
+    }
+}
+
+#[test]
+fn a_copy_to_an_unmounted_destination_fails_and_can_be_repeated() {
+    for is_restore in [false, true] {
+        check_copies_with_unmounted_paths(is_restore, &["destination"], &[1000]);
+        check_copies_with_unmounted_paths(is_restore, &["destination/history"], &[1000]);
+    }
+}
+
+#[test]
+fn a_restore_does_not_finish_without_a_temporarily_absent_directory() {
+    for paths in [&["source/log"], &["source/history"]] {
+        check_copies_with_unmounted_paths(true, paths, &[1]);
+    }
+}
+
+#[test]
+fn a_restore_fails_if_a_listed_directory_cannot_be_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let (backup, disk) = (open_pinned_directory(directory.path()), create_disk());
+    back_up_archive(write_disk(&generate_pictures(25, 2), 10), backup.clone()).unwrap();
+    backup.rename_file("history", "moved").unwrap();
+    std::os::unix::fs::symlink("target", directory.path().join("history")).unwrap();
+    assert!(restore_archive(backup.clone(), disk.clone()).is_err());
+    backup.rename_file("moved", "target").unwrap();
+    assert!(restore_archive(backup, disk).unwrap().is_complete());
+}
+
+#[test]
+fn a_backup_fails_if_the_archive_is_set_aside_during_the_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = write_disk(&generate_pictures(25, 2), 10);
+    let (replica_disk, history_path) = (source.clone(), directory.path().join("history"));
+    let hook = move |_| {
+        if history_path.exists() && !list_paths(&replica_disk, "log").is_empty() {
+            for name in ["history", "log"] {
+                replica_disk.rename_file(name, &format!("abandoned/1/{name}")).unwrap();
+            }
+        }
+    };
+    let disk = open_pinned_directory(directory.path());
+    let backup = Arc::new(HookedDisk { disk, call_count: AtomicUsize::new(0), hook });
+    assert!(back_up_archive(source, backup).is_err());
 }

@@ -89,7 +89,7 @@ impl Command {
 }
 
 fn open_directory(directory: &Path) -> Arc<DiskFileSystem> {
-    Arc::new(DiskFileSystem::new(directory))
+    Arc::new(DiskFileSystem::new(directory).with_pinned_root())
 }
 
 fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
@@ -103,8 +103,9 @@ fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
 
 /// A running replica can serve saved cycles that its own disk lacks. They count as missing.
 fn back_up_replica(config: &Config, destination: &Path) -> Result<CopySummary, ArchiveError> {
-    let source = config.get_archive_directory();
-    let back_up = || back_up_archive(open_directory(&source), open_directory(destination));
+    let source = open_directory(&config.get_archive_directory());
+    let destination = open_directory(destination);
+    let back_up = || back_up_archive(source.clone(), destination.clone());
     let status = request_status(config, &AdminRequest::GetStatus).ok();
     let saved_cycle = status.and_then(|status| status.replica.newest_saved_cycle);
     let mut summary = back_up()?;
