@@ -16,4 +16,4 @@
 
 **Failed.** The first version dropped the leader's first append, which was repeated only after its timeout. That delayed `root replace` out of the window of a test. The message is now kept until the answer.
 
-**Not covered.** A replica counts as intact from the first entry of a confirmed leader, not from the last. If that leader loses its disk too in the middle of the transfer, the replica is like one with an old disk, which no comparison recognizes.
+**Not covered.** A replica counts as intact from the first entry of a confirmed leader, not from the last. If that leader loses its disk too in the middle of the transfer, the replica is like one with an old disk, which no comparison recognizes. Of three members, that is two lost disks before `history_complete`, which exceeds the fault budget. Of five, the comparison needs all members, and so includes an intact holder of each saved entry.

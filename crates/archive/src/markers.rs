@@ -39,6 +39,13 @@ pub fn has_marker(file_system: &dyn FileSystem, path: &str) -> io::Result<bool> 
     Ok(file_system.list_directory("")?.iter().any(|entry| entry.name == path))
 }
 
+/// After an interrupted `move_archive_aside`, the marker is in `LOG_DIRECTORY`.
+fn has_restored_marker(file_system: &dyn FileSystem, last_index: u64) -> io::Result<bool> {
+    let name = format_restored_path(last_index);
+    Ok(has_marker(file_system, &name)?
+        || file_system.list_directory(LOG_DIRECTORY)?.iter().any(|entry| entry.name == name))
+}
+
 pub fn refuse_interrupted_restore(file_system: &dyn FileSystem) -> Result<(), ArchiveError> {
     match has_marker(file_system, RESTORING_PATH)? {
         true => Err(ArchiveError::InterruptedRestore),
@@ -51,7 +58,7 @@ pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<
     let unreadable_logs = list_unreadable_logs(file_system)?;
     Ok(if unreadable_logs.iter().any(|log| log.archive_end_index == last_index) {
         StorageOrigin::Truncated
-    } else if has_marker(file_system, &format_restored_path(last_index))? {
+    } else if has_restored_marker(file_system, last_index)? {
         StorageOrigin::Restored
     } else if has_marker(file_system, MARKER_PATH)? {
         StorageOrigin::Initialized
@@ -62,8 +69,15 @@ pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<
 
 /// Moves the archive into a subdirectory, the log last. After an error, the next call continues.
 pub fn move_archive_aside(file_system: &dyn FileSystem) -> io::Result<()> {
+    // The marker of a restore affects which side of a fork continues, so the rename that moves the
+    // log must also move the marker.
+    for entry in file_system.list_directory("")? {
+        if entry.name.starts_with(RESTORED_PREFIX) {
+            file_system.rename_file(&entry.name, &format!("{LOG_DIRECTORY}/{}", entry.name))?;
+        }
+    }
     let entries = file_system.list_directory("")?;
-    let prefixes = [RESTORED_PREFIX, MARKER_PATH, PENDING_PREFIX, HISTORY_DIRECTORY, LOG_DIRECTORY];
+    let prefixes = [MARKER_PATH, PENDING_PREFIX, HISTORY_DIRECTORY, LOG_DIRECTORY];
     let list_names = |prefix| {
         entries.iter().map(|entry| &entry.name).filter(move |name| name.starts_with(prefix))
     };

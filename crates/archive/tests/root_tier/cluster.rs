@@ -109,6 +109,8 @@ pub struct Cluster {
     pub codec_duration: Duration,
     /// The stations that have synced each entry, by its cycle and term.
     syncs: BTreeMap<(Cycle, u64), BTreeSet<usize>>,
+    /// The cycles that a majority of the members had synced at an earlier announcement.
+    verified_cycles: BTreeSet<Cycle>,
     in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     next_proposal_at: Instant,
     sequence: u64,
@@ -134,6 +136,7 @@ impl Cluster {
             last_fixture_cycle: None,
             codec_duration: Duration::ZERO,
             syncs: BTreeMap::new(),
+            verified_cycles: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             next_proposal_at: Instant(0),
             sequence: 0,
@@ -389,13 +392,17 @@ impl Cluster {
                 assert!(previous < Some(picture.cycle));
                 let cycle = picture.cycle;
                 let is_fixture = Some(cycle) <= self.last_fixture_cycle;
+                let is_repeated = self.saved.contains_key(&cycle);
                 let (_, first) = self.saved.entry(cycle).or_insert((self.now, picture.clone()));
                 let holders =
                     self.syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
                 if self.checks_promises {
                     assert!(*first == picture, "two pictures were saved for cycle {cycle}");
                     let is_synced = is_fixture || holders.max() > Some(self.members.len() / 2);
-                    assert!(is_synced, "{cycle} is not synced");
+                    // Members that were added since do not raise the majority of a saved cycle.
+                    let is_verified = is_repeated && self.verified_cycles.contains(&cycle);
+                    assert!(is_synced || is_verified, "{cycle} is not synced");
+                    self.verified_cycles.insert(cycle);
                 }
             }
             ReplicaEvent::ReadReady { request_id } => {

@@ -16,6 +16,7 @@ mod read_only_logs;
 mod recovery_matrix;
 mod released_tier;
 mod replacement;
+mod restored_replicas;
 mod retention;
 mod slow_disks;
 mod stale_archives;

@@ -15,6 +15,9 @@ use crate::{
 };
 
 const OPERATION_COUNT: usize = 12;
+/// A restored replica loses power while it sets its archive aside (490), or announces a cycle that was
+/// saved while it was the only member (771).
+const REGRESSION_SEEDS: [u64; 2] = [490, 771];
 
 struct Operator {
     cluster: Cluster,
@@ -124,7 +127,7 @@ impl Operator {
 
 #[test]
 fn the_tier_keeps_one_history_under_random_operations() {
-    run_seeds(0..60, |seed| {
+    run_seeds((0..60).chain(REGRESSION_SEEDS), |seed| {
         let mut operator = Operator::new(seed);
         operator.verify_and_back_up();
         for _ in 0..OPERATION_COUNT {
