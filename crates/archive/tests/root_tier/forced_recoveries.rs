@@ -628,3 +628,178 @@ fn a_recovery_of_an_empty_disk_is_not_set_aside_by_a_recovery_before_the_fork() 
     assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [0; 3]);
     (1..3).for_each(|index| cluster.expect_wait(index, "have abandoned its history"));
 }
+
+/// Asserts that the station at `index` saves a further cycle within 3 s.
+#[track_caller]
+fn expect_new_cycle(cluster: &mut Cluster, index: usize) {
+    let previous_cycle = cluster.get_status(index).newest_saved_cycle;
+    cluster.run_for(seconds(3));
+    let status = cluster.get_status(index);
+    assert!(status.newest_saved_cycle > previous_cycle, "saving has stopped: {status:?}");
+}
+
+/// Station 0 recovers an empty disk and restarts, and then station 1 starts on its old archive.
+/// `has_earlier_recovery`: a `root recover` that kept all members precedes the fork.
+fn start_member_beside_empty_disk_recovery(has_earlier_recovery: bool) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    if has_earlier_recovery {
+        cluster.kill_station(2);
+        cluster.power_cycle(&[0, 1]);
+        cluster.run_for(seconds(2));
+        assert!(recover_side(&mut cluster, &[0, 1]));
+        cluster.run_for(seconds(2));
+        cluster.restart_station(2);
+        cluster.run_for(seconds(3));
+    }
+    (1..3).for_each(|index| cluster.kill_station(index));
+    let mut cluster = recover_empty_disk(cluster);
+    cluster.cuts.clear();
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(seconds(10));
+    assert!(cluster.get_replica(0).is_leader());
+    cluster.start_with_configuration(1, &[0, 1]);
+    cluster.run_for(seconds(4));
+    assert_eq!(cluster.count_abandoned_archives(0), 0);
+    cluster
+}
+
+#[test]
+fn a_returning_member_does_not_stop_a_recovery_of_an_empty_disk() {
+    expect_new_cycle(&mut start_member_beside_empty_disk_recovery(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn a_recovery_before_the_fork_does_not_stop_a_recovery_of_an_empty_disk() {
+    expect_new_cycle(&mut start_member_beside_empty_disk_recovery(true), 0);
+}
+
+/// Stations 1 and 2 run `root recover` while station 0 is down, and then station 0 starts.
+/// `has_earlier_recovery`: station 0 ran `root recover` alone before it went down.
+fn start_member_beside_majority_recovery(has_earlier_recovery: bool) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    cluster.checks_promises = false;
+    (1..3).for_each(|index| cluster.kill_station(index));
+    cluster.run_for(seconds(4));
+    if has_earlier_recovery {
+        cluster.force_recovery(0);
+    }
+    cluster.run_for(seconds(4));
+    cluster.kill_station(0);
+    // A status of station 0 that is still in transit would show the order of the recoveries.
+    cluster.run_for(seconds(1));
+    cluster.power_cycle(&[1, 2]);
+    cluster.run_for(seconds(3));
+    assert!(recover_side(&mut cluster, &[1, 2]));
+    cluster.run_for(seconds(10));
+    assert!(cluster.get_status(1).leader.is_some());
+    cluster.restart_station(0);
+    cluster.run_for(seconds(4));
+    assert_eq!([1, 2].map(|index| cluster.count_abandoned_archives(index)), [0; 2]);
+    cluster
+}
+
+#[test]
+fn a_returning_member_does_not_stop_a_recovery_of_the_majority() {
+    expect_new_cycle(&mut start_member_beside_majority_recovery(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn an_earlier_recovery_does_not_stop_a_recovery_of_the_majority() {
+    expect_new_cycle(&mut start_member_beside_majority_recovery(true), 1);
+}
+
+/// Station 0 recovers alone and adds back two of four abandoned replicas, of which one restarts.
+/// `ends_in_downtime`: the abandoned history saves its last cycle while station 0 is down.
+fn restart_readded_member(ends_in_downtime: bool) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&[0, 1, 2, 3, 4], BACKBONE, 1);
+    cluster.checks_promises = false;
+    cluster.isolate_station(0);
+    cluster.run_for(seconds(4));
+    cluster.force_recovery(0);
+    cluster.members = list_node_ids(&[0]);
+    cluster.run_for(seconds(4));
+    if !ends_in_downtime {
+        cluster.cuts.clear();
+        cluster.run_for(seconds(3));
+    }
+    resume_omitted_replicas(&mut cluster, 4);
+    (1..5).for_each(|index| cluster.stations[index].is_paused = true);
+    cluster.run_for(seconds(2));
+    cluster.restart_station(0);
+    cluster.run_for(seconds(3));
+    for index in 1..5 {
+        cluster.stations[index].is_paused = false;
+        cluster.run_for(seconds(1));
+    }
+    reset_expected_history(&mut cluster, 0);
+    (1..3).for_each(|new| cluster.replace_member(None, new));
+    cluster.run_for(seconds(7));
+    assert!(cluster.get_status(0).leader.is_some());
+    cluster.power_cycle(&[1]);
+    cluster.run_for(seconds(4));
+    assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [0, 1, 1]);
+    cluster
+}
+
+#[test]
+fn a_restart_of_a_readded_member_does_not_stop_the_tier() {
+    expect_new_cycle(&mut restart_readded_member(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn a_readded_member_with_abandoned_cycles_in_a_downtime_does_not_stop_the_tier() {
+    expect_new_cycle(&mut restart_readded_member(true), 0);
+}
+
+#[test]
+fn root_recover_resumes_a_tier_that_a_returning_or_readded_member_has_stopped() {
+    for (mut cluster, chosen) in [
+        (start_member_beside_empty_disk_recovery(true), &[0][..]),
+        (start_member_beside_majority_recovery(true), &[1, 2]),
+        (restart_readded_member(true), &ALL),
+    ] {
+        assert!(recover_side(&mut cluster, chosen), "{}", cluster.describe_stations());
+        cluster.run_for(seconds(5));
+        expect_new_cycle(&mut cluster, chosen[0]);
+        assert_eq!(cluster.count_abandoned_archives(chosen[0]), 0);
+    }
+}
+
+/// Starts station 0 on the image of a discarded recovery without a picture, and isolates it for
+/// `isolation_s`. `is_restarted`: it restarts when the isolation ends.
+fn expect_others_not_abandoned(isolation_s: u64, is_restarted: bool) {
+    let mut cluster = roll_back_to_recovery_without_picture();
+    cluster.isolate_station(0);
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(seconds(isolation_s));
+    if is_restarted {
+        cluster.start_with_configuration(0, &[0]);
+    }
+    cluster.cuts.clear();
+    cluster.run_for(seconds(5));
+    for index in 1..3 {
+        assert_eq!(cluster.count_abandoned_archives(index), 0);
+        let wait_reason = cluster.get_status(index).waiting_for.unwrap_or_default();
+        assert!(!wait_reason.contains("abandoned its history"), "{wait_reason}");
+    }
+}
+
+#[test]
+fn an_image_without_a_picture_abandons_no_replica_after_a_short_isolation() {
+    expect_others_not_abandoned(2, false);
+}
+
+#[test]
+#[should_panic(expected = "have abandoned its history")]
+fn an_image_without_a_picture_abandons_no_replica_after_5_entries() {
+    expect_others_not_abandoned(20, false);
+}
+
+#[test]
+#[should_panic(expected = "have abandoned its history")]
+fn an_image_without_a_picture_abandons_no_replica_after_a_restart() {
+    expect_others_not_abandoned(2, true);
+}

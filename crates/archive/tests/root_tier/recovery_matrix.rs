@@ -148,7 +148,8 @@ fn expect_no_archive_set_aside(cluster: &Cluster, case: Case) {
     }
 }
 
-/// A seed selects a case. `TRACKMESH_SEEDS=0..6912` runs them all.
+/// A seed selects a case. `TRACKMESH_SEEDS=0..6912` runs 5,376 cases, and skips the 1,536 for
+/// which the expected failure `not_set_aside_after_a_restart_of_all` stands.
 #[test]
 fn the_current_history_continues_or_root_recover_chooses_either_side() {
     run_seeds((0..576).step_by(17).chain((576..CASE_COUNT).step_by(97)), |seed| {
@@ -156,7 +157,6 @@ fn the_current_history_continues_or_root_recover_chooses_either_side() {
         let has_resumed = case.restarted_before == ALL
             || !case.restarted_after.is_empty()
             || case.has_earlier_recovery;
-        // The expected failure `not_set_aside_after_a_restart_of_all` stands for these cases.
         if case.is_restored && case.has_old_configuration && has_resumed {
             return;
         }
@@ -294,4 +294,38 @@ fn every_omitted_replica_reports_a_dispute_with_a_restored_and_grown_recovery() 
         ..create_case(0)
     };
     run_case(case, 3003).expect_wait(1, "`root recover` on a replica");
+}
+
+/// Both sides of a partition run `root recover`, the minority last, and then the partition heals.
+/// The link between the stations in `first_link` heals 1 s before the others.
+fn expect_dispute_of_two_saving_recoveries(first_link: [usize; 2]) {
+    let mut cluster = Cluster::initialize_tier(&[0, 1, 2, 3, 4], BACKBONE, 1);
+    cluster.checks_promises = false;
+    cluster.cuts.extend((2..5).flat_map(|index| [(0, index), (1, index), (index, 0), (index, 1)]));
+    cluster.run_for(seconds(2));
+    cluster.power_cycle(&[2]);
+    for side in [&[2, 3, 4][..], &[0, 1]] {
+        cluster.run_for(seconds(4));
+        assert!(recover_side(&mut cluster, side));
+    }
+    cluster.run_for(seconds(8));
+    cluster.cuts.retain(|(from, to)| !first_link.contains(from) || !first_link.contains(to));
+    cluster.run_for(seconds(1));
+    cluster.cuts.clear();
+    cluster.run_for(seconds(8));
+    for index in 0..5 {
+        assert_eq!(cluster.count_abandoned_archives(index), 0);
+        cluster.expect_wait(index, "`root recover` on a replica");
+    }
+}
+
+#[test]
+fn two_saving_recoveries_report_their_dispute() {
+    expect_dispute_of_two_saving_recoveries([0, 2]);
+}
+
+#[test]
+#[should_panic(expected = "an election")]
+fn two_saving_recoveries_report_their_dispute_whichever_link_heals_first() {
+    expect_dispute_of_two_saving_recoveries([1, 2]);
 }

@@ -47,6 +47,27 @@ fn get_disk(cluster: &Cluster, index: usize) -> MemoryFileSystem {
 }
 
 #[test]
+#[should_panic(expected = "with its archive moved away")]
+fn a_backup_of_a_discarded_forced_recovery_is_set_aside() {
+    for (configured, restarted) in [(&ALL[..], &[][..]), (&ALL, &[1, 2]), (&[0], &[])] {
+        let (mut cluster, trial) = create_tested_tier(&[0]);
+        cluster.restore_backup(0, &trial.create_backup(0));
+        cluster.run_for(millis(2100));
+        cluster.power_cycle(restarted);
+        cluster.start_with_configuration(0, configured);
+        if configured == [0] {
+            // An only member by its disk and its configuration leads until it hears the others.
+            cluster.checks_promises = false;
+            cluster.run_for(millis(500));
+            cluster.checks_promises = true;
+        }
+        cluster.expect_progress(millis(1500));
+        cluster.expect_one_history(&ALL);
+        assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [1, 0, 0]);
+    }
+}
+
+#[test]
 fn a_backup_of_a_discarded_forced_recovery_neither_stops_nor_enters_the_tier() {
     for (configured, restarted) in [(&ALL[..], &[][..]), (&ALL, &[1, 2]), (&[0], &[])] {
         let (mut cluster, trial) = create_tested_tier(&[0]);
@@ -261,4 +282,46 @@ fn a_former_member_does_not_stop_a_total_restore_onto_fewer_members() {
     cluster.start_with_configuration(2, &ALL);
     cluster.run_for(seconds(3));
     cluster.expect_progress(seconds(3));
+}
+
+/// Station 0 starts on the backup of a discarded recovery, and then stations 1 and 2 restart.
+/// `is_archive_removed`: before that restart, the operator moves the archive of station 0 away.
+fn restart_beside_discarded_backup(is_archive_removed: bool) {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    cluster.checks_promises = false;
+    cluster.isolate_station(0);
+    cluster.power_cycle(&[0]);
+    cluster.run_for(seconds(4));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(5));
+    let backup = cluster.create_backup(0);
+    cluster.erase_disk(0);
+    cluster.cuts.clear();
+    cluster.restart_station(0);
+    cluster.run_for(seconds(5));
+    cluster.restore_backup(0, &backup);
+    cluster.run_for(seconds(3));
+    cluster.start_with_configuration(0, &[0]);
+    cluster.run_for(seconds(5));
+    assert!(cluster.get_status(1).leader.is_some());
+    if is_archive_removed {
+        cluster.erase_disk(0);
+        cluster.restart_station(0);
+        cluster.run_for(seconds(5));
+    }
+    cluster.power_cycle(&[1, 2]);
+    cluster.run_for(seconds(5));
+    assert_eq!([1, 2].map(|index| cluster.count_abandoned_archives(index)), [0; 2]);
+    cluster.expect_progress(seconds(3));
+}
+
+#[test]
+fn a_removed_backup_of_a_discarded_recovery_does_not_block_a_restart() {
+    restart_beside_discarded_backup(true);
+}
+
+#[test]
+#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
+fn a_retained_backup_of_a_discarded_recovery_does_not_block_a_restart() {
+    restart_beside_discarded_backup(false);
 }
