@@ -12,17 +12,6 @@ use trackmesh_types::Instant;
 use super::Replica;
 use crate::{Incarnation, message::RaftMessage};
 
-#[derive(Default)]
-pub(super) struct LeaderConfirmation {
-    /// The own incarnation, the leader and the term of the last answer.
-    confirmed: Option<(Incarnation, Incarnation, u64)>,
-    /// Unlike `RecoveryState::promise`, this outlasts `Replica::set_aside`.
-    promised_incarnation: Option<Incarnation>,
-    /// The last append or snapshot, and its sender, which would repeat it only after a timeout.
-    deferred_message: Option<(Incarnation, RaftMessage)>,
-    retry_at: Instant,
-}
-
 impl Replica {
     /// Returns false if this replica is blank, and `message` is from a leader that is not confirmed.
     pub(super) fn check_leader_confirmation(&mut self, message: &Message) -> bool {

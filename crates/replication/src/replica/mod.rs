@@ -1,6 +1,7 @@
 //! One root replica as a state machine without network I/O or clock.
 
 mod commands;
+mod confirmation_state;
 mod event;
 mod health;
 mod history;
@@ -29,9 +30,9 @@ use trackmesh_types::{Cycle, Instant, NodeId, Picture, UnixTime};
 
 pub use self::event::ReplicaEvent;
 use self::{
+    confirmation_state::LeaderConfirmation,
     health::StorageHealth,
     history_state::HistoryState,
-    leader_confirmation::LeaderConfirmation,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rounds::{Recovery, RecoveryState, advance_nonce},
