@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
+use rayon::prelude::*;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{
     Options,
@@ -144,7 +145,7 @@ fn the_picture_recovers_from_a_wrong_majority_and_keeps_its_ids() {
     for (root_count, selection) in
         [(1, ALL_ROOTS), (3, ALL_ROOTS), (3, "select = 'root'\ncount = 2")]
     {
-        for offset_s in offsets_s {
+        offsets_s.into_par_iter().for_each(|offset_s| {
             eprintln!("{root_count} roots, {selection:?}, {offset_s} s");
             for receipts in run_network(root_count, &format_skew(selection, 15.3, 27.3, offset_s)) {
                 assert_live(&receipts, 27.0 + RECOVERY_TIMEOUT_S, DURATION_S);
@@ -154,7 +155,7 @@ fn the_picture_recovers_from_a_wrong_majority_and_keeps_its_ids() {
                     assert_eq!(before.iter().filter(|id| after.contains(id)).count(), TARGET_COUNT);
                 }
             }
-        }
+        });
     }
 }
 
@@ -404,7 +405,7 @@ fn a_replica_serves_its_own_time_in_a_partition_of_radars_whose_clocks_are_behin
 #[test]
 fn suspended_radars_repeat_no_reports() {
     let faults = format_fault("suspend", "select = 'radar'\ncount = 3", 22.7, 2.6);
-    for seed in 0..120 {
+    (0..120_u64).into_par_iter().for_each(|seed| {
         let mut scenario = create_scenario(3, 35.0, &faults);
         scenario.seed = seed;
         let directory = tempfile::tempdir().unwrap();
@@ -412,5 +413,5 @@ fn suspended_radars_repeat_no_reports() {
         for failure in result.failures {
             assert!(failure.kind != "balance/loads_unaccounted", "{failure:?}");
         }
-    }
+    });
 }
