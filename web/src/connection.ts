@@ -1,12 +1,13 @@
 /** Fills the state from the nodes: live pictures through the worker, and the rest by polling. */
 
-import { batch, effect } from "@preact/signals";
+import { batch, computed, effect } from "@preact/signals";
 import type { GeoJSON } from "geojson";
 
 import type { NodeStatus, Settings } from "./api";
 import { fetchSavedRange } from "./archive";
 import { readCoastline } from "./coastline";
-import type { FeedCommand, FrameEvent } from "./feed/worker";
+import type { FrameEvent } from "./feed/subscriptions";
+import type { FeedCommand } from "./feed/worker";
 import { fetchJson, hasStatus } from "./request";
 import * as state from "./state";
 
@@ -18,6 +19,8 @@ const COASTLINE_TIMEOUT_MS = 60_000;
 const MAX_CLOCK_ERROR_S = 2;
 /** The clock is polled at this interval while the age of the pictures is plausible. */
 const CLOCK_POLL_INTERVAL_MS = 10_000;
+/** A shared worker ends without an event if the process of the tab that started it crashes. */
+const WORKER_TIMEOUT_MS = 2000;
 
 let clockPolledAt = -Infinity;
 /** By URL. It names and locates a replica that no longer answers. */
@@ -30,15 +33,32 @@ export function connectToNodes() {
 }
 
 function startLiveFeed() {
-  const worker = new Worker("worker.js", { type: "module" });
-  effect(() => {
+  const tabId = Math.random();
+  const command = computed((): FeedCommand => {
     const others = state.isPinned.value ? [] : state.listReplicaUrls();
     const nodes = { urls: [...new Set([location.origin, ...others])], token: state.token.value };
-    worker.postMessage({ kind: "live", nodes } satisfies FeedCommand);
+    return { kind: "live", tabId, nodes };
   });
-  worker.addEventListener("message", ({ data }: MessageEvent<FrameEvent>) => {
-    state.livePicture.value = state.stampPicture(data);
-  });
+  let port: MessagePort | Worker | undefined;
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const renewSubscription = () => {
+    port?.postMessage(command.value);
+    clearTimeout(timer);
+    timer = setTimeout(() => {
+      connectToWorker();
+      renewSubscription();
+    }, WORKER_TIMEOUT_MS);
+  };
+  const connectToWorker = () => {
+    if ("SharedWorker" in globalThis) port = new SharedWorker("worker.js", { type: "module" }).port;
+    else port ??= new Worker("worker.js", { type: "module" });
+    port.onmessage = ({ data }: MessageEvent<FrameEvent>) => {
+      renewSubscription();
+      state.livePicture.value = state.stampPicture(data);
+    };
+  };
+  connectToWorker();
+  effect(renewSubscription);
 }
 
 function startPolling(poll: () => Promise<void>) {

@@ -9,6 +9,7 @@ import type { Zone } from "../src/marks/api";
 import {
   locateInChart,
   pressButton,
+  readShownTime,
   searchFor,
   typeZone,
   waitForHeadline,
@@ -364,4 +365,20 @@ void test("a pending change delays no change of another mark, and a reload needs
   });
   await page.reload();
   assert.deepEqual(dialogTypes, ["beforeunload"]);
+});
+
+void test("six tabs on one node leave a connection for a change", async (t) => {
+  const { page, network } = await openMarkForm(t);
+  for (const replica of network.replicas.slice(1)) replica.isHung = true;
+  for (let index = 1; index < 6; index++) await openSecondMarkForm(page, "noopener");
+  await saveNote(page, "armed");
+  assert.equal((await network.waitForChange()).target, "PATCH /v1/marks/63");
+});
+
+void test("a tab stays live after the tab that started their shared feed has closed", async (t) => {
+  const { page, network } = await openMarkForm(t);
+  const secondTab = await openSecondMarkForm(page, "noopener");
+  await page.goto("about:blank");
+  const closingTime = network.getTime();
+  await waitUntil(async () => (await readShownTime(secondTab)) > closingTime + 1);
 });

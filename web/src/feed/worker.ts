@@ -4,19 +4,15 @@ import { fetchSavedPicture, type ReplayAbsence } from "../archive";
 import type { Nodes } from "../request";
 import type { EncodedPicture } from "./delta";
 import { type Frame, packFrame } from "./frame";
-import { LiveFeed } from "./live";
+import { type FrameEvent, renewSubscription } from "./subscriptions";
 
 /** Each worker serves one kind of command, so a replay does not delay the live picture. */
-export type FeedCommand = { nodes: Nodes } & ({ kind: "live" } | { kind: "replay"; time: number });
-
-export interface FrameEvent {
-  frame: Frame;
-  url: string;
-}
+export type FeedCommand = { nodes: Nodes } & (
+  { kind: "live"; tabId: number } | { kind: "replay"; time: number }
+);
 
 export type ReplayEvent = FrameEvent | { absence: ReplayAbsence };
 
-let liveFeed: LiveFeed | undefined;
 let replayBase: EncodedPicture | undefined;
 
 function postFrame(frame: Frame, url: string) {
@@ -33,8 +29,18 @@ async function postSavedPicture(nodes: Nodes, time: number) {
   else postMessage(answer satisfies ReplayEvent);
 }
 
-addEventListener("message", ({ data: command }: MessageEvent<FeedCommand>) => {
+function handleCommand(command: FeedCommand, postLiveFrame: (event: FrameEvent) => void) {
   if (command.kind === "replay") void postSavedPicture(command.nodes, command.time);
-  else if (liveFeed) liveFeed.nodes = command.nodes;
-  else liveFeed = new LiveFeed(command.nodes, (picture, url) => postFrame(packFrame(picture), url));
+  else renewSubscription(command.tabId, command.nodes, postLiveFrame);
+}
+
+addEventListener("message", ({ data }: MessageEvent<FeedCommand>) =>
+  handleCommand(data, (event) => postMessage(event)),
+);
+
+// A shared worker gets this event, with a port for each tab.
+addEventListener("connect", (connection) => {
+  const [port] = (connection as MessageEvent).ports;
+  port.onmessage = ({ data }: MessageEvent<FeedCommand>) =>
+    handleCommand(data, (event) => port.postMessage(event));
 });

@@ -1,0 +1,15 @@
+# Six console tabs blocked every change and replay
+
+**Found by** the independent test of clients and connectors.
+
+**Symptom.** With six tabs on one node, the banner said GLOBAL, but no change was saved and no replay loaded. Five tabs worked.
+
+**Cause.** Each tab held its own stream, and a browser has six HTTP/1.1 connections to a host for all its tabs.
+
+**Fix.** The live feed runs in a shared worker, and tabs with the same nodes and token share it. A tab acknowledges each frame, so a frozen one queues 30 at most. After 2 s without a frame it connects again, which restarts a worker that has crashed.
+
+**Rejected.** Closing the stream after each picture costs a keyframe a second. A `BroadcastChannel` has no flow control.
+
+**Cost.** Each tab gets a copy of the frame in place of a transfer. A browser without shared workers still has a stream for each tab. The worker outlives a reload while another tab is open, so a change of its messages needs a new worker name.
+
+**Test.** "six tabs on one node leave a connection for a change", in `web/tests/changes.test.ts`.
