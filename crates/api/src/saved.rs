@@ -15,7 +15,7 @@ use axum::{
 use serde::Deserialize;
 use tokio::time::Instant;
 use trackmesh_types::{
-    Area, Cycle, PartialHistory, Picture, ReplicaStatus, Scope, Timeline, TrackId,
+    Area, Cycle, PartialHistory, Picture, ReplicaState, ReplicaStatus, Scope, Timeline, TrackId,
 };
 
 use crate::{
@@ -86,9 +86,17 @@ async fn fetch_replica_status(hub: &Hub) -> Result<Option<ReplicaStatus>, ApiErr
 /// Fails unless the archive knows its gaps, because absent data otherwise proves nothing.
 async fn read_saved_range(hub: &Hub) -> Result<SavedRange, ApiError> {
     let history = get_history(hub)?;
-    let replica = (fetch_replica_status(hub).await?)
-        .filter(|replica| replica.history_complete || replica.partial_history.is_some())
-        .ok_or_else(create_refill_error)?;
+    // A voter has neither state from the commit of an entry until its own sync of it.
+    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+    let replica = loop {
+        let replica = fetch_replica_status(hub).await?.ok_or_else(create_refill_error)?;
+        if replica.history_complete || replica.partial_history.is_some() {
+            break replica;
+        } else if replica.state == ReplicaState::Recovering || Instant::now() >= deadline {
+            return Err(create_refill_error());
+        }
+        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+    };
     let is_unrecoverable = replica.partial_history == Some(PartialHistory::Unrecoverable);
     run_job(move || Ok(SavedRange { summary: history.read_summary(), is_unrecoverable })).await
 }

@@ -70,3 +70,19 @@ fn an_abandoned_history_is_not_served() {
         }
     }
 }
+
+#[test]
+fn a_request_waits_for_the_sync_of_an_entry_that_the_other_replicas_have_committed() {
+    let node = TestNode::start_root(&generate_pictures(2, 5));
+    let set_complete = |is_complete| {
+        node.status.lock().unwrap().replica.as_mut().unwrap().history_complete = is_complete;
+    };
+    for path in ["/v1/pictures", "/v1/tracks/1", "/v1/timeline?local=true"] {
+        set_complete(false);
+        let request = node.build_request(path);
+        let response = std::thread::spawn(move || request.send().unwrap());
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        set_complete(true);
+        assert_eq!(response.join().unwrap().status(), 200, "{path}");
+    }
+}
