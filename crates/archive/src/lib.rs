@@ -24,6 +24,7 @@ pub use backup::{CopySummary, back_up_archive, restore_archive};
 pub use error::ArchiveError;
 pub use file_system::{DirectoryEntry, DiskFaults, DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use reader::{ArchiveReader, ArchiveStatistics};
+pub use retention::reserve_pending_retention;
 pub use track_history::TrackHistory;
 pub use virtual_drive::VirtualDrive;
 pub use writer::{Archive, SyncObserver, SyncedPicture};

@@ -9,6 +9,8 @@ use crate::{FileSystem, catalog::Catalog, segment::Span};
 
 /// An empty file with this prefix holds the fields of `PendingRetention` in its name.
 pub const PENDING_PREFIX: &str = "pending-retention-";
+/// The name of that file while no limit is pending.
+const NO_PENDING_PATH: &str = "pending-retention-none";
 /// The growth rate is measured over this many segments, which is about an hour.
 const GROWTH_SEGMENT_COUNT: usize = 60;
 /// A shorter history says more about its first keyframe than about its growth.
@@ -91,6 +93,14 @@ pub fn read_pending_retention(
     Ok(list_pending_names(file_system)?.iter().find_map(parse_name))
 }
 
+/// Creates the file of a pending limit in advance, because a full XFS permits only its rename.
+pub fn reserve_pending_retention(file_system: &dyn FileSystem) -> io::Result<()> {
+    match list_pending_names(file_system)?.is_empty() {
+        true => file_system.write_tail(NO_PENDING_PATH, 0, &[]),
+        false => Ok(()),
+    }
+}
+
 pub fn write_pending_retention(
     file_system: &dyn FileSystem,
     pending: Option<PendingRetention>,
@@ -104,7 +114,7 @@ pub fn write_pending_retention(
         });
     match (list_pending_names(file_system)?.first(), new_name) {
         (Some(old_name), Some(new_name)) => file_system.rename_file(old_name, &new_name),
-        (Some(old_name), None) => file_system.remove_file(old_name),
+        (Some(old_name), None) => file_system.rename_file(old_name, NO_PENDING_PATH),
         (None, Some(new_name)) => file_system.write_file_atomically(&new_name, &[]),
         (None, None) => Ok(()),
     }

@@ -2,12 +2,13 @@
 
 use std::{
     fs::{self, Permissions},
-    io::{BufRead, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     os::{
         fd::AsFd,
+        linux::net::SocketAddrExt,
         unix::{
-            fs::PermissionsExt,
-            net::{UnixListener, UnixStream},
+            fs::{MetadataExt, PermissionsExt},
+            net::{SocketAddr, UnixListener, UnixStream},
         },
     },
     path::{Path, PathBuf},
@@ -17,7 +18,10 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::{
+    poll::{PollFd, PollFlags, PollTimeout, poll},
+    sys::socket::{getsockopt, sockopt::PeerCredentials},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use trackmesh_node::EDIT_TIMEOUT;
 use trackmesh_replication::{AdminRequest, AdminResponse};
@@ -47,6 +51,45 @@ pub fn get_admin_socket_path(data_directory: &Path) -> PathBuf {
     data_directory.join("admin.sock")
 }
 
+/// The address of a root whose disk is too full for the socket file, or read-only.
+struct AbstractAddress {
+    address: SocketAddr,
+    /// The owner of the data directory.
+    owner_uid: u32,
+}
+
+impl AbstractAddress {
+    fn from_directory(data_directory: &Path) -> io::Result<Self> {
+        let metadata = fs::metadata(data_directory)?;
+        let name = format!("trackmesh-admin-{}-{}", metadata.dev(), metadata.ino());
+        Ok(Self { address: SocketAddr::from_abstract_name(name)?, owner_uid: metadata.uid() })
+    }
+}
+
+/// Fails unless the peer runs as `owner_uid` or as the superuser. An abstract address has no file
+/// mode, so both ends call it.
+fn verify_peer(stream: &UnixStream, owner_uid: u32) -> io::Result<()> {
+    let is_trusted = [0, owner_uid].contains(&getsockopt(stream, PeerCredentials)?.uid());
+    is_trusted.then_some(()).ok_or(io::ErrorKind::PermissionDenied.into())
+}
+
+/// An error is that of the socket file.
+fn connect_socket(data_directory: &Path) -> io::Result<UnixStream> {
+    let connect_abstract = || {
+        let AbstractAddress { address, owner_uid } =
+            AbstractAddress::from_directory(data_directory)?;
+        let stream = UnixStream::connect_addr(&address)?;
+        verify_peer(&stream, owner_uid).map(|()| stream)
+    };
+    UnixStream::connect(get_admin_socket_path(data_directory))
+        .or_else(|error| connect_abstract().or(Err(error)))
+}
+
+/// Returns false if a root runs on `data_directory`, or if this user cannot tell.
+pub fn is_root_stopped(data_directory: &Path) -> bool {
+    connect_socket(data_directory).is_err_and(|it| it.kind() != io::ErrorKind::PermissionDenied)
+}
+
 /// Sends `request` to the root that runs on `data_directory`.
 pub fn send_admin_request(
     data_directory: &Path,
@@ -70,7 +113,7 @@ fn send_operation<T: DeserializeOwned>(
 ) -> anyhow::Result<T> {
     let path = get_admin_socket_path(data_directory);
     let exchange = || {
-        let stream = UnixStream::connect(&path)?;
+        let stream = connect_socket(data_directory)?;
         stream.set_read_timeout(Some(ANSWER_TIMEOUT * 2))?;
         writeln!(&stream, "{}", serde_json::to_string(request)?)?;
         anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
@@ -96,14 +139,21 @@ impl AdminServer {
     pub fn start(data_directory: &Path, sender: RequestSender) -> anyhow::Result<Self> {
         let path = get_admin_socket_path(data_directory);
         let _ = fs::remove_file(&path);
-        let listener = UnixListener::bind(&path)
-            .with_context(|| format!("cannot open the admin socket {}", path.display()))?;
-        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        let (listener, owner_uid) = match UnixListener::bind(&path) {
+            Ok(listener) => {
+                fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+                (listener, None)
+            }
+            Err(error) => AbstractAddress::from_directory(data_directory)
+                .and_then(|it| Ok((UnixListener::bind_addr(&it.address)?, Some(it.owner_uid))))
+                .or(Err(error))
+                .with_context(|| format!("cannot open the admin socket {}", path.display()))?,
+        };
         let listener = Arc::new(listener);
         for _ in 0..THREAD_COUNT {
             let (listener, sender) = (listener.clone(), sender.clone());
             let builder = thread::Builder::new().name("admin".into());
-            builder.spawn(move || serve_connections(&listener, &sender))?;
+            builder.spawn(move || serve_connections(&listener, owner_uid, &sender))?;
         }
         Ok(Self { path })
     }
@@ -115,9 +165,15 @@ impl Drop for AdminServer {
     }
 }
 
-fn serve_connections(listener: &UnixListener, sender: &RequestSender) {
+/// `owner_uid` is set if `listener` has an abstract address.
+fn serve_connections(listener: &UnixListener, owner_uid: Option<u32>, sender: &RequestSender) {
     loop {
         let connection = listener.accept().map_err(anyhow::Error::from);
+        if let (Ok((stream, _)), Some(owner_uid)) = (&connection, owner_uid)
+            && verify_peer(stream, owner_uid).is_err()
+        {
+            continue;
+        }
         if let Err(error) = connection.and_then(|(stream, _)| serve_stream(stream, sender)) {
             tracing::warn!("admin request failed: {error:#}");
             // Keeps a lasting error of `accept`, such as EMFILE, from using a whole core.
@@ -161,6 +217,21 @@ fn ask_node<T: Serialize>(
 mod tests {
     use super::*;
     use crate::request::RequestQueue;
+
+    #[test]
+    fn a_root_that_cannot_create_its_socket_file_takes_commands() {
+        let (directory, queue) = (tempfile::tempdir().unwrap(), RequestQueue::new().unwrap());
+        let path = directory.path().to_owned();
+        // The listener outlives this test, so no other directory may get the inode of its address.
+        std::mem::forget(fs::File::open(&path).unwrap());
+        fs::create_dir(get_admin_socket_path(&path)).unwrap();
+        assert!(is_root_stopped(&path));
+        let _server = AdminServer::start(&path, queue.create_sender()).unwrap();
+        assert!(!is_root_stopped(&path));
+        thread::spawn(move || drop(fetch_roster(&path)));
+        let mut descriptors = [PollFd::new(queue.get_descriptor(), PollFlags::POLLIN)];
+        assert_eq!(poll(&mut descriptors, 30_000u16), Ok(1));
+    }
 
     #[test]
     fn an_unanswered_command_delays_no_other() {

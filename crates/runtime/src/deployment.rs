@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, bail};
 use signal_hook::{consts::SIGHUP, iterator::Signals};
 use trackmesh_api::ApiConfig;
-use trackmesh_archive::{Archive, ArchiveError, DiskFileSystem};
+use trackmesh_archive::{Archive, ArchiveError, DiskFileSystem, reserve_pending_retention};
 use trackmesh_node::NodeConfig;
 use trackmesh_types::Role;
 
@@ -75,6 +75,10 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
             let _ = DirBuilder::new().recursive(true).mode(0o750).create(&config.data_directory);
             if let Err(error) = deny_other_users(&directory) {
                 tracing::warn!(%error, "cannot close the archive to other local users");
+            }
+            // The lock of an archive whose directory could not be created needs it to stay empty.
+            if directory.is_dir() {
+                let _ = reserve_pending_retention(&DiskFileSystem::new(&directory));
             }
             RoleSetup::Root {
                 archive: Box::new(archive),

@@ -10,11 +10,11 @@ use std::{path::Path, sync::Arc};
 
 use trackmesh_archive::{
     Archive, ArchiveError, ArchiveReader, DiskFileSystem, FileSystem, MemoryFileSystem,
-    back_up_archive,
+    back_up_archive, reserve_pending_retention,
 };
 use trackmesh_replication::{
     Checkpoint, EncodedPicture, Entry, GroupState, HistoryGap, Incarnation, LogPosition,
-    Membership, Payload, Storage,
+    Membership, Payload, PendingRetention, Storage,
 };
 use trackmesh_types::{Cycle, EndReason, Picture, SavedSpan, Timeline, TrackId};
 use trackmesh_wire::{encode_picture, generate_sample_picture};
@@ -369,4 +369,21 @@ fn the_section_of_the_annotations_is_written_unchanged() {
     }
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/annotations.bin");
     assert_eq!(trackmesh_wire::encode_picture(&picture, None), std::fs::read(path).unwrap());
+}
+
+#[test]
+fn a_pending_limit_is_stored_on_a_disk_that_creates_no_file() {
+    let disk = write_disk(&generate_pictures(3, 2), 10);
+    reserve_pending_retention(disk.as_ref()).unwrap();
+    disk.set_full(true);
+    let limit =
+        PendingRetention { retention_cycles: Some(9), expired_before: Cycle(0), applied_index: 3 };
+    let mut expected = None;
+    for pending in [None, Some(limit), None, Some(limit), None] {
+        let mut archive = Archive::open(disk.clone()).unwrap();
+        reserve_pending_retention(disk.as_ref()).unwrap();
+        assert_eq!(archive.take_log().pending_retention, expected);
+        archive.save_pending_retention(pending).unwrap();
+        expected = pending;
+    }
 }
