@@ -31,11 +31,15 @@ pub struct CopySummary {
     /// The cycles in the gaps of the destination that have not expired. A gap before its oldest
     /// segment begins at cycle 1.
     pub missing_cycles: Vec<RangeInclusive<Cycle>>,
+    /// No replica starts on the destination until the restore has been repeated.
+    pub is_restore_pending: bool,
 }
 
 impl CopySummary {
+    /// An archive without a saved cycle, as after a lost disk, cannot tell which cycles it lacks.
     pub fn is_complete(&self) -> bool {
-        self.damaged_paths.is_empty()
+        self.newest_cycle.is_some()
+            && self.damaged_paths.is_empty()
             && self.unrepaired_paths.is_empty()
             && self.missing_cycles.is_empty()
     }
@@ -51,7 +55,10 @@ pub fn back_up_archive(
     Ok(copy_archive(source.as_ref(), backup.as_ref(), ReadMode::Live)?.0)
 }
 
-/// Copies `backup` into `destination`, which holds no archive, or an interrupted restore.
+/// Copies `backup` into `destination`, which holds no archive, or an unfinished restore.
+///
+/// An absent file can be lost, or on a disk that is not mounted. So an incomplete restore finishes
+/// only when it is repeated with the same result.
 pub fn restore_archive(
     backup: Arc<dyn FileSystem>,
     destination: Arc<dyn FileSystem>,
@@ -62,9 +69,17 @@ pub fn restore_archive(
         return Err(ArchiveError::AlreadyExists);
     }
     destination.lock_for_writing()?;
-    destination.write_file_atomically(RESTORING_PATH, &[])?;
-    let (summary, last_index) = copy_archive(backup.as_ref(), destination, ReadMode::Restore)?;
-    destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
+    let previous_report = destination.read_file(RESTORING_PATH).unwrap_or_default();
+    destination.write_file_atomically(RESTORING_PATH, &previous_report)?;
+    let (mut summary, last_index) = copy_archive(backup.as_ref(), destination, ReadMode::Restore)?;
+    let CopySummary { damaged_paths, missing_cycles, .. } = &summary;
+    let report = format!("{last_index} {damaged_paths:?} {missing_cycles:?}\n").into_bytes();
+    summary.is_restore_pending = !summary.is_complete() && previous_report != report;
+    if summary.is_restore_pending {
+        destination.write_file_atomically(RESTORING_PATH, &report)?;
+    } else {
+        destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
+    }
     Ok(summary)
 }
 

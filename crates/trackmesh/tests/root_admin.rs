@@ -2,7 +2,14 @@
 
 mod common;
 
-use std::{fs, io::Write, net::Shutdown, os::unix::net::UnixStream, path::Path, sync::Arc};
+use std::{
+    fs,
+    io::Write,
+    net::Shutdown,
+    os::unix::net::{UnixListener, UnixStream},
+    path::Path,
+    sync::Arc,
+};
 
 use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
@@ -153,6 +160,25 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     let (code, message) =
         run_command(directory, "root backup --to stalled --config 1.toml").unwrap_err();
     assert!(code == Some(1) && message.contains("lacks the saved cycles"), "{message}");
+}
+
+#[test]
+fn a_backup_fails_if_the_running_replica_does_not_state_its_newest_cycle() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    write_configs(directory);
+    expect_exit_code(directory, "keygen key", 0);
+    let golden_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../archive/tests/golden/version-2");
+    std::os::unix::fs::symlink(golden_path, directory.join("golden")).unwrap();
+    expect_exit_code(directory, "root restore --from golden --config 1.toml", 0);
+    let listener = UnixListener::bind(get_admin_socket_path(&directory.join("data1"))).unwrap();
+    // The command connects for its request, and again to tell whether the replica has stopped.
+    let replica = std::thread::spawn(move || listener.incoming().take(2).for_each(drop));
+    let command = "root backup --to backup --config 1.toml";
+    let (code, message) = run_command(directory, command).unwrap_err();
+    assert!(code == Some(1) && message.contains("may lack the newest saved cycles"), "{message}");
+    replica.join().unwrap();
+    wait_until("a killed replica is backed up", || run_command(directory, command).ok());
 }
 
 /// Waits until `trackmesh status` on `url` exits with 1 and prints `alarm`.

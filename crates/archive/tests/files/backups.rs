@@ -33,9 +33,19 @@ fn create_backup(source: Arc<MemoryFileSystem>) -> Arc<MemoryFileSystem> {
 }
 
 #[track_caller]
+fn accept_incomplete_restore(backup: &Arc<MemoryFileSystem>, disk: &Arc<MemoryFileSystem>) {
+    assert!(matches!(Archive::open(disk.clone()), Err(ArchiveError::InterruptedRestore)));
+    let summary = restore_archive(backup.clone(), disk.clone()).unwrap();
+    assert!(!summary.is_complete() && !summary.is_restore_pending, "{summary:?}");
+}
+
+#[track_caller]
 fn expect_restore(backup: &Arc<MemoryFileSystem>, expected: &[Picture], is_complete: bool) {
     let disk = create_disk();
     assert_eq!(restore_archive(backup.clone(), disk.clone()).unwrap().is_complete(), is_complete);
+    if !is_complete {
+        accept_incomplete_restore(backup, &disk);
+    }
     let mut archive = Archive::open(disk).unwrap();
     assert_eq!(archive.take_log().origin, StorageOrigin::Restored);
     assert!(read_all_pictures(&archive.create_reader()) == expected);
@@ -155,11 +165,62 @@ fn a_restore_with_a_read_error_can_be_repeated_and_no_replica_starts_on_it() {
         // If the error is permanent, the restore finishes from a copy without that file.
         let [partial_backup, partial_disk] = [&backup, &disk].map(|it| Arc::new(it.copy_disk()));
         partial_backup.remove_file(&path).unwrap();
-        assert!(!restore_archive(partial_backup, partial_disk.clone()).unwrap().is_complete());
+        let summary = restore_archive(partial_backup.clone(), partial_disk.clone()).unwrap();
+        assert!(!summary.is_complete());
+        accept_incomplete_restore(&partial_backup, &partial_disk);
         Archive::open(partial_disk).unwrap();
 
         assert!(restore_archive(backup.clone(), disk.clone()).unwrap().is_complete());
         assert!(read_all_pictures(&Archive::open(disk).unwrap().create_reader()) == pictures);
+    }
+}
+
+#[test]
+fn a_backup_of_an_archive_without_a_saved_cycle_is_incomplete() {
+    let disk = create_disk();
+    Archive::open(disk.clone()).unwrap().append_entries(5, &[]).unwrap();
+    assert!(!back_up_archive(disk, create_disk()).unwrap().is_complete());
+}
+
+#[test]
+fn a_restore_without_a_directory_of_the_backup_continues_when_that_returns() {
+    let pictures = generate_pictures(25, 2);
+    let backup = create_backup(write_disk(&pictures, 10));
+    for absent_names in [&["log"][..], &["history"], &["log", "history"], &["history", "log"]] {
+        let disk = create_disk();
+        for name in absent_names {
+            backup.rename_file(name, &format!("absent-{name}")).unwrap();
+        }
+        for name in absent_names {
+            assert!(!restore_archive(backup.clone(), disk.clone()).unwrap().is_complete());
+            assert!(matches!(Archive::open(disk.clone()), Err(ArchiveError::InterruptedRestore)));
+            backup.rename_file(&format!("absent-{name}"), name).unwrap();
+        }
+        assert!(restore_archive(backup.clone(), disk.clone()).unwrap().is_complete());
+        let mut archive = Archive::open(disk).unwrap();
+        assert_eq!(archive.take_log().origin, StorageOrigin::Restored);
+        assert!(read_all_pictures(&archive.create_reader()) == pictures);
+    }
+}
+
+#[test]
+fn a_restore_of_a_damaged_backup_finishes_with_one_repetition_from_any_copy() {
+    let pictures = generate_pictures(25, 2);
+    let intact = create_backup(write_disk(&pictures, 10));
+    for path in [list_paths(&intact, SHARD_PATH), list_paths(&intact, "log")].concat() {
+        for offset in (16..intact.read_file(&path).unwrap().len()).step_by(23) {
+            let (damaged, disk) = (Arc::new(intact.copy_disk()), create_disk());
+            let mut bytes = intact.read_file(&path).unwrap();
+            bytes[offset] ^= 0xFF;
+            damaged.write_file_atomically(&path, &bytes).unwrap();
+            assert!(restore_archive(damaged.clone(), disk.clone()).unwrap().is_restore_pending);
+            let repaired = Arc::new(disk.copy_disk());
+            accept_incomplete_restore(&damaged, &disk);
+            Archive::open(disk).unwrap();
+            assert!(restore_archive(intact.clone(), repaired.clone()).unwrap().is_complete());
+            let reader = Archive::open(repaired).unwrap().create_reader();
+            assert!(read_all_pictures(&reader) == pictures, "{path} at {offset}");
+        }
     }
 }
 

@@ -62,7 +62,11 @@ impl Cluster {
     pub fn restore_backup(&mut self, index: usize, backup: &MemoryFileSystem) {
         self.erase_disk(index);
         let destination = self.stations[index].drive.file_system.clone();
-        restore_archive(Arc::new(backup.clone()), Arc::new(destination)).unwrap();
+        let run_restore =
+            || restore_archive(Arc::new(backup.clone()), Arc::new(destination.clone())).unwrap();
+        if run_restore().is_restore_pending {
+            run_restore();
+        }
         let statistics = ArchiveReader::open(Arc::new(backup.clone())).unwrap().get_statistics();
         self.record_restored_cycle(index, statistics.newest_cycle.unwrap_or_default());
     }

@@ -13,7 +13,10 @@ use trackmesh_archive::{
     Archive, ArchiveError, CopySummary, DiskFileSystem, back_up_archive, restore_archive,
 };
 use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand, GroupStatus};
-use trackmesh_runtime::{admin::send_admin_request, config::Config};
+use trackmesh_runtime::{
+    admin::{is_root_stopped, send_admin_request},
+    config::Config,
+};
 use trackmesh_types::{Cycle, NodeId, ReplicaState, UnixTime};
 
 use super::outcome::Outcome;
@@ -76,9 +79,7 @@ impl Command {
             Self::Replace { old, new } => replace_member(config, old.map(NodeId), NodeId(new))?,
             Self::Recover { accept_data_loss } => force_recovery(config, accept_data_loss)?,
             Self::Retention { days, off } => set_retention(config, days, off)?,
-            Self::Backup { to } => {
-                return report_copy(back_up_replica(config, &to), &directory, &to);
-            }
+            Self::Backup { to } => return run_backup(config, &to),
             Self::Restore { from } => {
                 let summary = restore_archive(open_directory(&from), open_directory(&directory));
                 return report_copy(summary, &from, &directory);
@@ -101,13 +102,30 @@ fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn run_backup(config: &Config, destination: &Path) -> anyhow::Result<Outcome> {
+    let (saved_cycle, status_error) = match request_status(config, &AdminRequest::GetStatus) {
+        Ok(status) => (status.replica.newest_saved_cycle, None),
+        Err(error) => (None, Some(error).filter(|_| !is_root_stopped(&config.data_directory))),
+    };
+    let summary = back_up_replica(config, destination, saved_cycle);
+    let outcome = report_copy(summary, &config.get_archive_directory(), destination)?;
+    let Some(error) = status_error else { return Ok(outcome) };
+    eprintln!(
+        "error: the backup may lack the newest saved cycles, because {error:#}. Run the command \
+         as the user of the replica"
+    );
+    Ok(Outcome::CheckFailed)
+}
+
 /// A running replica can serve saved cycles that its own disk lacks. They count as missing.
-fn back_up_replica(config: &Config, destination: &Path) -> Result<CopySummary, ArchiveError> {
+fn back_up_replica(
+    config: &Config,
+    destination: &Path,
+    saved_cycle: Option<Cycle>,
+) -> Result<CopySummary, ArchiveError> {
     let source = open_directory(&config.get_archive_directory());
     let destination = open_directory(destination);
     let back_up = || back_up_archive(source.clone(), destination.clone());
-    let status = request_status(config, &AdminRequest::GetStatus).ok();
-    let saved_cycle = status.and_then(|status| status.replica.newest_saved_cycle);
     let mut summary = back_up()?;
     if summary.newest_cycle < saved_cycle {
         thread::sleep(WRITE_TIMEOUT);
@@ -143,6 +161,15 @@ fn report_copy(
         let first =
             if cycles.start().0 > 1 { format!("from {} ", cycles.start()) } else { String::new() };
         eprintln!("error: {destination} lacks the saved cycles {first}up to {}", cycles.end());
+    }
+    if summary.newest_cycle.is_none() {
+        eprintln!("error: {source} holds no saved cycle");
+    }
+    if summary.is_restore_pending {
+        eprintln!(
+            "error: the restore is not finished, so the replica does not start. Repair the backup \
+             and run the command again, or run it again unchanged to accept the loss"
+        );
     }
     Ok(if summary.is_complete() { Outcome::Success } else { Outcome::CheckFailed })
 }
