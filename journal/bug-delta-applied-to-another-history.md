@@ -26,6 +26,7 @@ reconnection. That includes the live view of the console, which decodes only a p
 
 **Open.** `after` is only a cycle. A client that enters another history without a checksum, or after the node has dropped
 that base, gets right pictures but no reset, so tracks vanish without an end. Its request equals that of a client of
-the current history (`a_cycle_of_another_history_gives_a_reset_without_a_checksum`).
+the current history (`a_cycle_of_another_history_gives_a_reset_without_a_checksum`). The Rust client
+finds such a track itself after each reconnection, and reports a reset. With an area it cannot, since leaving that is no end.
 
 **Tests.** `a_base_of_another_history_is_replaced_by_a_keyframe`, and `forks::` in the tests of `trackmesh-api`.

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use trackmesh_types::{
-    ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, PartialHistory, Picture, Publication, Scope,
+    ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, PartialHistory, Picture, Publication,
+    REJOIN_CYCLE_COUNT, Scope,
 };
 
 use crate::{
@@ -63,10 +64,14 @@ async fn read_change_log(
         let is_unrecoverable = partial == Some(PartialHistory::Unrecoverable);
         let is_final = (is_complete || is_unrecoverable)
             && has_previous_cycle(history.clone(), picture).await?;
-        let (history, cycles) = (history.clone(), after + 1..=picture.cycle - 1);
+        let (history, last_cycle) = (history.clone(), picture.cycle - 1);
         let read = move || {
             let mut log = ChangeLog::default();
-            let result = history.visit_pictures(cycles, &mut |saved| log.record_picture(&saved));
+            let mut read_from = |first_cycle| {
+                history.visit_pictures(first_cycle..=last_cycle, &mut |it| log.record_picture(&it))
+            };
+            // The pictures up to `after` only show whether a partition may have served that cycle.
+            let result = read_from(after - REJOIN_CYCLE_COUNT).or_else(|_| read_from(after + 1));
             Ok((log, result.is_ok()))
         };
         let (mut log, is_read) = hub.run_slow_job(read).await?;

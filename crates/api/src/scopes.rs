@@ -6,12 +6,11 @@ use std::{
     ops::RangeInclusive,
 };
 
-use trackmesh_types::{Changes, Cycle, MAX_SKIPPED_CYCLES, Picture, Scope, TrackOrigin};
+use trackmesh_types::{
+    Changes, Cycle, MAX_SKIPPED_CYCLES, Picture, REJOIN_CYCLE_COUNT, Scope, TrackOrigin,
+};
 
 use crate::encodings::Format;
-
-/// A partition can serve its picture for this many cycles after the root hears its radars again.
-const REJOIN_CYCLE_COUNT: u64 = 3;
 
 /// Requests carry no identity, so the clients of one address and format count as one.
 pub type ClientKey = (IpAddr, Format);

@@ -8,7 +8,7 @@ use tokio::{
     task::{self, JoinHandle},
     time::sleep,
 };
-use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope};
+use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope, TrackId};
 use trackmesh_wire::{compute_picture_checksum, stream::Announcement};
 
 use crate::{
@@ -57,6 +57,8 @@ struct Driver {
     last_picture: Option<Arc<Picture>>,
     /// The last picture that the application got.
     last_offered: Option<(Cycle, Scope)>,
+    /// The IDs of `last_offered`, if that picture is whole and a stream has been opened since.
+    resumed_ids: Vec<TrackId>,
 }
 
 pub async fn follow_pictures(
@@ -78,6 +80,7 @@ pub async fn follow_pictures(
         stream: None,
         last_picture: None,
         last_offered: None,
+        resumed_ids: Vec::new(),
     };
     loop {
         let now = driver.read_clock();
@@ -155,7 +158,9 @@ impl Driver {
         }
         let previous = self.last_offered.replace((picture.cycle, picture.scope));
         let is_same_scope = previous.is_none_or(|(_, scope)| scope == picture.scope);
-        let changes = if is_same_scope { changes } else { Changes::from_reset(&picture) };
+        let mut changes = if is_same_scope { changes } else { Changes::from_reset(&picture) };
+        // Only a replica that still has the base in memory can tell that it is of another history.
+        changes.reset |= changes.has_vanished_track(self.resumed_ids.drain(..), &picture);
         let endpoint_index = route.endpoint_index;
         self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
     }
@@ -163,6 +168,11 @@ impl Driver {
     fn apply_route(&mut self) {
         let route = self.failover.update_route(self.read_clock());
         if route != self.stream.as_ref().map(|stream| stream.route) {
+            if let Some(picture) = self.last_picture.as_ref().filter(|picture| {
+                self.area.is_none() && self.last_offered == Some((picture.cycle, picture.scope))
+            }) {
+                self.resumed_ids = picture.tracks.iter().map(|track| track.id).collect();
+            }
             self.stream = route.map(|route| self.open_stream(route));
         }
     }

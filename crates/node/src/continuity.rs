@@ -3,15 +3,18 @@
 use std::{ops::Range, sync::Arc};
 
 use trackmesh_replication::Replica;
-use trackmesh_types::{Cycle, Picture, Scope};
+use trackmesh_types::{Cycle, Picture, Scope, TrackId};
 
 use crate::context::Context;
 
-/// A new leader takes over within this many cycles of the last saved picture. No restore or
-/// recovery of several replicas is as quick.
+/// A new leader takes over within this many cycles of the last saved picture.
 const MAX_FAILOVER_CYCLES: u64 = 2;
 /// No cycle issues more track IDs than this.
 const RESERVED_IDS_PER_CYCLE: u64 = 100_000;
+/// Time-based IDs count the cycles from 2026-01-01T00:00:00Z.
+const ID_EPOCH: Cycle = Cycle(1_767_225_600);
+/// A history that has reached this ID continues with a time-based one after every gap.
+const MIN_TIME_BASED_ID: TrackId = TrackId(1_000_000_000_000);
 
 #[derive(Default)]
 pub struct Continuity {
@@ -21,9 +24,18 @@ pub struct Continuity {
     base_cycles: Option<(Cycle, Option<Cycle>)>,
     /// The term and the cycle of the last proposal.
     proposal: Option<(u64, Cycle)>,
+    /// The cycle in which this replica began to lead after a restore or `root recover`.
+    resumption_cycle: Option<Cycle>,
 }
 
 impl Continuity {
+    /// Returns false while the present cycle can be the last one of a lost history. Call it on the
+    /// leader `replica`, before the start of a global merge.
+    pub fn is_cycle_unused(&mut self, context: &Context, replica: &Replica) -> bool {
+        let cycle = context.get_cycle();
+        !replica.may_lack_saved_cycles() || *self.resumption_cycle.get_or_insert(cycle) != cycle
+    }
+
     /// Returns the picture from which a new merge of `scope` continues.
     pub fn prepare_base(
         &mut self,
@@ -55,6 +67,11 @@ impl Continuity {
             let reserved_count = missing_count.max(1).saturating_mul(RESERVED_IDS_PER_CYCLE);
             Arc::make_mut(&mut base).next_track_id.0 += reserved_count;
         }
+        if replica.may_lack_saved_cycles()
+            || (!is_failover && base.next_track_id >= MIN_TIME_BASED_ID)
+        {
+            skip_to_time_based_id(Arc::make_mut(&mut base), context.get_cycle());
+        }
         if skipped_count > 0 {
             let Picture { cycle, ending, .. } = Arc::make_mut(&mut base);
             let cycles = ending.iter_mut().map(|(_, end_cycle)| end_cycle).chain([cycle]);
@@ -68,10 +85,14 @@ impl Continuity {
     /// initialization stay reserved.
     fn create_empty_base(&mut self, context: &Context, replica: &Replica) -> Option<Arc<Picture>> {
         let now = context.mesh.to_unix_time(context.get_cycle().start_time());
+        let epoch = if now.to_cycle() > ID_EPOCH { ID_EPOCH } else { Cycle(0) };
         let missing_count =
-            now.to_cycle().cycles_since(replica.get_earliest_save_time()?.to_cycle());
+            now.to_cycle().cycles_since(replica.get_earliest_save_time()?.to_cycle().max(epoch));
         let mut base = Picture::create_empty(Cycle(0), Scope::Global);
         base.next_track_id.0 += missing_count * RESERVED_IDS_PER_CYCLE;
+        if replica.may_lack_saved_cycles() {
+            skip_to_time_based_id(&mut base, context.get_cycle());
+        }
         self.base_cycles = Some((base.cycle, None));
         Some(base.into())
     }
@@ -101,4 +122,11 @@ impl Continuity {
             Arc::make_mut(picture).previous_cycle = saved_cycle;
         }
     }
+}
+
+/// Skips the IDs that any history can have issued before `cycle`. A count of the missing cycles does
+/// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
+fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle) {
+    let first_id = TrackId(cycle.cycles_since(ID_EPOCH) * RESERVED_IDS_PER_CYCLE + 1);
+    base.next_track_id = base.next_track_id.max(first_id);
 }

@@ -342,7 +342,7 @@ impl Sink {
             .outputs
             .extend(std::iter::from_fn(|| replica.poll_job(now)).map(Output::ReplicaJob));
         self.edits.advance(context, replica);
-        if replica.get_newest_saved().is_none() {
+        if replica.is_history_abandoned() || replica.get_newest_saved().is_none() {
             pictures.abandon_saved_pictures();
         }
         let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
@@ -379,7 +379,10 @@ impl Sink {
         // A picture that this leader proposed before it lost the majority can still be saved.
         let has_base = scope != Some(Scope::Global)
             || self.replica.as_ref().is_some_and(|replica| self.continuity.is_saved(replica));
-        if let Some(scope) = scope.filter(|_| self.merge.is_none() && has_base) {
+        if let Some(scope) = scope.filter(|_| self.merge.is_none() && has_base)
+            && (self.replica.as_ref().filter(|_| scope == Scope::Global))
+                .is_none_or(|replica| self.continuity.is_cycle_unused(context, replica))
+        {
             let saved = (self.replica.as_ref())
                 .and_then(|replica| self.continuity.prepare_base(context, scope, replica));
             let saved = match scope {

@@ -8,6 +8,8 @@ use crate::{BoundingBox, Cycle, EndedTrack, Picture, Scope, TrackId, TrackOrigin
 
 /// A client that is more cycles behind than this gets a reset.
 pub const MAX_SKIPPED_CYCLES: u64 = 600;
+/// A partition can serve its picture for this many cycles after the root hears its radars again.
+pub const REJOIN_CYCLE_COUNT: u64 = 3;
 /// Leaves room for the global scope and a partial one in each cycle.
 const MAX_ENTRY_COUNT: usize = 2 * MAX_SKIPPED_CYCLES as usize;
 
@@ -20,7 +22,7 @@ pub struct Changes {
     pub ended: Vec<EndedTrack>,
     /// Sorted by ID.
     pub origins: Vec<(TrackId, TrackOrigin)>,
-    /// Set by [`ChangeLog::collect_changes`] if one of the pictures has a silent radar. No client gets it.
+    /// Set by [`ChangeLog::collect_changes`] from [`ChangeLogEntry::has_silent_radar`]. No client gets it.
     #[serde(skip)]
     pub has_silent_radar: bool,
 }
@@ -48,6 +50,18 @@ impl Changes {
         self.origins.sort_by_key(|(id, _)| *id);
     }
 
+    /// Returns whether `picture` lacks one of `previous_ids` for which these changes have no end.
+    pub fn has_vanished_track(
+        &self,
+        previous_ids: impl IntoIterator<Item = TrackId>,
+        picture: &Picture,
+    ) -> bool {
+        previous_ids.into_iter().any(|id| {
+            picture.find_track(id).is_none()
+                && self.ended.binary_search_by_key(&id, |ended| ended.id).is_err()
+        })
+    }
+
     pub fn find_origin(&self, id: TrackId) -> Option<TrackOrigin> {
         let index = self.origins.binary_search_by_key(&id, |(id, _)| *id).ok()?;
         Some(self.origins[index].1)
@@ -60,6 +74,8 @@ pub struct ChangeLog {
     entries: BTreeMap<(Cycle, Scope), Arc<ChangeLogEntry>>,
     /// The last global cycle that this node had from another history than its current one.
     last_abandoned_cycle: Option<Cycle>,
+    /// The newest recorded global picture with a silent radar.
+    last_silent_cycle: Option<Cycle>,
 }
 
 /// The changes of one picture.
@@ -68,6 +84,7 @@ pub struct ChangeLogEntry {
     pub cycle: Cycle,
     pub previous_cycle: Option<Cycle>,
     pub changes: Changes,
+    /// In this picture, or in a global one since [`REJOIN_CYCLE_COUNT`] before `previous_cycle`.
     pub has_silent_radar: bool,
 }
 
@@ -75,7 +92,13 @@ impl ChangeLog {
     pub fn record_picture(&mut self, picture: &Picture) {
         let Picture { cycle, scope, previous_cycle, .. } = *picture;
         let changes = Changes::from_picture(picture);
-        let has_silent_radar = picture.has_silent_radar();
+        let is_rejoining = (self.last_silent_cycle.zip(previous_cycle))
+            .is_some_and(|(silent_cycle, previous)| previous <= silent_cycle + REJOIN_CYCLE_COUNT);
+        let is_silent = picture.has_silent_radar();
+        if is_silent && scope == Scope::Global {
+            self.last_silent_cycle = self.last_silent_cycle.max(Some(cycle));
+        }
+        let has_silent_radar = is_silent || is_rejoining;
         let entry = ChangeLogEntry { cycle, previous_cycle, changes, has_silent_radar };
         self.insert_entry(scope, Arc::new(entry));
     }

@@ -69,6 +69,23 @@ fn a_client_that_fails_over_to_another_history_gets_its_picture_and_a_reset() {
 }
 
 #[test]
+fn a_client_gets_a_reset_from_another_history_whose_node_cannot_compare_the_base() {
+    let pictures = generate_pictures(8, 50);
+    let mut forked = (*pictures[0]).clone();
+    forked.tracks.last_mut().unwrap().id.0 = 9999;
+    for (first, is_fork) in [(pictures[0].clone(), false), (forked.into(), true)] {
+        for current in [TestNode::start_root(&pictures), TestNode::start_radar()] {
+            let stopped = TestNode::start_root(&[]);
+            let client = connect_client(&[&stopped, &current], &first);
+            pictures.iter().for_each(|picture| drop(current.record_picture(picture)));
+            drop(stopped);
+            let update = publish_until_received(&client, || current.publish_picture(&pictures[7]));
+            assert!(update == (pictures[7].clone(), is_fork), "is_fork: {is_fork}");
+        }
+    }
+}
+
+#[test]
 fn an_open_stream_gets_no_log_entry_of_another_history_than_its_base() {
     let pictures = generate_pictures(2, 50);
     let node = TestNode::start_root(&[]);

@@ -158,13 +158,22 @@ fn a_node_that_missed_the_pictures_since_after_learns_of_a_silent_radar_from_the
 }
 
 #[test]
-#[should_panic(expected = "no reset")]
 fn the_last_picture_of_a_partition_gives_a_reset_at_a_node_that_missed_the_partition() {
     let mut pictures = generate_pictures(8, 50);
     Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
     let node = TestNode::start_root(&pictures);
     node.publish_pictures(&pictures[7..]);
     assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
+}
+
+#[test]
+#[should_panic(expected = "no reset")]
+fn a_client_from_a_partition_gets_a_reset_at_a_node_that_began_during_the_rejoin() {
+    let mut pictures = generate_pictures(4, 50);
+    Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
+    let node = TestNode::start_root(&pictures);
+    node.publish_pictures(&pictures[2..]);
+    assert_eq!(node.fetch_json("/v1/picture?after=102").1["reset"], true, "no reset");
 }
 
 #[test]

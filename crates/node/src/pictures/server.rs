@@ -193,9 +193,14 @@ pub(super) fn build_reply(
 ) -> PictureReply {
     // The requester logs the changes of each picture that it gets, also if `after` excludes them.
     let after = select_first_cycle(&request, newest).min(newest.cycle - 1);
-    // `newest` holds its own changes, except for the origins outside the area.
+    // `newest` holds its own changes, except for the origins outside the area. A requester without a
+    // base also has to learn of a radar that was silent before `newest`.
+    let needs_silence =
+        request.base.is_none() && request.after.is_some() && !newest.has_silent_radar();
     let entries = change_log.iterate_entries(after, newest).filter(|entry| {
-        entry.cycle < newest.cycle || (request.area.is_some() && !entry.changes.origins.is_empty())
+        entry.cycle < newest.cycle
+            || (needs_silence && entry.has_silent_radar)
+            || (request.area.is_some() && !entry.changes.origins.is_empty())
     });
     let mut base = base.map(|base| crop_picture(base, request.area));
     let has_base_mismatch =
@@ -210,6 +215,7 @@ fn crop_picture(picture: &Picture, area: Option<BoundingBox>) -> Cow<'_, Picture
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_types::RadarCoverage;
     use trackmesh_wire::read_picture_header;
 
     use super::*;
@@ -217,6 +223,29 @@ mod tests {
     fn build_picture(cycle: u64) -> Picture {
         let previous_cycle = Some(Cycle(cycle - 1));
         Picture { previous_cycle, ..Picture::create_empty(Cycle(cycle), Scope::Global) }
+    }
+
+    #[test]
+    fn a_first_reply_states_a_radar_that_was_silent_shortly_before_after() {
+        let watching = RadarCoverage::create_watching(NodeId(7), Default::default(), 1000);
+        let radars = vec![RadarCoverage { age_cycles: 5, ..watching }];
+        let mut change_log = ChangeLog::default();
+        change_log.record_picture(&Picture { radars, ..build_picture(10) });
+        for after in 10..16 {
+            let newest = build_picture(after + 1);
+            change_log.record_picture(&newest);
+            let request = PictureRequest {
+                sequence: 1,
+                area: None,
+                base: None,
+                base_checksum: 0,
+                after: Some(Cycle(after)),
+                has_changes_to_base: false,
+                needs_confirmation: false,
+            };
+            let changes = build_reply(request, &newest, None, &change_log).changes;
+            assert_eq!(changes.iter().any(|entry| entry.has_silent_radar), after <= 13, "{after}");
+        }
     }
 
     #[test]

@@ -266,7 +266,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a track of the saved picture has neither an end nor a reset")]
     fn a_replica_that_pulls_another_history_resets_its_streams() {
         let [sink_base, newest] = generate_sink_pictures();
         let (mut saved, abandoned_id) = (sink_base.clone(), TrackId(9999));
@@ -283,13 +282,13 @@ mod tests {
         pictures.add_local_picture(context, saved.into());
         pictures.subscribe(now.monotonic, None, Some(after));
 
-        let Pictures { subscriber, change_log, .. } = &mut pictures;
-        subscriber.advance(context, Some(Scope::Global), None);
-        let request = subscriber.pending.as_ref().unwrap().request.clone();
+        pictures.subscriber.advance(context, Some(Scope::Global), None);
+        let request = pictures.subscriber.pending.as_ref().unwrap().request.clone();
         let base = request.base.and(Some(&sink_base));
         let reply = build_reply(request, &newest, base, &ChangeLog::default());
-        subscriber.handle_reply(&reply, change_log).unwrap();
+        pictures.handle_reply(context, &reply);
 
+        let change_log = &pictures.change_log;
         let has_end_or_reset = change_log.collect_changes(after, &newest).is_some_and(|changes| {
             changes.reset || changes.ended.iter().any(|ended| ended.id == abandoned_id)
         });

@@ -46,7 +46,7 @@ use crate::{
     disk::Disk,
     peers::{MIN_RADIO_TICK, Peers},
     reads::Reads,
-    recovery::Standing,
+    recovery::{Obstacle, Standing},
     refill::Refill,
     term::INITIAL_TERM,
     transfers::Transfers,
@@ -78,6 +78,8 @@ pub struct Replica {
     disk: Disk,
     is_initialized: bool,
     earliest_save_time: Option<UnixTime>,
+    /// Set if this process started on a restored backup: the last cycle of its log, or 0.
+    restored_cycle: Option<Cycle>,
     /// Set while writes fail. The replica then ignores Raft, as if it were paused.
     write_error: Option<String>,
     write_timer: WriteTimer,
@@ -135,10 +137,14 @@ impl Replica {
         let members = if config.members.is_empty() { vec![config.id] } else { config.members };
         let link_rate_bit_s = config.link_rate_bit_s.max(1000.0);
         let never = Instant::NEVER;
+        let last_picture = log.entries.iter().rev().find_map(|entry| entry.get_picture());
+        let last_cycle = last_picture.or(log.checkpoint.picture.as_ref()).map(|it| it.cycle);
         let mut replica = Self {
             disk: Disk::new(storage),
             is_initialized: log.origin != StorageOrigin::Unmarked,
             earliest_save_time: (!is_created).then(|| log.initialization_time.unwrap_or_default()),
+            restored_cycle: (log.origin == StorageOrigin::Restored)
+                .then(|| last_cycle.unwrap_or_default()),
             write_error: None,
             write_timer: WriteTimer::default(),
             is_restoring: false,
@@ -252,6 +258,21 @@ impl Replica {
     /// Returns the time from which an earlier process can have saved pictures, if there was one.
     pub fn get_earliest_save_time(&self) -> Option<UnixTime> {
         self.earliest_save_time
+    }
+
+    /// Returns whether no cycle has been saved since a restore or `root recover`. Another history
+    /// can then have saved any cycle up to the present one.
+    pub fn may_lack_saved_cycles(&self) -> bool {
+        let applied = &self.consensus.applied;
+        let newest_cycle = applied.picture.as_ref().map_or(Cycle(0), |picture| picture.cycle);
+        let forced_start = self.consensus.compute_lineage().find_forced_start();
+        Some(newest_cycle) <= self.restored_cycle
+            || applied.picture_term < forced_start.map(|start| start.term)
+    }
+
+    /// Returns whether this replica hears another history that has abandoned its own.
+    pub fn is_history_abandoned(&self) -> bool {
+        matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)))
     }
 
     /// Returns the newest picture that this replica knows to be saved. Others may know newer ones.
