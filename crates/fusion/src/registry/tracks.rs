@@ -14,6 +14,8 @@ use super::track::{Handle, TrackState};
 
 /// More new tracks than this share mean that the last picture does not predict this cycle.
 const MAX_NEW_SHARE: f64 = 0.05;
+/// Bounds the memory of a partition that never heals.
+const MAX_RETIRED_IDS: usize = 200_000;
 
 /// How many of the tracks that had data in the last cycle have no newer data yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -235,9 +237,12 @@ impl TrackManager {
         ended
     }
 
-    /// Forgets the aliases and retired IDs from before `oldest_cycle`.
+    /// Forgets the aliases and retired IDs from before `oldest_cycle`. A partition adopts the labels
+    /// of radars that join it at any later time, so it keeps up to `MAX_RETIRED_IDS`.
     pub fn remove_old_labels(&mut self, oldest_cycle: Cycle) {
-        self.retired_ids.retain(|_, cycle| *cycle >= oldest_cycle);
+        if self.scope == Scope::Global || self.retired_ids.len() > MAX_RETIRED_IDS {
+            self.retired_ids.retain(|_, cycle| *cycle >= oldest_cycle);
+        }
         for track in self.states.values_mut().filter(|track| !track.aliases.is_empty()) {
             for (label, _) in track.aliases.extract_if(.., |(_, since)| *since < oldest_cycle) {
                 self.handles.remove(&label);
@@ -291,6 +296,23 @@ mod tests {
         assert_eq!(tracks.resolve_label(label), Some(adopted));
         tracks.publish_track(adopted);
         assert!(tracks.rename_track(other, label, cycle));
+    }
+
+    #[test]
+    fn a_partition_does_not_adopt_an_id_that_has_long_ended_in_it() {
+        let (label, cycle) = (TrackId(1), Cycle(1));
+        let scope = Scope::Partial { root: NodeId(1), since: cycle };
+        let mut tracks = TrackManager::new(scope, TrackId(2));
+        let expired = tracks.adopt_label(label, cycle);
+        assert_eq!(tracks.publish_track(expired), label);
+        tracks.end_track(expired, EndReason::Expired, cycle);
+        tracks.remove_old_labels(Cycle(1000));
+        let adopted = tracks.adopt_label(label, Cycle(1000));
+        assert_ne!(tracks.publish_track(adopted), label);
+
+        (0..=MAX_RETIRED_IDS as u64).for_each(|id| tracks.retire_id(TrackId(id), cycle));
+        tracks.remove_old_labels(Cycle(1000));
+        assert!(tracks.retired_ids.len() <= MAX_RETIRED_IDS);
     }
 
     #[test]
