@@ -109,8 +109,9 @@ pub struct Cluster {
     pub codec_duration: Duration,
     /// The stations that have synced each entry, by its cycle and term.
     syncs: BTreeMap<(Cycle, u64), BTreeSet<usize>>,
-    /// The cycles that a majority of the members had synced at an earlier announcement.
-    verified_cycles: BTreeSet<Cycle>,
+    /// The pictures that a majority of the members had synced at an earlier announcement, by cycle
+    /// and term. Each history can have its own for a cycle.
+    verified_cycles: BTreeMap<Cycle, BTreeMap<u64, Arc<Picture>>>,
     in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     next_proposal_at: Instant,
     sequence: u64,
@@ -136,7 +137,7 @@ impl Cluster {
             last_fixture_cycle: None,
             codec_duration: Duration::ZERO,
             syncs: BTreeMap::new(),
-            verified_cycles: BTreeSet::new(),
+            verified_cycles: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             next_proposal_at: Instant(0),
             sequence: 0,
@@ -394,15 +395,11 @@ impl Cluster {
                 let is_fixture = Some(cycle) <= self.last_fixture_cycle;
                 let is_repeated = self.saved.contains_key(&cycle);
                 let (_, first) = self.saved.entry(cycle).or_insert((self.now, picture.clone()));
-                let holders =
-                    self.syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
                 if self.checks_promises {
                     assert!(*first == picture, "two pictures were saved for cycle {cycle}");
-                    let is_synced = is_fixture || holders.max() > Some(self.members.len() / 2);
-                    // Members that were added since do not raise the majority of a saved cycle.
-                    let is_verified = is_repeated && self.verified_cycles.contains(&cycle);
-                    assert!(is_synced || is_verified, "{cycle} is not synced");
-                    self.verified_cycles.insert(cycle);
+                    if !is_fixture {
+                        self.verify_sync(picture, is_repeated);
+                    }
                 }
             }
             ReplicaEvent::ReadReady { request_id } => {
@@ -414,6 +411,23 @@ impl Cluster {
                 );
             }
         }
+    }
+
+    /// Asserts that a majority has synced an entry for `picture` that is not another picture's.
+    fn verify_sync(&mut self, picture: Arc<Picture>, is_repeated: bool) {
+        let cycle = picture.cycle;
+        let verified = self.verified_cycles.entry(cycle).or_default();
+        // Members that were added since do not raise the majority of a saved cycle.
+        if is_repeated && verified.values().any(|other| *other == picture) {
+            return;
+        }
+        let mut entries = self.syncs.range((cycle, 0)..=(cycle, u64::MAX));
+        let entry = entries.find(|((_, term), holders)| {
+            holders.len() > self.members.len() / 2
+                && verified.get(term).is_none_or(|other| *other == picture)
+        });
+        let Some((&(_, term), _)) = entry else { panic!("{cycle} is not synced") };
+        verified.insert(term, picture);
     }
 
     fn send_message(&mut self, from: usize, to: usize, mut bytes: Vec<u8>) {
