@@ -16,4 +16,4 @@
 
 **Cost.** Future cycles of the other side can now stop a grown recovery that has resumed, as they stop an only member. The evidence in a status has up to two more bytes.
 
-**Open.** With a restored station and future cycles, one left-out replica can miss the dispute (`every_omitted_replica_reports`).
+**Later fix.** With a restored station, one left-out replica could still [miss the dispute](bug-replica-misses-a-dispute-of-two-recoveries.md).

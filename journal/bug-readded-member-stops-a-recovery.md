@@ -1,6 +1,6 @@
 # The restart of a member that was added back stops a recovered tier
 
-**Status.** Open. It is a cost of the [fix for added members](bug-added-members-ignore-a-dispute.md).
+**Status.** Fixed. It was a cost of the [fix for added members](bug-added-members-ignore-a-dispute.md).
 
 **Found by** the independent test of the rules against forks, in 4 of 4 runs on real processes.
 
@@ -17,6 +17,6 @@
 
 Each also fails `resumed_with_its_added_members`, which keeps a discarded recovery from abandoning the others, and the matrix of recoveries.
 
-**Not tried.** Ignoring a return that precedes the replica's first admission to the recovered history. A report does not hold that cycle.
+**Fix.** The restarted member reads the membership at the end of the downtime from its archive. If it was no member then, an operator has added it since, so the cycle is no return. No report changes.
 
-**Tests.** The expected failure `abandoned_cycles_in_a_downtime`, and its control `a_restart_of_a_readded_member`. `root_recover_resumes_a_tier` checks the remedy.
+**Tests.** `abandoned_cycles_in_a_downtime`, and its control `a_restart_of_a_readded_member`.

@@ -1,11 +1,13 @@
-# One replica misses the dispute of two saving recoveries
+# One replica missed the dispute that had stopped its side
 
-**Status.** Open. No fix was tried.
+**Found by** the independent test of the rules against forks, in 3 of 18 runs on real processes, and by the matrix of recoveries.
 
-**Found by** the independent test of the rules against forks, in 3 of 18 runs on real processes.
+**Symptom.** Both sides of a partition ran `root recover`, and their links healed at different times. One replica stayed a candidate and served the cycles of its side, although all should answer 503. A replica that a restored recovery had left out did the same.
 
-**Symptom.** Both sides of a partition run `root recover`, and then meet. One replica of the minority stays a candidate and serves the cycles of its side, although all should answer 503.
+**Cause.** Replicas compare histories in pairs, and a vote counts as evidence. The last voter of a side won its comparisons, while the other members lost theirs and stopped. A status reported only disputes with non-members, which a voter ignores unless it has restarted.
 
-**Cause.** Not isolated. It depends on the order in which the links heal. In virtual time it occurred in 12 of 12 runs in which station 1 heard the majority at least 300 ms before station 0. It did not occur with 100 ms (3 runs), in the opposite order (15), or when all links healed at once (30).
+**Fix.** A status tells whether a dispute has stopped its sender. A replica without a leader reports that dispute too, and answers 503, if the sender is a member with the same history. It keeps its vote, so the fix changes no decision between the sides.
 
-**Tests.** The expected failure `whichever_link_heals_first`, and its control `two_saving_recoveries_report_their_dispute`.
+**Tests.** `whichever_link_heals_first`, `every_omitted_replica_reports` and `chooses_either_of_two_saving_recoveries`. A replica missed the dispute in 46 of the 6,912 cases of the matrix, and now in none. Of those, 24 also had the [bug of restored recoveries](bug-restored-recovery-is-set-aside.md).
+
+**Cost.** The evidence in a status has one more byte.

@@ -13,4 +13,6 @@
 
 **What failed.** Letting a side with a leader continue fixes only the first case. It also fails `a_restart_does_not_decide_between_two_recoveries` and the matrix of recoveries. Undoing the commit with that rule fixes both, but then a current recovery is set aside, which is worse.
 
+Taking the recoveries as ordered if one side has admitted the other's station since the fork fixes only the second case. It fails the same test, and in 2 of the matrix's 100 default cases the left-out replicas then lead.
+
 **Tests.** The expected failures `an_earlier_recovery_does_not_stop` and `a_recovery_before_the_fork_does_not_stop`. The controls are `a_returning_member_does_not_stop`. `root_recover_resumes_a_tier` checks the remedy.

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use trackmesh_replication::{
     Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, Incarnation, LogPosition,
-    PendingRetention, Storage, StorageOrigin, StoredLog,
+    Membership, Payload, PendingRetention, Storage, StorageOrigin, StoredLog,
 };
 use trackmesh_types::{Cycle, UnixTime};
 
@@ -293,6 +293,17 @@ impl Storage for Archive {
         let segment = self.store.load_segment_from(cycle, cycle).ok()??;
         let is_reached = |entry: &&Entry| entry.get_picture().is_some_and(|it| it.cycle >= cycle);
         segment.get_committed_entries().iter().find(is_reached).map(|entry| entry.position.index)
+    }
+
+    fn find_membership(&mut self, cycle: Cycle) -> Option<Membership> {
+        let segment = self.store.load_segment_from(cycle, cycle).ok()??;
+        let is_earlier = |entry: &&Entry| entry.get_picture().is_none_or(|it| it.cycle < cycle);
+        let entries = segment.get_committed_entries().iter().take_while(is_earlier);
+        let changes = entries.filter_map(|entry| match &entry.payload {
+            Payload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        Some(changes.last().unwrap_or(&segment.checkpoint.group.membership).clone())
     }
 
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk> {

@@ -5,9 +5,10 @@ use std::{collections::VecDeque, io, mem::discriminant, time::Duration};
 use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
-    HistoryChunk, HistoryGap, HistoryProgress, Incarnation, PendingRetention, Storage,
+    HistoryChunk, HistoryGap, HistoryProgress, Incarnation, LogPosition, PendingRetention, Storage,
     applied::AppliedState,
     forks::{CycleSample, DowntimeSample},
+    term::is_forced_on_voter,
     write_queue::Write,
 };
 
@@ -34,7 +35,9 @@ pub enum Task {
         requester: NodeId,
         cycle: Cycle,
         /// The first entry of the last `root recover`.
-        recovery_index: u64,
+        recovery_start: LogPosition,
+        /// This replica, if it is a member.
+        member: Option<NodeId>,
     },
     ReadHistory {
         requester: NodeId,
@@ -232,12 +235,8 @@ impl Task {
                 let cycle = index.and_then(|index| find_first_cycle(storage, index..));
                 TaskOutcome::AdmissionFound(StoredAdmission { voter, index, cycle })
             }
-            Self::ReadDowntime { requester, cycle, recovery_index } => {
-                let is_down = storage.find_picture_index(cycle).is_some_and(|index| {
-                    find_first_cycle(storage, index..) > Some(cycle)
-                        && find_first_cycle(storage, (recovery_index..index).rev())
-                            .is_some_and(|previous| previous < cycle)
-                });
+            Self::ReadDowntime { requester, cycle, recovery_start, member } => {
+                let is_down = is_downtime(storage, cycle, recovery_start, member);
                 TaskOutcome::DowntimeRead { requester, sample: DowntimeSample { cycle, is_down } }
             }
             Self::ReadHistory { requester, gap, max_bytes } => TaskOutcome::HistoryRead {
@@ -254,6 +253,28 @@ impl Task {
             },
         })
     }
+}
+
+/// Computes `DowntimeSample::is_down` from the fields of `Task::ReadDowntime`.
+fn is_downtime(
+    storage: &mut dyn Storage,
+    cycle: Cycle,
+    recovery_start: LogPosition,
+    member: Option<NodeId>,
+) -> bool {
+    let Some(index) = storage.find_picture_index(cycle) else { return false };
+    let members = storage.find_membership(cycle).map(|membership| membership.list_nodes());
+    let first_index = match member.zip(members) {
+        // An operator added this replica after it held the other history.
+        Some((own, members)) if !members.contains(&own) => return false,
+        // The log of this voter had every cycle that it held before `root recover`.
+        Some((own, members)) if members == [own] && is_forced_on_voter(recovery_start.term) => 1,
+        _ => recovery_start.index,
+    };
+    index > recovery_start.index
+        && find_first_cycle(storage, index..) > Some(cycle)
+        && find_first_cycle(storage, (first_index..index).rev())
+            .is_some_and(|previous| previous < cycle)
 }
 
 /// Returns the cycle of the first picture among `indexes`, unless an entry before it is missing.

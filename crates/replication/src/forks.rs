@@ -9,7 +9,7 @@ use trackmesh_types::{Cycle, NodeId};
 use crate::{
     Lineage, LogPosition,
     recovery::Standing,
-    term::{get_generation, is_forced, is_forced_on_voter, is_random},
+    term::{get_generation, is_forced, is_forced_on_voter, is_random, is_total_restore},
 };
 
 /// What a status tells one peer of the sender's history.
@@ -53,6 +53,8 @@ pub struct RecoveryEvidence {
     pub dispute: Option<Dispute>,
     /// The sender promised a forced round while it heard of the last `root recover` of the receiver.
     pub has_later_recovery: bool,
+    /// The obstacle of the sender is `Obstacle::Disputed`. Unlike `dispute`, this decides no fork.
+    pub is_stopped_by_dispute: bool,
 }
 
 /// The sender has a disputed fork with a replica that is not one of its members. Members that were
@@ -76,6 +78,8 @@ impl RecoveryEvidence {
 pub struct DowntimeSample {
     pub cycle: Cycle,
     /// Since its last `root recover`, the history has pictures before and after `cycle`, but not at it.
+    /// If the sender ran it alone as a voter, the last picture before it counts too. False for a
+    /// member that was added after `cycle`.
     pub is_down: bool,
 }
 
@@ -343,6 +347,8 @@ struct Fork<'a> {
     activity: Activity,
     cycle: Option<Cycle>,
     has_recovered: bool,
+    /// One of its recoveries followed a restore after a total loss.
+    has_total_restore: bool,
     is_forced: bool,
     /// `is_forced`, by a `root recover` that did not come with a restored backup.
     is_chosen: bool,
@@ -382,6 +388,7 @@ impl<'a> Fork<'a> {
             },
             cycle: report.lineage.newest_cycle.max(continuation_cycle),
             has_recovered: recovery_terms.peek().is_some(),
+            has_total_restore: recovery_terms.any(is_total_restore),
             is_forced: has_forced_term,
             is_chosen,
             is_discarded: has_forced_term
@@ -414,7 +421,7 @@ impl<'a> Fork<'a> {
         // This is no proof, but it is how a backup from before a total restore joins its tier.
         let is_old_backup = !self.is_chosen
             && self.report.configured == ConfiguredReplicas::Different
-            && other.has_recovered;
+            && other.has_total_restore;
         self.is_forced
             && common_members.eq([&self.node])
             && !is_old_backup

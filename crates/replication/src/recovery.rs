@@ -113,8 +113,8 @@ pub enum Obstacle {
     )]
     Disputed(Vec<NodeId>),
     #[error(
-        "`root recover` on a replica whose history is to continue, because replicas {} are also \
-         members of another",
+        "`root recover` on a replica whose history is to continue, because replicas {} report \
+         a conflict with another",
         join_nodes(.0)
     )]
     DisputedMembers(Vec<NodeId>),

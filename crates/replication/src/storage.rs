@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, UnixTime};
 
-use crate::{Checkpoint, Entry, Incarnation};
+use crate::{Checkpoint, Entry, Incarnation, Membership};
 
 /// The log is a checkpoint and the entries after it. History is the committed entries before that.
 ///
@@ -59,6 +59,9 @@ pub trait Storage {
 
     /// Returns the index of the first committed picture at or after `cycle`, if none is missing.
     fn find_picture_index(&mut self, cycle: Cycle) -> Option<u64>;
+
+    /// Returns the membership at the entry that `find_picture_index` returns for `cycle`.
+    fn find_membership(&mut self, cycle: Cycle) -> Option<Membership>;
 
     /// Returns the first committed entries that it holds within `gap`: at least one, and no more
     /// once they reach `max_bytes`.

@@ -8,7 +8,7 @@
 //! | from 32 | The generation, which each recovery increments |
 //! | 31 | The recovery was unanimous |
 //! | 30 | The term is random. Earlier releases numbered their terms consecutively |
-//! | 29 | The recovery was forced on a voter |
+//! | 29 | The recovery was forced on a voter, or unanimous after a total restore |
 //! | below 29 | 28 random bits, plus the number of elections since the recovery |
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ const GENERATION_SHIFT: u32 = 32;
 const UNANIMOUS_FLAG: u64 = 1 << 31;
 const RANDOM_FLAG: u64 = 1 << 30;
 pub const FORCED_ON_VOTER_FLAG: u64 = 1 << 29;
+/// Only for unanimous recoveries, so it shares its bit with `FORCED_ON_VOTER_FLAG`.
+pub const TOTAL_RESTORE_FLAG: u64 = 1 << 29;
 const RANDOM_BIT_COUNT: u32 = 28;
 
 /// The term before the first election of archives that the running processes have created.
@@ -54,6 +56,11 @@ pub fn is_forced(term: u64) -> bool {
 /// started, that of a voter holds every cycle of its history that the station has ever reported.
 pub fn is_forced_on_voter(term: u64) -> bool {
     is_forced(term) && is_random(term) && term & FORCED_ON_VOTER_FLAG != 0
+}
+
+/// Returns whether the generation of `term` began unanimously on nothing but restored backups.
+pub fn is_total_restore(term: u64) -> bool {
+    !is_forced(term) && is_random(term) && term & TOTAL_RESTORE_FLAG != 0
 }
 
 /// Returns whether no recovery lies between the terms. Consecutive terms cannot show that.

@@ -84,9 +84,11 @@ fn a_recovery_is_discarded_also_if_its_image_ends_with_a_checkpoint() {
 }
 
 /// Returns a tier whose station 0 is about to start on the image of a recovery without a picture.
-fn roll_back_to_recovery_without_picture() -> Cluster {
+/// The stations in `restarted` restart before that recovery.
+fn roll_back_to_recovery_without_picture(restarted: &[usize]) -> Cluster {
     let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
     cluster.isolate_station(0);
+    cluster.power_cycle(restarted);
     cluster.run_for(millis(3300));
     cluster.force_recovery(0);
     cluster.run_for(millis(300));
@@ -102,14 +104,14 @@ fn roll_back_to_recovery_without_picture() -> Cluster {
 
 #[test]
 fn a_recovery_is_discarded_also_if_it_has_saved_no_picture() {
-    let mut cluster = roll_back_to_recovery_without_picture();
+    let mut cluster = roll_back_to_recovery_without_picture(&[]);
     cluster.start_with_configuration(0, &[0]);
     expect_discarded_recovery(&mut cluster, &ALL);
 }
 
 #[test]
 fn a_recovery_without_a_picture_is_discarded_also_after_one_cycle_alone() {
-    let mut cluster = roll_back_to_recovery_without_picture();
+    let mut cluster = roll_back_to_recovery_without_picture(&[]);
     cluster.isolate_station(0);
     cluster.start_with_configuration(0, &[0]);
     let previous_cycle = cluster.get_status(1).newest_saved_cycle;
@@ -749,17 +751,15 @@ fn a_restart_of_a_readded_member_does_not_stop_the_tier() {
 }
 
 #[test]
-#[should_panic(expected = "`root recover` on a replica whose history is to continue")]
 fn a_readded_member_with_abandoned_cycles_in_a_downtime_does_not_stop_the_tier() {
     expect_new_cycle(&mut restart_readded_member(true), 0);
 }
 
 #[test]
-fn root_recover_resumes_a_tier_that_a_returning_or_readded_member_has_stopped() {
+fn root_recover_resumes_a_tier_that_a_returning_member_has_stopped() {
     for (mut cluster, chosen) in [
         (start_member_beside_empty_disk_recovery(true), &[0][..]),
         (start_member_beside_majority_recovery(true), &[1, 2]),
-        (restart_readded_member(true), &ALL),
     ] {
         assert!(recover_side(&mut cluster, chosen), "{}", cluster.describe_stations());
         cluster.run_for(seconds(5));
@@ -770,8 +770,7 @@ fn root_recover_resumes_a_tier_that_a_returning_or_readded_member_has_stopped() 
 
 /// Starts station 0 on the image of a discarded recovery without a picture, and isolates it for
 /// `isolation_s`. `is_restarted`: it restarts when the isolation ends.
-fn expect_others_not_abandoned(isolation_s: u64, is_restarted: bool) {
-    let mut cluster = roll_back_to_recovery_without_picture();
+fn expect_others_not_abandoned(cluster: &mut Cluster, isolation_s: u64, is_restarted: bool) {
     cluster.isolate_station(0);
     cluster.start_with_configuration(0, &[0]);
     cluster.run_for(seconds(isolation_s));
@@ -789,17 +788,54 @@ fn expect_others_not_abandoned(isolation_s: u64, is_restarted: bool) {
 
 #[test]
 fn an_image_without_a_picture_abandons_no_replica_after_a_short_isolation() {
-    expect_others_not_abandoned(2, false);
+    expect_others_not_abandoned(&mut roll_back_to_recovery_without_picture(&[]), 2, false);
 }
 
 #[test]
-#[should_panic(expected = "have abandoned its history")]
 fn an_image_without_a_picture_abandons_no_replica_after_5_entries() {
-    expect_others_not_abandoned(20, false);
+    expect_others_not_abandoned(&mut roll_back_to_recovery_without_picture(&[]), 20, false);
+}
+
+#[test]
+fn an_image_without_a_picture_abandons_no_replica_after_a_restart() {
+    expect_others_not_abandoned(&mut roll_back_to_recovery_without_picture(&[]), 2, true);
 }
 
 #[test]
 #[should_panic(expected = "have abandoned its history")]
-fn an_image_without_a_picture_abandons_no_replica_after_a_restart() {
-    expect_others_not_abandoned(2, true);
+fn an_image_without_a_picture_or_vote_abandons_no_replica() {
+    expect_others_not_abandoned(&mut roll_back_to_recovery_without_picture(&[0]), 20, false);
+}
+
+#[test]
+fn root_recover_chooses_either_side_beside_an_image_without_a_picture() {
+    for chosen in [&[0][..], &[1, 2]] {
+        let mut cluster = roll_back_to_recovery_without_picture(&[]);
+        expect_others_not_abandoned(&mut cluster, 20, false);
+        assert!(recover_side(&mut cluster, chosen), "{}", cluster.describe_stations());
+        cluster.run_for(seconds(5));
+        expect_new_cycle(&mut cluster, chosen[0]);
+        assert_eq!(cluster.count_abandoned_archives(chosen[0]), 0);
+    }
+}
+
+#[test]
+fn cycles_that_a_second_member_lost_before_the_recovery_are_no_return() {
+    let mut cluster = Cluster::initialize_tier(&[0, 1, 2, 3, 4], BACKBONE, 1);
+    cluster.checks_promises = false;
+    cluster.isolate_station(0);
+    cluster.run_for(seconds(4));
+    cluster.erase_disk(1);
+    cluster.isolate_station(1);
+    cluster.cuts.retain(|&(from, to)| from.max(to) > 1);
+    cluster.run_for(seconds(1));
+    cluster.restart_station(1);
+    cluster.run_for(seconds(3));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(10));
+    cluster.start_with_configuration(1, &[0, 1]);
+    cluster.run_for(seconds(10));
+    cluster.cuts.clear();
+    cluster.run_for(seconds(4));
+    expect_new_cycle(&mut cluster, 0);
 }

@@ -148,18 +148,11 @@ fn expect_no_archive_set_aside(cluster: &Cluster, case: Case) {
     }
 }
 
-/// A seed selects a case. `TRACKMESH_SEEDS=0..6912` runs 5,376 cases, and skips the 1,536 for
-/// which the expected failure `not_set_aside_after_a_restart_of_all` stands.
+/// A seed selects a case. `TRACKMESH_SEEDS=0..6912` runs all cases.
 #[test]
 fn the_current_history_continues_or_root_recover_chooses_either_side() {
     run_seeds((0..576).step_by(17).chain((576..CASE_COUNT).step_by(97)), |seed| {
         let case = create_case(seed);
-        let has_resumed = case.restarted_before == ALL
-            || !case.restarted_after.is_empty()
-            || case.has_earlier_recovery;
-        if case.is_restored && case.has_old_configuration && has_resumed {
-            return;
-        }
         let (recovered, omitted) = (case.members, &[1, 2][..]);
         for (chosen, other) in [(recovered, omitted), (omitted, &recovered[1..])] {
             let mut cluster = run_case(case, seed);
@@ -208,7 +201,6 @@ fn a_restored_recovery_is_not_set_aside_by_future_cycles() {
 }
 
 #[test]
-#[should_panic(expected = "the archive was set aside")]
 fn a_restored_recovery_with_the_old_replicas_is_not_set_aside_after_a_restart_of_all() {
     let case = Case {
         origin: Origin::Backup,
@@ -282,7 +274,6 @@ fn the_common_member_rejoins_the_chosen_of_two_recoveries_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "an election")]
 fn every_omitted_replica_reports_a_dispute_with_a_restored_and_grown_recovery() {
     let case = Case {
         origin: Origin::DiskImage,
@@ -298,7 +289,7 @@ fn every_omitted_replica_reports_a_dispute_with_a_restored_and_grown_recovery() 
 
 /// Both sides of a partition run `root recover`, the minority last, and then the partition heals.
 /// The link between the stations in `first_link` heals 1 s before the others.
-fn expect_dispute_of_two_saving_recoveries(first_link: [usize; 2]) {
+fn expect_dispute_of_two_saving_recoveries(first_link: [usize; 2]) -> Cluster {
     let mut cluster = Cluster::initialize_tier(&[0, 1, 2, 3, 4], BACKBONE, 1);
     cluster.checks_promises = false;
     cluster.cuts.extend((2..5).flat_map(|index| [(0, index), (1, index), (index, 0), (index, 1)]));
@@ -316,7 +307,9 @@ fn expect_dispute_of_two_saving_recoveries(first_link: [usize; 2]) {
     for index in 0..5 {
         assert_eq!(cluster.count_abandoned_archives(index), 0);
         cluster.expect_wait(index, "`root recover` on a replica");
+        assert_eq!(cluster.get_status(index).partial_history, Some(PartialHistory::Disputed));
     }
+    cluster
 }
 
 #[test]
@@ -325,7 +318,42 @@ fn two_saving_recoveries_report_their_dispute() {
 }
 
 #[test]
-#[should_panic(expected = "an election")]
 fn two_saving_recoveries_report_their_dispute_whichever_link_heals_first() {
     expect_dispute_of_two_saving_recoveries([1, 2]);
+}
+
+#[test]
+fn root_recover_chooses_either_of_two_saving_recoveries() {
+    for first_link in [[0, 2], [0, 3], [0, 4], [1, 2], [1, 3], [1, 4]] {
+        for chosen in [&[0, 1][..], &[2, 3, 4]] {
+            let mut cluster = expect_dispute_of_two_saving_recoveries(first_link);
+            assert!(recover_side(&mut cluster, chosen), "{}", cluster.describe_stations());
+            cluster.run_for(seconds(5));
+            cluster.reset_saved(&cluster.stations[chosen[0]].reader.clone().unwrap());
+            cluster.expect_one_history(chosen);
+            assert!(chosen.iter().all(|&index| cluster.count_abandoned_archives(index) == 0));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the archive was set aside")]
+fn a_restored_recovery_with_the_old_replicas_is_not_set_aside_after_a_total_restore() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    cluster.checks_promises = false;
+    cluster.restore_after_total_loss(&ALL, &backup);
+    cluster.run_for(seconds(5));
+    cluster.isolate_station(0);
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(4));
+    cluster.force_recovery(0);
+    cluster.run_for(seconds(8));
+    cluster.restore_backup(0, &cluster.create_backup(0));
+    cluster.run_for(seconds(3));
+    cluster.cuts.clear();
+    cluster.restart_station(0);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.count_abandoned_archives(0), 0, "the archive was set aside");
 }

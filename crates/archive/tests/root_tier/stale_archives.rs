@@ -82,11 +82,6 @@ fn a_backup_of_a_discarded_forced_recovery_neither_stops_nor_enters_the_tier() {
             cluster.checks_promises = true;
         }
         cluster.expect_progress(millis(1500));
-        if !restarted.is_empty() {
-            cluster.expect_one_history(&ALL);
-            assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [1, 0, 0]);
-            continue;
-        }
         cluster.expect_one_history(&[1, 2]);
         // A current recovery sends the same reports, if the clocks of the others were ahead.
         cluster.expect_wait(0, "with its archive moved away");
@@ -324,4 +319,16 @@ fn a_removed_backup_of_a_discarded_recovery_does_not_block_a_restart() {
 #[should_panic(expected = "`root recover` on a replica whose history is to continue")]
 fn a_retained_backup_of_a_discarded_recovery_does_not_block_a_restart() {
     restart_beside_discarded_backup(false);
+}
+
+#[test]
+fn a_discarded_backup_with_the_old_replicas_does_not_block_further_restarts() {
+    let (mut cluster, trial) = create_tested_tier(&[0]);
+    cluster.restore_backup(0, &trial.create_backup(0));
+    for restarted in [&ALL[..], &[1], &[2], &[1, 2], &ALL] {
+        cluster.power_cycle(restarted);
+        cluster.expect_progress(seconds(3));
+        cluster.run_for(seconds(5));
+        cluster.expect_one_history(&[1, 2]);
+    }
 }

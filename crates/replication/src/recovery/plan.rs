@@ -203,7 +203,7 @@ impl Survey<'_> {
 
     /// Returns whether the configured replicas hold nothing but restored backups, on a majority.
     /// The configuration is then later than the membership in their logs.
-    fn is_total_restore(&self) -> bool {
+    pub fn is_total_restore(&self) -> bool {
         let mut configured = self.iterate_all().filter(|c| self.configured.contains(&c.get_node()));
         self.configured.len() > 1
             && self.list_unreachable(self.configured).is_empty()

@@ -86,9 +86,11 @@ impl Replica {
         let report = history.create_report(&self.consensus, Some(peer));
         if let Some(cycle) = report.find_downtime_cycle(requester, peer.history.get_evidence())
             && report.get_evidence().downtime.is_none()
-            && let Some(recovery_index) = report.lineage.find_forced_index()
+            && let Some(recovery_start) = report.lineage.find_forced_start()
         {
-            self.disk.push_task(Task::ReadDowntime { requester, cycle, recovery_index });
+            let own = self.consensus.get_incarnation().get_node();
+            let member = report.members.contains(&own).then_some(own);
+            self.disk.push_task(Task::ReadDowntime { requester, cycle, recovery_start, member });
         }
         if let Some(Err(voter)) = history.find_admission(&self.consensus, &report.lineage, peer) {
             self.disk.push_task(Task::FindAdmission { voter });

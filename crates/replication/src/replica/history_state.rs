@@ -38,6 +38,8 @@ pub(super) struct HistoryState {
     /// See `RecoveryEvidence::is_discarded`.
     pub is_discarded: bool,
     pub dispute: Option<Dispute>,
+    /// See `RecoveryEvidence::is_stopped_by_dispute`.
+    pub is_stopped_by_dispute: bool,
     /// The first entries of the recoveries that peers reported at the last promise of a forced round.
     pub earlier_recoveries: Vec<LogPosition>,
     /// By the peer whose committed index they have.
@@ -130,6 +132,7 @@ impl HistoryState {
             admission: peer.and_then(|peer| self.find_admission(consensus, &lineage, peer)?.ok()),
             is_discarded: self.is_discarded && start_cycle.is_some(),
             dispute: self.dispute,
+            is_stopped_by_dispute: self.is_stopped_by_dispute,
             has_later_recovery: peer.map(|peer| &peer.history.lineage).is_some_and(|other| {
                 other
                     .find_forced_start()

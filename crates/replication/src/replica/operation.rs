@@ -32,9 +32,15 @@ impl Replica {
         let is_member = list_recovery_members(&self.consensus.applied.group.membership)
             .contains(&self.consensus.get_incarnation().get_node())
             && self.recovery.obstacle != Some(Obstacle::NotMember);
-        let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
+        let member_dispute = self.find_member_dispute();
+        let obstacle = member_dispute.as_ref().or(self.recovery.obstacle.as_ref());
+        let history_complete = knows_log
+            && is_member
+            && is_synced
+            && self.refill.is_complete()
+            && member_dispute.is_none();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
-        let partial_history = match self.recovery.obstacle {
+        let partial_history = match obstacle {
             Some(Obstacle::Abandoned(_)) => Some(PartialHistory::Abandoned),
             Some(Obstacle::Disputed(_) | Obstacle::DisputedMembers(_)) => {
                 Some(PartialHistory::Disputed)
@@ -60,10 +66,32 @@ impl Replica {
                 .map(|picture| picture.cycle),
             history_complete,
             partial_history,
-            waiting_for: self.describe_wait(),
+            waiting_for: self.describe_wait(obstacle),
             disk_full_in_days: (self.retention.time_until_full)
                 .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
         }
+    }
+
+    /// Returns the dispute that has stopped members of the own history, if no leader is left, as of
+    /// the next tick. A voter can win its own comparison with the other side while they lose theirs.
+    fn find_member_dispute(&self) -> Option<Obstacle> {
+        if self.get_leader().is_some()
+            || matches!(
+                self.recovery.obstacle,
+                Some(Obstacle::Abandoned(_) | Obstacle::Disputed(_))
+            )
+        {
+            return None;
+        }
+        let members = self.consensus.list_members();
+        let statuses = self.peers.iterate_reachable(self.deadlines.tick).map(|peer| &peer.status);
+        let stopped_members: Vec<NodeId> = statuses
+            .filter(|status| status.history.get_evidence().is_stopped_by_dispute)
+            .filter(|status| self.compute_relation(status).is_same_history())
+            .map(|status| status.standing.get_node())
+            .filter(|node| members.contains(node))
+            .collect();
+        (!stopped_members.is_empty()).then_some(Obstacle::DisputedMembers(stopped_members))
     }
 
     /// Returns why the other member `id` cannot help to save a cycle in time, as of the next tick.
@@ -93,7 +121,7 @@ impl Replica {
         self.consensus.applied.position.index.saturating_sub(synced_index)
     }
 
-    fn describe_wait(&self) -> Option<String> {
+    fn describe_wait(&self, obstacle: Option<&Obstacle>) -> Option<String> {
         let progress = &self.refill.progress;
         if let Some(error) = &self.consensus.decode_error {
             let index = self.consensus.applied.position.index + 1;
@@ -107,7 +135,7 @@ impl Replica {
         } else if self.write_timer.speed == DiskSpeed::Stalled {
             Some("a slow disk, whose writes take over 1 s".to_owned())
         } else if !self.consensus.is_voter() || self.get_leader().is_none() {
-            Some(match &self.recovery.obstacle {
+            Some(match obstacle {
                 Some(Obstacle::LeaderExists) if self.consensus.is_voter() => {
                     "contact with the leader".to_owned()
                 }

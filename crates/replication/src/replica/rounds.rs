@@ -16,7 +16,7 @@ use crate::{
         Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader,
         plan::{Candidate, Survey},
     },
-    term::{FORCED_ON_VOTER_FLAG, draw_recovery_term, is_forced},
+    term::{FORCED_ON_VOTER_FLAG, TOTAL_RESTORE_FLAG, draw_recovery_term, is_forced},
 };
 
 /// While a majority of the voters are left, elections get this many retry intervals first.
@@ -80,8 +80,11 @@ impl Recovery<'_> {
     }
 
     fn plan_surveyed_round(&self, survey: &Survey, mode: RecoveryMode) -> Result<Round, Obstacle> {
-        let is_forced_on_voter = mode == RecoveryMode::Forced && survey.own.standing.is_voter;
-        let flag = if is_forced_on_voter { FORCED_ON_VOTER_FLAG } else { 0 };
+        let flag = match mode {
+            RecoveryMode::Forced if survey.own.standing.is_voter => FORCED_ON_VOTER_FLAG,
+            RecoveryMode::Unanimous if survey.is_total_restore() => TOTAL_RESTORE_FLAG,
+            _ => 0,
+        };
         let nonce = advance_nonce(*self.nonce);
         survey.plan_round(mode, |last_term| draw_recovery_term(mode, last_term, nonce) | flag)
     }
@@ -154,6 +157,7 @@ impl Recovery<'_> {
         (self.state.history.is_discarded, self.state.history.dispute) =
             (survey.is_discarded, self.find_dispute(&survey));
         self.state.obstacle = plan.as_ref().err().cloned();
+        self.state.history.is_stopped_by_dispute = matches!(plan, Err(Obstacle::Disputed(_)));
         match plan {
             Ok(round) => {
                 if !self.is_election_preferred(now) {
