@@ -3,8 +3,11 @@
 use clap::ValueEnum;
 use tracing_subscriber::{
     filter::{LevelFilter, Targets},
+    fmt::writer::BoxMakeWriter,
     prelude::*,
 };
+
+use crate::log_queue::LogQueue;
 
 #[derive(clap::Args)]
 pub struct LogArguments {
@@ -27,12 +30,17 @@ enum LogFormat {
 }
 
 impl LogArguments {
-    pub fn install_subscriber(&self, default_level: LevelFilter) {
+    /// Without a `queue`, the thread that logs writes to standard error itself.
+    pub fn install_subscriber(&self, default_level: LevelFilter, queue: Option<&LogQueue>) {
+        let writer = match queue {
+            Some(queue) => BoxMakeWriter::new(queue.get_writer()),
+            None => BoxMakeWriter::new(std::io::stderr),
+        };
         let level = self.log_level.unwrap_or(default_level);
         let filter = self.log_filter.clone().unwrap_or_default().with_default(level);
         let max_level = filter.iter().map(|(_, level)| level).fold(level, LevelFilter::max);
         let log = tracing_subscriber::fmt()
-            .with_writer(std::io::stderr)
+            .with_writer(writer)
             .with_max_level(max_level)
             .with_target(false)
             .log_internal_errors(false);

@@ -3,6 +3,7 @@
 //! Exit codes: 0 on success, 1 if a check failed, 2 on bad input or if the command could not run.
 
 mod commands;
+mod log_queue;
 mod logging;
 
 use std::process::ExitCode;
@@ -11,7 +12,7 @@ use clap::Parser;
 use commands::Outcome;
 use tracing_subscriber::filter::LevelFilter;
 
-use crate::{commands::Command, logging::LogArguments};
+use crate::{commands::Command, log_queue::LogQueue, logging::LogArguments};
 
 /// With 100,000 tracks, the root leader spent a quarter of its time in glibc's allocator.
 #[global_allocator]
@@ -27,12 +28,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, log } = Arguments::parse();
-    log.install_subscriber(match command {
-        Command::Simulate(_) | Command::Search(_) => LevelFilter::ERROR,
-        _ => LevelFilter::INFO,
-    });
-    match command.run(&log) {
+    match run_command(Arguments::parse()) {
         Ok(Outcome::Success) => ExitCode::SUCCESS,
         Ok(Outcome::CheckFailed) => ExitCode::from(1),
         Err(error) => {
@@ -40,4 +36,18 @@ fn main() -> ExitCode {
             ExitCode::from(2)
         }
     }
+}
+
+fn run_command(Arguments { command, log }: Arguments) -> anyhow::Result<Outcome> {
+    let default_level = match command {
+        Command::Simulate(_) | Command::Search(_) => LevelFilter::ERROR,
+        _ => LevelFilter::INFO,
+    };
+    let is_node = match &command {
+        Command::Root(arguments) => !arguments.has_subcommand(),
+        command => matches!(command, Command::Radar(_)),
+    };
+    let log_queue = is_node.then(LogQueue::spawn_thread).transpose()?;
+    log.install_subscriber(default_level, log_queue.as_ref());
+    command.run(&log)
 }

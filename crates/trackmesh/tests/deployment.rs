@@ -4,7 +4,7 @@ mod common;
 
 use std::{
     fs,
-    io::Write,
+    io::{self, BufRead, BufReader, Write},
     net::UdpSocket,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
@@ -13,6 +13,7 @@ use std::{
 
 use common::{Program, run_command, wait_until};
 use nix::{
+    fcntl::{FcntlArg, fcntl},
     libc::O_NONBLOCK,
     sys::{signal::Signal, stat::Mode},
     unistd::mkfifo,
@@ -173,4 +174,35 @@ fn a_starting_radar_survives_sighup_and_reloads_its_keys() {
     wait_for_reader().write_all(&key).unwrap();
     radar.send_signal(Signal::SIGTERM);
     assert_eq!(radar.wait_for_exit_code(), Some(0));
+}
+
+#[test]
+fn nodes_serve_pictures_while_their_standard_error_blocks() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, "keygen network.key").unwrap();
+    for (id, role) in [(ROOT_ID, "root"), (RADAR_IDS[0], "radar")] {
+        // Other ports separate this node from those of the other tests.
+        write_config(path, id);
+        let config = (fs::read_to_string(path.join(format!("{id}.toml"))).unwrap())
+            .replace(":74", ":75")
+            .replace("rate_mbit_s", "port = 7500, rate_mbit_s");
+        fs::write(path.join("node.toml"), config).unwrap();
+        if id == ROOT_ID {
+            run_command(path, "root init --config node.toml").unwrap();
+        }
+        let (reader, mut writer) = io::pipe().unwrap();
+        let capacity_bytes = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
+        writer.write_all(&vec![b' '; capacity_bytes as usize]).unwrap();
+        let arguments = format!("{role} --config node.toml");
+        let node = Program::start_with_stderr(path, &arguments, writer.into());
+        let base_urls = vec![format!("http://{}:7580", get_address(id))];
+        let client =
+            Client::connect(ClientConfig { base_urls, ..ClientConfig::default() }).unwrap();
+        wait_until("the node serves a picture", || client.receive_update(Duration::ZERO));
+        let mut lines = BufReader::new(reader).lines();
+        assert!(lines.any(|line| line.unwrap().contains("started")));
+        node.send_signal(Signal::SIGTERM);
+        assert_eq!(node.wait_for_exit_code(), Some(0));
+    }
 }

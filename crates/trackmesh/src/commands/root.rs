@@ -17,6 +17,12 @@ pub struct Arguments {
     command: Option<root_admin::Command>,
 }
 
+impl Arguments {
+    pub fn has_subcommand(&self) -> bool {
+        self.command.is_some()
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     // clap cannot require an argument that subcommands share.
     let path = arguments.config.context("the argument --config <FILE> is required")?;

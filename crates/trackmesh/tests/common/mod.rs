@@ -20,9 +20,13 @@ pub struct Program(Child);
 impl Program {
     /// `arguments` are separated by spaces, and their paths are relative to `directory`.
     pub fn start(directory: &Path, arguments: &str) -> Self {
+        Self::start_with_stderr(directory, arguments, Stdio::inherit())
+    }
+
+    pub fn start_with_stderr(directory: &Path, arguments: &str, stderr: Stdio) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
         command.current_dir(directory).args(arguments.split_whitespace()).stdout(Stdio::null());
-        Self(command.spawn().unwrap())
+        Self(command.stderr(stderr).spawn().unwrap())
     }
 
     pub fn send_signal(&self, signal: Signal) {
