@@ -91,6 +91,47 @@ fn lost_and_acquiring_targets_are_not_listed() {
     assert_eq!(find_fault(&sensor, 2.0), None);
 }
 
+/// Returns the list after target 7, 20 s of `body`, and an update at `range_km`, with whether
+/// every earlier list had a track.
+fn list_after_interruption(body: &str, range_km: f64) -> (bool, Vec<(u16, [i64; 2])>) {
+    let mut sensor = create_fixed_sensor();
+    add_sentences(&mut sensor, 0.0, &[&build_target(7, 1.0, 90.0)]).unwrap();
+    let mut is_continuous = true;
+    for seconds in (2..=20).step_by(2).map(f64::from) {
+        let _ = add_sentences(&mut sensor, seconds, &[body]);
+        let tracks = list_tracks(&mut sensor, seconds);
+        assert!(tracks.iter().all(|track| track.time == MIDNIGHT), "{body}");
+        is_continuous &= tracks.len() == 1;
+    }
+    for seconds in [22.0, 24.0] {
+        add_sentences(&mut sensor, seconds, &[&build_target(7, range_km, 90.0)]).unwrap();
+    }
+    (is_continuous, list_positions(&mut sensor, 24.0))
+}
+
+#[test]
+fn a_tracked_target_with_an_invalid_field_coasts_under_its_number() {
+    for body in ["RATTM,7,1,90,T,,,T,,,K,,T", "RATTM,07,,,,,,,,,,,T", "rattm,7,1,x,t,0,0,t,,,k,,t"]
+    {
+        assert_eq!(list_after_interruption(body, 1.0), (true, vec![(7, [1000, 0])]), "{body}");
+        assert_eq!(list_after_interruption(body, 5.0).1, [(65_535, [5000, 0])], "{body}");
+        let mut sensor = create_fixed_sensor();
+        for seconds in (0..=20).step_by(2).map(f64::from) {
+            add_sentences(&mut sensor, seconds, &[body]).unwrap_err();
+        }
+        assert_eq!(find_fault(&sensor, 20.0), Some(FeedFault::TargetsRejected), "{body}");
+    }
+}
+
+#[test]
+fn an_acquisition_or_an_invalid_sentence_of_another_target_does_not_coast_a_track() {
+    for body in
+        ["RATTM,7,1.1,90,T,,,T,,,K,,Q", "RATTM,8,,,,,,,,,,,T", "IITTM,7,,,,,,,,,,,T", "RATTM,7"]
+    {
+        assert!(!list_after_interruption(body, 1.1).0, "{body}");
+    }
+}
+
 #[test]
 fn a_number_that_passes_to_another_target_is_a_new_source() {
     let mut sensor = create_fixed_sensor();
