@@ -110,6 +110,54 @@ fn a_track_without_sources_keeps_its_number_by_its_transponder() {
     assert_eq!(describe(Scope::Global, 10), ["2/1-", "1/1+"]);
 }
 
+/// `tracks` has the ID and the source number of each track.
+fn build_picture_at(time_s: u64, scope: Scope, tracks: &[(u64, u16)]) -> Picture {
+    let mut picture = build_picture(scope, tracks.iter().map(|&(id, _)| id));
+    picture.time = (picture.cycle + time_s).start_time();
+    for (track, &(_, number)) in picture.tracks.iter_mut().zip(tracks) {
+        track.sources = [Source { number, ..track.sources[0] }].into();
+    }
+    picture
+}
+
+#[test]
+fn a_global_track_that_partial_pictures_omit_returns_under_its_number() {
+    for duration_s in [5, 600] {
+        let mut encoder = create_encoder();
+        let mut describe = |time_s, scope, tracks: &[_]| {
+            describe_batch(&mut encoder, &build_picture_at(time_s, scope, tracks))
+        };
+        describe(0, Scope::Global, &[(10, 1), (11, 2), (12, 3), (13, 4)]);
+        describe(1, PARTIAL, &[(12, 3)]);
+        assert_eq!(describe(duration_s, PARTIAL, &[(900, 9)]), ["2/3-", "2/5+"]);
+        // Tracks 10 and 11 have exchanged their sources, and 14 has reused that of 13.
+        let tracks = [(10, 2), (11, 1), (12, 7), (14, 4), (15, 9)];
+        let expected = ["2/5-", "1/1+", "1/2+", "1/3+", "1/6+", "1/5+"];
+        assert_eq!(describe(duration_s + 1, Scope::Global, &tracks), expected);
+    }
+}
+
+#[test]
+fn a_reservation_survives_a_second_change_of_scope() {
+    let mut encoder = create_encoder();
+    let second_scope = Scope::Partial { root: NodeId(5), since: Cycle(2) };
+    describe_batch(&mut encoder, &build_picture_at(0, PARTIAL, &[(900, 1)]));
+    describe_batch(&mut encoder, &build_picture_at(1, second_scope, &[]));
+    let picture = build_picture_at(2, Scope::Global, &[(10, 1)]);
+    assert_eq!(describe_batch(&mut encoder, &picture), ["1/1+"]);
+}
+
+#[test]
+fn reserved_numbers_are_released_when_no_number_is_free() {
+    let mut encoder = create_encoder();
+    encoder.encode_picture(&build_picture(Scope::Global, 1..=65_535));
+    let build_partial = |time_s| build_picture_at(time_s, PARTIAL, &[(90_000, 9)]);
+    for time_s in [1, 12] {
+        encoder.encode_picture(&build_partial(time_s));
+    }
+    assert_eq!(describe_batch(&mut encoder, &build_partial(13)).len(), 1);
+}
+
 #[test]
 fn numbers_are_stable_and_the_longest_free_one_is_reused_first() {
     let mut encoder = create_encoder();

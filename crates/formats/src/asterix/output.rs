@@ -29,27 +29,62 @@ struct SentTrack {
     is_start_known: bool,
 }
 
-/// The numbers of the fresh tracks that a change of scope ended, kept for their targets' new IDs.
+/// What identifies a target whose ID differs between scopes.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum TargetKey {
+    Source(Source),
+    Transponder(TransponderId),
+}
+
+/// The numbers that are kept for tracks that may return after a change of scope.
 #[derive(Default)]
 struct Reservations {
-    start_time: UnixTime,
+    /// The numbers that are neither in use nor free.
     numbers: BTreeSet<u16>,
-    numbers_by_source: BTreeMap<Source, u16>,
-    numbers_by_transponder: BTreeMap<TransponderId, u16>,
+    /// The fresh tracks that a change of scope ended, with the time of that change.
+    numbers_by_target: BTreeMap<TargetKey, (u16, UnixTime)>,
+    /// The tracks of the last global picture, until the next one.
+    numbers_by_global_id: BTreeMap<TrackId, u16>,
 }
 
 impl Reservations {
     fn take_number(&mut self, track: &Track) -> Option<u16> {
-        let by_source =
-            track.sources.iter().filter_map(|source| self.numbers_by_source.get(source));
-        let by_transponder = get_transponder_id(track.identity.as_deref())
-            .and_then(|id| self.numbers_by_transponder.get(&id));
-        by_source.chain(by_transponder).find_map(|number| self.numbers.take(number))
+        let by_target = list_target_keys(&track.sources, track.identity.as_deref())
+            .filter_map(|key| self.numbers_by_target.get(&key).map(|(number, _)| number));
+        let by_id = self.numbers_by_global_id.get(&track.id);
+        by_target.chain(by_id).find_map(|number| self.numbers.take(number))
+    }
+
+    fn expire_targets(&mut self, picture: &Picture) {
+        // Between two global pictures the ID is exact, while a source may have changed its track.
+        let exact_numbers: BTreeSet<_> = match picture.scope {
+            Scope::Global => self.numbers_by_global_id.values().copied().collect(),
+            _ => BTreeSet::new(),
+        };
+        self.numbers_by_target.retain(|_, (number, time)| {
+            picture.time.seconds_since(*time).abs() <= RESERVATION_S
+                && !exact_numbers.contains(number)
+        });
+    }
+
+    /// Removes and returns the numbers that no track can claim.
+    fn release_numbers(&mut self) -> BTreeSet<u16> {
+        let mut released = std::mem::take(&mut self.numbers);
+        self.numbers_by_target.retain(|_, (number, _)| released.contains(number));
+        let by_target = self.numbers_by_target.values().map(|(number, _)| number);
+        let claimable = by_target.chain(self.numbers_by_global_id.values());
+        self.numbers = claimable.filter_map(|number| released.take(number)).collect();
+        released
     }
 }
 
-fn get_transponder_id(identity: Option<&Identity>) -> Option<TransponderId> {
-    identity?.transponder.as_ref().map(|transponder| transponder.id)
+fn list_target_keys(
+    sources: &[Source],
+    identity: Option<&Identity>,
+) -> impl Iterator<Item = TargetKey> {
+    let transponder = identity.and_then(|identity| identity.transponder.as_ref());
+    let transponder_key = transponder.map(|transponder| TargetKey::Transponder(transponder.id));
+    sources.iter().copied().map(TargetKey::Source).chain(transponder_key)
 }
 
 /// Encodes successive pictures. A track keeps its 16-bit number for as long as they hold it.
@@ -95,13 +130,12 @@ impl PictureEncoder {
         let previous_source = std::mem::replace(&mut self.current_source, source);
         let needs_reset = std::mem::take(&mut self.needs_reset);
         let mut records = Vec::with_capacity(picture.tracks.len());
-        let mut released_numbers = Vec::new();
         let is_new_scope = self.previous.is_some_and(|(scope, ..)| scope != picture.scope);
-        if is_new_scope || picture.time.seconds_since(self.reservations.start_time) > RESERVATION_S
-        {
-            self.free_numbers.extend(std::mem::take(&mut self.reservations).numbers);
-            self.reservations.start_time = picture.time;
+        if is_new_scope && matches!(self.previous, Some((Scope::Global, ..))) {
+            self.reservations.numbers_by_global_id =
+                self.sent_tracks.iter().map(|(&id, sent)| (id, sent.last_record.number)).collect();
         }
+        self.reservations.expire_targets(picture);
         self.sent_tracks.retain(|&id, SentTrack { last_record: record, sources, .. }| {
             let is_present = picture.find_track(id).is_some();
             if !is_present || source != previous_source {
@@ -109,14 +143,12 @@ impl PictureEncoder {
                 records.push(SystemTrack { status, ..record.clone() });
             }
             if !is_present && is_new_scope && !record.status.is_coasting {
+                let keys = list_target_keys(sources, record.identity.as_deref());
+                let entries = keys.map(|key| (key, (record.number, picture.time)));
+                self.reservations.numbers_by_target.extend(entries);
+            }
+            if !is_present {
                 self.reservations.numbers.insert(record.number);
-                let entries = sources.iter().map(|&source| (source, record.number));
-                self.reservations.numbers_by_source.extend(entries);
-                let entry =
-                    get_transponder_id(record.identity.as_deref()).map(|id| (id, record.number));
-                self.reservations.numbers_by_transponder.extend(entry);
-            } else if !is_present {
-                released_numbers.push(record.number);
             }
             is_present
         });
@@ -127,10 +159,13 @@ impl PictureEncoder {
                 needs_reset || source != previous_source,
             ));
         }
-        // Only now, so that no number names two tracks within one batch.
-        self.free_numbers.extend(released_numbers);
-
         let is_overloaded = self.sent_tracks.len() < picture.tracks.len();
+        if is_global || is_overloaded {
+            self.reservations.numbers_by_global_id.clear();
+        }
+        // Only now, so that no number names two tracks within one batch.
+        self.free_numbers.extend(self.reservations.release_numbers());
+
         let status = if is_global { 0 } else { STATUS_DEGRADED }
             | if is_overloaded { STATUS_OVERLOAD } else { 0 };
         let final_status = Some(status | STATUS_RENUMBERING);
