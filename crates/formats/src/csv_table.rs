@@ -58,10 +58,12 @@ pub fn read_table<'a>(
         let mut records = reader.into_records().map_while(Result::ok);
         let Some(header) = records.by_ref().take(MAX_HEADER_ROW).find(is_header) else { continue };
         let expected = header.len();
-        check_quotes(text, &header, delimiter, expected)?;
+        let mut line_counter = LineCounter { text, byte_offset: 0, line: 1 };
+        let header_line = line_counter.find_line(&header);
+        check_quotes(text, &header, delimiter, expected).map_err(|error| (header_line, error))?;
         let to_row = move |record: StringRecord| {
-            check_quotes(text, &record, delimiter, expected)?;
-            let (line, found) = (find_line(text, &record), record.len());
+            let (line, found) = (line_counter.find_line(&record), record.len());
+            check_quotes(text, &record, delimiter, expected).map_err(|error| (line, error))?;
             let record = normalize_fields(&record);
             if record.iter().skip(expected).any(|field| !field.is_empty()) {
                 let message = format!("the row has {found} fields, but the header has {expected}");
@@ -86,7 +88,7 @@ fn check_quotes(
     record: &StringRecord,
     delimiter: u8,
     column_count: usize,
-) -> Result<(), LineError> {
+) -> Result<(), String> {
     let Some(position) = record.position() else { return Ok(()) };
     let remaining_text = text.get(position.byte() as usize..).unwrap_or(text);
     for (index, field) in record.iter().enumerate().filter(|(_, f)| f.contains(['\r', '\n'])) {
@@ -96,7 +98,7 @@ fn check_quotes(
                 "the quote that opens field {} is not closed in its row; close it or remove it",
                 index + 1
             );
-            return Err((find_line(text, record), message));
+            return Err(message);
         }
     }
     Ok(())
@@ -160,11 +162,28 @@ fn normalize_name(name: &str) -> impl Iterator<Item = char> {
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
-/// The position of a record is that of the empty lines and line ends before it.
-fn find_line(text: &str, record: &StringRecord) -> usize {
-    let Some(position) = record.position() else { return 1 };
-    let line_ends = text.bytes().skip(position.byte() as usize).take_while(|b| b"\r\n".contains(b));
-    position.line() as usize + line_ends.filter(|&byte| byte == b'\n').count()
+/// Counts LF, CRLF and CR. The `csv` crate ends a record at each, but counts only LF.
+struct LineCounter<'a> {
+    text: &'a str,
+    byte_offset: usize,
+    line: usize,
+}
+
+impl LineCounter<'_> {
+    /// `record` must not precede that of the previous call.
+    fn find_line(&mut self, record: &StringRecord) -> usize {
+        // The position of a record is that of the empty lines and line ends before it.
+        let record_offset = record.position().map_or(0, |position| position.byte() as usize);
+        loop {
+            match self.text.as_bytes()[self.byte_offset..] {
+                [b'\r', b'\n', ..] => {}
+                [b'\r' | b'\n', ..] => self.line += 1,
+                [_, ..] if self.byte_offset < record_offset => {}
+                _ => return self.line,
+            }
+            self.byte_offset += 1;
+        }
+    }
 }
 
 #[cfg(test)]
@@ -189,6 +208,16 @@ mod tests {
         for (text, expected_line) in cases {
             let (line, message) = read_names(text).unwrap_err();
             assert_eq!((line, message.contains("is not closed")), (expected_line, true), "{text}");
+        }
+    }
+
+    #[test]
+    fn every_kind_of_line_end_gives_the_same_line_numbers() {
+        for line_end in ["\n", "\r\n", "\r"] {
+            let text = "\ntitle\nid,name\n1,\"a\nb\"\n\n2,c\n3,d,e\n4,\"f".replace('\n', line_end);
+            let (_, rows) = read_table(&text, &["id", "name"]).unwrap();
+            let lines: Vec<_> = rows.map(|row| row.map(|r| r.line).map_err(|e| e.0)).collect();
+            assert_eq!(lines, [Ok(4), Ok(7), Err(8), Err(9)], "{line_end:?}");
         }
     }
 
