@@ -22,6 +22,12 @@ pub fn parse_bound(text: &str) -> Result<Bound, String> {
         }
         _ => text,
     };
+    // `DateTime` accepts a time zone in brackets, and ignores it.
+    if text.contains('[') && text.parse::<Timestamp>().is_err() {
+        return Err("a time zone in brackets is not applied; give a time with an offset, such as \
+                    2027-01-15T09:00:00+01:00"
+            .into());
+    }
     let parse_as_utc = |_| TimeZone::UTC.to_timestamp(iso_text.parse::<DateTime>()?);
     match (iso_text.parse::<Timestamp>().or_else(parse_as_utc), text.parse()) {
         (Ok(time), _) => Ok(Bound::Time(time.as_second())),
@@ -115,6 +121,15 @@ mod tests {
         for text in ["01/02/2027", "20270132", "10012027"] {
             assert!(parse_bound(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_time_zone_name_without_an_offset_is_refused() {
+        for text in ["2027-01-15T09:00:00[Europe/Oslo]", "2027-01-15[Europe/Oslo]"] {
+            assert!(parse_bound(text).unwrap_err().contains("offset"), "{text}");
+        }
+        let bound = parse_bound("2027-01-15T09:00:00+01:00[Europe/Oslo]");
+        assert_eq!(bound, Ok(Bound::Time(1_800_000_000)));
     }
 
     #[test]
