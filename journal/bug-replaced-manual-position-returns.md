@@ -16,5 +16,9 @@ The first case is now the test `a_manual_position_replaces_wrong_fixes_that_have
 **Rejected.** Requiring that the manual position was in use, and then contradicted for 5 s, would pass both cases. A wrong receiver
 that is switched off later would still disable a right manual position for good.
 
-**Open.** The expected failures are `a_replaced_manual_position_returns_only_after_an_operator_changes_it` and
-`the_speed_of_a_replaced_manual_position_converts_no_relative_vector`. Not tried: ignoring a manual speed only while a current fix contradicts the manual position.
+**Fix of the speed.** A manual speed is ignored while measured positions contradict the manual position, and move at over 2 m/s.
+Relative targets are then rejected with `no_own_motion`, as without any speed. The contradiction alone would also reject those of a moored
+vessel with a distant antenna. The test is `the_speed_of_a_replaced_manual_position_converts_no_relative_vector`. Its vessel had at first stopped again,
+so that the manual speed was right. That case is now in the control, `a_manual_speed_converts_relative_vectors_at_rest_at_any_measured_position`.
+
+**Open.** The position still returns in an outage (`a_replaced_manual_position_returns_only_after_an_operator_changes_it`).

@@ -16,3 +16,7 @@ Such input cannot be read, so the strict gate applies after it, and after any pa
 
 **Open.** The end can be lost in a full UDP receive buffer:
 `a_number_reused_in_lost_input_names_a_new_source`.
+
+**Failed attempt.** If the socket's drop counter (`SO_MEMINFO`) had grown in a pause, a track that had missed a scan met the strict gate.
+On real processes, with a scan of 8 s, 0 of 20 new ships then took the old ID, against 20. But 13 of 60 aircraft, which turned by up to 6° a second,
+lost their IDs and 14 their callsigns, against none. With a scan of 3 s, 19 of 20 ships still took the ID. Without the end, a reuse equals a manoeuvre.

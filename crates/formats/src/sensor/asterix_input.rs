@@ -54,15 +54,8 @@ impl Sensor {
         let sender = self.senders.record_message(now, SenderKey::Asterix(source));
         let sender = sender.ok_or(SensorError::Capacity)?;
         match *record {
-            Record::Service(ServiceStatus { is_nogo, renumbering_bit, .. }) => {
-                if let Some(is_nogo) = is_nogo {
-                    sender.nogo_time = is_nogo.then_some(now);
-                }
-                if let Some(bit) = renumbering_bit
-                    && sender.renumbering_bit.replace(bit) == Some(!bit)
-                {
-                    self.tracks.end_sender_tracks(sender.id);
-                }
+            Record::Service(status) => {
+                self.apply_service_status(now, status);
                 Ok(())
             }
             Record::Track(ref track) => {
@@ -85,6 +78,20 @@ impl Sensor {
                 }
                 self.add_track(now, key, track, is_nogo)
             }
+        }
+    }
+
+    /// Ignores the `status` of an unknown sender.
+    pub(super) fn apply_service_status(&mut self, now: UnixTime, status: ServiceStatus) {
+        let key = SenderKey::Asterix(status.source);
+        let Some(sender) = self.senders.find_sender(&key) else { return };
+        if let Some(is_nogo) = status.is_nogo {
+            sender.nogo_time = is_nogo.then_some(now);
+        }
+        if let Some(bit) = status.renumbering_bit
+            && sender.renumbering_bit.replace(bit) == Some(!bit)
+        {
+            self.tracks.end_sender_tracks(sender.id);
         }
     }
 
@@ -178,6 +185,10 @@ impl Sensor {
         let domain = match record.altitude {
             _ if record.status.is_surface => Domain::Surface,
             Some(altitude) if self.is_airborne(altitude, &track) => Domain::Air,
+            // The root merge joins a surface track to an aircraft only if its radar watches no air.
+            None if compute_speed_mps(&track) > MAX_SHIP_SPEED_MPS && self.list_domains().air => {
+                Domain::Air
+            }
             _ => track.domain,
         };
         let altitude = record.altitude.filter(|a| domain == Domain::Air && a.is_measured());

@@ -16,14 +16,18 @@ use crate::{
 };
 
 impl Sensor {
-    /// Ends each track that the ASTERIX datagram `bytes` ends or begins anew.
-    pub fn add_asterix_backlog(&mut self, bytes: &[u8]) {
+    /// Ends each track that the ASTERIX datagram `bytes` ends or begins anew, and applies each
+    /// CAT065 status, which holds until the next one.
+    pub fn add_asterix_backlog(&mut self, now: UnixTime, bytes: &[u8]) {
         for record in asterix::decode_datagram(bytes).unwrap_or_default() {
-            if let Record::Track(track) = record
-                && (track.status.is_last || track.status.is_first)
-                && !track.status.is_simulated
-            {
-                self.end_sender_track(&SenderKey::Asterix(track.source), track.number);
+            match record {
+                Record::Track(track) => {
+                    let status = track.status;
+                    if (status.is_last || status.is_first) && !status.is_simulated {
+                        self.end_sender_track(&SenderKey::Asterix(track.source), track.number);
+                    }
+                }
+                Record::Service(status) => self.apply_service_status(now, status),
             }
         }
     }
@@ -51,8 +55,8 @@ impl Sensor {
     }
 
     fn end_sender_track(&mut self, sender: &SenderKey, number: u16) {
-        if let Some(sender_id) = self.senders.find_id(sender) {
-            self.tracks.end_track((sender_id, number));
+        if let Some(sender) = self.senders.find_sender(sender) {
+            self.tracks.end_track((sender.id, number));
         }
     }
 }

@@ -4,7 +4,7 @@ use trackmesh_types::{Ecef, GeoPoint, LocalPlane, UnixTime};
 
 use super::{
     config::SensorConfig,
-    history::{History, Origin},
+    history::{History, NAVIGATION_TIMEOUT_S, Origin},
 };
 use crate::nmea::Navigation;
 
@@ -33,6 +33,8 @@ pub struct OwnShip {
     variation_deg: Option<f64>,
     /// The speed at the last measured position or velocity exceeded `MAX_STATIONARY_SPEED_MPS`.
     is_moving: bool,
+    /// When a measured position last contradicted a manual one.
+    contradiction_time: Option<UnixTime>,
 }
 
 impl OwnShip {
@@ -46,6 +48,7 @@ impl OwnShip {
             headings_deg: History::new(HEADING_TOLERANCE_DEG),
             variation_deg: None,
             is_moving: false,
+            contradiction_time: None,
         }
     }
 
@@ -55,9 +58,12 @@ impl OwnShip {
     pub fn add_fix(&mut self, origin: Origin<'_>, time: UnixTime, navigation: &Navigation) {
         let is_motion = |[east, north]: [f64; 2]| east.hypot(north) > MAX_STATIONARY_SPEED_MPS;
         let states_motion = navigation.velocity_mps.is_some_and(is_motion);
-        if navigation.is_manual
-            && (self.is_moving || states_motion || self.is_contradicted(time, navigation))
-        {
+        if navigation.is_manual && self.is_contradicted(time, navigation) {
+            self.contradiction_time = Some(time);
+            return;
+        }
+        let is_speed_outdated = || navigation.position.is_none() && self.is_departing(time);
+        if navigation.is_manual && (self.is_moving || states_motion || is_speed_outdated()) {
             return;
         }
         if let Some(position) = navigation.position {
@@ -90,6 +96,14 @@ impl OwnShip {
         positions.is_some_and(|(position, (measured_m, _))| {
             position.to_ecef().distance_m(Ecef(measured_m)) > tolerance_m
         })
+    }
+
+    /// Returns whether the measured positions at `time` move, and contradict a manual position.
+    fn is_departing(&self, time: UnixTime) -> bool {
+        let is_recent = |earlier| time.seconds_since(earlier) <= NAVIGATION_TIMEOUT_S;
+        let is_motion = |[x, y, z]: [f64; 3]| x.hypot(y).hypot(z) > VELOCITY_TOLERANCE_MPS;
+        self.contradiction_time.is_some_and(is_recent)
+            && self.measured_positions_m.compute_rate().is_some_and(is_motion)
     }
 
     /// Prefers a true heading to a magnetic one, which needs a variation from any sentence.

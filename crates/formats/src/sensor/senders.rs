@@ -93,8 +93,8 @@ impl Senders {
         Some(&mut self.senders[index])
     }
 
-    pub fn find_id(&self, key: &SenderKey) -> Option<SenderId> {
-        self.senders.iter().find(|sender| sender.key == *key).map(|sender| sender.id)
+    pub fn find_sender(&mut self, key: &SenderKey) -> Option<&mut Sender> {
+        self.senders.iter_mut().find(|sender| sender.key == *key)
     }
 
     fn insert_sender(&mut self, now: UnixTime, key: SenderKey) -> Option<usize> {

@@ -115,7 +115,8 @@ impl Sensor {
         })
     }
 
-    pub(super) fn build_profile(&self) -> SensorProfile {
+    /// Returns the domains that the sensor watches.
+    pub(super) fn list_domains(&self) -> DomainSet {
         let config = &self.config;
         let observed = self.observer.get_domains();
         // `domain` says what the sensor is for, and counts although no such track has been seen.
@@ -126,8 +127,13 @@ impl Sensor {
             surface: stated.surface || observed.surface,
             air: stated.air || observed.air,
         };
+        config.domains.as_ref().map_or(domains, |list| list.iter().copied().collect())
+    }
+
+    pub(super) fn build_profile(&self) -> SensorProfile {
+        let config = &self.config;
         SensorProfile {
-            domains: config.domains.as_ref().map_or(domains, |list| list.iter().copied().collect()),
+            domains: self.list_domains(),
             scan_period_s: self.scan_period_s,
             latency_s: config.latency_s.max(self.observer.estimate_latency_s()),
             measures_altitude: config.measures_altitude.unwrap_or(self.observer.has_altitude),

@@ -16,9 +16,12 @@ fn add_extended_record(sensor: &mut Sensor, status: u8, specification: [u8; 2], 
     sensor.add_asterix_datagram(MIDNIGHT, &bytes).unwrap();
 }
 
+fn build_status(sic: u8, status: u8) -> [u8; 12] {
+    [65, 0, 12, 0xf4, 0, sic, 1, 0, 0, 0, 0, status]
+}
+
 fn add_status(sensor: &mut Sensor, seconds: f64, sic: u8, status: u8) {
-    let bytes = [65, 0, 12, 0xf4, 0, sic, 1, 0, 0, 0, 0, status];
-    sensor.add_asterix_datagram(get_time(seconds), &bytes).unwrap();
+    sensor.add_asterix_datagram(get_time(seconds), &build_status(sic, status)).unwrap();
 }
 
 #[test]
@@ -161,8 +164,54 @@ fn the_backlog_of_a_pause_ends_tracks_and_updates_none() {
         let mut sensor = create_fixed_sensor();
         add_record(&mut sensor, 0.0, CONFIRMED);
         sensor.record_pause(4.0);
-        sensor.add_asterix_backlog(&build_datagram(sic, 2.0, status));
+        sensor.add_asterix_backlog(get_time(4.0), &build_datagram(sic, 2.0, status));
         let times = Vec::from_iter(list_tracks(&mut sensor, 4.0).iter().map(|track| track.time));
         assert_eq!(times, vec![MIDNIGHT; expected_count]);
     }
+}
+
+/// Returns a sensor at 4 s, after a record and `old_status`, a pause with `queued_statuses`, and a record.
+fn run_pause_with_statuses(old_status: u8, sic: u8, queued_statuses: &[u8]) -> Sensor {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    add_status(&mut sensor, 0.0, 1, old_status);
+    sensor.record_pause(4.0);
+    for &status in queued_statuses {
+        sensor.add_asterix_backlog(get_time(4.0), &build_status(sic, status));
+    }
+    add_record(&mut sensor, 4.0, CONFIRMED);
+    sensor
+}
+
+#[test]
+fn the_last_nogo_status_in_the_backlog_of_a_pause_holds() {
+    for (old_status, sic, queued_statuses, is_nogo) in [
+        (0, 1, &[0x80][..], true),
+        (0x80, 1, &[0], false),
+        (0, 1, &[0x80, 0], false),
+        (0, 2, &[0x80], false),
+    ] {
+        let mut sensor = run_pause_with_statuses(old_status, sic, queued_statuses);
+        assert_eq!(find_fault(&sensor, 4.0), is_nogo.then_some(FeedFault::TrackerNogo));
+        let expected_time = get_time(if is_nogo { 0.0 } else { 4.0 });
+        assert_eq!(list_tracks(&mut sensor, 4.0)[0].time, expected_time);
+    }
+}
+
+#[test]
+fn a_change_of_sttn_in_the_backlog_of_a_pause_ends_the_sources_once() {
+    for queued_statuses in [[0, 2], [2, 0]] {
+        let mut sensor = run_pause_with_statuses(0, 1, &queued_statuses);
+        assert_eq!(count_tracks(&mut sensor, 4.0), Some(0));
+        add_status(&mut sensor, 5.0, 1, queued_statuses[1]);
+        assert_eq!(count_tracks(&mut sensor, 5.0), Some(1));
+    }
+}
+
+#[test]
+fn a_status_in_the_backlog_of_a_pause_is_no_sign_of_life() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    sensor.add_asterix_backlog(get_time(30.0), &build_status(1, 0));
+    assert_eq!(find_fault(&sensor, 30.0), Some(FeedFault::NoData));
 }

@@ -315,6 +315,36 @@ fn an_aircraft_whose_altitude_is_lost_stays_an_air_track() {
     }
 }
 
+/// Returns the domain of a track without an altitude after each of `speeds_mps`, as A or S. The
+/// sensor has another track at `other_altitude_ft`.
+fn list_domains_without_altitude(other_altitude_ft: i16, speeds_mps: [i16; 5]) -> String {
+    let mut sensor = create_fixed_sensor();
+    Record { number: 1, altitude_ft: Some(other_altitude_ft), ..Record::default() }
+        .add_to(&mut sensor, 0);
+    let run_scan = |(seconds, speed_mps): (u32, i16)| {
+        Record { speed_mps, ..Record::default() }.add_to(&mut sensor, seconds);
+        if list_tracks(&mut sensor, seconds.into())[0].domain == Domain::Air { 'A' } else { 'S' }
+    };
+    (0..).zip(speeds_mps).map(run_scan).collect()
+}
+
+#[test]
+fn a_fast_track_without_an_altitude_is_an_aircraft_if_its_radar_watches_the_air() {
+    assert_eq!(list_domains_without_altitude(9000, [200; 5]), "AAAAA");
+    assert_eq!(list_domains_without_altitude(9000, [6, 45, 45, 45, 6]), "SSSAA");
+    assert_eq!(list_domains_without_altitude(9000, [6, 45, 6, 45, 6]), "SSSSS");
+    assert_eq!(list_domains_without_altitude(9000, [45, 6, 6, 6, 6]), "AAASS");
+    assert_eq!(list_domains_without_altitude(0, [45; 5]), "SSSSS");
+}
+
+/// The records equal those of a fast boat.
+#[test]
+#[should_panic(expected = "the aircraft is a surface track")]
+fn a_slow_aircraft_without_an_altitude_is_an_air_track() {
+    let domains = list_domains_without_altitude(9000, [30; 5]);
+    assert_eq!(domains, "AAAAA", "the aircraft is a surface track");
+}
+
 /// Returns the track count after a surface track and an air track have had each of `speeds_mps`.
 fn count_tracks_of_pair(range_offset_m: i32, speeds_mps: &[i16]) -> Option<usize> {
     let (mut sensor, mut track_count) = (create_fixed_sensor(), None);
@@ -700,12 +730,25 @@ fn a_replaced_manual_position_returns_only_after_an_operator_changes_it() {
 }
 
 #[test]
-#[should_panic(expected = "the manual speed is in use")]
 fn the_speed_of_a_replaced_manual_position_converts_no_relative_vector() {
-    let mut sensor = create_departed_sensor();
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..=50 {
+        add_manual_fix(&mut sensor, seconds, 0.0, Some(f64::from(10 * seconds)));
+    }
     let result = add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,R,,,N,,T"]);
     assert!(result.is_err(), "the manual speed is in use");
     assert!(add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,T,,,N,,T"]).is_ok());
+}
+
+#[test]
+fn a_manual_speed_converts_relative_vectors_at_rest_at_any_measured_position() {
+    let mut moored_sensor = create_sensor(json!({}));
+    (0..=50).for_each(|seconds| add_manual_fix(&mut moored_sensor, seconds, 0.0, Some(70.0)));
+    for mut sensor in [moored_sensor, create_departed_sensor()] {
+        add_sentences(&mut sensor, 50.0, &["RATTM,1,2.0,0,T,20,180,R,,,N,,T"]).unwrap();
+        let [_, north_mps] = list_tracks(&mut sensor, 50.0)[0].velocity_mps;
+        assert!((north_mps + 20.0 * KNOT_MPS).abs() < 0.01, "{north_mps} m/s");
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// If a poll is later than this, the process was paused. The input that waits is then of unknown
-/// age, so only its ends are used. A TTM sentence without a time would pass as fresh.
+/// age, so only its ends and statuses are used. A TTM without a time would pass as fresh.
 const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 /// A smaller change of the wall clock against the monotonic one may be the time between two readings.
 const MIN_CLOCK_STEP_S: f64 = 0.02;
@@ -103,7 +103,7 @@ impl SensorFeed {
             if is_backlog {
                 let mut nmea_chunks = Vec::new();
                 port.drain_backlog(now.monotonic, |address, bytes| match *protocol {
-                    Protocol::Asterix => self.sensor.add_asterix_backlog(bytes),
+                    Protocol::Asterix => self.sensor.add_asterix_backlog(now.wall, bytes),
                     Protocol::Nmea(_) => nmea_chunks.push((address, bytes.to_vec())),
                 });
                 if let Protocol::Nmea(NmeaInput::Radar) = protocol {
