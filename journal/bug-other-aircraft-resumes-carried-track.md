@@ -20,4 +20,13 @@ aircraft resume the track 890 m away, after a turn of 80°.
 **Independent test.** With two aircraft on one path and turns of 12 to 20° a second, the other one took the ID in 95 of 180 cases, against 166
 before, and always after a gap of 2 s (`takes_no_id_before_a_transponder`). The fix has a cost: of 480 boats that turned by 15 to 20° a
 second in a radar gap, 105 stood twice, against 98 (`turns_sharply_between_two_fixes`). It was kept, since a moved ID is worse than a double.
-Both are expected failures, and no fix was tried.
+Both are expected failures.
+
+**Failed attempts at the moved ID.** Each trades it for doubles of the aircraft itself. In a sector without a radio, 1,152 aircraft turned by 12 or 20° a second
+in a gap of 1 to 5 s. The doubles are all among the 720 whose ADS-B was late by 0.6 to 1 s, or had a velocity only every 5 s.
+
+| | the other aircraft takes the ID | the same aircraft stands twice | pictures with such a double |
+|---|---|---|---|
+| unchanged | 764 | 13 | 168 |
+| each fix steers the track on its arrival | 581 | 16 | 223 |
+| and limits the manoeuvre before the track is carried | 367 | 19 | 265 |

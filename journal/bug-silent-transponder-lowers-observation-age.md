@@ -12,3 +12,4 @@ jumped from 59 to 100 s, while position, `accuracy_m` and `age_cycles` stayed th
 observation, so the true age and the bound by the listed sources conflict here. The true age stays.
 
 **Test.** `a_silent_transponder_leaves_its_track_the_observation_age_of_the_sources`, an expected failure.
+The true age, and its continuity across a failover, are in `a_failover_keeps_the_age_and_the_position_of_a_track_whose_transponder_is_silent`.

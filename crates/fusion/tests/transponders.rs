@@ -5,6 +5,8 @@ mod sector;
 
 #[path = "transponders/descriptions.rs"]
 mod descriptions;
+#[path = "transponders/encounters.rs"]
+mod encounters;
 #[path = "transponders/handovers.rs"]
 mod handovers;
 #[path = "transponders/outages.rs"]

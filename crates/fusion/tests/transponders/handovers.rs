@@ -55,6 +55,25 @@ fn a_carried_track_keeps_its_last_fix_when_the_transponder_falls_silent() {
 }
 
 #[test]
+fn a_failover_keeps_the_age_and_the_position_of_a_track_whose_transponder_is_silent() {
+    let mut harbour = Harbour::create_with_ship(1);
+    harbour.run_cycles(25);
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.run_cycles(60);
+    harbour.transmitters[0].is_on = false;
+    let before = harbour.run_cycles(100)[0].clone();
+    assert!(!before.is_self_reported());
+    let fix_age_s = harbour.picture.find_observation_age_s(&before);
+    assert!((100..=110).contains(&fix_age_s), "the last observation is {fix_age_s} s old");
+    harbour.restart_root_merge();
+    let after = harbour.run_cycles(1)[0].clone();
+    assert_eq!(harbour.picture.find_observation_age_s(&after), fix_age_s + 1);
+    assert_eq!(after.observation_age_s, before.observation_age_s + 1);
+    let [before, after] = [before, after].map(|track| GeoPoint::from(track.position).to_ecef());
+    assert!(before.distance_m(after) < 10.0);
+}
+
+#[test]
 #[should_panic(expected = "below that of every source")]
 fn a_silent_transponder_leaves_its_track_the_observation_age_of_the_sources() {
     let mut harbour = Harbour::create_with_ship(1);
@@ -329,7 +348,6 @@ fn a_turning_aircraft_resumes_the_track_that_its_transponder_carries() {
 }
 
 #[test]
-#[should_panic(expected = "the other ship has the identity")]
 fn a_false_position_that_passes_another_ship_does_not_name_it() {
     for seed in SEEDS {
         // The second false fix is near enough to the second ship for a long hull to explain it.

@@ -12,11 +12,13 @@ use crate::{
     association::{
         assignment::{Candidate, solve_assignment},
         choice::{CROSS_DOMAIN_COST, EARLY_MERGE_SCORE, MAX_DOUBT_CYCLES, compute_local_density},
+        element::BoundaryData,
         gater::{Gate, Gater},
         history::{History, NEUTRAL_COST},
     },
-    estimate::{Measurement, add_scaled, split_vector, subtract},
+    estimate::{CovarianceExt, Measurement, add_scaled, split_vector, subtract},
     model::{
+        motion::predict_straight,
         score::{Fit, Shares, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
@@ -53,6 +55,18 @@ const MAX_PLANE_DISTANCE_M: f64 = 3e6;
 const OFFSET_STEP_M: f64 = 100.0;
 /// A ship at anchor stays within this distance of its fix, plus its length.
 const MAX_SWING_M: f64 = 200.0;
+/// The chi-squares for 99% of the displacements of a target, and for 95% of its velocities.
+const DISPLACEMENT_GATE: f64 = 9.2;
+const VELOCITY_GATE: f64 = 6.0;
+/// A failed test is repeated in each cycle, so noise alone would soon pass `VELOCITY_GATE`.
+const RETEST_VELOCITY_GATE: f64 = 3.0;
+/// A track beyond this margin and these sigmas from a helicopter or a beacon is another target.
+const ENCOUNTER_MARGIN_M: f64 = 100.0;
+const ENCOUNTER_SIGMA_COUNT: f64 = 4.0;
+/// A faster surface track is an aircraft.
+pub const MAX_SHIP_SPEED_MPS: f64 = 40.0;
+/// The time from the first data of a track to its first test against a fix is at most this.
+const MAX_PUBLICATION_CYCLES: u64 = 5;
 
 /// One radar track that an emitter could belong to.
 #[derive(Clone, Copy)]
@@ -65,6 +79,8 @@ struct Choice {
     score: f64,
     /// What the history counts for it.
     cost: f64,
+    /// It fits without a long hull or an unconfirmed manoeuvre.
+    is_clear_fit: bool,
     distance_m: f64,
     /// Otherwise its fit is no evidence for the history.
     has_data: bool,
@@ -156,15 +172,16 @@ pub fn contradicts_fix(emitter: &Emitter, store: &Store) -> bool {
     emitter.label.and_then(compute_cost).is_some_and(|cost| cost > MAX_CLEAR_COST)
 }
 
-/// Returns the offset of the radar `track`, if it has left a fix whose successor is minutes away.
+/// Returns the offset of the radar `track`, if it has left a fix whose successor takes a minute or more.
 pub fn measure_departure_m(
     emitter: &Emitter,
     track: &Track,
     store: &Store,
     cycle: Cycle,
 ) -> Option<u32> {
-    let is_testable =
-        emitter.fix.interval_s > MAX_CONFIRMATION_INTERVAL_S && emitter.radar_observation.is_none();
+    let has_rare_fixes =
+        emitter.fix.interval_s > MAX_CONFIRMATION_INTERVAL_S || emitter.id.is_distress_beacon();
+    let is_testable = has_rare_fixes && emitter.radar_observation.is_none();
     let speed_mps = split_vector(emitter.fix.get_velocity_mps().filter(|_| is_testable)?).0;
     let [own, other] = [emitter.fix.position, track.position].map(|p| GeoPoint::from(p).to_ecef());
     let length_m = f64::from(emitter.description.fields.length_m.unwrap_or(0));
@@ -251,7 +268,7 @@ fn assign_rows(rows: &[Row]) -> Vec<Option<Choice>> {
 fn is_clear(row: &Row, choice: &Choice) -> bool {
     let others = row.choices.iter().filter(|other| other.handle != choice.handle);
     let margin = choice.score - others.fold(0.0, |best, other| other.score.max(best));
-    margin >= EARLY_MERGE_SCORE && choice.cost <= MAX_CLEAR_COST
+    margin >= EARLY_MERGE_SCORE && choice.is_clear_fit
 }
 
 fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle: Cycle) {
@@ -276,11 +293,14 @@ fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle:
     }
     if row.is_tested {
         let elapsed_s = emitter.time.seconds_since(emitter.scored_time).round() as u64;
+        // The vessel that a beacon has left can return to it, which is then an encounter.
+        let left_id =
+            old_label.filter(|_| emitter.label.is_none() && emitter.id.is_distress_beacon());
         for age_cycles in (0..elapsed_s.clamp(1, MAX_FIX_WEIGHT_CYCLES)).rev() {
             let costs = row
                 .choices
                 .iter()
-                .filter(|choice| choice.has_data)
+                .filter(|choice| choice.has_data && Some(choice.id) != left_id)
                 .map(|choice| (choice.id, cycle + 1, choice.cost));
             emitter.history.add_cycle(cycle - age_cycles, costs);
         }
@@ -306,6 +326,14 @@ impl Context<'_> {
         let may_move = bound.is_none_or(|(handle, _)| !self.store.tracks[handle].has_ended);
         let mut choices = (own.filter(|_| may_move))
             .map_or_else(SmallVec::new, |own| self.list_choices(emitter, &own.into(), tested));
+        // If only the velocity fits, the position is false, and can pass any other track.
+        if emitter.disagrees()
+            && choices.iter().any(|c| Some(c.handle) == tested && c.cost <= MAX_CLEAR_COST)
+        {
+            let is_new =
+                |handle| self.store.tracks[handle].fresh_since > emitter.scored_time.to_cycle();
+            choices.retain(|choice| choice.cost <= MAX_CLEAR_COST || is_new(choice.handle));
+        }
         if let Some((handle, id)) = bound.filter(|_| tested.is_none()) {
             let (score, cost) = (UNTESTED_SCORE, NEUTRAL_COST);
             choices.retain(|choice| choice.handle != handle);
@@ -316,6 +344,7 @@ impl Context<'_> {
                 fit_score: score,
                 score,
                 cost,
+                is_clear_fit: true,
                 distance_m: 0.0,
                 has_data: false,
             });
@@ -342,9 +371,12 @@ impl Context<'_> {
         own: &Measurement,
         bound: Option<Handle>,
     ) -> SmallVec<[Choice; 2]> {
+        // A beacon within a hull's length of a vessel can be in the water.
+        let is_beacon = emitter.id.is_distress_beacon();
+        let shares = if is_beacon { Shares::default() } else { Shares::PRIOR };
         let fit_track = |handle| {
             let measurement = self.find_measurement(handle)?;
-            Some((handle, measurement, compute_fit(own, &measurement, Shares::PRIOR)))
+            Some((handle, measurement, compute_fit(own, &measurement, shares)))
         };
         let mut candidates: SmallVec<[_; 8]> = bound.and_then(fit_track).into_iter().collect();
         if candidates.first().is_none_or(|(.., fit)| fit.cost > NEUTRAL_COST) {
@@ -374,11 +406,22 @@ impl Context<'_> {
         let local_density = compute_local_density(&fits);
         let create_choice = |&(handle, other, fit): &(Handle, Measurement, Fit)| {
             let id = self.store.tracks[handle].id?;
+            if bound != Some(handle)
+                && self.is_encounter(emitter, handle, [&own.estimate, &other.estimate])
+            {
+                return None;
+            }
             let fit_score = self.score_fit(handle, [own, &other], fit, local_density)?;
             let history_score = emitter.history.get_score(id, self.cycle + 1);
             let offset_m = subtract(own.estimate.position_m, other.estimate.position_m);
             let (mut score, mut cost) = (fit_score + history_score, fit.cost);
-            if bound == Some(handle) {
+            if is_beacon {
+                // A beacon can leave its vessel, so earlier fits do not outweigh its position.
+                score = score.min(fit_score);
+                if cost > MAX_CLEAR_COST && split_vector(offset_m).0 > MAX_SWING_M {
+                    return None;
+                }
+            } else if bound == Some(handle) {
                 // A false position leaves the velocity, and the history, as evidence of the binding.
                 let Estimate { position_m, altitude_m, .. } = other.estimate;
                 let moved = Estimate { position_m, altitude_m, ..own.estimate };
@@ -387,6 +430,10 @@ impl Context<'_> {
                     score = score.max(libm::log(FALSE_POSITION_SHARE) + history_score);
                 }
             }
+            // A ship that leaves its berth soon sends a new fix, so that manoeuvre is never assumed.
+            let is_clear_fit = cost <= MAX_CLEAR_COST
+                && (emitter.fix.interval_s <= MAX_CONFIRMATION_INTERVAL_S
+                    || self.matches_motion(emitter, handle, [&own.estimate, &other.estimate]));
             Some(Choice {
                 handle,
                 slot: get_slot(self.store, emitter, handle),
@@ -394,11 +441,59 @@ impl Context<'_> {
                 fit_score,
                 score,
                 cost,
+                is_clear_fit,
                 distance_m: split_vector(offset_m).0,
                 has_data: self.has_data(handle),
             })
         };
         candidates.iter().filter_map(create_choice).collect()
+    }
+
+    /// Returns whether `own`, the fix of `emitter`, explains the velocity of the track with `estimate`,
+    /// and also its displacement since its first data, if that is newer than the fix.
+    fn matches_motion(
+        &self,
+        emitter: &Emitter,
+        handle: Handle,
+        [own, estimate]: [&Estimate; 2],
+    ) -> bool {
+        let compute_displacement_chi_square = |first: &BoundaryData| {
+            let elapsed_s = self.cycle.cycles_since(first.cycle) as f64;
+            let Estimate { velocity_mps, velocity_variance, .. } = *own;
+            let start = Estimate { velocity_mps, velocity_variance, ..first.measurement.estimate };
+            let expected = predict_straight(&start, elapsed_s);
+            let covariance = expected.position_covariance.add(estimate.position_covariance);
+            let offset_m = subtract(estimate.position_m, expected.position_m);
+            (elapsed_s <= own.observation_age_s).then(|| covariance.compute_chi_square(offset_m))
+        };
+        let first_data = self.store.tracks[handle].first_data.as_deref();
+        let change_mps = split_vector(subtract(estimate.velocity_mps, own.velocity_mps)).0;
+        let gate = if emitter.doubt_cycle.is_some() { RETEST_VELOCITY_GATE } else { VELOCITY_GATE };
+        change_mps.powi(2) <= gate * (estimate.velocity_variance + own.velocity_variance)
+            && first_data.and_then(compute_displacement_chi_square) <= Some(DISPLACEMENT_GATE)
+    }
+
+    /// Returns whether the track with `estimate` is a vessel that `emitter` meets: one below a
+    /// helicopter, or the rescuer of a beacon. It can fit exactly, but did not at an earlier fix.
+    fn is_encounter(
+        &self,
+        emitter: &Emitter,
+        handle: Handle,
+        [own, estimate]: [&Estimate; 2],
+    ) -> bool {
+        let track = &self.store.tracks[handle];
+        let is_above_vessel = emitter.fix.domain == Domain::Air
+            && estimate.domain == Domain::Surface
+            && split_vector(estimate.velocity_mps).0 <= MAX_SHIP_SPEED_MPS;
+        if !is_above_vessel && !emitter.id.is_distress_beacon() {
+            return false;
+        }
+        // A distant track thus stays out of the history, which excludes it at each later fix.
+        let sigma_m = own.position_covariance.add(estimate.position_covariance).trace().sqrt();
+        let distance_m = split_vector(subtract(own.position_m, estimate.position_m)).0;
+        distance_m > ENCOUNTER_MARGIN_M + ENCOUNTER_SIGMA_COUNT * sigma_m
+            || (track.fresh_since + MAX_PUBLICATION_CYCLES < emitter.scored_time.to_cycle()
+                && track.id.is_some_and(|id| emitter.history.excludes_track(id)))
     }
 
     /// Returns the log-likelihood ratio that the track is the transmitter, against its being

@@ -84,6 +84,8 @@ pub struct Emitter {
     pub receiver: Option<NodeId>,
     /// The radar track that it is bound to.
     pub label: Option<TrackId>,
+    /// The last `label` that was known to be an aircraft, whichever domain its radars state.
+    pub aircraft_label: Option<TrackId>,
     /// The ID of its own track in the last picture.
     pub own_id: Option<TrackId>,
     /// A partition has inherited `own_id` from a picture of another scope, and has not listed it.
@@ -130,6 +132,7 @@ impl Emitter {
             request: (Cycle(0), 0),
             receiver: None,
             label: None,
+            aircraft_label: None,
             own_id: None,
             is_inherited: false,
             foreign_id: None,
@@ -185,6 +188,7 @@ impl Emitter {
             description,
             is_description_restored: record.is_none(),
             label,
+            aircraft_label: label.filter(|_| track.domain == Domain::Air),
             own_id: track.sources.is_empty().then_some(track.id),
             is_inherited: scope != Scope::Global,
             history: label.map(History::create_confirmed).unwrap_or_default(),

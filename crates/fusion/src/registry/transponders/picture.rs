@@ -19,6 +19,7 @@ use super::{
 };
 use crate::{
     association::history::History,
+    estimate::split_vector,
     registry::{store::Store, survey::Survey, track::MAX_LATE_CYCLES},
 };
 
@@ -150,6 +151,7 @@ impl Transponders {
                 renamed.insert(id, own_id);
                 survivors.extend((!is_new(id)).then_some((id, own_id)));
                 emitter.history = History::create_confirmed(own_id);
+                emitter.aircraft_label = (emitter.fix.domain == Domain::Air).then_some(own_id);
             } else if own_id != id && !emitter.is_inherited {
                 survivors.insert(own_id, id);
             }
@@ -192,6 +194,7 @@ impl Transponders {
             return None;
         }
         emitter.origin = None;
+        apply_air_domain(track, emitter);
         carry_track(track, radar_age_s, emitter, store, cycle);
         if emitter.is_position_shown {
             picture.control_state.last_observations.remove_record(label.0);
@@ -372,6 +375,22 @@ fn rename_tracks(picture: &mut Picture, renamed: &FxHashMap<TrackId, TrackId>) {
         if let EndReason::Merged { into } = &mut ended.reason {
             rename(into);
         }
+    }
+}
+
+/// Makes the radar `track` of an aircraft an air track, although a marine radar reports it as a ship.
+/// A track that `emitter` has joined at the speed of a ship may be that of a deck below it.
+fn apply_air_domain(track: &mut Track, emitter: &mut Emitter) {
+    if emitter.fix.domain != Domain::Air || track.domain == Domain::Air {
+        return;
+    }
+    if !emitter.is_silent()
+        && split_vector(track.velocity_mps()).0 > association::MAX_SHIP_SPEED_MPS
+    {
+        emitter.aircraft_label = Some(track.id);
+    }
+    if emitter.aircraft_label == Some(track.id) {
+        track.domain = Domain::Air;
     }
 }
 

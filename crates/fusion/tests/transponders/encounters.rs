@@ -1,0 +1,198 @@
+//! A transponder meets the radar track of another target, or of another domain.
+
+use super::*;
+
+const BEACON: TransponderId = TransponderId::Mmsi(972_000_001);
+const HELICOPTER: TransponderId = TransponderId::Icao(1);
+
+impl Harbour {
+    /// Lets the receiver hear `id` with the state of `target`.
+    fn add_fix(&mut self, id: TransponderId, target: Target, interval_s: u8) {
+        let position = self.sector.plane.unproject(target.position_m).to_geo_point().into();
+        let is_aircraft = id == HELICOPTER;
+        let fix = Fix {
+            domain: if is_aircraft { Domain::Air } else { Domain::Surface },
+            position,
+            velocity_dm_s: Some(Fix::quantize_velocity(target.velocity_mps)),
+            altitude_m: is_aircraft.then_some(150),
+            interval_s,
+            is_inoperative: false,
+        };
+        self.add_message(0, |report| (report.id, report.fix) = (id, Some(fix)));
+    }
+
+    #[track_caller]
+    fn get_track_of(&self, id: TransponderId) -> &Track {
+        let mut tracks = self.picture.tracks.iter();
+        tracks.find(|t| t.identity.is_some() && get_transponder(t).id == id).expect("a track")
+    }
+
+    fn create_with_marine_radars(seed: u64, target: Target) -> Self {
+        let mut harbour = Self::new(seed, &[target], 0);
+        for radar in &mut harbour.sector.radars {
+            radar.filter = Box::new(|list| list.profile.domains.air = false);
+        }
+        harbour
+    }
+
+    /// Runs one cycle, in which a beacon on `target` may send one of its 8 messages of a minute.
+    fn run_beacon_cycle(&mut self, cycle_index: u32, target: Target) {
+        if cycle_index % 60 < 16 && cycle_index.is_multiple_of(2) {
+            self.add_fix(BEACON, target, 60);
+        }
+        self.run_cycles(1);
+    }
+}
+
+#[test]
+fn a_distress_beacon_does_not_stay_on_the_boat_that_sails_on() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [2.0, 0.0])], 0);
+        let boat_id = harbour.run_cycles(20)[0].id;
+        let casualty = Target::new([20.0, 1000.0], [0.0; 2]);
+        for cycle_index in 0..190 {
+            harbour.run_beacon_cycle(cycle_index, casualty);
+            if cycle_index >= 5 {
+                let track = harbour.get_track_of(BEACON);
+                let position = GeoPoint::from(track.position).to_ecef();
+                let error_m =
+                    position.distance_m(harbour.sector.plane.unproject(casualty.position_m));
+                let is_marked = get_transponder(track).status == Disagrees && cycle_index < 125;
+                assert!(error_m <= 200.0 || is_marked, "seed {seed}: {error_m:.0} m off");
+            }
+        }
+        assert_eq!(harbour.picture.find_track(boat_id).unwrap().identity, None);
+    }
+}
+
+#[test]
+fn a_vessel_with_a_distress_beacon_aboard_is_one_track() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [3.0, 0.0])], 0);
+        let id = harbour.run_cycles(20)[0].id;
+        for cycle_index in 0..300 {
+            harbour.sector.targets[0].turn_by(1.0);
+            harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
+            assert!(cycle_index < 8 || harbour.run_single_track(0) == (id, Confirmed, 2));
+        }
+    }
+}
+
+#[test]
+fn a_distress_beacon_that_has_left_a_vessel_keeps_its_id_when_that_returns() {
+    for seed in SEEDS {
+        let casualty = Target::new([0.0, 1000.0], [0.0; 2]);
+        let mut harbour = Harbour::new(seed, &[casualty], 0);
+        harbour.run_cycles(20);
+        let ids = [0.0, 5.0, 0.0, -5.0, 0.0].map(|east_mps| {
+            harbour.sector.targets[0].velocity_mps[0] = east_mps;
+            (0..60).for_each(|cycle_index| harbour.run_beacon_cycle(cycle_index, casualty));
+            harbour.get_track_of(BEACON).id
+        });
+        assert!(ids[2] != ids[0] && ids[4] == ids[2], "seed {seed}: {ids:?}");
+    }
+}
+
+#[test]
+fn a_rescuer_that_stops_at_a_distress_beacon_does_not_end_its_track() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[Target::new([-1500.0, 1000.0], [10.0, 0.0])], 0);
+        for cycle_index in 0..260 {
+            if cycle_index == 150 {
+                harbour.sector.targets[0].velocity_mps = [0.0; 2];
+            }
+            harbour.run_beacon_cycle(cycle_index, Target::new([0.0, 1000.0], [0.0; 2]));
+            assert!(cycle_index < 5 || harbour.picture.tracks.len() == 2, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_helicopter_that_hovers_over_a_vessel_keeps_its_track() {
+    check_hovering_helicopter(None);
+}
+
+#[test]
+#[should_panic(expected = "merged at")]
+fn a_new_leader_keeps_a_hovering_helicopter_apart() {
+    check_hovering_helicopter(Some(100));
+}
+
+fn check_hovering_helicopter(failover_s: Option<i32>) {
+    for seed in SEEDS {
+        let vessel = Target::new([0.0, 1000.0], [4.0, 0.0]);
+        let mut harbour = Harbour::create_with_marine_radars(seed, vessel);
+        for seconds in 0..200 {
+            if failover_s == Some(seconds) {
+                harbour.restart_root_merge();
+            }
+            let north_mps = f64::from((seconds - 50).min(0));
+            let [east_m, north_m] = harbour.sector.targets[0].position_m;
+            let position_m = [east_m, north_m + north_mps * north_mps / 2.0];
+            harbour.add_fix(HELICOPTER, Target::new(position_m, [4.0, north_mps]), 1);
+            let track_count = harbour.run_cycles(1).len();
+            assert!(seconds < 5 || track_count == 2, "seed {seed}: merged at {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_helicopter_stays_an_air_track_when_a_marine_radar_finds_it() {
+    for (speed_mps, is_radar_first) in [(20.0, false), (50.0, false), (50.0, true)] {
+        let helicopter = Target::new([-1000.0, 1000.0], [speed_mps, 0.0]);
+        let mut harbour = Harbour::create_with_marine_radars(1, helicopter);
+        for seconds in 0..70 {
+            harbour.set_visible(is_radar_first || seconds >= 15);
+            if seconds == 50 {
+                harbour.restart_root_merge();
+            }
+            if seconds >= 30 {
+                harbour.sector.targets[0].velocity_mps[0] *= 0.97;
+            }
+            if !is_radar_first || seconds >= 15 {
+                harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
+            }
+            let domains = Vec::from_iter(harbour.run_cycles(1).iter().map(|track| track.domain));
+            assert!(seconds < 22 || domains == [Domain::Air], "{domains:?} at {seconds} s");
+        }
+        assert_eq!(harbour.run_single_track(0).1, Confirmed);
+    }
+}
+
+#[test]
+fn a_moving_track_takes_the_identity_of_a_moored_ship_only_with_a_new_fix() {
+    check_boat_beside_moored_ship(4.0);
+}
+
+#[test]
+#[should_panic(expected = "the boat has the identity")]
+fn a_slow_boat_that_appears_beside_a_moored_ship_does_not_take_its_identity() {
+    check_boat_beside_moored_ship(2.0);
+}
+
+fn check_boat_beside_moored_ship(speed_mps: f64) {
+    let id = TransponderId::Mmsi(MMSI);
+    for seed in SEEDS {
+        let boat = Target::new([-60.0 - 40.0 * speed_mps, 1040.0], [speed_mps, 0.0]);
+        let mut harbour = Harbour::new(seed, &[boat], 0);
+        harbour.set_visible(false);
+        harbour.add_fix(id, Target::new([0.0, 1000.0], [0.0; 2]), 180);
+        let (ship_id, ..) = harbour.run_single_track(40);
+        harbour.set_visible(true);
+        assert_eq!(harbour.run_cycles(100).len(), 2, "seed {seed}: the boat has the identity");
+        harbour.add_fix(id, harbour.sector.targets[0], INTERVAL_S);
+        assert_eq!(harbour.run_single_track(4), (ship_id, Confirmed, 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
+    for (seed, age_cycles) in SEEDS.flat_map(|seed| [(seed, 30), (seed, 170)]) {
+        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [0.3, 0.3])], 0);
+        harbour.set_visible(false);
+        harbour.add_fix(TransponderId::Mmsi(MMSI), Target::new([0.0, 1000.0], [0.0; 2]), 180);
+        let (id, ..) = harbour.run_single_track(age_cycles);
+        harbour.set_visible(true);
+        assert_eq!(harbour.run_single_track(4), (id, Confirmed, 2), "seed {seed}");
+    }
+}
