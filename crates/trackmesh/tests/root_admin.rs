@@ -93,9 +93,12 @@ fn wait_for_cycle_after(directory: &Path, id: u16, cycle: Cycle) -> Cycle {
     wait_for_status(directory, id, is_expected).replica.newest_saved_cycle.unwrap()
 }
 
+/// A replica reports `cycle` as saved before it has written the commit record that a reader needs.
 fn read_picture(directory: &Path, id: u16, cycle: Cycle) -> Arc<Picture> {
-    let file_system = DiskFileSystem::new(directory.join(format!("data{id}/archive")));
-    ArchiveReader::open(Arc::new(file_system)).unwrap().read_picture(cycle).unwrap().unwrap()
+    let file_system = Arc::new(DiskFileSystem::new(directory.join(format!("data{id}/archive"))));
+    wait_until(&format!("the archive of replica {id} has cycle {cycle}"), || {
+        ArchiveReader::open(file_system.clone()).unwrap().read_picture(cycle).unwrap()
+    })
 }
 
 #[test]
@@ -248,12 +251,11 @@ fn a_single_replica_is_replaced_over_the_backbone_and_ignores_an_abandoned_comma
 
     // A command that times out on a paused root leaves its request in the backlog of the socket.
     let socket_path = get_admin_socket_path(&directory.join("data1"));
-    let blocking_stream = UnixStream::connect(&socket_path).unwrap();
     let request = serde_json::to_string(&AdminRequest::Submit(Command::SetRetention(Some(86_400))));
     let abandoned_stream = UnixStream::connect(&socket_path).unwrap();
-    writeln!(&abandoned_stream, "{}", request.unwrap()).unwrap();
+    // Without a line end, the root finishes reading the request only after the shutdown.
+    write!(&abandoned_stream, "{}", request.unwrap()).unwrap();
     abandoned_stream.shutdown(Shutdown::Both).unwrap();
-    drop(blocking_stream);
     let newest_cycle = wait_for_cycle_after(directory, 1, cycle);
     wait_for_cycle_after(directory, 1, newest_cycle);
     assert_eq!(wait_for_status(directory, 1, |_| true).retention_cycles, None);
