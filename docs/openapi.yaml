@@ -611,6 +611,7 @@ components:
           description: What a radar left out of its last cycle to save airtime.
           required: [redundant_count, waiting_count, clutter_count, omitted_request_count]
         key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
+        has_secondary_key: { type: boolean, description: The node also opens frames with a second key. }
         key_mismatches:
           type: array
           description: The nodes in reach that seal with a key which this node lacks.

@@ -426,6 +426,10 @@ impl Mesh {
         self.sealer.get_fingerprint()
     }
 
+    pub fn has_secondary_key(&self) -> bool {
+        self.sealer.has_secondary_key()
+    }
+
     /// Returns the nodes whose frames of the last 10 s were sealed with a key that this one lacks.
     pub fn list_key_mismatches(&self) -> Vec<NodeId> {
         self.key_mismatches.list_senders(self.now).collect()

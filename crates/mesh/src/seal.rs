@@ -76,6 +76,10 @@ impl Sealer {
         self.primary.fingerprint
     }
 
+    pub fn has_secondary_key(&self) -> bool {
+        self.secondary.is_some()
+    }
+
     pub fn seal(&self, header: &Header, body: &[u8]) -> Vec<u8> {
         let head = encode_header(header, self.primary.fingerprint as u8);
         let mut frame = Vec::with_capacity(body.len() + SEAL_OVERHEAD_BYTES);

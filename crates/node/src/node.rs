@@ -248,6 +248,7 @@ impl Node {
             head_load: head.get_load(),
             neighbours: Vec::new(),
             key_id: self.mesh.get_key_id(),
+            has_secondary_key: self.mesh.has_secondary_key(),
             channel: self.mesh.get_channel_load(),
             shedding: radar.as_ref().map(|radar| radar.shedding).unwrap_or_default(),
             key_mismatches: self.mesh.list_key_mismatches(),

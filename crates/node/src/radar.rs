@@ -407,6 +407,7 @@ impl Radar {
                 ]
                 .map(|part| part.parse().unwrap_or(u8::MAX)),
                 key_id: context.mesh.get_key_id(),
+                has_secondary_key: context.mesh.has_secondary_key(),
                 clock_offset_ms: context.mesh.get_clock_error_ms(context.now) as i32,
                 next_hop: sink.next_hop,
             },

@@ -121,7 +121,7 @@ fn two_radars_give_one_track_through_a_change_of_key() {
     };
     let old_key_id = wait_until("a radar reports its key", || list_key_ids().pop());
     let [old, new] = ["network.key", "new.key"].map(|n| fs::read_to_string(path.join(n)).unwrap());
-    for text in ["not a key".into(), format!("{old}{new}"), format!("{new}{old}"), new] {
+    for text in ["not a key".into(), format!("{old}{new}"), format!("{new}{old}")] {
         fs::write(path.join("network.key"), text).unwrap();
         nodes.iter().for_each(|node| node.send_signal(Signal::SIGHUP));
         wait_for_fused_track(&client);
@@ -130,13 +130,31 @@ fn two_radars_give_one_track_through_a_change_of_key() {
         matches!(list_key_ids()[..], [a, b] if a == b && a != old_key_id).then_some(())
     });
 
+    let status_arguments = format!("status http://{}:7480", get_address(ROOT_ID));
+    let read_report = || run_command(path, &status_arguments).unwrap_or_else(|(_, report)| report);
+    assert!(!read_report().contains("unfinished key change"));
+    fs::write(path.join("network.key"), new).unwrap();
+    for (index, expected) in [
+        (1, "nodes with two keys: 1, 3; with one key: 2"),
+        (0, "nodes with two keys: 3; with one key: 1, 2"),
+    ] {
+        nodes[index].send_signal(Signal::SIGHUP);
+        wait_until("status names the nodes that still accept the old key", || {
+            read_report().contains(expected).then_some(())
+        });
+    }
+    nodes[2].send_signal(Signal::SIGHUP);
+    wait_for_fused_track(&client);
+    wait_until("the alarm ends", || {
+        (!read_report().contains("unfinished key change")).then_some(())
+    });
+
     // Radar 3 is out of reach, so only its last key tells that it has missed the next change.
     nodes[2].send_signal(Signal::SIGSTOP);
     fs::copy(path.join("third.key"), path.join("network.key")).unwrap();
     nodes[0].send_signal(Signal::SIGHUP);
     wait_until("status names both radars that have missed the change", || {
-        let arguments = format!("status http://{}:7480", get_address(ROOT_ID));
-        let (_, report) = run_command(path, &arguments).err()?;
+        let (_, report) = run_command(path, &status_arguments).err()?;
         let expected = ["hears node 2 under a key that it lacks", "silent radar 3 last used"];
         expected.iter().all(|text| report.contains(text)).then_some(())
     });

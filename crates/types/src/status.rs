@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Alignment, BiasEstimate, BoundingBox, Cycle, Duty, FeedFault, GeoPoint, NodeId, RadarCoverage,
@@ -62,6 +62,9 @@ pub struct NodeStatus {
     /// A fingerprint of the key that this node seals with.
     #[serde(default)]
     pub key_id: u32,
+    /// This node also opens frames with a second key.
+    #[serde(default)]
+    pub has_secondary_key: bool,
     /// The nodes in reach that seal with a key which this node lacks.
     #[serde(default)]
     pub key_mismatches: Vec<NodeId>,
@@ -159,6 +162,7 @@ impl RadarStatus {
 
 /// What a radar reports about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RadarHealth {
     pub feed_ok: bool,
     /// Why `feed_ok` is false, if the radar has said so.
@@ -167,9 +171,44 @@ pub struct RadarHealth {
     pub version: [u8; 3],
     /// A fingerprint of the key that the radar seals with.
     pub key_id: u32,
+    /// The radar also opens frames with a second key.
+    #[serde(default)]
+    pub has_secondary_key: bool,
     pub clock_offset_ms: i32,
     /// The neighbour through which the radar reaches the root.
     pub next_hop: Option<NodeId>,
+}
+
+/// The binary form packs both flags into one byte, to save airtime. JSON has the derived form.
+impl Serialize for RadarHealth {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let flags = u8::from(self.feed_ok) | u8::from(self.has_secondary_key) << 1;
+        (flags, self.feed_fault, self.version, self.key_id, self.clock_offset_ms, self.next_hop)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for RadarHealth {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (flags, feed_fault, version, key_id, clock_offset_ms, next_hop) =
+            <(u8, _, _, _, _, _)>::deserialize(deserializer)?;
+        let (feed_ok, has_secondary_key) = (flags & 1 != 0, flags & 2 != 0);
+        Ok(Self {
+            feed_ok,
+            feed_fault,
+            version,
+            key_id,
+            has_secondary_key,
+            clock_offset_ms,
+            next_hop,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! `trackmesh status`.
 
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
     thread,
     time::Duration,
@@ -121,9 +122,39 @@ fn list_alarms(answers: &[Answer]) -> Vec<String> {
         }
     }
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
-    alarms.extend(compare_keys(statuses.map(|status| (status.id, status.key_id))));
+    alarms.extend(compare_keys(statuses.clone().map(|status| (status.id, status.key_id))));
+    alarms.extend(compare_key_counts(statuses, find_fleet_view(answers)));
     alarms.extend(find_fleet_view(answers).into_iter().flat_map(|s| list_fleet_alarms(&s.radars)));
     alarms
+}
+
+/// Steps 1 and 3 of a key change alter only how many keys a node has, not which it seals with.
+fn compare_key_counts<'a>(
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+    fleet_view: Option<&NodeStatus>,
+) -> Option<String> {
+    let radars = (fleet_view.iter().flat_map(|status| &status.radars))
+        .filter(|radar| !radar.is_silent())
+        .map(|radar| (radar.id, radar.health.has_secondary_key));
+    let nodes: BTreeMap<_, _> =
+        radars.chain(statuses.map(|status| (status.id, status.has_secondary_key))).collect();
+    let [one_key_ids, two_key_ids] = [false, true].map(|expected| {
+        let group = nodes.iter().filter(|&(_, &has_secondary_key)| has_secondary_key == expected);
+        join_ids(group.map(|(id, _)| id.to_string()).collect())
+    });
+    Some(format!(
+        "unfinished key change, nodes with two keys: {}; with one key: {}",
+        two_key_ids?, one_key_ids?
+    ))
+}
+
+/// Lists up to `MAX_LISTED_IDS` of `ids`, or returns `None` if it is empty.
+fn join_ids(mut ids: Vec<String>) -> Option<String> {
+    if ids.len() > MAX_LISTED_IDS {
+        let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
+        ids.push(format!("and {omitted_count} more"));
+    }
+    (!ids.is_empty()).then(|| ids.join(", "))
 }
 
 /// Returns the status of the leader, or else of a partition root.
@@ -196,13 +227,8 @@ fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
         (None, None) => radar.id.to_string(),
     };
     let describe = |(title, condition): (&str, Condition)| {
-        let mut ids: Vec<_> =
-            radars.iter().filter(|radar| condition(radar)).map(name_radar).collect();
-        if ids.len() > MAX_LISTED_IDS {
-            let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
-            ids.push(format!("and {omitted_count} more"));
-        }
-        (!ids.is_empty()).then(|| format!("{title}: {}", ids.join(", ")))
+        let ids = radars.iter().filter(|radar| condition(radar)).map(name_radar).collect();
+        Some(format!("{title}: {}", join_ids(ids)?))
     };
     conditions.into_iter().filter_map(describe).collect()
 }
