@@ -383,6 +383,7 @@ mod tests {
             radar: NodeId(radar),
             first_cycle: Cycle(1),
             end_cycle: Cycle(95),
+            earliest_end_cycle: Cycle(95),
             is_reboot: true,
         };
         let ended = Element {

@@ -30,6 +30,8 @@ pub struct Vacancy {
     pub radar: NodeId,
     pub first_cycle: Cycle,
     pub end_cycle: Cycle,
+    /// Equals `end_cycle`, unless that is only an upper bound. No later cycle counts as an overlap.
+    pub earliest_end_cycle: Cycle,
     /// A reboot has ended it. `end_cycle` is then an estimate, and no later source has overlapped it.
     pub is_reboot: bool,
 }
@@ -39,7 +41,8 @@ impl Vacancy {
     /// since a tracker may list both numbers when it renumbers a track.
     fn overlaps(&self, other: &Self) -> bool {
         self.radar == other.radar
-            && self.first_cycle.max(other.first_cycle) + 1 < self.end_cycle.min(other.end_cycle)
+            && self.first_cycle.max(other.first_cycle) + 1
+                < self.earliest_end_cycle.min(other.earliest_end_cycle)
     }
 }
 
@@ -234,6 +237,7 @@ pub(crate) mod tests {
                 radar: NodeId(1),
                 first_cycle: Cycle(first),
                 end_cycle: Cycle(end),
+                earliest_end_cycle: Cycle(end),
                 is_reboot: false,
             }]
             .into(),
@@ -274,8 +278,14 @@ pub(crate) mod tests {
                 data_cycle: Cycle(97),
                 is_coasting: true,
                 has_ended: true,
-                vacancies: [Vacancy { radar, first_cycle: Cycle(1), end_cycle, is_reboot: false }]
-                    .into(),
+                vacancies: [Vacancy {
+                    radar,
+                    first_cycle: Cycle(1),
+                    end_cycle,
+                    earliest_end_cycle: end_cycle,
+                    is_reboot: false,
+                }]
+                .into(),
                 ..create_element(1, 0.0)
             };
             ended.find_compatibility(&Element {

@@ -73,12 +73,12 @@ impl<K> Lineage<K> {
         match self.vacancies.iter().find(|vacancy| vacancy.radar == radar) {
             Some(vacancy)
                 if !vacancy.is_reboot
-                    && first_cycle + 1 < vacancy.end_cycle
+                    && first_cycle + 1 < vacancy.earliest_end_cycle
                     && first_cycle > vacancy.first_cycle + MIN_SENIORITY_CYCLES =>
             {
                 // A young source may be clutter, and the restart may still come.
                 let is_young = cycle <= first_cycle + MIN_SENIORITY_CYCLES;
-                let cycle_count = vacancy.end_cycle.cycles_since(first_cycle + 1);
+                let cycle_count = vacancy.earliest_end_cycle.cycles_since(first_cycle + 1);
                 let cost = RENUMBERING_COST + OVERLAP_CYCLE_COST * cycle_count as f64;
                 detection_odds - if is_young { OVERLAP_COST } else { cost.min(OVERLAP_COST) }
             }
@@ -86,7 +86,7 @@ impl<K> Lineage<K> {
             Some(vacancy) if !vacancy.is_reboot => {
                 let compared_since = element.fresh_since.max(self.fresh_since);
                 let overlap_since = compared_since.max(first_cycle).max(vacancy.first_cycle);
-                let cycle_count = vacancy.end_cycle.cycles_since(overlap_since + 1);
+                let cycle_count = vacancy.earliest_end_cycle.cycles_since(overlap_since + 1);
                 detection_odds - (OVERLAP_CYCLE_COST * cycle_count as f64).min(OVERLAP_COST)
             }
             None if first_cycle > self.fresh_since + MIN_SENIORITY_CYCLES
@@ -193,6 +193,7 @@ mod tests {
             radar: NodeId(1),
             first_cycle: Cycle(1),
             end_cycle: Cycle(97),
+            earliest_end_cycle: Cycle(97),
             is_reboot: false,
         };
         let track = Lineage { key: (), fresh_since: Cycle(1), vacancies: [vacancy].into() };

@@ -175,10 +175,18 @@ impl Store {
         let alive_cycle = radar.sync_cycle.min(end_cycle - 1);
         // The first request after a pause precedes the list that shows the ends in that pause.
         let alive_cycle = if alive_cycle < radar.synced_since { Cycle(0) } else { alive_cycle };
-        let first_cycle = self.find_binding(source).map_or(Cycle(0), |binding| binding.first_cycle);
-        let observed_cycle =
-            self.bound_observation_cycle(source.radar, alive_cycle.max(first_cycle));
+        let omitted_cycle = radar.omitted_cycle;
+        let Some(&Binding { track, first_cycle, .. }) = self.find_binding(source) else { return };
+        let alive_cycle = alive_cycle.max(first_cycle);
+        let observed_cycle = self.bound_observation_cycle(source.radar, alive_cycle);
         self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
+        // `source` can have ended, and its track restarted, at any time in a gap of the requests.
+        if alive_cycle.max(omitted_cycle) + MAX_END_DELAY_CYCLES < end_cycle {
+            let mut vacancies = self.tracks[track].vacancies.iter_mut();
+            if let Some(vacancy) = vacancies.find(|vacancy| vacancy.radar == source.radar) {
+                vacancy.earliest_end_cycle = alive_cycle + 1;
+            }
+        }
     }
 
     fn add_end(&mut self, ended: EndedSource, cycle: Cycle) {
@@ -208,6 +216,7 @@ impl Store {
             radar,
             first_cycle,
             end_cycle,
+            earliest_end_cycle: end_cycle,
             is_reboot: !ended.is_reusable,
         });
         if track.has_ended {

@@ -15,7 +15,10 @@ use crate::{
     },
     estimate::{CovarianceExt, Measurement},
     model::{
-        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, project_plot},
+        fuse::{
+            Fusion, Measurements, REASSOCIATION_GATE, fuse_consistent, fuse_measurements,
+            project_plot,
+        },
         motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
         score::MAX_MANOEUVRE_GAP_S,
         slant::SquaredAltitude,
@@ -311,7 +314,7 @@ impl TrackState {
                 }
             }
             if !outliers.is_empty() {
-                fusion = fuse_consistent(&measurements, EXCLUSION_GATE).0;
+                fusion = fuse_majority(&self.inputs, &measurements, self.sources.len());
             }
             data.fused = fusion.fused;
         }
@@ -320,4 +323,34 @@ impl TrackState {
         self.geodetic = GeodeticState::compute(atlas, &data.fused.estimate);
         misfits
     }
+}
+
+/// Fuses the `measurements` of `inputs`, without those beyond `EXCLUSION_GATE` from the majority of
+/// the track's `source_count` sources.
+///
+/// `fuse_consistent` counts a head's fused input as one source, so two wrongly bound sources can
+/// exclude it. An input states no count, so the most precise fused one stands for the remaining sources.
+fn fuse_majority(inputs: &[Input], measurements: &[Measurement], source_count: usize) -> Fusion {
+    let (fusion, outliers) = fuse_consistent(measurements, EXCLUSION_GATE);
+    let get_variance = |&index: &usize| measurements[index].estimate.position_covariance.trace();
+    let main_index = (0..inputs.len())
+        .filter(|&index| inputs[index].source.is_none())
+        .min_by(|a, b| get_variance(a).total_cmp(&get_variance(b)));
+    let Some(main_index) = main_index.filter(|index| outliers.contains(index)) else {
+        return fusion;
+    };
+    let (mut main_source_count, mut kept_source_count) = (source_count, 0);
+    for (index, input) in inputs.iter().enumerate().filter(|&(index, _)| index != main_index) {
+        let min_source_count = if input.source.is_some() { 1 } else { 2 };
+        main_source_count = main_source_count.saturating_sub(min_source_count);
+        kept_source_count += if outliers.contains(&index) { 0 } else { min_source_count };
+    }
+    if main_source_count <= kept_source_count {
+        return fusion;
+    }
+    let fits_main_input = |&measurement: &Measurement| {
+        fuse_consistent(&[measurements[main_index], measurement], EXCLUSION_GATE).1.is_empty()
+    };
+    let kept: Measurements = measurements.iter().copied().filter(fits_main_input).collect();
+    fuse_measurements(&kept)
 }

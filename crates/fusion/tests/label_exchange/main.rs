@@ -3,6 +3,7 @@
 mod busy_channel;
 mod expiry;
 mod network;
+mod outages;
 mod paging;
 mod partitions;
 mod recovery;

@@ -94,10 +94,6 @@ define_expected_failures! {
     long_partition {
         double: "exactly_once/double",
     }
-    long_root_outage {
-        double: "exactly_once/double",
-        id_moved: "stable_ids/id_moved",
-    }
     partition_with_transponders {
         id_changed: "stable_ids/id_changed",
         transponder_id_changed: "true_picture/transponder_id_changed",

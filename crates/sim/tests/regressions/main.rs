@@ -41,6 +41,8 @@ define_regression_tests! {
     turn_beside_late_radars: "true_picture/velocity_error",
     ended_sources_after_election_1: "exactly_once/ghost",
     ended_sources_after_election_2: "exactly_once/ghost",
+    mixed_sources_after_root_outage: "stable_ids/id_moved",
+    reused_number_after_root_outage: "exactly_once/double",
     end_confirmed_by_partition_root: "stable_ids/id_changed",
     age_copied_from_stale_track: "no_silent_drop/wrong_age",
     duplicate_partial_id: "simulator",

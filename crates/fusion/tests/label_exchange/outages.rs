@@ -1,0 +1,83 @@
+//! What a root merge makes of bindings that have become outdated while it heard no radar.
+
+use trackmesh_fusion::{Combiner, Registry};
+use trackmesh_types::*;
+
+use crate::network::{Network, create_report, list_ids};
+
+/// Runs `cycle_count` cycles in which no radar reaches a root merge.
+fn run_outage(network: &mut Network, cycle_count: usize) {
+    network.radars.iter_mut().for_each(|radar| radar.is_cut_off = true);
+    network.run_cycles(cycle_count);
+    network.radars.iter_mut().for_each(|radar| radar.is_cut_off = false);
+}
+
+#[test]
+fn a_number_that_is_reused_after_an_outage_does_not_double_its_earlier_target() {
+    let mut network = Network::new(2, 50);
+    let saved = network.run_cycles(15);
+    run_outage(&mut network, 20);
+    network.radars[0].number_by_target.insert(0, 70);
+    run_outage(&mut network, 20);
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(60, 60));
+    network.radars[0].number_by_target.insert(60, 0);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    let picture = network.run_cycles(4);
+    assert_eq!(picture.tracks.len(), 51);
+    assert_eq!(list_ids(&picture)[..50], list_ids(&saved));
+    network.assert_consistent(&picture);
+}
+
+/// Returns a network whose root merge has just started from a picture that mixes the sources of two
+/// targets in 2 of 7 radars, and that picture.
+fn restore_mixed_sources() -> (Network, Picture) {
+    let mut network = Network::new(7, 2);
+    let saved = network.run_cycles(15);
+    run_outage(&mut network, 40);
+    for radar in &mut network.radars[..2] {
+        radar.number_by_target = [(0, 1), (1, 0)].into();
+    }
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.exchange_labels();
+    (network, saved)
+}
+
+/// Asserts that `picture` has the tracks of `expected`, each fresh and within one sigma of a radar.
+fn assert_same_positions(picture: &Picture, expected: &Picture) {
+    assert_eq!(list_ids(picture), list_ids(expected));
+    for (track, expected_track) in picture.tracks.iter().zip(&expected.tracks) {
+        let [actual, expected] =
+            [track, expected_track].map(|t| GeoPoint::from(t.position).to_ecef());
+        assert!(!track.is_stale() && actual.distance_m(expected) < 15.0, "{track:?}");
+    }
+}
+
+#[test]
+fn two_wrongly_bound_sources_do_not_move_a_track_to_their_target() {
+    let (mut network, saved) = restore_mixed_sources();
+    for _ in 0..4 {
+        assert_same_positions(&network.run_cycle(), &saved);
+    }
+    let picture = network.run_cycle();
+    network.assert_consistent(&picture);
+}
+
+#[test]
+fn a_head_that_fuses_only_wrongly_bound_sources_does_not_move_their_track() {
+    let (mut network, saved) = restore_mixed_sources();
+    let cycle = network.cycle + 1;
+    network.registry.begin_cycle(cycle);
+    // Each target is in the zone of another head.
+    for target_index in 0..2 {
+        let mut combiner = Combiner::default();
+        for (id, radar) in (0..).zip(&mut network.radars) {
+            let mut report = create_report(NodeId(id), radar, cycle);
+            report.tracks = vec![report.tracks[target_index]];
+            radar.labels.label_report(&mut report);
+            combiner.add_report(&mut report);
+        }
+        combiner.flush(cycle).iter().for_each(|report| network.registry.add_report(report));
+    }
+    let picture = network.registry.build_picture(cycle);
+    assert_same_positions(&picture, &saved);
+}
