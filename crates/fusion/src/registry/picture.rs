@@ -196,7 +196,7 @@ fn find_end_reason(
     expiry_cycle: Cycle,
 ) -> Option<EndReason> {
     let (data_cycle, cycle) = (track.data?.cycle, store.open_cycle);
-    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle {
+    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle && !awaits_new_boot(store, track) {
         // After a reboot, requests precede the first reports by an unknown time.
         let could_report_restart = |source: &Source| {
             store.radars.get(&source.radar).is_none_or(|radar| {
@@ -228,6 +228,17 @@ fn find_end_reason(
         }
     }
     (data_cycle < expiry_cycle).then_some(EndReason::Expired)
+}
+
+/// Returns whether a reboot has ended a source of `track`, and its radar has not been heard for
+/// `MIN_RESTART_CYCLES` in a row. Like any other radar that is cut off, it may still hold the target.
+fn awaits_new_boot(store: &Store, track: &TrackState) -> bool {
+    track.sources.iter().any(|source| {
+        track.vacancies.iter().any(|vacancy| vacancy.is_reboot && vacancy.radar == source.radar)
+            && store.radars.get(&source.radar).is_some_and(|radar| {
+                radar.sync_cycle.max(radar.omitted_cycle) < radar.synced_since + MIN_RESTART_CYCLES
+            })
+    })
 }
 
 fn end_track(store: &mut Store, handle: Handle, reason: EndReason, expiry_cycle: Cycle) {

@@ -3,7 +3,7 @@
 use trackmesh_fusion::{Combiner, Registry};
 use trackmesh_types::*;
 
-use crate::network::{Network, create_report, list_ids};
+use crate::network::{Network, Radar, create_report, list_ids};
 
 /// Runs `cycle_count` cycles in which no radar reaches a root merge.
 fn run_outage(network: &mut Network, cycle_count: usize) {
@@ -80,4 +80,17 @@ fn a_head_that_fuses_only_wrongly_bound_sources_does_not_move_their_track() {
     }
     let picture = network.registry.build_picture(cycle);
     assert_same_positions(&picture, &saved);
+}
+
+#[test]
+fn a_radar_that_is_cut_off_after_the_first_request_of_a_boot_keeps_its_ids() {
+    let mut network = Network::new(1, 3);
+    let saved_ids = list_ids(&network.run_cycles(15));
+    let number_by_target = [(0, 7), (1, 8)].into();
+    network.radars[0] = Radar { boot: 1, number_by_target, has_no_list: true, ..Radar::default() };
+    network.run_cycle();
+    network.radars[0].has_no_list = false;
+    run_outage(&mut network, 20);
+    // The third target has vanished, and its track ends once the radar has had time to report it.
+    assert_eq!(list_ids(&network.run_cycles(4)), saved_ids[..2]);
 }
