@@ -13,6 +13,7 @@ mod applied;
 mod chunks;
 mod codec;
 mod consensus;
+mod delivery_timer;
 mod disk;
 mod forks;
 mod job;

@@ -12,7 +12,7 @@ use raft::{
 };
 use trackmesh_types::Instant;
 
-use crate::{Incarnation, window::LogWindow};
+use crate::{Incarnation, delivery_timer::DeliveryTimer, window::LogWindow};
 
 /// Followers and reports share the link of the leader, and relays are half duplex. The factor is
 /// generous, because the mesh repairs long messages and a timeout discards all that has arrived.
@@ -40,11 +40,13 @@ pub struct Transfers {
     in_flight: BTreeMap<(u64, Content), Transfer>,
     /// The last entry for which each receiver has sent a receipt.
     receipts: BTreeMap<u64, u64>,
+    pub delivery_timer: DeliveryTimer,
 }
 
 impl Transfers {
     pub fn new(link_rate_bit_s: f64) -> Self {
-        Self { link_rate_bit_s, in_flight: BTreeMap::new(), receipts: BTreeMap::new() }
+        let (in_flight, receipts, delivery_timer) = Default::default();
+        Self { link_rate_bit_s, in_flight, receipts, delivery_timer }
     }
 
     pub fn compute_airtime(&self, byte_count: usize) -> Duration {

@@ -19,5 +19,6 @@ mod replacement;
 mod restored_replicas;
 mod retention;
 mod slow_disks;
+mod slow_links;
 mod stale_archives;
 mod stale_leaders;

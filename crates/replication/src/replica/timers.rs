@@ -22,6 +22,10 @@ const MAX_PEER_MEMBER_COUNT: usize = 32;
 /// Disks that are not stalled save a picture within this time.
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
+/// On a backbone, an entry is overdue if no majority has it this long after the timeout of its transfer.
+const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
+/// With the grace period of `has_majority`, a picture that is overdue for longer is too old to serve.
+const MAX_OVERDUE_TIME: Duration = Duration::from_millis(600);
 
 /// Returns whether `deadline` has come, and if so clears it.
 fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
@@ -72,7 +76,11 @@ impl Replica {
         let needs_recovery = (self.consensus.node.raft.state == StateRole::Leader
             || self.get_leader().is_none())
             && self.is_blocked_by_slow_voters(now);
-        if needs_recovery || self.is_yielding(now) {
+        self.update_delivery_timer(now);
+        if needs_recovery
+            || self.is_yielding(now)
+            || self.transfers.delivery_timer.is_yielding(now, self.get_term())
+        {
             if self.consensus.node.raft.state != StateRole::Follower {
                 self.consensus.step_down();
             }
@@ -157,8 +165,69 @@ impl Replica {
                 > self.consensus.list_members().len()
     }
 
+    /// Has a leader with an overdue entry step down, if the others can elect a leader without it. Not on
+    /// a radio, where entries share the airtime with reports, and are late under any leader.
+    fn update_delivery_timer(&mut self, now: Instant) {
+        if !self.peers.is_backbone {
+            return;
+        }
+        let raft = &self.consensus.node.raft;
+        if raft.state == StateRole::Leader {
+            let (delivered, last) = (self.find_delivered_index(), raft.raft_log.last_index());
+            self.transfers.delivery_timer.record_progress(now, raft.term, delivered, last);
+        }
+        let is_overdue = !self.compute_overdue_time(now).is_zero();
+        let is_saving = self.last_saved_at.is_some_and(|at| now - at < MAX_SAVE_INTERVAL);
+        let timer = &mut self.transfers.delivery_timer;
+        timer.record_health(now, is_saving && !is_overdue);
+        if !is_overdue || !timer.may_step_down() {
+            return;
+        }
+        let standings: Vec<Standing> = (self.peers.iterate_reachable(now))
+            .filter(|peer| peer.status.disk_speed != DiskSpeed::Stalled)
+            .map(|peer| peer.status.standing)
+            .collect();
+        if can_elect_leader(&get_membership(raft), &standings) {
+            tracing::warn!("stepping down: the backbone does not deliver entries to a majority");
+            let election_timeout = DELIVERY_MARGIN + self.peers.get_retry_interval() * 5;
+            timer.record_step_down(now, raft.term, election_timeout);
+        }
+    }
+
+    /// On a leader: returns the last entry that a majority has received, whether synced or not.
+    fn find_delivered_index(&self) -> u64 {
+        let raft = &self.consensus.node.raft;
+        let get_index = |voter: &Incarnation| match raft.prs().get(voter.0) {
+            _ if voter.0 == raft.id => raft.raft_log.last_index(),
+            Some(progress) => self.transfers.get_received_index(voter.0, progress),
+            None => 0,
+        };
+        let find_index = |voters: &Vec<Incarnation>| {
+            let mut indexes: Vec<u64> = voters.iter().map(get_index).collect();
+            indexes.sort_unstable();
+            indexes.into_iter().nth_back(voters.len() / 2)
+        };
+        let membership = get_membership(raft);
+        let voter_lists = [&membership.voters, &membership.outgoing_voters];
+        let index = voter_lists.into_iter().filter_map(find_index).min();
+        index.unwrap_or(0).max(raft.raft_log.committed)
+    }
+
+    /// Returns for how long the oldest entry of this leader that no majority has is overdue, or zero.
+    fn compute_overdue_time(&self, now: Instant) -> Duration {
+        let raft = &self.consensus.node.raft;
+        let delay = self.transfers.delivery_timer.get_delay(now, raft.term);
+        let Some(delay) = delay.filter(|_| raft.state == StateRole::Leader) else {
+            return Duration::ZERO;
+        };
+        let entries = self.consensus.node.store().iterate_unapplied();
+        let byte_count = entries.map(|entry| entry.data.len()).sum();
+        let timeout = self.transfers.compute_timeout(byte_count, self.peers.get_retry_interval());
+        delay.saturating_sub(timeout + DELIVERY_MARGIN)
+    }
+
     pub(super) fn update_majority(&mut self, now: Instant) {
-        if self.is_leader() {
+        if self.is_leader() && self.compute_overdue_time(now) <= MAX_OVERDUE_TIME {
             let membership = get_membership(&self.consensus.node.raft);
             let own = (self.write_timer.speed != DiskSpeed::Stalled)
                 .then_some(self.consensus.get_incarnation());

@@ -1,0 +1,29 @@
+# A leader whose link passed heartbeats but no entries stopped every picture
+
+**Found by** the independent core test.
+
+**Symptom.** With the leader's backbone link policed to 16 kB/s and 1,500 tracks, no root served any picture for 20 to 25 s of a fault of 25 s. A full cut of that link costs 1 s.
+
+**Cause.** Raft's quorum check and the global scope both took an answered heartbeat or status as proof that entries arrive.
+
+**Fix.** On a backbone, the leader times the oldest entry that no majority has received. Receipts count, so a slow disk does not. The limit is the transfer's timeout plus 500 ms. The leader then steps down if the others can elect one, and does not campaign for a second. It cannot tell whose link is at fault, so it steps down again only after 10 s of timely saving. A leader that stays stops confirming the majority, and the nodes serve partial pictures.
+
+The flag of jammed replicas was not reused: one replica's earlier fault would then keep a second from stepping down.
+
+Longest time without a picture, on real processes, one run each. With one slow link, the worse of the two other roots counts; with all slow, the range over all three:
+
+| fault for 25 s | before | after |
+|---|---|---|
+| leader at 16 kB/s | 24.8 s | 2.7 s |
+| leader drops packets over 800 bytes | 25.1 s | 2.4 s |
+| a follower at 16 kB/s | 1.4 s | 1.4 s |
+| all at 16 kB/s | 22 to 26 s | 7 to 13 s |
+| all at 22 kB/s | 16 to 24 s | 8 to 17 s |
+| all at 30 kB/s | 2.1 to 22 s | 2.7 to 15 s |
+| all at 40 kB/s | 1.1 s | 1.2 s |
+
+**Test.** `slow_links::` in the tests of the root tier. A first version expected three saved pictures with all links slow. The test's network ignores lifetimes, so repetitions queue without bound there, and the test now expects the first within 300 s; behind the repetitions of the earlier terms it takes over 60 s.
+
+**Cost.** If all links become slow, up to one election for each replica. Tiers without a backbone are unchanged.
+
+**Open.** The root behind the slow link serves no picture while the fault lasts, as a follower with that fault did before, and `status` names no fault. It hears a leader with a majority, so it offers the global scope. Without that offer it would pull pictures over the same link, so a fix needs the mesh to give up a backbone link that still answers. That was not tried. `a_follower_behind_a_slow_link_leaves_the_global_scope` is the expected failure.
