@@ -29,8 +29,9 @@ impl Roles {
             }
             MeshEvent::Undeliverable { destination, payload } => {
                 if let Destination::Node(requester) = destination
-                    && let Some(Payload::Message(Message::PictureReply(reply))) =
-                        Payload::parse(&payload)
+                    && let Some(Payload::Message(
+                        Message::PictureReply(reply) | Message::KeyframeReply(reply, _),
+                    )) = Payload::parse(&payload)
                 {
                     self.pictures.handle_undeliverable_reply(requester, &reply);
                 }
@@ -131,12 +132,19 @@ impl Roles {
                 self.sink.edits.handle_message(now.monotonic, origin, message)
             }
             // A node that has just become a sink gets its own request. A reply would replace its base.
-            Payload::Message(Message::PictureRequest(_)) if origin == context.id => {}
+            Payload::Message(Message::PictureRequest(_) | Message::KeyframeRequest(..))
+                if origin == context.id => {}
             Payload::Message(Message::PictureRequest(request)) => {
-                self.pictures.handle_request(now.monotonic, origin, request)
+                self.pictures.handle_request(now.monotonic, origin, request, None)
+            }
+            Payload::Message(Message::KeyframeRequest(request, digest)) => {
+                self.pictures.handle_request(now.monotonic, origin, request, Some(digest))
             }
             Payload::Message(Message::PictureReply(reply)) => {
-                self.pictures.handle_reply(context, &reply)
+                self.pictures.handle_reply(context, &reply, Default::default())
+            }
+            Payload::Message(Message::KeyframeReply(reply, omitted)) => {
+                self.pictures.handle_reply(context, &reply, omitted)
             }
         }
     }

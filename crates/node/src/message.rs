@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{BiasStatistics, SyncRequest, TransponderReply, TransponderReport};
 use trackmesh_mesh::Priority;
 use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, Edit, EditResult, NodeId, Scope};
-use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
+use trackmesh_wire::{
+    AnnotationDigest, BucketSet, CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId,
+    RADAR_REPORT_TAG,
+};
 
 pub use crate::sync_reply::SyncReply;
 
@@ -158,6 +161,10 @@ pub enum Message {
     Edit(EditMessage),
     TransponderReport(TransponderReport),
     TransponderReply(TransponderReply),
+    /// From a requester that may get a keyframe, with the digest of the annotations that it has.
+    KeyframeRequest(PictureRequest, AnnotationDigest),
+    /// The keyframe omits the annotations in the buckets that equal those of the digest.
+    KeyframeReply(PictureReply, BucketSet),
 }
 
 impl Message {

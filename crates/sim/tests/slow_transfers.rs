@@ -35,6 +35,7 @@ struct NoteOfficer {
     request_count: u64,
     saved_cycle: Cycle,
     served: Vec<Arc<Picture>>,
+    saved: Vec<Arc<Picture>>,
 }
 
 impl Officer for NoteOfficer {
@@ -44,6 +45,7 @@ impl Officer for NoteOfficer {
             return Vec::new();
         }
         self.saved_cycle = picture.cycle;
+        self.saved.push(picture.clone());
         let ids = picture.tracks.iter().map(|track| track.id);
         let unmarked = ids.filter(|id| picture.annotations.marks.find_record(id.0).is_none());
         let create_request = |track| {
@@ -90,5 +92,34 @@ fn a_slow_keyframe_arrives_on_every_seed() {
             has_radar_recovered(scenario.clone(), seed_offset),
             "the radar has not recovered: seed_offset={seed_offset}"
         );
+    }
+}
+
+#[test]
+fn known_annotations_do_not_delay_the_global_picture_after_a_partition() {
+    const PARTITION_CYCLES: u64 = 12;
+    let (network, _) = SCENARIO.split_once("action = 'kill'").unwrap();
+    let text = format!(
+        "{network}action = 'partition'\nselect = 'radar'\ncount = 1\nat_s = 45\nduration_s = {PARTITION_CYCLES}"
+    );
+    let mut scenario = Scenario::parse(&text, Path::new("test.toml")).unwrap();
+    scenario.radio.outage_share = 0.0;
+    let (officer, directory) =
+        (Rc::new(RefCell::new(NoteOfficer::default())), tempfile::tempdir().unwrap());
+    let options = Options { client_radar: Some(RADAR), ..Options::default() };
+    simulate_with_officer(&scenario, options, directory.path(), Some(officer.clone()), drop)
+        .unwrap();
+    let NoteOfficer { saved_cycle, mut served, saved, .. } = officer.take();
+    served.retain(|picture| picture.cycle > saved_cycle - 30);
+    let cycles: Vec<Cycle> =
+        served.iter().map(|picture| picture.cycle).chain([saved_cycle]).collect();
+    let gap_cycles = cycles.windows(2).map(|pair| pair[1].cycles_since(pair[0])).max().unwrap();
+    // One cycle for the return of the sink, and 4 until the radar is established.
+    assert!(
+        (PARTITION_CYCLES..=PARTITION_CYCLES + 5).contains(&gap_cycles),
+        "gap_cycles is {gap_cycles}"
+    );
+    for picture in served.iter().filter(|picture| picture.cycle <= saved_cycle) {
+        assert!(picture.annotations.marks.len() >= 600 && saved.contains(picture));
     }
 }

@@ -50,7 +50,10 @@ fn a_leader_that_the_majority_needs_keeps_leading_over_a_slow_link() {
         assert!(!cluster.get_replica(index).has_majority(cluster.now));
     }
     cluster.expect_progress(seconds(60));
-    assert_eq!((cluster.find_leader(), cluster.get_replica(leader).get_term()), (Some(leader), term));
+    assert_eq!(
+        (cluster.find_leader(), cluster.get_replica(leader).get_term()),
+        (Some(leader), term)
+    );
 }
 
 #[test]

@@ -10,6 +10,7 @@ use trackmesh_types::{
     BoundingBox, ChangeLog, Cycle, FeedFault, Instant, NodeId, Picture, Publication, Scope,
     TrackList,
 };
+use trackmesh_wire::{AnnotationDigest, BucketSet};
 
 use self::{selection::Selection, server::Server, subscriber::Subscriber};
 use crate::{
@@ -236,18 +237,29 @@ impl Pictures {
         self.tokens.confirm_token(token, true);
     }
 
-    pub fn handle_request(&mut self, now: Instant, origin: NodeId, request: PictureRequest) {
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        origin: NodeId,
+        request: PictureRequest,
+        digest: Option<AnnotationDigest>,
+    ) {
         let token = if request.needs_confirmation { self.tokens.issue_token() } else { 0 };
-        self.server.add_request(now, origin, request, token);
+        self.server.add_request(now, origin, request, digest, token);
     }
 
     pub fn handle_undeliverable_reply(&mut self, requester: NodeId, reply: &PictureReply) {
         self.server.remove_request(requester, reply.request.sequence);
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, reply: &PictureReply) {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        reply: &PictureReply,
+        omitted: BucketSet,
+    ) {
         let Some((publication, confirmed_token)) =
-            self.subscriber.handle_reply(reply, &mut self.change_log)
+            self.subscriber.handle_reply(reply, omitted, &mut self.change_log)
         else {
             return;
         };
@@ -345,6 +357,7 @@ impl Pictures {
         self.detect_history_change(&mut publication);
         self.roster.record_picture(&publication.picture);
         self.annotations.update_picture(&mut publication.picture);
+        self.subscriber.annotations = publication.picture.annotations.clone();
         let start_time = publication.picture.cycle.start_time();
         let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();

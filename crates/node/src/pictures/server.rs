@@ -11,7 +11,7 @@ use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Scope,
 };
-use trackmesh_wire::{compute_picture_checksum, encode_picture};
+use trackmesh_wire::{AnnotationDigest, compute_picture_checksum, encode_picture};
 
 use crate::{
     Output,
@@ -27,6 +27,7 @@ const TRANSFER_TIME_FACTOR: f64 = 6.0;
 
 struct Request {
     request: PictureRequest,
+    digest: Option<AnnotationDigest>,
     /// The confirmation that the reply waits for, or 0.
     token: u64,
     is_answered: bool,
@@ -81,13 +82,20 @@ impl Server {
         now: Instant,
         origin: NodeId,
         request: PictureRequest,
+        digest: Option<AnnotationDigest>,
         token: u64,
     ) {
         if self.requests.get(&origin).is_none_or(|known| known.request.sequence != request.sequence)
         {
             self.requests.insert(
                 origin,
-                Request { request, token, is_answered: false, expiry: now + REQUEST_LIFETIME },
+                Request {
+                    request,
+                    digest,
+                    token,
+                    is_answered: false,
+                    expiry: now + REQUEST_LIFETIME,
+                },
             );
         }
     }
@@ -133,27 +141,36 @@ impl Server {
             }
             let request = state.request.clone();
             let reply = if has_newest {
-                PictureReply {
+                Message::PictureReply(PictureReply {
                     request,
                     picture: None,
                     changes: Vec::new(),
                     has_base_mismatch: false,
-                }
+                })
             } else {
                 let base = (self.recent.iter())
                     .chain(self.sent_pictures.get(&origin).map(|(picture, _)| picture))
                     .find(|base| Some((base.scope, base.cycle)) == request.base);
                 let after = select_first_cycle(&request, newest);
-                let mut reply = build_reply(request, newest, base.map(Arc::as_ref), change_log);
+                let digest = state.digest.as_ref().filter(|_| base.is_none());
+                let omitted = digest.map(|digest| digest.find_equal_buckets(&newest.annotations));
+                let mut sent = Cow::Borrowed(&**newest);
+                if let Some(omitted) = omitted {
+                    omitted.replace_buckets(&mut sent.to_mut().annotations, &Default::default());
+                }
+                let mut reply = build_reply(request, &sent, base.map(Arc::as_ref), change_log);
                 // The picture does not wait for the archive. The radar asks for the changes again.
                 if after > self.unarchived_after && needs_archive(after, newest, change_log) {
                     let picture = newest.clone();
                     context.outputs.push_back(Output::ReadArchivedChanges { after, picture });
                     reply.request.after = None;
                 }
-                reply
+                match omitted {
+                    Some(omitted) => Message::KeyframeReply(reply, omitted),
+                    None => Message::PictureReply(reply),
+                }
             };
-            let reply = Message::PictureReply(reply).encode();
+            let reply = reply.encode();
             tracing::debug!(%origin, byte_count = reply.len(), cycle = %newest.cycle, "sending pictures");
             let airtime_s = reply.len() as f64 * 8.0 / self.radio_rate_bit_s;
             let lifetime = Duration::from_secs_f64(0.7 + TRANSFER_TIME_FACTOR * airtime_s);

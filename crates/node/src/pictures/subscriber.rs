@@ -4,10 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Publication, Scope,
-    unite_areas,
+    Annotations, BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Publication,
+    Scope, unite_areas,
 };
-use trackmesh_wire::{compute_picture_checksum, decode_picture, read_picture_header};
+use trackmesh_wire::{
+    AnnotationDigest, BucketSet, compute_picture_checksum, decode_picture, read_picture_header,
+};
 
 use crate::{
     context::Context,
@@ -16,6 +18,10 @@ use crate::{
 
 const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(3);
 const REQUEST_RETRY_PERIOD: Duration = Duration::from_millis(500);
+/// The sink is expected to have a base of its scope up to this age.
+const MAX_RECENT_BASE_CYCLES: u64 = 4;
+/// Annotations of fewer bytes cost a keyframe less than the repetitions of a digest.
+const MIN_DIGESTED_BYTES: usize = 4096;
 
 struct PendingRequest {
     request: PictureRequest,
@@ -23,6 +29,25 @@ struct PendingRequest {
     /// The reads that the reply confirms, or 0.
     token: u64,
     retry_time: Instant,
+    /// The source of the annotations that the reply omits.
+    annotations: Annotations,
+}
+
+impl PendingRequest {
+    /// A request can outlast a partition, so each repetition decides whether it needs the digest.
+    fn create_message(&self, context: &Context) -> Message {
+        let cycle = context.get_cycle();
+        let has_recent_base = self.request.base.is_some_and(|(scope, base_cycle)| {
+            scope == self.scope && cycle.cycles_since(base_cycle) <= MAX_RECENT_BASE_CYCLES
+        });
+        (!has_recent_base)
+            .then(|| AnnotationDigest::compute_digest(&self.annotations))
+            .filter(|&(_, byte_count)| byte_count >= MIN_DIGESTED_BYTES)
+            .map(|(digest, _)| Message::KeyframeRequest(self.request.clone(), digest))
+            // A message of several fragments ends at its gateway, even if that is not the sink.
+            .filter(|message| message.encode().len() <= context.mesh.get_max_payload_bytes())
+            .unwrap_or_else(|| Message::PictureRequest(self.request.clone()))
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +62,8 @@ pub struct Subscriber {
     pub subscribed_at: Instant,
     /// The oldest cycle since which a client needs the changes.
     pub after: Option<Cycle>,
+    /// Those of the last picture that this node has pulled, saved or built.
+    pub annotations: Annotations,
     /// The last picture that was pulled.
     base: Option<Publication>,
     pending: Option<PendingRequest>,
@@ -145,6 +172,7 @@ impl Subscriber {
             scope,
             token: unconfirmed_token.unwrap_or(0),
             retry_time: now,
+            annotations: self.annotations.clone(),
         });
         if std::mem::replace(&mut pending.scope, scope) != scope
             || context.is_due(pending.retry_time)
@@ -152,7 +180,7 @@ impl Subscriber {
             pending.retry_time = now + REQUEST_RETRY_PERIOD;
             // A repeat may reach another replica, which would start a second transfer.
             if is_new || !context.mesh.is_receiving_long_message() {
-                let request = Message::PictureRequest(pending.request.clone());
+                let request = pending.create_message(context);
                 context.send_message(Destination::Sink, &request);
             }
         }
@@ -162,14 +190,17 @@ impl Subscriber {
     pub fn handle_reply(
         &mut self,
         reply: &PictureReply,
+        omitted: BucketSet,
         change_log: &mut ChangeLog,
     ) -> Option<(Option<Publication>, u64)> {
-        let PendingRequest { request, token, .. } =
+        let PendingRequest { request, token, annotations, .. } =
             self.pending.take_if(|pending| pending.request.sequence == reply.request.sequence)?;
         let Some(bytes) = &reply.picture else { return Some((None, token)) };
         let base = self.base.take().map(|base| base.picture);
         let is_delta = read_picture_header(bytes).ok()?.base_cycle.is_some();
-        let picture = Arc::new(decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?);
+        let mut picture = decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?;
+        omitted.replace_buckets(&mut picture.annotations, &annotations);
+        let picture = Arc::new(picture);
         if let Some((Scope::Global, cycle)) = request.base.filter(|_| reply.has_base_mismatch) {
             change_log.abandon_history(cycle);
         }
@@ -240,9 +271,10 @@ mod tests {
             scope: Scope::Global,
             token: 0,
             retry_time: Instant(0),
+            annotations: Annotations::default(),
         });
         let mut subscriber = Subscriber { base, pending, ..Subscriber::default() };
-        subscriber.handle_reply(&reply, &mut own_log).unwrap().0.unwrap()
+        subscriber.handle_reply(&reply, BucketSet::default(), &mut own_log).unwrap().0.unwrap()
     }
 
     fn generate_sink_pictures() -> [Picture; 2] {
@@ -286,7 +318,7 @@ mod tests {
         let request = pictures.subscriber.pending.as_ref().unwrap().request.clone();
         let base = request.base.and(Some(&sink_base));
         let reply = build_reply(request, &newest, base, &ChangeLog::default());
-        pictures.handle_reply(context, &reply);
+        pictures.handle_reply(context, &reply, BucketSet::default());
 
         let change_log = &pictures.change_log;
         let has_end_or_reset = change_log.collect_changes(after, &newest).is_some_and(|changes| {
@@ -354,8 +386,13 @@ mod tests {
             has_changes_to_base: false,
             needs_confirmation: false,
         };
-        let pending =
-            PendingRequest { request: request.clone(), scope, token: 0, retry_time: Instant(0) };
+        let pending = PendingRequest {
+            request: request.clone(),
+            scope,
+            token: 0,
+            retry_time: Instant(0),
+            annotations: Annotations::default(),
+        };
         let mut subscriber = Subscriber { pending: Some(pending), ..Subscriber::default() };
         let picture = Picture {
             previous_cycle: Some(Cycle(119)),
@@ -364,7 +401,9 @@ mod tests {
         let picture = Some(trackmesh_wire::encode_picture(&picture, None));
         let reply =
             PictureReply { request, picture, changes: Vec::new(), has_base_mismatch: false };
-        let (publication, _) = subscriber.handle_reply(&reply, &mut ChangeLog::default()).unwrap();
+        let (publication, _) = subscriber
+            .handle_reply(&reply, BucketSet::default(), &mut ChangeLog::default())
+            .unwrap();
         assert!(publication.unwrap().needs_pull(Cycle(106)));
     }
 }

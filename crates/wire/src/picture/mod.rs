@@ -4,6 +4,7 @@
 //! block of tracks, and tagged optional sections. `docs/archive-format.md` specifies them.
 
 mod alignment;
+mod annotation_digest;
 mod annotations;
 mod block;
 mod checksum;
@@ -27,6 +28,7 @@ mod tests;
 
 use self::sections::Sections;
 pub use self::{
+    annotation_digest::{AnnotationDigest, BucketSet},
     checksum::compute_picture_checksum,
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
