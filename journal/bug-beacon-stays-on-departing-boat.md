@@ -18,3 +18,6 @@ With one radar, a fix 230 m from the boat still had a positive score. Beyond 200
 
 **Tests.** `a_distress_beacon_does_not_stay_on_the_boat_that_sails_on`, `a_rescuer_that_stops_at_a_distress_beacon_does_not_end_its_track`,
 `a_distress_beacon_that_has_left_a_vessel_keeps_its_id_when_that_returns`, and as a control `a_vessel_with_a_distress_beacon_aboard_is_one_track`.
+
+**Open.** Until the second burst, the distance is within the errors of a single radar. The beacon was `confirmed` beyond 200 m in 13 pictures, up to 240 m,
+against 148 before (`one_radar_does_not_confirm_a_beacon_200_m_from_the_boat`).

@@ -99,6 +99,12 @@ impl<K: Copy + PartialEq> Context<'_, K> {
         let create_choice = |(&(group, summary), fit): (&(usize, &Summary), Fit)| {
             let Group { elements, track, .. } = &self.groups[group];
             let members = elements.iter().map(|&index| &self.elements[index]);
+            // Two ships alongside fit each other, but have different transponders.
+            if let Some(own_id) = element.transponder
+                && members.clone().any(|member| member.transponder.is_some_and(|id| id != own_id))
+            {
+                return None;
+            }
             let compatibility = summary.find_compatibility(element, members.clone());
             let domain_cost = compute_domain_cost(element, &summary.fused, members.clone())?;
             let is_coasting = element.is_coasting || summary.is_coasting;

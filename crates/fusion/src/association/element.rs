@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::{Cycle, NodeId, TransponderId};
 
 use crate::{
     estimate::Measurement,
@@ -97,6 +97,8 @@ pub struct Element {
     pub is_domain_uncertain: bool,
     /// It has all sources of a track that has an ID.
     pub is_whole_track: bool,
+    /// The transponder that confirms its track, if `is_whole_track`.
+    pub transponder: Option<TransponderId>,
     /// Those of its track, if `is_whole_track`.
     pub vacancies: SmallVec<[Vacancy; 1]>,
     /// Empty unless it has a long gap.
@@ -225,6 +227,7 @@ pub(crate) mod tests {
             has_ended: false,
             is_domain_uncertain: false,
             is_whole_track: false,
+            transponder: None,
             vacancies: SmallVec::new(),
             rivals: Vec::new(),
         }

@@ -9,7 +9,7 @@ use super::{
     regions::{Region, Selection},
     store::Store,
     survey::Survey,
-    track::{Handle, Input, TrackData, TrackState},
+    track::{Handle, Input, MAX_LATE_CYCLES, TrackData, TrackState},
 };
 use crate::{
     association::{
@@ -249,6 +249,11 @@ impl Problem {
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
             is_whole_track,
+            transponder: (track.transponder)
+                .filter(|&(_, confirmed_cycle)| {
+                    is_whole_track && confirmed_cycle + MAX_LATE_CYCLES >= cycle
+                })
+                .map(|(id, _)| id),
             vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
             rivals: Vec::new(),
             is_inside_coverage: false,

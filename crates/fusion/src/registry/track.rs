@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin,
+    Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin, TransponderId,
 };
 
 use super::atlas::Atlas;
@@ -13,13 +13,13 @@ use crate::{
         element::{BoundaryData, Vacancy},
         history::History,
     },
-    estimate::{CovarianceExt, Measurement},
+    estimate::{CovarianceExt, Measurement, split_vector, subtract},
     model::{
         fuse::{
             Fusion, Measurements, REASSOCIATION_GATE, fuse_consistent, fuse_measurements,
             project_plot,
         },
-        motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
+        motion::{CLIMB_RATE_SIGMA_MPS, add_acceleration_error, predict_straight},
         score::MAX_MANOEUVRE_GAP_S,
         slant::SquaredAltitude,
     },
@@ -58,6 +58,15 @@ impl TrackData {
         let seconds = cycle.0 as f64 - self.cycle.0 as f64;
         Measurement { estimate: predict_straight(&self.fused.estimate, seconds), ..self.fused }
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CarryingFix {
+    /// Predicted to the cycle in which it steered the track.
+    pub fix: TrackData,
+    /// The cycle of the steered data, and its velocity as the radars measured it.
+    pub data_cycle: Cycle,
+    pub radar_velocity_mps: [f64; 2],
 }
 
 /// An altitude that a radar has measured.
@@ -136,8 +145,10 @@ pub struct TrackState {
     pub saved_observed_cycle: Option<Cycle>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
-    /// The fix of the transponder that last steered `data`, predicted to the cycle in which it did.
-    pub carrying_fix: Option<Box<TrackData>>,
+    /// The fix of the transponder that last steered `data`.
+    pub carrying_fix: Option<Box<CarryingFix>>,
+    /// The address of the transponder that last confirmed it, and the cycle in which it did.
+    pub transponder: Option<(TransponderId, Cycle)>,
     /// The data of `fresh_since`, once `data` is newer.
     pub first_data: Option<Arc<BoundaryData>>,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
@@ -185,12 +196,17 @@ impl TrackState {
         let mut measurement = data.predict_to(cycle);
         let estimate = &mut measurement.estimate;
         // After a longer gap, `score_recognition` limits the distance from the steered prediction.
-        if let Some(fix) = self.carrying_fix.as_deref().filter(|fix| fix.cycle + 1 >= cycle)
+        if let Some(&CarryingFix { fix, radar_velocity_mps, .. }) = self.carrying_fix.as_deref()
+            && fix.cycle + 1 >= cycle
             && self.is_coasting(cycle)
             && estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
         {
             let fix = fix.predict_to(cycle).estimate;
             if fix.observation_age_s < estimate.observation_age_s {
+                // A manoeuvre between the radars' data and the fix can have continued since.
+                let change_mps = split_vector(subtract(fix.velocity_mps, radar_velocity_mps)).0;
+                let interval_s = (estimate.observation_age_s - fix.observation_age_s).max(1.0);
+                add_acceleration_error(estimate, change_mps / interval_s, fix.observation_age_s);
                 estimate.observation_age_s = fix.observation_age_s;
                 estimate.position_covariance =
                     estimate.position_covariance.add(fix.position_covariance);

@@ -66,6 +66,25 @@ fn a_distress_beacon_does_not_stay_on_the_boat_that_sails_on() {
 }
 
 #[test]
+#[should_panic(expected = "is confirmed at")]
+fn one_radar_does_not_confirm_a_beacon_200_m_from_the_boat() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0; 2], [3.0, 0.0])]);
+        harbour.run_cycles(20);
+        for cycle_index in 0..120 {
+            harbour.run_beacon_cycle(cycle_index, Target::new([15.0, 0.0], [0.0; 2]));
+            let distance_m = harbour.sector.targets[0].position_m[0] - 15.0;
+            assert!(
+                distance_m <= 200.0
+                    || get_transponder(harbour.get_track_of(BEACON)).status != Confirmed,
+                "seed {seed}: the beacon is confirmed at {distance_m} m"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_vessel_with_a_distress_beacon_aboard_is_one_track() {
     for seed in SEEDS {
         let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [3.0, 0.0])], 0);
@@ -194,5 +213,27 @@ fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
         let (id, ..) = harbour.run_single_track(age_cycles);
         harbour.set_visible(true);
         assert_eq!(harbour.run_single_track(4), (id, Confirmed, 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn two_ships_with_transponders_do_not_merge_while_each_radar_holds_only_one() {
+    for seed in SEEDS {
+        let ships =
+            [Target::new([0.0, 1000.0], [4.0, 0.0]), Target::new([0.0, 1190.0], [4.0, -3.0])];
+        let mut harbour = Harbour::new(seed, &ships, 2);
+        harbour.run_cycles(40);
+        let ids = harbour.sector.get_pure_ids(&harbour.picture);
+        for (index, radar) in harbour.sector.radars.iter_mut().enumerate() {
+            radar.hidden_targets.insert(index);
+        }
+        for (north_mps, cycle_count) in [(-3.0, 20), (0.0, 60), (3.0, 25)] {
+            harbour.sector.targets[1].velocity_mps[1] = north_mps;
+            harbour.run_cycles(cycle_count);
+        }
+        harbour.set_visible(true);
+        harbour.run_cycles(40);
+        assert_eq!(harbour.sector.get_pure_ids(&harbour.picture), ids, "seed {seed}");
+        assert_eq!(harbour.get_track_of(TransponderId::Mmsi(MMSI)).id, ids[0], "seed {seed}");
     }
 }

@@ -396,3 +396,29 @@ fn a_boat_that_turns_sharply_between_two_fixes_is_one_track() {
         }
     }
 }
+
+#[test]
+fn a_fix_in_a_turn_does_not_rule_out_the_rest_of_that_turn() {
+    // The other ships raise the prior probability of a new target.
+    let create_ship = |index: u32| {
+        Target::new([f64::from(index % 20) * 700.0, f64::from(index / 20) * 700.0], [15.0, 0.0])
+    };
+    for seed in 0..3 {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, (0..300).map(create_ship).collect());
+        harbour.run_cycles(10);
+        harbour.add_message(0, |_| {});
+        harbour.run_cycles(6);
+        let ids = harbour.sector.get_pure_ids(&harbour.picture);
+        for cycle_index in 0..10 {
+            harbour.set_visible(cycle_index >= 5);
+            if cycle_index == 3 {
+                harbour.add_message(0, |_| {});
+            }
+            harbour.sector.targets[0].turn_by(20.0);
+            harbour.run_cycles(1);
+        }
+        assert_eq!(harbour.picture.tracks.len(), ids.len(), "seed {seed}: a double");
+        assert_eq!(harbour.sector.get_pure_ids(&harbour.picture), ids);
+    }
+}

@@ -25,7 +25,7 @@ use crate::{
     registry::{
         store::Store,
         survey::Survey,
-        track::{Handle, TrackData},
+        track::{CarryingFix, Handle, TrackData},
     },
     sensor::Coverage,
 };
@@ -204,11 +204,27 @@ pub fn steer_carried_track(emitter: &Emitter, store: &mut Store, cycle: Cycle) -
     let own = predict_in_plane(emitter, store, cycle).filter(|_| emitter.fix_count > 0)?;
     let track = Some(&mut store.tracks[handle]).filter(|track| track.is_coasting(cycle))?;
     let data = track.data.as_mut()?;
+    let previous = track.carrying_fix.as_deref().filter(|fix| fix.data_cycle == data.cycle);
+    let radar_velocity_mps =
+        previous.map_or(data.fused.estimate.velocity_mps, |fix| fix.radar_velocity_mps);
     let elapsed_s = cycle.cycles_since(data.cycle) as f64;
     data.fused.estimate.position_m = add_scaled(own.position_m, -elapsed_s, own.velocity_mps);
     data.fused.estimate.velocity_mps = own.velocity_mps;
-    track.carrying_fix = Some(Box::new(TrackData { cycle, fused: own.into() }));
+    let fix = TrackData { cycle, fused: own.into() };
+    track.carrying_fix =
+        Some(Box::new(CarryingFix { fix, data_cycle: data.cycle, radar_velocity_mps }));
     Some(())
+}
+
+/// Records on the radar track of a ship that the current fix of its `emitter` fits it.
+pub fn record_confirmation(emitter: &Emitter, store: &mut Store, cycle: Cycle) {
+    if emitter.fix.domain == Domain::Surface
+        && emitter.misfit_count == 0
+        && !emitter.is_silent()
+        && let Some(handle) = emitter.label.and_then(|label| store.tracks.resolve_label(label))
+    {
+        store.tracks[handle].transponder = Some((emitter.id, cycle));
+    }
 }
 
 /// Returns whether watching radars should detect `emitter`.

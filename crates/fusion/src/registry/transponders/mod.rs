@@ -81,6 +81,7 @@ impl Transponders {
         association::associate_emitters(&mut self.emitters, store, survey, cycle);
         for emitter in self.emitters.values_mut() {
             association::steer_carried_track(emitter, store, cycle);
+            association::record_confirmation(emitter, store, cycle);
             let is_covered = || association::is_covered(emitter, store, survey, cycle);
             let is_unseen = emitter.is_self_reported() && is_covered();
             emitter.unseen_cycle_count = if is_unseen { emitter.unseen_cycle_count + 1 } else { 0 };
