@@ -9,12 +9,6 @@ use crate::context::Context;
 
 /// A new leader takes over within this many cycles of the last saved picture.
 const MAX_FAILOVER_CYCLES: u64 = 2;
-/// No cycle issues more track IDs than this.
-const RESERVED_IDS_PER_CYCLE: u64 = 100_000;
-/// Time-based IDs count the cycles from 2026-01-01T00:00:00Z.
-const ID_EPOCH: Cycle = Cycle(1_767_225_600);
-/// A history that has reached this ID continues with a time-based one after every gap.
-const MIN_TIME_BASED_ID: TrackId = TrackId(1_000_000_000_000);
 
 #[derive(Default)]
 pub struct Continuity {
@@ -64,11 +58,11 @@ impl Continuity {
         let is_failover =
             missing_count <= MAX_FAILOVER_CYCLES && replica.get_status().members.len() > 1;
         if !is_failover {
-            let reserved_count = missing_count.max(1).saturating_mul(RESERVED_IDS_PER_CYCLE);
+            let reserved_count = missing_count.max(1).saturating_mul(TrackId::RESERVED_PER_CYCLE);
             Arc::make_mut(&mut base).next_track_id.0 += reserved_count;
         }
         if replica.may_lack_saved_cycles()
-            || (!is_failover && base.next_track_id >= MIN_TIME_BASED_ID)
+            || (!is_failover && base.next_track_id >= TrackId::MIN_TIME_BASED)
         {
             skip_to_time_based_id(Arc::make_mut(&mut base), context.get_cycle());
         }
@@ -85,11 +79,11 @@ impl Continuity {
     /// initialization stay reserved.
     fn create_empty_base(&mut self, context: &Context, replica: &Replica) -> Option<Arc<Picture>> {
         let now = context.mesh.to_unix_time(context.get_cycle().start_time());
-        let epoch = if now.to_cycle() > ID_EPOCH { ID_EPOCH } else { Cycle(0) };
+        let epoch = if now.to_cycle() > TrackId::EPOCH { TrackId::EPOCH } else { Cycle(0) };
         let missing_count =
             now.to_cycle().cycles_since(replica.get_earliest_save_time()?.to_cycle().max(epoch));
         let mut base = Picture::create_empty(Cycle(0), Scope::Global);
-        base.next_track_id.0 += missing_count * RESERVED_IDS_PER_CYCLE;
+        base.next_track_id.0 += missing_count * TrackId::RESERVED_PER_CYCLE;
         if replica.may_lack_saved_cycles() {
             skip_to_time_based_id(&mut base, context.get_cycle());
         }
@@ -127,6 +121,6 @@ impl Continuity {
 /// Skips the IDs that any history can have issued before `cycle`. A count of the missing cycles does
 /// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
 fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle) {
-    let first_id = TrackId(cycle.cycles_since(ID_EPOCH) * RESERVED_IDS_PER_CYCLE + 1);
+    let first_id = TrackId::compute_time_based(cycle);
     base.next_track_id = base.next_track_id.max(first_id);
 }

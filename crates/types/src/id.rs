@@ -39,9 +39,20 @@ pub struct Source {
 pub struct TrackId(pub u64);
 
 impl TrackId {
+    /// No cycle issues more global IDs than this.
+    pub const RESERVED_PER_CYCLE: u64 = 100_000;
+    /// Time-based IDs count the cycles from 2026-01-01T00:00:00Z.
+    pub const EPOCH: Cycle = Cycle(1_767_225_600);
+    /// A history that has reached this ID continues with a time-based one after every gap.
+    pub const MIN_TIME_BASED: Self = Self(1_000_000_000_000);
     const PARTIAL_FLAG: u64 = 1 << 63;
     const SEQUENCE_BITS: u32 = 46;
     const SEQUENCE_MASK: u64 = (1 << Self::SEQUENCE_BITS) - 1;
+
+    /// Returns a global ID above those that any history can have issued before `cycle`.
+    pub fn compute_time_based(cycle: Cycle) -> Self {
+        Self(cycle.cycles_since(Self::EPOCH) * Self::RESERVED_PER_CYCLE + 1)
+    }
 
     /// Returns the first ID of a partition that `node` starts to serve in `cycle`.
     ///

@@ -122,9 +122,15 @@ impl TrackManager {
             let track = TrackState { id: Some(label), end_cycle: cycle, ..TrackState::default() };
             return self.insert_track(track);
         }
-        if self.scope == Scope::Global && !label.is_partial() {
+        if self.scope == Scope::Global && !label.is_partial() && label >= self.next_id {
             // After a recovery that lost saved cycles, radars hold IDs that must not be issued again.
-            self.next_id = self.next_id.max(TrackId(label.0 + 1));
+            // No count of missing cycles covers the time-based IDs that followed `label` and have ended.
+            self.next_id = if label >= TrackId::MIN_TIME_BASED {
+                TrackId::compute_time_based(cycle)
+                    .max(TrackId(label.0 + TrackId::RESERVED_PER_CYCLE))
+            } else {
+                TrackId(label.0 + 1)
+            };
         }
         let handle =
             self.create_track(cycle, label.is_partial().then_some(TrackOrigin::Replaces(label)));
@@ -285,6 +291,21 @@ mod tests {
     use trackmesh_types::NodeId;
 
     use super::*;
+
+    #[test]
+    fn a_time_based_label_of_a_lost_history_skips_all_ids_of_that_history() {
+        let (recovery_cycle, cycle) = (Cycle(1_800_000_000), Cycle(1_800_000_030));
+        let label = TrackId::compute_time_based(recovery_cycle);
+        // The lost history can have resumed again in its last cycle.
+        let last_lost_id = TrackId(TrackId::compute_time_based(cycle - 1).0 + 99_999);
+        for next_id in [TrackId(7), TrackId::compute_time_based(recovery_cycle - 50)] {
+            let mut tracks = TrackManager::new(Scope::Global, next_id);
+            tracks.adopt_label(TrackId(next_id.0 - 1), cycle);
+            assert_eq!(tracks.next_id, next_id);
+            let adopted = tracks.adopt_label(label, cycle);
+            assert!(tracks.publish_track(adopted) > last_lost_id);
+        }
+    }
 
     #[test]
     fn a_rename_takes_no_label_from_a_track_that_is_not_published_yet() {
