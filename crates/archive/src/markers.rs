@@ -8,7 +8,7 @@ use trackmesh_types::UnixTime;
 use crate::{
     ArchiveError, FileSystem,
     catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY, MARKER_PATH, list_unreadable_logs},
-    retention::PENDING_PREFIX,
+    retention::{NO_PENDING_PATH, PENDING_PREFIX},
 };
 
 /// Present from the start of a restore to its end.
@@ -76,7 +76,9 @@ pub fn move_archive_aside(file_system: &dyn FileSystem) -> io::Result<()> {
             file_system.rename_file(&entry.name, &format!("{LOG_DIRECTORY}/{}", entry.name))?;
         }
     }
-    let entries = file_system.list_directory("")?;
+    let mut entries = file_system.list_directory("")?;
+    // Each start creates this file, so a moved one would look like that of an earlier archive.
+    entries.retain(|entry| entry.name != NO_PENDING_PATH);
     let prefixes = [MARKER_PATH, PENDING_PREFIX, HISTORY_DIRECTORY, LOG_DIRECTORY];
     let list_names = |prefix| {
         entries.iter().map(|entry| &entry.name).filter(move |name| name.starts_with(prefix))

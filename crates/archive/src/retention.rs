@@ -10,7 +10,7 @@ use crate::{FileSystem, catalog::Catalog, segment::Span};
 /// An empty file with this prefix holds the fields of `PendingRetention` in its name.
 pub const PENDING_PREFIX: &str = "pending-retention-";
 /// The name of that file while no limit is pending.
-const NO_PENDING_PATH: &str = "pending-retention-none";
+pub const NO_PENDING_PATH: &str = "pending-retention-none";
 /// The growth rate is measured over this many segments, which is about an hour.
 const GROWTH_SEGMENT_COUNT: usize = 60;
 /// A shorter history says more about its first keyframe than about its growth.

@@ -387,3 +387,19 @@ fn a_pending_limit_is_stored_on_a_disk_that_creates_no_file() {
         expected = pending;
     }
 }
+
+#[test]
+fn a_restart_while_the_archive_is_set_aside_keeps_it_in_one_directory() {
+    let pictures = generate_pictures(15, 2);
+    for seed in 0..100 {
+        let disk = write_disk(&pictures, 10);
+        for fault_seed in [Some(seed), None] {
+            let mut archive = Archive::open(disk.clone()).unwrap();
+            reserve_pending_retention(disk.as_ref()).unwrap();
+            disk.set_sync_faults(fault_seed);
+            let _ = archive.set_aside();
+            disk.set_sync_faults(None);
+        }
+        assert_eq!(list_paths(&disk, "abandoned"), ["abandoned/1"], "seed {seed}");
+    }
+}
