@@ -14,7 +14,8 @@ A partition can outlast the silence by 3 cycles. So an entry also states a silen
 
 **Cost.** One byte in each entry that a radar pulls.
 
-**Open.** Both cases need a client that omits `after_scope`.
+**Open.** All cases need a client that omits `after_scope`.
 
 - The node's pictures began within those 3 cycles, so it has every change and reads nothing earlier: `began_during_the_rejoin`.
 - Another client with the same address and format got global cycle `after` from this node: `although_another_shares_its_address`. The two send identical requests, so only a reset for both is right. That would make every poll a reset while any radar is silent.
+- The partition is a cut-off replica without radars, so no radar is silent: `from_a_replica_without_radars`. The independent test of these fixes found it, and saw no track vanish. No fix was tried.

@@ -178,6 +178,17 @@ fn a_client_from_a_partition_gets_a_reset_at_a_node_that_began_during_the_rejoin
 
 #[test]
 #[should_panic(expected = "no reset")]
+fn a_client_from_a_replica_without_radars_gets_a_reset() {
+    let node = TestNode::start_root(&[]);
+    let faults = serde_json::from_str(r#"[{"id": 9, "kind": "unreachable"}]"#).unwrap();
+    node.status.lock().unwrap().replica.as_mut().unwrap().member_faults = Some(faults);
+    node.publish_pictures(&generate_pictures(3, 50));
+    // The client has cycle 101 from the partial picture of replica 9.
+    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
+}
+
+#[test]
+#[should_panic(expected = "no reset")]
 fn a_client_from_a_partition_gets_a_reset_although_another_shares_its_address() {
     let mut pictures = generate_pictures(3, 50);
     Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
