@@ -42,6 +42,8 @@ struct HeldList {
     list: TrackList,
     arrival: Instant,
     arrival_age_s: f64,
+    /// From `arrival` to the start of the cycle of its first report.
+    wait_s: Option<f64>,
     /// The network time can step back and forth, and so return to one of these.
     reported_cycles: Vec<Cycle>,
 }
@@ -132,6 +134,7 @@ impl Feed {
             list,
             arrival: now.monotonic,
             arrival_age_s: age_s,
+            wait_s: None,
             reported_cycles: Vec::new(),
         };
         if let Some(superseded) =
@@ -197,9 +200,10 @@ impl Feed {
             self.ended_numbers.clear();
         }
         let list_age_s = held.compute_age_s(now) - network_time.seconds_since(cycle.start_time());
+        let wait_s = *held.wait_s.get_or_insert((list_age_s - held.arrival_age_s).clamp(0.0, 1.0));
         // The lists of a feed with a phase of its own always wait here, as part of its latency.
         if is_steadily_late {
-            list.profile.latency_s += (list_age_s - held.arrival_age_s).clamp(0.0, 1.0);
+            list.profile.latency_s += wait_s;
         }
         let is_current = list_age_s <= list.profile.compute_coasting_age_s();
         self.last_current_report = is_current.then_some(now.monotonic);
@@ -363,6 +367,18 @@ mod tests {
         (1200..6000).step_by(1000).for_each(|time_ms| driver.send_list(time_ms, time_ms, &[]));
         assert_eq!(driver.list_timings().last(), Some(&(5000, 5000, 800)));
         assert!((driver.last_list.unwrap().profile.latency_s - 0.8).abs() < 1e-6);
+    }
+
+    #[test]
+    fn the_repetition_of_a_list_with_its_own_phase_adds_no_latency() {
+        let mut driver = Driver::default();
+        (1700..6000).step_by(1000).for_each(|time_ms| driver.send_list(time_ms, time_ms, &[]));
+        for (cycle_ms, age_ms) in [(6000, 300), (7000, 1300), (8000, 2300)] {
+            driver.advance_to(cycle_ms + 1);
+            assert_eq!(driver.list_timings().last(), Some(&(cycle_ms, cycle_ms, age_ms)));
+            let coasting_age_s = driver.last_list.take().unwrap().profile.compute_coasting_age_s();
+            assert!((coasting_age_s - 1.8).abs() < 1e-6, "{coasting_age_s} s at {cycle_ms} ms");
+        }
     }
 
     #[test]
