@@ -180,7 +180,6 @@ mod untraced_seeds {
         wrong_observation_age: 970_149, "no_silent_drop/wrong_observation_age";
         false_coverage: 970_153, "true_picture/false_coverage";
         ended_source_listed: 970_337, "no_silent_drop/ended_source_listed";
-        wrong_age: 970_387, "no_silent_drop/wrong_age";
     }
 }
 

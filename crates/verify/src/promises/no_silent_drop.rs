@@ -212,9 +212,10 @@ fn could_have_data(
         Some(holdings) => {
             holdings.iter().any(|holding| !holding.is_coasting() && could_deliver(holding.radar))
         }
-        // The first picture of a scope has no predecessor that lists the sources that have ended.
+        // No picture since `data_step` has reached a client, so none has shown that data before.
         None => {
-            matched.previous.is_none()
+            let data_cycle = matched.picture.cycle - track.age_cycles.into();
+            matched.previous.as_ref().is_none_or(|previous| previous.cycle < data_cycle)
                 && truth.sources.list_radars_with_data(target, data_step).any(could_deliver)
         }
     };

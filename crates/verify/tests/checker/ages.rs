@@ -71,3 +71,23 @@ fn a_first_partial_picture_may_have_the_age_of_an_ended_source_that_it_does_not_
         assert_eq!(kinds.contains_key(&WrongAge), is_violation);
     }
 }
+
+#[test]
+fn a_picture_after_a_gap_may_have_the_age_of_an_ended_source_that_it_does_not_list() {
+    let text = describe_lone_radar("track_break_rate = 0").replace("count = 1", "count = 2");
+    let mut run = Run::new(&text);
+    // `RADAR` supplies data until step 30, and no client gets the pictures of steps 21 to 59.
+    run.events.push((20.5, Entry::NodeDied { node: NodeId(5), is_crash: false }));
+    run.events.push((30.5, Entry::NodeDied { node: RADAR, is_crash: false }));
+    run.pictures.truncate(61);
+    run.pictures.drain(21..60);
+    for track in run.pictures.iter_mut().flat_map(|picture| &mut picture.tracks) {
+        track.sources = track.sources.iter().copied().filter(|s| s.radar != RADAR).collect();
+    }
+    for (age_cycles, is_violation) in [(30, false), (29, true)] {
+        let mut run = run.clone();
+        run.pictures[21].tracks.iter_mut().for_each(|track| track.age_cycles = age_cycles);
+        let kinds = run.verify().promises.no_silent_drop.kinds;
+        assert_eq!(kinds.contains_key(&WrongAge), is_violation, "age_cycles {age_cycles}");
+    }
+}
