@@ -46,42 +46,50 @@ fn get_disk(cluster: &Cluster, index: usize) -> MemoryFileSystem {
     cluster.stations[index].drive.file_system.clone()
 }
 
+fn start_on_discarded_backup(configured: &[usize], restarted: &[usize]) -> Cluster {
+    let (mut cluster, trial) = create_tested_tier(&[0]);
+    cluster.restore_backup(0, &trial.create_backup(0));
+    cluster.run_for(millis(2100));
+    cluster.power_cycle(restarted);
+    cluster.start_with_configuration(0, configured);
+    if configured == [0] {
+        // An only member by its disk and its configuration leads until it hears the others.
+        cluster.checks_promises = false;
+        cluster.run_for(millis(500));
+        cluster.checks_promises = true;
+    }
+    cluster.expect_progress(millis(1500));
+    cluster
+}
+
+fn expect_discarded_backup_set_aside(configured: &[usize], restarted: &[usize]) {
+    let mut cluster = start_on_discarded_backup(configured, restarted);
+    cluster.expect_one_history(&ALL);
+    assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [1, 0, 0]);
+}
+
 #[test]
 #[should_panic(expected = "with its archive moved away")]
 fn a_backup_of_a_discarded_forced_recovery_is_set_aside() {
-    for (configured, restarted) in [(&ALL[..], &[][..]), (&ALL, &[1, 2]), (&[0], &[])] {
-        let (mut cluster, trial) = create_tested_tier(&[0]);
-        cluster.restore_backup(0, &trial.create_backup(0));
-        cluster.run_for(millis(2100));
-        cluster.power_cycle(restarted);
-        cluster.start_with_configuration(0, configured);
-        if configured == [0] {
-            // An only member by its disk and its configuration leads until it hears the others.
-            cluster.checks_promises = false;
-            cluster.run_for(millis(500));
-            cluster.checks_promises = true;
-        }
-        cluster.expect_progress(millis(1500));
-        cluster.expect_one_history(&ALL);
-        assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [1, 0, 0]);
-    }
+    expect_discarded_backup_set_aside(&ALL, &[]);
+}
+
+#[test]
+#[should_panic(expected = "with its archive moved away")]
+fn a_backup_of_a_discarded_forced_recovery_is_set_aside_in_a_restart_of_all() {
+    expect_discarded_backup_set_aside(&ALL, &[1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "with its archive moved away")]
+fn a_backup_of_a_discarded_forced_recovery_is_set_aside_with_its_own_replicas() {
+    expect_discarded_backup_set_aside(&[0], &[]);
 }
 
 #[test]
 fn a_backup_of_a_discarded_forced_recovery_neither_stops_nor_enters_the_tier() {
     for (configured, restarted) in [(&ALL[..], &[][..]), (&ALL, &[1, 2]), (&[0], &[])] {
-        let (mut cluster, trial) = create_tested_tier(&[0]);
-        cluster.restore_backup(0, &trial.create_backup(0));
-        cluster.run_for(millis(2100));
-        cluster.power_cycle(restarted);
-        cluster.start_with_configuration(0, configured);
-        if configured == [0] {
-            // An only member by its disk and its configuration leads until it hears the others.
-            cluster.checks_promises = false;
-            cluster.run_for(millis(500));
-            cluster.checks_promises = true;
-        }
-        cluster.expect_progress(millis(1500));
+        let mut cluster = start_on_discarded_backup(configured, restarted);
         cluster.expect_one_history(&[1, 2]);
         // A current recovery sends the same reports, if the clocks of the others were ahead.
         cluster.expect_wait(0, "with its archive moved away");
