@@ -10,6 +10,10 @@
 
 **Rejected.** Closing the stream after each picture costs a keyframe a second. A `BroadcastChannel` has no flow control.
 
-**Cost.** Each tab gets a copy of the frame in place of a transfer. A browser without shared workers still has a stream for each tab. The worker outlives a reload while another tab is open, so a change of its messages needs a new worker name.
+**Cost.** Each tab gets a copy of the frame in place of a transfer. The worker outlives a reload while another tab is open, so a change of its messages needs a new worker name.
+
+**Regression.** A tab that was pinned during a partition started a new feed, and lost the marks and zones of the last global picture. The new feed now inherits them.
+
+**Open.** Tabs share no worker if the browser has none, or if they were opened at different ports of one host. The expected failure is "tabs without a common worker share a stream".
 
 **Test.** "six tabs on one node leave a connection for a change", in `web/tests/changes.test.ts`.

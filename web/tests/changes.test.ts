@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import type { Page } from "playwright-core";
 
@@ -381,4 +382,15 @@ void test("a tab stays live after the tab that started their shared feed has clo
   await page.goto("about:blank");
   const closingTime = network.getTime();
   await waitUntil(async () => (await readShownTime(secondTab)) > closingTime + 1);
+});
+
+void test("expected failure: tabs without a common worker share a stream", async (t) => {
+  const { page, network } = await openMarkForm(t);
+  await page.context().addInitScript("delete globalThis.SharedWorker");
+  await openSecondMarkForm(page, "noopener");
+  await assert.rejects(async () => {
+    // A stream is closed for a moment when it reconnects.
+    for (let sampleIndex = 0; sampleIndex < 100; sampleIndex++, await setTimeout(100))
+      assert.ok(network.openStreams.size <= 1, "each tab has a stream");
+  }, /each tab has a stream/);
 });

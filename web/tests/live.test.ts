@@ -6,9 +6,11 @@ import { setImmediate } from "node:timers/promises";
 
 import type { Picture } from "../src/api";
 import { LiveFeed } from "../src/feed/live";
+import { renewSubscription } from "../src/feed/subscriptions";
+import { NO_ANNOTATIONS } from "../src/marks/api";
 import { requestAny } from "../src/request";
 import { encodeFrame, HEARTBEAT_FRAME } from "./support/encoder";
-import { buildPicture } from "./support/pictures";
+import { buildPicture, buildZone } from "./support/pictures";
 
 const STEP_MS = 50;
 const URLS = ["http://first", "http://second", "http://third"];
@@ -29,11 +31,10 @@ function startVirtualTime(context: TestContext, onStep?: (nowMs: number) => void
   };
 }
 
-/** Runs a feed on nodes that serve `servePicture(url, time)`, and hang where it is undefined. */
-function startFeed(
-  context: TestContext,
-  servePicture: (url: string, time: number) => Picture | undefined,
-) {
+type PictureSource = (url: string, time: number) => Picture | undefined;
+
+/** Mocks nodes that serve `servePicture(url, time)`, and hang where it is undefined. */
+function startNodes(context: TestContext, servePicture: PictureSource) {
   const streams = new Set<{ url: URL; controller: ReadableStreamDefaultController }>();
   context.mock.method(globalThis, "fetch", (url: string, { signal }: { signal: AbortSignal }) => {
     const start = (controller: ReadableStreamDefaultController) => {
@@ -43,7 +44,7 @@ function startFeed(
     };
     return Promise.resolve(new Response(new ReadableStream({ start })));
   });
-  const advanceTime = startVirtualTime(context, (nowMs) => {
+  return startVirtualTime(context, (nowMs) => {
     for (const { url, controller } of streams) {
       const picture = servePicture(url.origin, Math.floor(nowMs / 1000));
       if (!picture) continue;
@@ -54,6 +55,10 @@ function startFeed(
       controller.enqueue(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }
   });
+}
+
+function startFeed(context: TestContext, servePicture: PictureSource) {
+  const advanceTime = startNodes(context, servePicture);
   const deliveries: (Picture & { url: string; atMs: number })[] = [];
   const feed = new LiveFeed({ urls: URLS, token: "" }, (picture, url) =>
     deliveries.push({ ...picture, url, atMs: performance.now() }),
@@ -99,6 +104,21 @@ void test("partial pictures of several nodes do not alternate", async (t) => {
   );
   await advanceTime(10_000);
   assert.equal(new Set(deliveries.map(({ url }) => url)).size, 1);
+});
+
+void test("a tab that leaves a shared feed during a partition keeps its annotations", async (t) => {
+  const annotations = { ...NO_ANNOTATIONS, revision: 1, zones: [buildZone()] };
+  const advanceTime = startNodes(t, (_, time) =>
+    buildPicture(time, time < 3 ? { annotations } : { scope: "partial" }),
+  );
+  for (const tabId of [1, 2]) renewSubscription(tabId, { urls: URLS, token: "" }, () => undefined);
+  await advanceTime(6000);
+  let zoneCount: number | undefined;
+  renewSubscription(2, { urls: URLS.slice(0, 1), token: "" }, ({ frame }) => {
+    zoneCount = frame.annotations.zones.length;
+  });
+  await advanceTime(2000);
+  assert.equal(zoneCount, 1);
 });
 
 void test("a request passes two hung nodes within half a second", async (t) => {

@@ -49,12 +49,12 @@ export class LiveFeed {
   private readonly timer = setInterval(() => this.updateStreams(), TICK_MS);
   /** The scopes have separate cursors, because a partition can have a wrong clock. */
   private readonly last: Record<Picture["scope"], Delivery>;
-  private annotations = NO_ANNOTATIONS;
 
   /** `nodes.urls` begins with the node that served the page. */
   constructor(
     public nodes: Nodes,
     private readonly onPicture: (picture: Picture, url: string) => void,
+    public annotations = NO_ANNOTATIONS,
   ) {
     const [url, receivedAt] = [nodes.urls[0], -Infinity];
     this.last = { global: { url, receivedAt }, partial: { url, receivedAt } };

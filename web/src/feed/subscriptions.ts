@@ -3,6 +3,7 @@
  * has six HTTP/1.1 connections to a host for all its tabs, and each stream occupies one.
  */
 
+import type { Picture } from "../api";
 import type { Nodes } from "../request";
 import { type Frame, packFrame } from "./frame";
 import { LiveFeed } from "./live";
@@ -36,7 +37,9 @@ export function renewSubscription(
   const otherFeeds = listFeeds();
   const feed =
     otherFeeds.find((other) => JSON.stringify(other.nodes) === JSON.stringify(nodes)) ??
-    (previousFeed && !otherFeeds.includes(previousFeed) ? previousFeed : startFeed(nodes));
+    (previousFeed && !otherFeeds.includes(previousFeed)
+      ? previousFeed
+      : startFeed(nodes, previousFeed));
   feed.nodes = nodes;
   subscriptions.set(tabId, { feed, postFrame, unacknowledgedCount: 0 });
   for (const previous of previousFeeds) if (!listFeeds().includes(previous)) previous.stop();
@@ -50,14 +53,15 @@ function isResponsive({ unacknowledgedCount }: Subscription): boolean {
   return unacknowledgedCount < MAX_UNACKNOWLEDGED_COUNT;
 }
 
-function startFeed(nodes: Nodes): LiveFeed {
-  const feed = new LiveFeed(nodes, (picture, url) => {
+function startFeed(nodes: Nodes, previousFeed?: LiveFeed): LiveFeed {
+  const postPicture = (picture: Picture, url: string) => {
     const frame = packFrame(picture);
     for (const subscription of subscriptions.values()) {
       if (subscription.feed !== feed || !isResponsive(subscription)) continue;
       subscription.unacknowledgedCount++;
       subscription.postFrame({ frame, url });
     }
-  });
+  };
+  const feed = new LiveFeed(nodes, postPicture, previousFeed?.annotations);
   return feed;
 }

@@ -54,6 +54,7 @@ export class MockNetwork {
   readonly histories = new Map<number, TrackHistory>();
   /** The `Change-Id` header of each copy of each change. */
   readonly changeIds: string[] = [];
+  readonly openStreams = new Set<ServerResponse>();
   private readonly changeRequests: ChangeRequest[] = [];
   private lastChange?: { text: string; replicas: Set<Replica>; status: Promise<number> };
 
@@ -185,7 +186,11 @@ export class MockNetwork {
       if (isSelected) lastCycle = picture.cycle;
       response.write(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }, STREAM_INTERVAL_MS);
-    response.on("close", () => clearInterval(timer));
+    this.openStreams.add(response);
+    response.on("close", () => {
+      clearInterval(timer);
+      this.openStreams.delete(response);
+    });
   }
 }
 
