@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Page } from "playwright-core";
 
@@ -390,7 +390,7 @@ void test("expected failure: tabs without a common worker share a stream", async
   await openSecondMarkForm(page, "noopener");
   await assert.rejects(async () => {
     // A stream is closed for a moment when it reconnects.
-    for (let sampleIndex = 0; sampleIndex < 100; sampleIndex++, await setTimeout(100))
+    for (let sampleIndex = 0; sampleIndex < 100; sampleIndex++, await sleep(100))
       assert.ok(network.openStreams.size <= 1, "each tab has a stream");
   }, /each tab has a stream/);
 });
