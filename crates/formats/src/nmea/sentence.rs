@@ -102,16 +102,9 @@ pub fn is_target_line(line: &[u8]) -> bool {
     formatter.is_some_and(|formatter| formatter.eq_ignore_ascii_case(b"TTM"))
 }
 
-/// Returns the number in a TTM sentence with status T, however invalid its other fields are.
-pub fn read_tracked_number(line: &[u8]) -> Option<u16> {
-    let body = read_body(line).ok().filter(|_| is_target_line(line))?;
-    let fields = Fields(body.split(',').map(str::trim).collect());
-    fields.get_text(1).parse().ok().filter(|_| fields.get_text(12) == "T")
-}
-
 /// Parses one line. Anything before the start character, such as a tag block, is skipped.
 pub fn parse_sentence(line: &[u8]) -> Result<Sentence, NmeaError> {
-    let body = read_body(line)?;
+    let body = String::from_utf8_lossy(check_framing(line)?).to_ascii_uppercase();
     let fields = Fields(body.split(',').map(str::trim).collect());
     let address = fields.get_text(0);
     // An address that starts with P is proprietary, and can end like a standard one: PGRMC.
@@ -127,10 +120,6 @@ pub fn parse_sentence(line: &[u8]) -> Result<Sentence, NmeaError> {
             Ok(parse_navigation(formatter, &fields)?.map_or(Sentence::Other, Sentence::Navigation))
         }
     }
-}
-
-fn read_body(line: &[u8]) -> Result<String, NmeaError> {
-    Ok(String::from_utf8_lossy(check_framing(line)?).to_ascii_uppercase())
 }
 
 /// Returns the bytes between the start character and the checksum, which is optional.

@@ -71,12 +71,6 @@ impl Sensor {
             self.health.record_ignored_input(now, FeedFault::OtherSenderOnly);
             return Ok(());
         }
-        if sentence.is_err()
-            && let Some(number) = nmea::read_tracked_number(&line.bytes)
-            && let Some(sender) = self.senders.record_message(now, SenderKey::Nmea(sender.clone()))
-        {
-            self.tracks.coast_track(now, (sender.id, number));
-        }
         let result = sentence.map_err(SensorError::from);
         let result = result.and_then(|sentence| self.add_radar_sentence(now, sender, sentence));
         result.inspect_err(|error| match nmea::is_target_line(&line.bytes) {

@@ -215,3 +215,11 @@ fn a_status_in_the_backlog_of_a_pause_is_no_sign_of_life() {
     sensor.add_asterix_backlog(get_time(30.0), &build_status(1, 0));
     assert_eq!(find_fault(&sensor, 30.0), Some(FeedFault::NoData));
 }
+
+/// The revocation was dropped by a full receive buffer, and the tracker does not repeat it.
+#[test]
+#[should_panic(expected = "the revoked NOGO holds")]
+fn a_queued_nogo_ends_although_its_revocation_is_lost() {
+    let sensor = run_pause_with_statuses(0, 1, &[0x80]);
+    assert_eq!(find_fault(&sensor, 4.0), None, "the revoked NOGO holds");
+}

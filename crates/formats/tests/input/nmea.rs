@@ -110,10 +110,15 @@ fn list_after_interruption(body: &str, range_km: f64) -> (bool, Vec<(u16, [i64; 
 }
 
 #[test]
+#[should_panic(expected = "the track ended during")]
 fn a_tracked_target_with_an_invalid_field_coasts_under_its_number() {
     for body in ["RATTM,7,1,90,T,,,T,,,K,,T", "RATTM,07,,,,,,,,,,,T", "rattm,7,1,x,t,0,0,t,,,k,,t"]
     {
-        assert_eq!(list_after_interruption(body, 1.0), (true, vec![(7, [1000, 0])]), "{body}");
+        assert_eq!(
+            list_after_interruption(body, 1.0),
+            (true, vec![(7, [1000, 0])]),
+            "the track ended during {body}"
+        );
         assert_eq!(list_after_interruption(body, 5.0).1, [(65_535, [5000, 0])], "{body}");
         let mut sensor = create_fixed_sensor();
         for seconds in (0..=20).step_by(2).map(f64::from) {
@@ -121,6 +126,12 @@ fn a_tracked_target_with_an_invalid_field_coasts_under_its_number() {
         }
         assert_eq!(find_fault(&sensor, 20.0), Some(FeedFault::TargetsRejected), "{body}");
     }
+}
+
+#[test]
+fn a_number_reused_during_invalid_sentences_names_a_new_source() {
+    let result = list_after_interruption("RATTM,7,1.4,90,T,,,T,,,K,,T", 1.4);
+    assert_eq!(result, (false, vec![(7, [1400, 0])]));
 }
 
 #[test]

@@ -24,6 +24,7 @@ struct Record {
     age_code: Option<u8>,
     is_secondary_age: bool,
     altitude_ft: Option<i16>,
+    pressure_altitude_ft: Option<i16>,
     /// The fourth byte of I062/080, with CST, PSR and SSR in its top bits.
     age_flags: Option<u8>,
 }
@@ -45,6 +46,7 @@ impl Record {
                 self.age_code
                     .map(|code| vec![if self.is_secondary_age { 0x20 } else { 0x40 }, code]),
             ),
+            (17, self.pressure_altitude_ft.map(|feet| (feet / 25).to_be_bytes().to_vec())),
             (18, self.altitude_ft.map(|feet| (feet / 25 * 4).to_be_bytes().to_vec())),
         ];
         let mut bytes = vec![62, 0, 0, 1, 1, 0];
@@ -331,10 +333,44 @@ fn list_domains_without_altitude(other_altitude_ft: i16, speeds_mps: [i16; 5]) -
 #[test]
 fn a_fast_track_without_an_altitude_is_an_aircraft_if_its_radar_watches_the_air() {
     assert_eq!(list_domains_without_altitude(9000, [200; 5]), "AAAAA");
-    assert_eq!(list_domains_without_altitude(9000, [6, 45, 45, 45, 6]), "SSSAA");
-    assert_eq!(list_domains_without_altitude(9000, [6, 45, 6, 45, 6]), "SSSSS");
-    assert_eq!(list_domains_without_altitude(9000, [45, 6, 6, 6, 6]), "AAASS");
-    assert_eq!(list_domains_without_altitude(0, [45; 5]), "SSSSS");
+    assert_eq!(list_domains_without_altitude(9000, [6, 85, 85, 85, 6]), "SSSAA");
+    assert_eq!(list_domains_without_altitude(9000, [6, 85, 6, 85, 6]), "SSSSS");
+    assert_eq!(list_domains_without_altitude(9000, [85, 6, 6, 6, 6]), "AAASS");
+    assert_eq!(list_domains_without_altitude(0, [85; 5]), "SSSSS");
+}
+
+#[test]
+fn initial_speeds_of_up_to_80_mps_leave_a_ship_a_surface_track() {
+    for speeds_mps in [[45, 6, 6, 6, 6], [80, 60, 45, 6, 6], [6, 45, 45, 45, 6]] {
+        assert_eq!(list_domains_without_altitude(9000, speeds_mps), "SSSSS");
+    }
+}
+
+/// The first record equals that of an aircraft.
+#[test]
+#[should_panic(expected = "the ship is an air track")]
+fn an_initial_speed_over_80_mps_leaves_a_ship_a_surface_track() {
+    let domains = list_domains_without_altitude(9000, [85, 6, 6, 6, 6]);
+    assert_eq!(domains, "SSSSS", "the ship is an air track");
+}
+
+#[test]
+fn a_slow_track_with_a_squawk_and_a_low_pressure_altitude_is_an_aircraft() {
+    for (other_altitude_ft, squawk, altitude_ft, expected) in [
+        (9000, Some(0o7000), Some(-100), Domain::Air),
+        (9000, Some(0o7000), Some(75), Domain::Air),
+        (9000, Some(0o7000), Some(0), Domain::Surface),
+        (9000, Some(0o7000), None, Domain::Surface),
+        (9000, None, Some(-100), Domain::Surface),
+        (0, Some(0o7000), Some(-100), Domain::Surface),
+    ] {
+        let mut sensor = create_fixed_sensor();
+        Record { number: 1, altitude_ft: Some(other_altitude_ft), ..Record::default() }
+            .add_to(&mut sensor, 0);
+        Record { speed_mps: 20, squawk, pressure_altitude_ft: altitude_ft, ..Record::default() }
+            .add_to(&mut sensor, 0);
+        assert_eq!(list_tracks(&mut sensor, 0.0)[0].domain, expected, "{altitude_ft:?} ft");
+    }
 }
 
 /// The records equal those of a fast boat.
