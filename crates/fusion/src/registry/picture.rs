@@ -213,9 +213,12 @@ fn find_end_reason(
         // A root merge that has skipped cycles may have missed the restart too.
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
             && track.sources.iter().all(could_report_restart);
+        // A request can prove that a source was observed long after its last data that has arrived.
+        let observed_cycles = track.ended_sources.iter().map(|ended| ended.observed_cycle);
+        let alive_cycle = observed_cycles.fold(data_cycle, Ord::max);
         let cycle_count = match was_heard {
             // The restart of a source that ended so long ago is in the first report of its radar.
-            _ if cycle.cycles_since(data_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,
+            _ if cycle.cycles_since(alive_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,
             true => RESUMPTION_CYCLES,
             false => MAX_RESUMPTION_CYCLES,
         };

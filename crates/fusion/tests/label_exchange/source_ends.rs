@@ -577,3 +577,19 @@ fn a_coasting_track_does_not_raise_the_observation_age_of_an_adopted_track_once_
 fn a_coasting_track_does_not_raise_the_first_observation_age_of_an_adopted_track() {
     assert_observation_ages_are_current(&mut adopt_labels_beside_coasting_tracks(), 1);
 }
+
+#[test]
+fn a_track_that_breaks_just_after_a_long_cut_keeps_its_id() {
+    for break_cycle_count in 1..=3 {
+        let mut network = Network::new(1, 2);
+        let expected_ids = list_ids(&network.run_cycles(10));
+        network.radars[0].is_cut_off = true;
+        network.run_cycles(23);
+        network.radars[0].is_cut_off = false;
+        network.exchange_labels();
+        network.radars[0].number_by_target.remove(&0);
+        network.run_cycles(break_cycle_count);
+        network.radars[0].number_by_target.insert(0, 100);
+        assert_eq!(list_ids(&network.run_cycles(4)), expected_ids, "{break_cycle_count} cycles");
+    }
+}
