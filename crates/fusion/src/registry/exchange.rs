@@ -1,5 +1,6 @@
 //! The root's side of the exchange in which a radar reports its ends and learns its labels.
 
+use rustc_hash::FxHashSet;
 use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
 
 use super::{
@@ -34,8 +35,8 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         store.cover_position(position);
         store.atlas.project(position.to_ecef())
     });
-    let is_base_outdated =
-        request.cursor.is_some_and(|c| c.changed > store.base_cycle + SAVED_PICTURE_LAG_CYCLES);
+    let label_cycle = request.cursor.map_or(request.cycle, |cursor| cursor.changed);
+    let is_base_outdated = label_cycle > store.base_cycle + SAVED_PICTURE_LAG_CYCLES;
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
@@ -57,7 +58,8 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
     // The digest would show the missing labels only after a cycle without a changed binding.
-    state.has_all_labels &= !(state.is_inherited && is_base_outdated);
+    state.has_all_labels &= !(state.is_inherited && is_base_outdated && request.cursor.is_some());
+    state.has_outdated_bindings |= state.is_inherited && is_base_outdated;
     state.is_inherited = false;
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
@@ -79,8 +81,31 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         let source = Source { radar, boot: request.boot, number };
         adopt_label(store, (source, request.cycle - held_cycles.into()), label, request);
     }
+    if is_full_upload(request) && !request.has_next_page {
+        end_outdated_sources(store, radar, request);
+    }
     request.last_states.iter().for_each(|(cycle, track)| restore_last_state(store, *cycle, track));
     Some(())
+}
+
+/// Ends the restored sources that the full upload lacks, of which `request` is the last page. The
+/// reply would otherwise give their labels to unlabelled sources that have reused their numbers.
+fn end_outdated_sources(store: &mut Store, radar: NodeId, request: &SyncRequest) {
+    let Some(state) = store.radars.get_mut(&radar) else { return };
+    if !std::mem::take(&mut state.has_outdated_bindings) {
+        return;
+    }
+    let page_numbers = request.upload.iter().flatten().map(|entry| entry.number);
+    let uploaded: FxHashSet<_> =
+        state.uploaded_labels.keys().copied().chain(page_numbers).collect();
+    let is_restored = |b: &Binding| b.is_restored || b.bound_cycle <= store.base_cycle;
+    let ended_sources: Vec<_> = (state.bindings.iter())
+        .filter(|(number, binding)| is_restored(binding) && !uploaded.contains(number))
+        .map(|(&number, _)| Source { radar, boot: request.boot, number })
+        .collect();
+    for source in ended_sources {
+        store.end_source(source, store.base_cycle + 1, request.cycle);
+    }
 }
 
 fn is_full_upload(request: &SyncRequest) -> bool {

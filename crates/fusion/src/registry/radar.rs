@@ -105,6 +105,8 @@ pub struct RadarState {
     pub first_binding_cycle: Option<Cycle>,
     /// It is in a partition only by the saved picture, and has not been heard there.
     pub is_inherited: bool,
+    /// It may no longer repeat the ends since the saved picture, and has yet to upload all labels.
+    pub has_outdated_bindings: bool,
     /// The bindings started from a saved picture or from an upload of all labels.
     pub has_all_labels: bool,
     pub sensor: Option<SensorState>,

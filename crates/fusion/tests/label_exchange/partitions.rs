@@ -187,3 +187,35 @@ fn the_last_state_of_an_ended_source_does_not_prevent_a_resumption() {
     assert_eq!(list_ids(&picture), list_ids(&saved));
     network.assert_consistent(&picture);
 }
+
+#[test]
+fn an_old_picture_gives_no_id_to_an_unlabelled_source_with_a_reused_number() {
+    for (radar_count, has_mismatch) in [(1, false), (2, false), (1, true)] {
+        let mut network = Network::new(radar_count, 3);
+        let saved = network.run_cycles(5);
+        network.radars[0].number_by_target.remove(&2);
+        network.run_cycles(20);
+        network.radars[0].is_cut_off = true;
+        network.radars[0].number_by_target.insert(40, 2);
+        network.run_cycle();
+        network.radars[0].is_cut_off = false;
+        if has_mismatch {
+            // Another partition root asks for all labels, so the next request has no cursor.
+            let scope = Scope::Partial { root: NodeId(9), since: network.cycle };
+            let labels = &mut network.radars[0].labels;
+            let request = labels.create_request(network.cycle, 0, None, scope);
+            let mut registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+            assert!(
+                labels.apply_update(&registry.handle_sync(NodeId(0), &request, Cycle(0)).unwrap())
+            );
+        }
+        start_partition(&mut network, Some(&saved));
+        network.exchange_labels_of(saved.cycle);
+        assert_eq!(network.radars[0].labels.get_label(2), None);
+        let picture = network.run_cycles(4);
+        network.assert_consistent(&picture);
+        let (partial_ids, global_ids): (Vec<_>, Vec<_>) =
+            list_ids(&picture).into_iter().partition(|id| id.is_partial());
+        assert_eq!((partial_ids.len(), &global_ids[..]), (1, &list_ids(&saved)[..=radar_count]));
+    }
+}
