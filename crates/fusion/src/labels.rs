@@ -98,6 +98,8 @@ pub struct LabelTable {
     list_cycle: Cycle,
     /// Of the last request, which the root merge takes to hold every end up to that cycle.
     request_cycle: Cycle,
+    /// The value of `list_cycle` at the last update.
+    update_cycle: Cycle,
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
     scope_cycle: Cycle,
@@ -212,6 +214,14 @@ impl LabelTable {
                 Some(label) => track.key = TrackKey::Labelled(label),
             }
             let was_coasting = std::mem::replace(&mut entry.was_coasting, is_coasting);
+            // No update has stated whether the first direct report has arrived, and no later cycle is left.
+            if entry.direct_cycle == self.update_cycle + 1
+                && entry.direct_cycle + 1 == report.cycle
+                && entry.label.is_some()
+                && !(entry.is_last_attempt || was_coasting)
+            {
+                (entry.direct_cycle, entry.is_last_attempt) = (report.cycle, true);
+            }
             if entry.direct_cycle == report.cycle {
                 withheld.direct.push(*track);
                 return false;
@@ -364,6 +374,7 @@ impl LabelTable {
             return true;
         }
         self.confirm_ends(update);
+        self.update_cycle = self.list_cycle;
         if self.scope.replace(update.scope) != Some(update.scope) {
             self.scope_cycle = self.list_cycle;
         }

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, NodeId, TrackNumber};
 
-use super::store::Store;
+use super::{store::Store, track::TrackState};
 use crate::sync::SyncRequest;
 
 /// One radar of a track is asked when this many cycles lack its data, although the radar has synced.
@@ -16,6 +16,12 @@ const FIRST_MISSED_COUNT: u64 = 2;
 const LAST_MISSED_COUNT: u64 = 3;
 /// Bounds the extra traffic when the cause is overload.
 pub const MAX_DIRECT_TRACKS_PER_CYCLE: usize = 1000;
+
+/// Returns whether the picture of `cycle` has awaited `track` in vain, and the next is the last that
+/// may lack its data. That one awaits it too, even if no further request of its radar arrives.
+pub fn is_still_overdue(track: &TrackState, cycle: Cycle) -> bool {
+    track.awaited_cycle == cycle && track.data.is_some_and(|d| d.cycle + LAST_MISSED_COUNT == cycle)
+}
 
 #[derive(Debug, Default)]
 pub struct OverdueTracks {

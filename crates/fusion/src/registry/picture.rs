@@ -9,6 +9,7 @@ use trackmesh_types::{
 };
 
 use super::{
+    overdue::is_still_overdue,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,
@@ -74,7 +75,8 @@ pub fn build_picture(
         Some(Outcome::Listed {
             track: convert_track(store, id, track)?,
             end_cycle: track.has_ended.then_some(track.end_cycle),
-            is_awaited: (is_fresh || track.awaited_cycle > cycle) && !track.has_ended,
+            is_awaited: (is_fresh || track.awaited_cycle > cycle || is_still_overdue(track, cycle))
+                && !track.has_ended,
         })
     };
     let decide_outcomes = |chunk: &[(TrackId, Handle)]| {

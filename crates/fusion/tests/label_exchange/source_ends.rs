@@ -168,7 +168,6 @@ fn the_picture_waits_for_a_source_in_the_last_cycle_that_may_lack_it() {
 }
 
 #[test]
-#[should_panic(expected = "the open picture does not await")]
 fn the_picture_waits_for_an_overdue_track_after_a_lost_request() {
     let missing_counts = [false, true].map(|loses_request| {
         let mut network = Network::new(1, 1);
@@ -184,6 +183,18 @@ fn the_picture_waits_for_an_overdue_track_after_a_lost_request() {
     });
     assert_eq!(missing_counts[0], 1);
     assert_eq!(missing_counts[1], 1, "the open picture does not await a track with age_cycles 3");
+}
+
+#[test]
+fn a_radar_repeats_an_overdue_track_once_if_it_gets_no_reply() {
+    let mut network = Network::new(1, 1);
+    network.run_cycles(3);
+    network.radars[0].has_dead_head = true;
+    network.run_cycles(2);
+    network.loss = 1.0;
+    assert_eq!(network.run_cycle().tracks[0].age_cycles, 3);
+    (network.loss, network.radars[0].loses_requests) = (0.0, true);
+    assert_eq!([(); 2].map(|()| network.run_cycle().tracks[0].age_cycles), [0, 1]);
 }
 
 #[test]
