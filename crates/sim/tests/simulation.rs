@@ -162,27 +162,6 @@ fn a_small_network_keeps_balance_after_its_only_head_resigns() {
     assert_eq!(search_failures(700_021..=700_021), []);
 }
 
-/// One expected failure for each seed of the search whose cause is unknown.
-mod untraced_seeds {
-    macro_rules! define_seed_tests {
-        ($($test:ident: $seed:literal, $kind:literal;)*) => {
-            $(#[test]
-            #[should_panic(expected = $kind)]
-            fn $test() {
-                assert_eq!(super::search_failures($seed..=$seed), []);
-            })*
-        };
-    }
-
-    define_seed_tests! {
-        id_changed: 970_042, "stable_ids/id_changed";
-        source_unlisted: 970_091, "no_silent_drop/source_unlisted";
-        wrong_observation_age: 970_149, "no_silent_drop/wrong_observation_age";
-        false_coverage: 970_153, "true_picture/false_coverage";
-        ended_source_listed: 970_337, "no_silent_drop/ended_source_listed";
-    }
-}
-
 #[test]
 fn long_messages_reach_a_partition_root_through_another_replica() {
     // The radars restart while they are cut off, so their uploads of labels need several frames.

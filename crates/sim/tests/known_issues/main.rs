@@ -69,6 +69,7 @@ define_expected_failures! {
         missing_target: "exactly_once/missing_target",
         track_too_old: "exactly_once/track_too_old",
         ended_source_listed: "no_silent_drop/ended_source_listed",
+        source_unlisted: "no_silent_drop/source_unlisted",
     }
     saturated_corridor {
         double: "exactly_once/double",
