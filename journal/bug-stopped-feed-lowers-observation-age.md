@@ -13,4 +13,4 @@
 
 **Cost.** After a long cut, an ended source is dated to the last request before the cut.
 
-**Open.** If the radar is never heard by the new leader, and its track was fresh in the saved picture, nothing holds the time at which its feed stopped. That needs a new field in the saved picture. The expected failure is `a_new_leader_that_never_hears_a_radar`.
+**Open.** If the radar is never heard by the new leader, and its track was fresh in the saved picture, nothing holds the time at which its feed stopped. A new table in the saved picture made the test pass, but [was left out](bug-failover-lowers-age-of-ended-track.md). The expected failure is `a_new_leader_that_never_hears_a_radar`.

@@ -25,6 +25,9 @@ pub struct Radar {
     pub has_no_list: bool,
     pub observation_age_s: u32,
     pub coasting_cycles: u32,
+    /// The targets are aircraft, whose altitude the radar measures if `altitude_m` is set.
+    pub has_air_targets: bool,
+    pub altitude_m: Option<f64>,
     /// The observation age of a coasting track that is in its list, and in no report.
     pub unreported_age_s: u32,
 }
@@ -162,10 +165,10 @@ impl Network {
 pub fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
     let tracks = radar.number_by_target.iter().map(|(&target, &number)| ReportedTrack {
         key: TrackKey::Unlabelled(number),
-        domain: Domain::Surface,
+        domain: if radar.has_air_targets { Domain::Air } else { Domain::Surface },
         position_m: [f64::from(target % 50 + 1) * 1000.0, f64::from(target / 50) * 1000.0],
         velocity_mps: [0.0; 2],
-        altitude_m: None,
+        altitude_m: radar.altitude_m,
         prediction_s: radar.observation_age_s.into(),
         acceleration_mps2: 0.0,
         is_steady: false,

@@ -219,3 +219,22 @@ fn an_old_picture_gives_no_id_to_an_unlabelled_source_with_a_reused_number() {
         assert_eq!((partial_ids.len(), &global_ids[..]), (1, &list_ids(&saved)[..=radar_count]));
     }
 }
+
+#[test]
+#[should_panic(expected = "left: (2, 0, None)")]
+fn a_source_that_only_an_upload_has_bound_gives_its_track_an_altitude() {
+    let mut network = Network::new(2, 1);
+    network.radars.iter_mut().for_each(|radar| radar.has_air_targets = true);
+    network.radars[1].number_by_target.clear();
+    network.radars[1].altitude_m = Some(150.0);
+    let saved = network.run_cycles(5);
+    start_partition(&mut network, Some(&saved));
+    network.run_cycles(3);
+    network.radars[1].number_by_target.insert(0, 0);
+    network.run_cycles(5);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.exchange_labels();
+    network.radars[1].is_cut_off = true;
+    let track = &network.run_cycle().tracks[0];
+    assert_eq!((track.sources.len(), track.age_cycles, track.altitude_m), (2, 0, Some(150)));
+}
