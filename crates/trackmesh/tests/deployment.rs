@@ -133,6 +133,15 @@ fn two_radars_give_one_track_through_a_change_of_key() {
     let status_arguments = format!("status http://{}:7480", get_address(ROOT_ID));
     let read_report = || run_command(path, &status_arguments).unwrap_or_else(|(_, report)| report);
     assert!(!read_report().contains("unfinished key change"));
+    // Radar 3 returns to step 1, as if it had missed step 2, and then repeats step 2.
+    for (text, expects_alarm) in [(format!("{old}{new}"), true), (format!("{new}{old}"), false)] {
+        fs::write(path.join("network.key"), text).unwrap();
+        nodes[2].send_signal(Signal::SIGHUP);
+        wait_until("status names radar 3 only while it seals with the old key", || {
+            (read_report().contains(&format!("3 ({old_key_id:08x})")) == expects_alarm)
+                .then_some(())
+        });
+    }
     fs::write(path.join("network.key"), new).unwrap();
     for (index, expected) in [
         (1, "nodes with two keys: 1, 3; with one key: 2"),

@@ -20,13 +20,12 @@ use super::{
     outcome::Outcome,
     output::write_stdout,
     roster::describe_age,
-    status_keys::{compare_keys, list_key_alarms},
+    status_keys::{compare_keys, join_ids, list_key_alarms},
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const DISK_ALARM_DAYS: f64 = 7.0;
 const MAX_CLOCK_OFFSET_MS: u32 = 1000;
-const MAX_LISTED_IDS: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -122,7 +121,11 @@ fn list_alarms(answers: &[Answer]) -> Vec<String> {
         }
     }
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
-    alarms.extend(compare_keys(statuses.clone().map(|status| (status.id, status.key_id))));
+    let radar_keys = (find_fleet_view(answers).into_iter().flat_map(|status| &status.radars))
+        .filter(|radar| !radar.is_silent())
+        .map(|radar| (radar.id, radar.health.key_id));
+    let node_keys = statuses.clone().map(|status| (status.id, status.key_id));
+    alarms.extend(compare_keys(radar_keys.chain(node_keys)));
     alarms.extend(compare_key_counts(statuses, find_fleet_view(answers)));
     alarms.extend(find_fleet_view(answers).into_iter().flat_map(|s| list_fleet_alarms(&s.radars)));
     alarms
@@ -146,15 +149,6 @@ fn compare_key_counts<'a>(
         "unfinished key change, nodes with two keys: {}; with one key: {}",
         two_key_ids?, one_key_ids?
     ))
-}
-
-/// Lists up to `MAX_LISTED_IDS` of `ids`, or returns `None` if it is empty.
-fn join_ids(mut ids: Vec<String>) -> Option<String> {
-    if ids.len() > MAX_LISTED_IDS {
-        let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
-        ids.push(format!("and {omitted_count} more"));
-    }
-    (!ids.is_empty()).then(|| ids.join(", "))
 }
 
 /// Returns the status of the leader, or else of a partition root.

@@ -1,6 +1,10 @@
 //! The alarms of `trackmesh status` about nodes that have missed a key change.
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use trackmesh_types::{NodeId, NodeStatus, RadarStatus};
+
+const MAX_LISTED_IDS: usize = 12;
 
 /// Names the nodes that `status` hears under an unknown key, and the radars out of its reach that
 /// are silent and last sealed with another key than its own.
@@ -25,13 +29,28 @@ pub fn list_key_alarms(status: &NodeStatus, is_silent: fn(&RadarStatus) -> bool)
     heard_alarms.chain(silent_alarms).collect()
 }
 
-/// Names the key of each of `nodes`, if they do not all seal with the same.
+/// Names `nodes` by key, if they do not all seal with the same. The last entry of a node counts.
 pub fn compare_keys(nodes: impl Iterator<Item = (NodeId, u32)>) -> Option<String> {
-    let nodes: Vec<_> = nodes.filter(|&(_, key_id)| key_id != 0).collect();
-    let keys: Vec<_> = nodes.iter().map(|(id, key_id)| format!("{id} ({key_id:08x})")).collect();
-    (nodes.windows(2).any(|pair| pair[0].1 != pair[1].1)).then(|| {
+    let nodes: BTreeMap<_, _> = nodes.filter(|&(_, key_id)| key_id != 0).collect();
+    let mut nodes_by_key: BTreeMap<u32, Vec<String>> = BTreeMap::new();
+    for (id, key_id) in nodes {
+        nodes_by_key.entry(key_id).or_default().push(format!("{id} ({key_id:08x})"));
+    }
+    let mut groups: Vec<_> = nodes_by_key.into_values().collect();
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let keys: Vec<_> = groups.into_iter().filter_map(join_ids).collect();
+    (keys.len() > 1).then(|| {
         format!("unfinished key change, nodes seal with different keys: {}", keys.join(", "))
     })
+}
+
+/// Lists up to `MAX_LISTED_IDS` of `ids`, or returns `None` if it is empty.
+pub fn join_ids(mut ids: Vec<String>) -> Option<String> {
+    if ids.len() > MAX_LISTED_IDS {
+        let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
+        ids.push(format!("and {omitted_count} more"));
+    }
+    (!ids.is_empty()).then(|| ids.join(", "))
 }
 
 #[cfg(test)]
@@ -43,5 +62,11 @@ mod tests {
         let find_alarm = |key_ids: [u32; 3]| compare_keys((1..).map(NodeId).zip(key_ids));
         assert_eq!(find_alarm([7, 0, 7]), None);
         assert!(find_alarm([7, 7, 5]).unwrap().ends_with("2 (00000007), 3 (00000005)"));
+    }
+
+    #[test]
+    fn the_alarm_of_a_large_fleet_is_short_and_names_the_minority() {
+        let nodes = (1..=600).map(|id| (NodeId(id), if id == 300 { 5 } else { 7 }));
+        assert!(compare_keys(nodes).unwrap().ends_with("and 587 more, 300 (00000005)"));
     }
 }
