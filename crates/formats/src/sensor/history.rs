@@ -142,6 +142,14 @@ impl<const N: usize> History<N> {
         }
     }
 
+    /// Returns the mean change per second over the `interval_s` before the newest value.
+    pub fn compute_mean_rate(&self, interval_s: f64) -> Option<[f64; N]> {
+        let &(newest_time, newest) = self.samples.back()?;
+        let mut ages = self.samples.iter().rev().map(|s| (newest_time.seconds_since(s.0), s.1));
+        let (age_s, value) = ages.find(|&(age_s, _)| age_s >= interval_s)?;
+        Some(std::array::from_fn(|index| (newest[index] - value[index]) / age_s))
+    }
+
     /// Returns the change per second that leads to the newest value.
     pub fn compute_rate(&self) -> Option<[f64; N]> {
         let &(newest_time, newest) = self.samples.back()?;

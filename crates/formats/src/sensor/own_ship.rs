@@ -18,6 +18,9 @@ const MAX_TURN_RATE_DEG_S: f64 = 25.0;
 const MAX_SPEED_MPS: f64 = 150.0;
 /// Exceeds the speed noise of a receiver at rest.
 const MAX_STATIONARY_SPEED_MPS: f64 = 1.0;
+/// Slow motion must show over both intervals. The longer one suppresses position noise. The shorter
+/// one ends the effect of a position step before `NAVIGATION_TIMEOUT_S` expires a manual speed.
+const SLOW_MOTION_INTERVALS_S: [f64; 2] = [2.5, 9.5];
 const MAX_HEADING_EXTRAPOLATION_S: f64 = 2.5;
 
 pub struct OwnShip {
@@ -102,8 +105,13 @@ impl OwnShip {
     fn is_departing(&self, time: UnixTime) -> bool {
         let is_recent = |earlier| time.seconds_since(earlier) <= NAVIGATION_TIMEOUT_S;
         let is_motion = |[x, y, z]: [f64; 3]| x.hypot(y).hypot(z) > VELOCITY_TOLERANCE_MPS;
+        let has_slow_motion = |interval_s| {
+            let rate_mps = self.measured_positions_m.compute_mean_rate(interval_s);
+            rate_mps.is_some_and(|[x, y, z]| x.hypot(y).hypot(z) > MAX_STATIONARY_SPEED_MPS)
+        };
         self.contradiction_time.is_some_and(is_recent)
-            && self.measured_positions_m.compute_rate().is_some_and(is_motion)
+            && (self.measured_positions_m.compute_rate().is_some_and(is_motion)
+                || SLOW_MOTION_INTERVALS_S.into_iter().all(has_slow_motion))
     }
 
     /// Prefers a true heading to a magnetic one, which needs a variation from any sentence.

@@ -2,6 +2,7 @@
 
 mod asterix;
 mod fuzz;
+mod manual_speed;
 mod native;
 mod navigation;
 mod nmea;
