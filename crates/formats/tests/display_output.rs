@@ -137,6 +137,68 @@ fn a_global_track_that_partial_pictures_omit_returns_under_its_number() {
     }
 }
 
+/// Returns a fresh track of `radar` alone, `north_m` north of 63° N, with an accuracy of 20 m.
+fn build_radar_track(id: u64, radar: u16, north_m: f64) -> Track {
+    let track = build_picture(Scope::Global, [id]).tracks[0].clone();
+    Track {
+        position: GeoPoint { lat_deg: 63.0 + north_m / 111_460.0, lon_deg: 4.0 }.into(),
+        velocity_dm_s: [0, 2000],
+        altitude_m: Some(3000),
+        accuracy_m: 20,
+        sources: [Source { radar: NodeId(radar), number: id as u16, ..track.sources[0] }].into(),
+        ..track
+    }
+}
+
+/// Returns the records of `global_tracks`, whose picture follows that of `partial_tracks` by 1 s.
+fn describe_healing(partial_tracks: &[Track], global_tracks: &[Track]) -> Vec<String> {
+    let mut encoder = create_encoder();
+    let partial = Picture { tracks: partial_tracks.into(), ..build_picture_at(0, PARTIAL, &[]) };
+    let global =
+        Picture { tracks: global_tracks.into(), ..build_picture_at(1, Scope::Global, &[]) };
+    encoder.encode_picture(&partial);
+    describe_batch(&mut encoder, &global).split_off(partial_tracks.len())
+}
+
+#[test]
+fn a_target_of_both_sides_keeps_its_number_before_the_root_binds_its_source() {
+    let batch =
+        describe_healing(&[build_radar_track(900, 12, 0.0)], &[build_radar_track(10, 11, 230.0)]);
+    assert_eq!(batch, ["1/1+"]);
+}
+
+#[test]
+fn a_distinguishable_neighbour_takes_no_number_on_healing() {
+    let partial_tracks = [build_radar_track(900, 12, 0.0)];
+    let neighbour = build_radar_track(10, 11, 200.0);
+    for track in [
+        build_radar_track(10, 11, 300.0),
+        build_radar_track(10, 12, 200.0),
+        Track { velocity_dm_s: [2000, 0], ..neighbour.clone() },
+        Track { altitude_m: Some(3300), ..neighbour.clone() },
+        Track { age_cycles: 5, ..neighbour.clone() },
+    ] {
+        assert_eq!(describe_healing(&partial_tracks, &[track]), ["1/2+"]);
+    }
+    let owner =
+        Track { sources: partial_tracks[0].sources.clone(), ..build_radar_track(11, 12, 240.0) };
+    assert_eq!(describe_healing(&partial_tracks, &[neighbour.clone(), owner]), ["1/2+", "1/1+"]);
+    let pair = [neighbour.clone(), build_radar_track(11, 11, 240.0)];
+    assert_eq!(describe_healing(&partial_tracks, &pair), ["1/2+", "1/3+"]);
+    let pair = [build_radar_track(900, 12, 0.0), build_radar_track(901, 12, 40.0)];
+    assert_eq!(describe_healing(&pair, &[neighbour]), ["1/3+"]);
+}
+
+#[test]
+#[should_panic(expected = "the pair is renumbered")]
+fn a_close_pair_of_both_sides_keeps_its_numbers_on_healing() {
+    let batch = describe_healing(
+        &[build_radar_track(900, 12, 0.0), build_radar_track(901, 12, 40.0)],
+        &[build_radar_track(10, 11, 200.0), build_radar_track(11, 11, 240.0)],
+    );
+    assert_eq!(batch, ["1/1+", "1/2+"], "the pair is renumbered");
+}
+
 #[test]
 fn a_reservation_survives_a_second_change_of_scope() {
     let mut encoder = create_encoder();

@@ -7,6 +7,7 @@ mod decoder;
 mod identity;
 mod layout;
 mod output;
+mod successors;
 
 pub use cat062::{Altitude, AltitudeKind, MAX_AGE_S, SystemTrack, TrackStatus};
 pub use cat065::ServiceStatus;

@@ -1,9 +1,6 @@
 //! Pictures as batches of CAT062 records, each closed by CAT065.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trackmesh_types::{
     Covariance, Domain, Identity, Picture, SECONDS_PER_DAY, Scope, Source, Track, TrackId,
@@ -15,6 +12,7 @@ use super::{
     cat062::{self, MAX_AGE_S},
     cat065::{self, STATUS_DEGRADED, STATUS_NOT_CONNECTED, STATUS_OVERLOAD, STATUS_RENUMBERING},
     common::{BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource},
+    successors::match_successors,
 };
 
 const MAX_DATAGRAM_BYTES: usize = 1400;
@@ -23,7 +21,7 @@ const RESERVATION_S: f64 = 10.0;
 
 struct SentTrack {
     last_record: SystemTrack,
-    sources: Arc<[Source]>,
+    track: Track,
     /// When the track was first sent, and whether it began then. Otherwise it is older.
     first_time: UnixTime,
     is_start_known: bool,
@@ -34,6 +32,8 @@ struct SentTrack {
 enum TargetKey {
     Source(Source),
     Transponder(TransponderId),
+    /// The ID in the new scope, from `match_successors`.
+    Successor(TrackId),
 }
 
 /// The numbers that are kept for tracks that may return after a change of scope.
@@ -52,7 +52,11 @@ impl Reservations {
         let by_target = list_target_keys(&track.sources, track.identity.as_deref())
             .filter_map(|key| self.numbers_by_target.get(&key).map(|(number, _)| number));
         let by_id = self.numbers_by_global_id.get(&track.id);
-        by_target.chain(by_id).find_map(|number| self.numbers.take(number))
+        let by_state = self.numbers_by_target.get(&TargetKey::Successor(track.id));
+        by_target
+            .chain(by_id)
+            .chain(by_state.map(|(number, _)| number))
+            .find_map(|number| self.numbers.take(number))
     }
 
     fn expire_targets(&mut self, picture: &Picture) {
@@ -135,15 +139,18 @@ impl PictureEncoder {
             self.reservations.numbers_by_global_id =
                 self.sent_tracks.iter().map(|(&id, sent)| (id, sent.last_record.number)).collect();
         }
+        if let Some((Scope::Partial { .. }, time, _)) = self.previous.filter(|_| is_new_scope) {
+            self.reserve_for_successors(picture, picture.time.seconds_since(time));
+        }
         self.reservations.expire_targets(picture);
-        self.sent_tracks.retain(|&id, SentTrack { last_record: record, sources, .. }| {
+        self.sent_tracks.retain(|&id, SentTrack { last_record: record, track, .. }| {
             let is_present = picture.find_track(id).is_some();
             if !is_present || source != previous_source {
                 let status = TrackStatus { is_first: false, is_last: true, ..record.status };
                 records.push(SystemTrack { status, ..record.clone() });
             }
             if !is_present && is_new_scope && !record.status.is_coasting {
-                let keys = list_target_keys(sources, record.identity.as_deref());
+                let keys = list_target_keys(&track.sources, record.identity.as_deref());
                 let entries = keys.map(|key| (key, (record.number, picture.time)));
                 self.reservations.numbers_by_target.extend(entries);
             }
@@ -195,6 +202,30 @@ impl PictureEncoder {
         )
     }
 
+    /// Matches the tracks that began in a partition and whose ID, sources and transponder are all
+    /// absent from `picture`, which follows their own by `elapsed_s`.
+    fn reserve_for_successors(&mut self, picture: &Picture, elapsed_s: f64) {
+        if elapsed_s.abs() > RESERVATION_S {
+            return;
+        }
+        let present_keys: BTreeSet<_> = (picture.tracks.iter())
+            .flat_map(|track| list_target_keys(&track.sources, track.identity.as_deref()))
+            .collect();
+        let global_numbers: BTreeSet<_> = self.reservations.numbers_by_global_id.values().collect();
+        let is_unmatched = |(track, number): &(&Track, u16)| {
+            !track.is_stale()
+                && !global_numbers.contains(number)
+                && picture.find_track(track.id).is_none()
+                && list_target_keys(&track.sources, track.identity.as_deref())
+                    .all(|key| !present_keys.contains(&key))
+        };
+        let tracks = self.sent_tracks.values().map(|sent| (&sent.track, sent.last_record.number));
+        for (id, number) in match_successors(tracks.filter(is_unmatched), elapsed_s, picture) {
+            let key = TargetKey::Successor(id);
+            self.reservations.numbers_by_target.insert(key, (number, picture.time));
+        }
+    }
+
     /// Returns the record of `track`, or `None` if no number is free for it.
     fn update_track(
         &mut self,
@@ -225,7 +256,7 @@ impl PictureEncoder {
             track.id,
             SentTrack {
                 last_record: record.clone(),
-                sources: track.sources.clone(),
+                track: track.clone(),
                 first_time,
                 is_start_known,
             },
