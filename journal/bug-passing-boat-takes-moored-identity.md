@@ -19,3 +19,7 @@ All 400 moored or swinging ships were bound within 4 cycles.
 **Tests.** `a_moving_track_takes_the_identity_of_a_moored_ship_only_with_a_new_fix`, and as a control `a_radar_that_finds_an_anchored_ship_needs_no_new_fix`.
 
 **Open.** At its start, a slow boat's track equals that of the ship within the errors (`a_slow_boat_that_appears_beside_a_moored_ship`).
+
+**Regression, open.** The independent test of fusion showed the double of a class B boat that is first tracked after its departure
+(`a_boat_that_a_radar_finds_after_its_departure_is_one_track`). Its input equals that of a passing boat. A false `confirmed` identity, which also
+suppresses an alarm, is worse than a double until the next fix, so the fix stays.

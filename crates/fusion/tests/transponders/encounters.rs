@@ -205,6 +205,40 @@ fn check_boat_beside_moored_ship(speed_mps: f64) {
 }
 
 #[test]
+#[should_panic(expected = "the boat stands twice")]
+fn a_boat_that_a_radar_finds_after_its_departure_is_one_track() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [0.0; 2])], 0);
+        harbour.set_visible(false);
+        harbour.add_fix(TransponderId::Mmsi(MMSI), harbour.sector.targets[0], 180);
+        harbour.run_cycles(20);
+        harbour.sector.targets[0].velocity_mps[0] = 4.0;
+        harbour.run_cycles(20);
+        harbour.set_visible(true);
+        assert_eq!(harbour.run_cycles(30).len(), 1, "seed {seed}: the boat stands twice");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the vessel stands twice")]
+fn a_distress_beacon_rejoins_its_vessel_after_a_short_error() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0; 2], [3.0, 0.0])]);
+        harbour.run_cycles(20);
+        for cycle_index in 0..150 {
+            let error_m = if (61..65).contains(&cycle_index) { 250.0 } else { 0.0 };
+            harbour.sector.radars[0].filter = Box::new(move |list| {
+                list.tracks[0].position.lat_deg += error_m / METRES_PER_DEGREE
+            });
+            harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
+            assert!(cycle_index != 60 || harbour.run_single_track(0).1 == Confirmed);
+        }
+        assert_eq!(harbour.picture.tracks.len(), 1, "seed {seed}: the vessel stands twice");
+    }
+}
+
+#[test]
 fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
     for (seed, age_cycles) in SEEDS.flat_map(|seed| [(seed, 30), (seed, 170)]) {
         let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [0.3, 0.3])], 0);
@@ -235,5 +269,104 @@ fn two_ships_with_transponders_do_not_merge_while_each_radar_holds_only_one() {
         harbour.run_cycles(40);
         assert_eq!(harbour.sector.get_pure_ids(&harbour.picture), ids, "seed {seed}");
         assert_eq!(harbour.get_track_of(TransponderId::Mmsi(MMSI)).id, ids[0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_vessel_that_a_marine_radar_finds_below_a_helicopter_is_a_surface_track() {
+    for seed in SEEDS {
+        let vessel = Target::new([0.0, 1000.0], [8.0, 0.0]);
+        let mut harbour = Harbour::create_with_marine_radars(seed, vessel);
+        for seconds in 0..60 {
+            harbour.set_visible(seconds >= 15);
+            harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
+            let has_vessel = harbour.run_cycles(1).iter().any(|t| t.domain == Domain::Surface);
+            assert!(seconds < 22 || has_vessel, "seed {seed}: no surface track at {seconds} s");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the helicopter is a surface track")]
+fn a_slow_helicopter_stays_an_air_track_when_a_marine_radar_finds_it() {
+    let mut harbour = Harbour::create_with_marine_radars(1, Target::new([0.0, 1000.0], [8.0, 0.0]));
+    for seconds in 0..30 {
+        harbour.set_visible(seconds >= 15);
+        harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
+        harbour.run_cycles(1);
+    }
+    let domain = harbour.get_track_of(HELICOPTER).domain;
+    assert_eq!(domain, Domain::Air, "the helicopter is a surface track");
+}
+
+#[test]
+#[should_panic(expected = "is confirmed at")]
+fn a_frozen_position_is_not_confirmed_400_m_from_its_ship() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([-60.0, 0.0], [3.0, 0.0])]);
+        for seconds in 0..250 {
+            if seconds % 10 == 0 {
+                let frozen = Target::new([0.0; 2], [0.0; 2]);
+                let stated = if seconds < 20 { harbour.sector.targets[0] } else { frozen };
+                harbour.add_fix(TransponderId::Mmsi(MMSI), stated, INTERVAL_S);
+            }
+            harbour.run_cycles(1);
+            let distance_m = harbour.sector.targets[0].position_m[0];
+            if distance_m > 400.0 {
+                let status =
+                    get_transponder(harbour.get_track_of(TransponderId::Mmsi(MMSI))).status;
+                assert_ne!(status, Confirmed, "seed {seed}: it is confirmed at {distance_m} m");
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "an ID changed")]
+fn two_vessels_alongside_with_one_echo_keep_their_ids() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0; 2], [4.0, 0.0])]);
+        let addresses = [MMSI, MMSI + 1].map(TransponderId::Mmsi);
+        let mut first_ids = None;
+        for seconds in 0..150 {
+            let ship = harbour.sector.targets[0];
+            let tug = Target::new([ship.position_m[0], 20.0], ship.velocity_mps);
+            match seconds % 10 {
+                3 => harbour.add_fix(addresses[0], ship, INTERVAL_S),
+                7 => harbour.add_fix(addresses[1], tug, INTERVAL_S),
+                _ => {}
+            }
+            harbour.run_cycles(1);
+            if seconds >= 20 {
+                let ids = addresses.map(|address| harbour.get_track_of(address).id);
+                assert_eq!(ids, *first_ids.get_or_insert(ids), "seed {seed}: an ID changed");
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the ship has two radar tracks")]
+fn a_radar_track_that_has_moved_from_a_boat_to_a_ship_joins_that_ship() {
+    for seed in SEEDS {
+        let targets =
+            [Target::new([0.0, 1000.0], [4.0, 0.0]), Target::new([0.0, 1300.0], [4.0, -5.0])];
+        let mut harbour = Harbour::new(seed, &targets, 2);
+        for (index, radar) in harbour.sector.radars.iter_mut().enumerate() {
+            radar.hidden_targets.insert(index);
+        }
+        harbour.run_cycles(60);
+        harbour.sector.targets[1].velocity_mps[1] = 0.0;
+        harbour.run_cycles(30);
+        harbour.transmitters[1].is_on = false;
+        for north_m in (1000..1100).step_by(20).map(f64::from) {
+            let boat = Target::new([harbour.sector.targets[0].position_m[0], north_m], [4.0, 2.0]);
+            harbour.add_fix(TransponderId::Mmsi(MMSI + 1), boat, INTERVAL_S);
+            harbour.run_cycles(10);
+        }
+        let track_count = harbour.picture.tracks.iter().filter(|t| !t.sources.is_empty()).count();
+        assert!(track_count < 2, "seed {seed}: the ship has two radar tracks");
     }
 }

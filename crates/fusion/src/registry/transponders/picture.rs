@@ -23,6 +23,9 @@ use crate::{
     registry::{store::Store, survey::Survey, track::MAX_LATE_CYCLES},
 };
 
+/// Up to this speed, a surface track that appears at a helicopter can be a vessel below it.
+const MAX_ESCORT_SPEED_MPS: f64 = 15.0;
+
 /// A position that another transmitter of its address cannot have reached may be a wild one. It
 /// gets a track of its own after this many fixes.
 const MIN_DUPLICATE_FIX_COUNT: u32 = 3;
@@ -151,7 +154,10 @@ impl Transponders {
                 renamed.insert(id, own_id);
                 survivors.extend((!is_new(id)).then_some((id, own_id)));
                 emitter.history = History::create_confirmed(own_id);
-                emitter.aircraft_label = (emitter.fix.domain == Domain::Air).then_some(own_id);
+                let speed_mps = emitter.fix.get_velocity_mps().map(|v| split_vector(v).0);
+                let is_aircraft =
+                    emitter.fix.domain == Domain::Air && speed_mps > Some(MAX_ESCORT_SPEED_MPS);
+                emitter.aircraft_label = is_aircraft.then_some(own_id);
             } else if own_id != id && !emitter.is_inherited {
                 survivors.insert(own_id, id);
             }
