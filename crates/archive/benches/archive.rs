@@ -66,8 +66,13 @@ fn write_pictures(
 }
 
 fn start_replica(disk: &Arc<DiskFileSystem>) -> Result<Replica, ArchiveError> {
-    let config =
-        ReplicaConfig { id: NodeId(1), members: vec![NodeId(1)], seed: 1, link_rate_bit_s: 1e9 };
+    let config = ReplicaConfig {
+        id: NodeId(1),
+        members: vec![NodeId(1)],
+        seed: 1,
+        link_rate_bit_s: 1e9,
+        has_backbone: true,
+    };
     Ok(Replica::new(config, Box::new(Archive::open(disk.clone())?), Default::default()))
 }
 

@@ -30,8 +30,13 @@ fn create_root(id: NodeId, seed: u8) -> Node {
         declared_radars: Vec::new(),
     };
     let members = [1, 2, 3].map(NodeId).to_vec();
-    let replica_config =
-        ReplicaConfig { id, members, seed: seed.into(), link_rate_bit_s: radio.rate_bit_s };
+    let replica_config = ReplicaConfig {
+        id,
+        members,
+        seed: seed.into(),
+        link_rate_bit_s: radio.rate_bit_s,
+        has_backbone: false,
+    };
     let archive = Archive::create(Arc::new(MemoryFileSystem::new())).unwrap();
     let replica = Replica::new(replica_config, Box::new(archive), Instant(0));
     Node::new_root(config, replica, create_now(0))

@@ -59,6 +59,7 @@ impl Tier {
             members: (0..STATION_COUNT).map(to_node_id).collect(),
             seed: self.start_count.into(),
             link_rate_bit_s: LINK.rate_bit_s,
+            has_backbone: true,
         };
         Replica::new(config, Box::new(archive), self.time)
     }

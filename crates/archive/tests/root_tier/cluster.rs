@@ -41,6 +41,7 @@ pub struct Network {
     /// The share of messages with a changed byte.
     pub mutation_share: f64,
     pub rate_bit_s: f64,
+    pub is_backbone: bool,
 }
 
 pub const BACKBONE: Network = Network {
@@ -51,6 +52,7 @@ pub const BACKBONE: Network = Network {
     straggler_share: 0.0,
     mutation_share: 0.0,
     rate_bit_s: 1e9,
+    is_backbone: true,
 };
 
 pub const RADIO: Network = Network {
@@ -58,6 +60,7 @@ pub const RADIO: Network = Network {
     jitter: Duration::from_millis(120),
     loss: 0.05,
     rate_bit_s: 1e6,
+    is_backbone: false,
     ..BACKBONE
 };
 
@@ -72,6 +75,8 @@ pub struct Station {
     pub reader: Option<ArchiveReader>,
     pub is_paused: bool,
     pub sent_bytes: usize,
+    /// Overrides the rate of the network for the messages that this station sends.
+    pub rate_bit_s: Option<f64>,
     busy_until: Instant,
     announced_cycle: Option<Cycle>,
     proposed_cycle: Option<Cycle>,
@@ -178,6 +183,7 @@ impl Cluster {
             members: self.members.clone(),
             seed: self.rng.random(),
             link_rate_bit_s: self.network.rate_bit_s,
+            has_backbone: self.network.is_backbone,
         };
         station.reader = Some(archive.create_reader());
         station.replica = Some(Replica::new(config, Box::new(archive), self.now));
@@ -435,7 +441,8 @@ impl Cluster {
         self.stations[from].sent_bytes += bytes.len();
         let (network, rng) = (self.network, &mut self.rng);
         let is_fragmented = bytes.len() > MTU_BYTES;
-        let airtime = Duration::from_secs_f64(bytes.len() as f64 * 8.0 / network.rate_bit_s);
+        let rate_bit_s = self.stations[from].rate_bit_s.unwrap_or(network.rate_bit_s);
+        let airtime = Duration::from_secs_f64(bytes.len() as f64 * 8.0 / rate_bit_s);
         let mut sent_at = self.now + airtime;
         if is_fragmented {
             sent_at = self.stations[from].busy_until.max(self.now) + airtime;

@@ -1,6 +1,6 @@
 //! Backbone links that pass heartbeats, but delay entries by seconds.
 
-use crate::cluster::{BACKBONE, Cluster, millis, seconds};
+use crate::cluster::{BACKBONE, Cluster, Network, millis, seconds};
 
 const SLOW_RATE_BIT_S: f64 = 40e3;
 
@@ -22,6 +22,47 @@ fn a_leader_whose_link_delays_its_entries_is_replaced_within_three_seconds() {
         cluster.network = BACKBONE;
         cluster.expect_progress(millis(1900));
         assert_ne!(cluster.find_leader(), leader);
+    }
+}
+
+fn expect_failover_at_10_mbit_s(initial_track_count: usize) {
+    let mut cluster = Cluster::new(3, Network { rate_bit_s: 1e7, ..BACKBONE }, 1);
+    cluster.track_count = initial_track_count;
+    cluster.expect_progress(seconds(2));
+    cluster.track_count = 1500;
+    let leader = cluster.find_leader().unwrap();
+    cluster.stations[leader].rate_bit_s = Some(SLOW_RATE_BIT_S);
+    (0..10).for_each(|_| cluster.expect_progress(seconds(3)));
+}
+
+#[test]
+fn a_leader_with_a_degraded_link_is_replaced_on_a_backbone_of_10_mbit_s() {
+    expect_failover_at_10_mbit_s(1500);
+}
+
+#[test]
+#[should_panic(expected = "nothing was saved in 3s")]
+fn a_leader_with_a_degraded_link_is_replaced_during_a_surge() {
+    expect_failover_at_10_mbit_s(10);
+}
+
+#[test]
+#[should_panic(expected = "a replica with a degraded link leads, or none: Some")]
+fn five_replicas_elect_none_of_two_with_degraded_links() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(5, BACKBONE, seed);
+        cluster.expect_progress(seconds(2));
+        cluster.track_count = 1500;
+        let degraded = [cluster.find_leader().unwrap(), cluster.list_followers()[0]];
+        for index in degraded {
+            cluster.stations[index].rate_bit_s = Some(SLOW_RATE_BIT_S);
+        }
+        cluster.run_for(seconds(10));
+        let leader = cluster.find_leader();
+        assert!(
+            leader.is_some_and(|index| !degraded.contains(&index)),
+            "a replica with a degraded link leads, or none: {leader:?}"
+        );
     }
 }
 

@@ -71,6 +71,7 @@ pub struct ReplicaConfig {
     pub seed: u64,
     /// The rate of the backbone, or of the radio if there is none.
     pub link_rate_bit_s: f64,
+    pub has_backbone: bool,
 }
 
 /// After each call that takes `now`, drain `poll_event` and `poll_job`.
@@ -88,6 +89,7 @@ pub struct Replica {
     is_restoring: bool,
     /// The source of the nonces of incarnations.
     nonce: u64,
+    has_backbone: bool,
     peers: Peers,
     sender: SenderState,
     transfers: Transfers,
@@ -157,6 +159,7 @@ impl Replica {
             leader_confirmation: LeaderConfirmation::default(),
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
+            has_backbone: config.has_backbone,
             peers: Peers::new(link_rate_bit_s),
             sender: SenderState::default(),
             transfers: Transfers::new(link_rate_bit_s),

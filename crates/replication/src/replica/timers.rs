@@ -168,7 +168,7 @@ impl Replica {
     /// Has a leader with an overdue entry step down, if the others can elect a leader without it. Not on
     /// a radio, where entries share the airtime with reports, and are late under any leader.
     fn update_delivery_timer(&mut self, now: Instant) {
-        if !self.peers.is_backbone {
+        if !self.has_backbone {
             return;
         }
         let raft = &self.consensus.node.raft;

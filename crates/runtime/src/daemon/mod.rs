@@ -125,6 +125,7 @@ impl Daemon {
                     members: replicas,
                     seed: getrandom::u64()?,
                     link_rate_bit_s: config.backbone.unwrap_or(config.radio).rate_bit_s,
+                    has_backbone: config.backbone.is_some(),
                 };
                 let replica = Replica::new(replica_config, archive, now.monotonic);
                 (Node::new_root(config, replica, now), None)

@@ -50,6 +50,7 @@ impl Host {
                     members: (1..=scenario.roots.len() as u16).map(NodeId).collect(),
                     seed: self.rng.random(),
                     link_rate_bit_s: config.backbone.unwrap_or(config.radio).rate_bit_s,
+                    has_backbone: config.backbone.is_some(),
                 };
                 let replica = Replica::new(replica_config, Box::new(archive), clocks.monotonic);
                 let mut node = Node::new_root(config, replica, clocks);
