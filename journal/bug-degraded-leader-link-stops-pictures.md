@@ -26,7 +26,7 @@ Longest time without a picture, on real processes, one run each. With one slow l
 
 **Cost.** If all links become slow, up to one election for each replica. Tiers without a backbone are unchanged.
 
-**Second fix.** The independent test of the fix found the bug unchanged on a backbone of under 100 Mbit/s, which the code took for a radio. The configuration now tells. On virtual time, with 1,500 tracks, the gap is 2.0 s at 10 and 50 Mbit/s and 3.0 s at 2 Mbit/s; before, it grew without a limit. The timeout grows with the entry, so 1,490 new tracks at once still take over 3 s (`replaced_during_a_surge`).
+**Second fix.** The independent test of the fix found the bug unchanged on a backbone of under 100 Mbit/s, which the code took for a radio. The configuration now tells. On virtual time, with 1,500 tracks, the gap is 2.0 s at 10 and 50 Mbit/s and 3.0 s at 2 Mbit/s; before, it grew without a limit. The timeout grows with the entry, so 1,490 new tracks at once still take over 3 s (`replaced_during_a_surge`). A fault just after a new tier's first picture took 3.04 s; the test has it after the third.
 
 **Open: two degraded links among five.** A replica that has stepped down can be elected again, and then stays (`two_with_degraded_links`). Stepping down without a limit would never finish a transfer if all links are slow.
 

@@ -28,7 +28,7 @@ fn a_leader_whose_link_delays_its_entries_is_replaced_within_three_seconds() {
 fn expect_failover_at_10_mbit_s(initial_track_count: usize) {
     let mut cluster = Cluster::new(3, Network { rate_bit_s: 1e7, ..BACKBONE }, 1);
     cluster.track_count = initial_track_count;
-    cluster.expect_progress(seconds(2));
+    (0..3).for_each(|_| cluster.expect_progress(seconds(2)));
     cluster.track_count = 1500;
     let leader = cluster.find_leader().unwrap();
     cluster.stations[leader].rate_bit_s = Some(SLOW_RATE_BIT_S);
