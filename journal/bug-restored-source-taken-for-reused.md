@@ -1,4 +1,4 @@
-# A new leader takes a restored source for a reused number (open)
+# A new leader takes a restored source for a reused number (partly fixed)
 
 **Found by** a test of the core, as seed 930086 of the fault search. It was not reproduced on real processes.
 
@@ -14,9 +14,12 @@ went on listing one of them as ended.
 The first guess was a repeated end of the number's earlier use. The trace shows that `add_new_sources` ended the source.
 The seed passes at 2aaffcb, but this logic has not changed since.
 
-**No fix was tried.** Keeping the earlier picture changes which deltas are sent, and does not help a restarted replica. Taking
-each restored source as current binds a number that was really reused to the wrong track. The picture would have to say which
-sources are newer than the last request of their radar.
+**Fixed for a replica that has served a partition.** It keeps its last two global pictures apart from the recent ones, so the bases
+of its deltas do not change. That holds one more picture in memory during a partition.
+`the_last_two_global_pictures_outlast_a_partition_but_not_their_history` shows it. No simulated run does, since the seed passes anyway.
+
+**Open for a replica that has restarted**, and has no earlier picture in memory. Reading it from the archive was not tried. Taking
+each restored source as current binds a number that was really reused to the wrong track.
 
 **Tests.** `a_new_leader_without_the_earlier_picture_lists_each_source_once`, an expected failure, and its passing control with
 that picture. Both write the double into the saved picture by hand.
