@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use trackmesh_fusion::{BiasStatistics, Combiner, get_bias_prior};
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    Absence, ClusterReport, Cycle, FixedPoint, Instant, NodeId, ReportedTrack, TrackKey,
+    Absence, ClusterReport, Cycle, Domain, FixedPoint, Instant, NodeId, ReportedTrack, TrackKey,
 };
 use trackmesh_wire::{ClusterMessage, DecodeError, RadarMessage, ReportDecoder, read_message_id};
 
@@ -32,6 +32,8 @@ const MAX_UNLABELLED_SHARE: f64 = 0.25;
 /// Reports count as having stopped after a retransmission and the airtime of `QUIET_BITS`.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(25);
 const QUIET_BITS: f64 = 150e3;
+/// An aircraft that is predicted for longer may have turned, which only a newer observation shows.
+const MAX_RELIABLE_PREDICTION_S: f64 = 1.0;
 const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
 /// Overdue tracks leave by this time, since the root merge may close the cycle at 420 ms.
 const MAX_OVERDUE_REPORT_TIME: Duration = Duration::from_millis(250);
@@ -53,6 +55,8 @@ struct CycleState {
     labelled_deadline: Option<Instant>,
     /// This node has added tracks of its own that the root merge is missing.
     has_overdue_tracks: bool,
+    /// Some air track is predicted for over `MAX_RELIABLE_PREDICTION_S`.
+    has_extrapolated_aircraft: bool,
     has_flushed: bool,
     /// The local tracks of radars that have no estimate of their bias yet.
     uncalibrated_count: u32,
@@ -85,7 +89,13 @@ impl CycleState {
         let deadline = match expectation.filter(|_| is_labelled) {
             Some((load, _)) if f64::from(self.load) >= FIRST_REPORT_SHARE * f64::from(load) => now,
             Some((_, typical_time)) => {
-                now.max(cycle_start + typical_time.mul_f64(1.3)) + quiet_time / 4
+                // No supplement corrects a sent track, so a missing report is worth a retransmission.
+                let extra_wait = if self.has_extrapolated_aircraft {
+                    RETRANSMISSION_TIME
+                } else {
+                    Duration::ZERO
+                };
+                now.max(cycle_start + typical_time.mul_f64(1.3)) + quiet_time / 4 + extra_wait
             }
             None if is_labelled => now + quiet_time / 2,
             None if is_nearly_complete => now + quiet_time,
@@ -180,6 +190,7 @@ impl Head {
             flush_deadline: Instant::NEVER,
             labelled_deadline: Some(Instant::NEVER),
             has_overdue_tracks: false,
+            has_extrapolated_aircraft: false,
             has_flushed: false,
             uncalibrated_count: 0,
             absences: Vec::new(),
@@ -191,6 +202,9 @@ impl Head {
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
+        state.has_extrapolated_aircraft |= report.tracks.iter().any(|track| {
+            track.domain == Domain::Air && track.prediction_s > MAX_RELIABLE_PREDICTION_S
+        });
         if report.bias.sigma.heading_deg > get_bias_prior().sigma.heading_deg / 2.0 {
             state.uncalibrated_count += report.tracks.len() as u32;
         }

@@ -134,7 +134,7 @@ define_expected_failures! {
         not_watching: "true_picture/not_watching",
         ended_source_listed: "no_silent_drop/ended_source_listed",
     }
-    turn_beside_slow_scans {
+    turn_during_link_outage {
         velocity_error: "true_picture/velocity_error",
     }
     long_pause {

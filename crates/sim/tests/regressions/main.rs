@@ -39,6 +39,7 @@ macro_rules! define_regression_tests {
 
 define_regression_tests! {
     turn_beside_late_radars: "true_picture/velocity_error",
+    turn_beside_slow_scans: "true_picture/velocity_error",
     ended_sources_after_election_1: "exactly_once/ghost",
     ended_sources_after_election_2: "exactly_once/ghost",
     mixed_sources_after_root_outage: "stable_ids/id_moved",
