@@ -4,6 +4,22 @@
 
 **Symptom.** The first judged picture of a partition lacks 22 targets and 405 sources. The next one has them.
 
-**The cause is not traced**, and no fix was tried.
+**Cause.** That picture is the serving radar's own. The first guess was a slow election, but the partition root built pictures from
+2.6 s after the cut. It sent the radar three in turn, of 3.4 to 4.4 kB, and none arrived over the busy shared channel. So the
+radar's last picture became overdue. At 2 Mbit/s such a reply lives for 0.8 s, and a transfer waits about as long for a lost status.
+Which fragments were lost is not traced.
 
-**Tests.** `overlapping_partitions::`, expected failures. The scenario fails on 3 of 12 seeds.
+Seeds 5 and 23 of the scenario fail in the same way. On seed 3 three pictures arrived in time and were not served, for a reason that
+is not traced. Seeds 9 and 21 lack sources in the first partition, and are not traced either.
+
+**Tried and not kept**, both for the first picture of a partition that a radar pulls:
+
+| change | failing seeds before | after |
+|---|---|---|
+| The priority of tracks | 14 of 48 | 14 |
+| A lifetime that is 1.5 s longer | 44 of 144 | 25, one with the new kind `track_too_old` |
+
+The longer lifetime also makes the root ignore a repeated request for longer, so a lost reply of one packet would delay the first
+partial picture. That cost was not measured. A shorter status timeout for small transfers was not tried.
+
+**Tests.** `overlapping_partitions::`, expected failures.
