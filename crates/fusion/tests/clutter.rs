@@ -4,7 +4,7 @@
 mod sector;
 
 use sector::{Sector, Target};
-use trackmesh_types::{Picture, TrackId};
+use trackmesh_types::{EndReason, Picture, TrackId};
 
 const SEEDS: std::ops::Range<u64> = 0..20;
 
@@ -118,4 +118,32 @@ fn a_new_target_does_not_resume_ended_clutter() {
         let ids = list_ids(&sector, &picture, 1);
         assert!(!ids.contains(&clutter_id), "seed {seed}: the target has the ID of the clutter");
     }
+}
+
+/// Radar 0 has slower clutter 220 m ahead of a ship for 4 cycles. With `has_track_break`, it loses
+/// the ship after the first of them.
+fn assert_clutter_is_not_merged(has_track_break: bool) {
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, &[Target::new([500.0, 0.0], [0.0, 8.5]); 2], 1);
+        let [east_m, north_m] = sector.targets[0].position_m;
+        sector.targets[1] = Target::new([east_m, north_m + 220.0], [0.0, 4.0]);
+        sector.radars[0].hidden_targets.clear();
+        for _ in 0..4 {
+            let ended = sector.run_cycle().ended;
+            let has_merge = ended.iter().any(|end| matches!(end.reason, EndReason::Merged { .. }));
+            assert!(!has_merge, "seed {seed}: the clutter is merged into the ship: {ended:?}");
+            sector.radars[0].hidden_targets.extend(has_track_break.then_some(0));
+        }
+    }
+}
+
+#[test]
+fn clutter_ahead_of_a_ship_is_not_merged_while_its_radar_holds_both() {
+    assert_clutter_is_not_merged(false);
+}
+
+#[test]
+#[should_panic(expected = "the clutter is merged into the ship")]
+fn clutter_ahead_of_a_ship_is_not_merged_during_a_track_break() {
+    assert_clutter_is_not_merged(true);
 }

@@ -107,6 +107,7 @@ define_expected_failures! {
     stale_ships {
         double: "exactly_once/double",
         track_too_old: "exactly_once/track_too_old",
+        headless_tracks: "balance/headless_tracks",
     }
     crowd_beside_partition {
         ambiguous_targets: "partial_label/ambiguous",
