@@ -58,4 +58,4 @@ A second independent review found these looser than the specification. Each has 
 | `age_cycles` may jump after a self-reported picture | Only to radar data that is no older than the fix. Without that exception, seeds 1 and 2 of `tour` failed with true ages | None known |
 | A saved last observation is believed | A source must truly have had it | None known |
 
-For the restart, a trial showed a radar as watching only if its report of that cycle had arrived. It took `brief_restarts` from 9 to 0 failures in 30 seeds. But a cycle closes without late reports, so 2.8% of the healthy radars were not watching in each picture of `small`, and `not_watching` rose from 0 to 13 of 30 seeds of the search. It was undone. The low observation age is [still open](bug-silent-transponder-lowers-observation-age.md).
+For the restart, a trial showed a radar as watching only if its report of that cycle had arrived. It took `brief_restarts` from 9 to 0 failures in 30 seeds. But a cycle closes without late reports, so 2.8% of the healthy radars were not watching in each picture of `small`, and `not_watching` rose from 0 to 13 of 30 seeds of the search. It was undone, as was [a second trial](bug-ends-lost-with-the-leader.md). The low observation age is [still open](bug-silent-transponder-lowers-observation-age.md).

@@ -11,7 +11,21 @@ off or paused. By the promises the end is known, since `radars` says that the pi
 
 **Not a regression.** `unsaved_ends.toml` fails on 4 of 24 seeds at 2aaffcb, and on 6 at 06060d9.
 
-**No fix was tried.** The leader would have to wait for each radar's ends, save them between pictures, or state in `radars` up to
+**Options.** The leader would have to wait for each radar's ends, save them between pictures, or state in `radars` up to
 which cycle it knows them. Each changes timing or a format. Five scenarios without reordering did not show it.
+
+**A trial that was left out.** Each radar sent a request with every list, the picture awaited it, and `age_cycles` was 0 only
+with the request of the picture's own cycle. It also addresses `brief_restarts`.
+
+| run | without | with the trial |
+|---|---|---|
+| `unsaved_ends`: `ghost`, `ended_source_listed` | both show | 0 of 120 seeds |
+| `unsaved_ends`: other kinds | not counted | 12 of 120 seeds |
+| `brief_restarts` | `false_coverage` shows | 0 of 120 seeds |
+| seeds 970000 to 970099 that pass | 99 | 95, and 2 of the failures have `not_watching` |
+| fixed batch | passes | [seed 20 fails](bug-ships-exchange-ids-after-reboot-in-partition.md) |
+
+It removes both symptoms, but adds a request for each radar and cycle, and a healthy radar whose request is late gets an age.
+Its cost in latency and radio load was not measured.
 
 **Tests.** `unsaved_ends::ghost` and `unsaved_ends::ended_source_listed`, expected failures.

@@ -11,9 +11,8 @@ only the source that had been coasting, with an `observation_age_s` of 5 instead
 of its ended ones. The test then passed with one and with two failovers, and on real processes the picture stated 14 s.
 
 - The records, of 9 to 14 bytes, lengthen pictures and so change the timing of simulated runs. Seed 20 of the fixed batch then failed
-  with `stable_ids/ambiguous`: ships 79 and 122 had exchanged their IDs after the roots had been out. It passed with only the table
+  with `stable_ids/ambiguous`: [two ships exchanged their IDs](bug-ships-exchange-ids-after-reboot-in-partition.md). It passed with only the table
   switched off, and failed with any one of the three other fixes of that build switched off.
-- Neither e1555f2 nor postponing the doubtful resumption of a source that has an ID prevented that exchange. Its cause was not found.
 - Any new field of `ControlState` also changes `compute_picture_checksum` and `PictureDigest` for pictures that were saved without
   it. Both would have to omit the table while it is empty.
 

@@ -6,6 +6,6 @@
 
 **Cause.** An upload of labels binds a source before its first report arrives, and holds no altitude. Another radar keeps the track fresh.
 
-**A fix that was left out.** Each uploaded label carried the altitude of its source, and the test passed. That lengthens every upload, and so changes the timing of simulated runs. On top of four other fixes, 188 of the seeds 970000 to 970199 passed with it, and 191 without. The new failures were not traced.
+**A fix that was left out.** Each uploaded label carried the altitude of its source, and the test passed. That lengthens every upload, and so changes the timing of simulated runs. Seed 20 of the fixed batch then [failed](bug-ships-exchange-ids-after-reboot-in-partition.md). On top of four other fixes, 188 of the seeds 970000 to 970199 passed with it, and 191 without. The new failures were not traced.
 
 **Test.** `a_source_that_only_an_upload_has_bound_gives_its_track_an_altitude`, an expected failure.
