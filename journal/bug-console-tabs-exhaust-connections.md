@@ -12,7 +12,7 @@
 
 **Cost.** Each tab gets a copy of the frame in place of a transfer. The worker outlives a reload while another tab is open, so a change of its messages needs a new worker name.
 
-**Regression.** A tab that was pinned during a partition started a new feed, and lost the marks and zones of the last global picture. The new feed now inherits them.
+**Regression.** A tab that was pinned during a partition started a new feed, and lost the marks and zones of the last global picture. Passing them to the new feed missed a tab that joins an existing one, or whose subscription has expired. The worker now keeps them for all its feeds.
 
 **Open.** Tabs share no worker if the browser has none, or if they were opened at different ports of one host. The expected failure is "tabs without a common worker share a stream".
 

@@ -106,13 +106,14 @@ void test("partial pictures of several nodes do not alternate", async (t) => {
   assert.equal(new Set(deliveries.map(({ url }) => url)).size, 1);
 });
 
-void test("a tab that leaves a shared feed during a partition keeps its annotations", async (t) => {
+void test("a tab that changes its feed during a partition keeps its annotations", async (t) => {
   const annotations = { ...NO_ANNOTATIONS, revision: 1, zones: [buildZone()] };
   const advanceTime = startNodes(t, (_, time) =>
     buildPicture(time, time < 3 ? { annotations } : { scope: "partial" }),
   );
   for (const tabId of [1, 2]) renewSubscription(tabId, { urls: URLS, token: "" }, () => undefined);
   await advanceTime(6000);
+  renewSubscription(3, { urls: URLS.slice(0, 1), token: "" }, () => undefined);
   let zoneCount: number | undefined;
   renewSubscription(2, { urls: URLS.slice(0, 1), token: "" }, ({ frame }) => {
     zoneCount = frame.annotations.zones.length;

@@ -4,7 +4,6 @@
  */
 
 import type { Picture } from "../api";
-import { NO_ANNOTATIONS } from "../marks/api";
 import { type Nodes, sendRequest } from "../request";
 import type { EncodedPicture } from "./delta";
 import { type DecodedFrame, FrameDecoder } from "./stream";
@@ -54,7 +53,6 @@ export class LiveFeed {
   constructor(
     public nodes: Nodes,
     private readonly onPicture: (picture: Picture, url: string) => void,
-    public annotations = NO_ANNOTATIONS,
   ) {
     const [url, receivedAt] = [nodes.urls[0], -Infinity];
     this.last = { global: { url, receivedAt }, partial: { url, receivedAt } };
@@ -144,11 +142,7 @@ export class LiveFeed {
   private handleFrame({ picture, encoded }: DecodedFrame, url: string) {
     if (!this.isAcceptable(picture, url)) return;
     this.last[picture.scope] = { url, encoded, receivedAt: performance.now() };
-    // The root of a partition may know older annotations than this page, or none.
-    if (picture.scope === "global" || encoded.annotations.revision > this.annotations.revision) {
-      this.annotations = encoded.annotations;
-    }
-    this.onPicture({ ...picture, annotations: this.annotations }, url);
+    this.onPicture(picture, url);
     this.updateStreams();
   }
 

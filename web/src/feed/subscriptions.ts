@@ -3,7 +3,7 @@
  * has six HTTP/1.1 connections to a host for all its tabs, and each stream occupies one.
  */
 
-import type { Picture } from "../api";
+import { NO_ANNOTATIONS } from "../marks/api";
 import type { Nodes } from "../request";
 import { type Frame, packFrame } from "./frame";
 import { LiveFeed } from "./live";
@@ -24,6 +24,7 @@ interface Subscription {
 
 /** By tab ID. */
 const subscriptions = new Map<number, Subscription>();
+let lastAnnotations = NO_ANNOTATIONS;
 
 /** Subscribes the tab `tabId` to `nodes`, and acknowledges the frames that it was sent. */
 export function renewSubscription(
@@ -37,9 +38,7 @@ export function renewSubscription(
   const otherFeeds = listFeeds();
   const feed =
     otherFeeds.find((other) => JSON.stringify(other.nodes) === JSON.stringify(nodes)) ??
-    (previousFeed && !otherFeeds.includes(previousFeed)
-      ? previousFeed
-      : startFeed(nodes, previousFeed));
+    (previousFeed && !otherFeeds.includes(previousFeed) ? previousFeed : startFeed(nodes));
   feed.nodes = nodes;
   subscriptions.set(tabId, { feed, postFrame, unacknowledgedCount: 0 });
   for (const previous of previousFeeds) if (!listFeeds().includes(previous)) previous.stop();
@@ -53,15 +52,18 @@ function isResponsive({ unacknowledgedCount }: Subscription): boolean {
   return unacknowledgedCount < MAX_UNACKNOWLEDGED_COUNT;
 }
 
-function startFeed(nodes: Nodes, previousFeed?: LiveFeed): LiveFeed {
-  const postPicture = (picture: Picture, url: string) => {
-    const frame = packFrame(picture);
+function startFeed(nodes: Nodes): LiveFeed {
+  const feed = new LiveFeed(nodes, (picture, url) => {
+    const { scope, annotations = NO_ANNOTATIONS } = picture;
+    // The root of a partition may know older annotations than this worker, or none.
+    if (scope === "global" || annotations.revision > lastAnnotations.revision)
+      lastAnnotations = annotations;
+    const frame = packFrame({ ...picture, annotations: lastAnnotations });
     for (const subscription of subscriptions.values()) {
       if (subscription.feed !== feed || !isResponsive(subscription)) continue;
       subscription.unacknowledgedCount++;
       subscription.postFrame({ frame, url });
     }
-  };
-  const feed = new LiveFeed(nodes, postPicture, previousFeed?.annotations);
+  });
   return feed;
 }
