@@ -25,3 +25,6 @@ against 148 before (`one_radar_does_not_confirm_a_beacon_200_m_from_the_boat`).
 **Regression, open,** found by the independent test of fusion. A radar error of 250 m for 2 s splits a beacon from the vessel that carries it, for good
 (`a_distress_beacon_rejoins_its_vessel_after_a_short_error`, with the error in a fix). Both tracks are at the true position, whereas the old bug hid the position
 of a casualty, so the fix stays. Not tried: waiting for a second misfit, which at the end of a burst would delay a true split by 46 s.
+
+The same test found that a true beacon `disagrees` in about 10 pictures, if its vessel gets under way at 8 m/s between two bursts
+(`a_beacon_on_a_vessel_that_gets_under_way_does_not_disagree`). Until the next fix, that input equals the one of a beacon which was left behind.

@@ -12,3 +12,7 @@ A negative history score was rejected, since it decays during a hover.
 
 **Open.** No picture saves the earlier fixes, so after a failover in the hover the two merge
 (`a_new_leader_keeps_a_hovering_helicopter_apart`). A beacon and its rescuer have the same limit.
+
+**Regression, open,** found by the independent test of fusion. A helicopter whose marine radar track starts 500 to 700 m off stands twice after that error has ended,
+in 4 of 4 runs; 400 m passed (`a_helicopter_joins_its_radar_track_after_an_initial_error`). An expiry of the exclusion would merge every longer hover,
+and leave the mark on the vessel. That needs no radar error, so the fix stays. No change was tried.

@@ -9,3 +9,6 @@ so it took the two tracks for duplicates.
 One vessel with two transponders has two tracks, as it had before.
 
 **Test.** `two_ships_with_transponders_do_not_merge_while_each_radar_holds_only_one`.
+
+**Incomplete at first.** The independent test of fusion killed the leader, and the ships merged in 6 of 6 runs. A new leader associated the radar tracks
+before it had recorded any confirmation. After a cycle without an association, it now records them first (`a_new_leader_keeps_two_ships_alongside_apart`).

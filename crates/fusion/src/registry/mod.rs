@@ -238,6 +238,7 @@ impl Registry {
         }
         let mut selected: Vec<_> = selected.into_iter().collect();
         selected.sort_unstable();
+        self.transponders.restore_confirmations(&mut self.store, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
         self.transponders.reassociate(&mut self.store, &self.survey, cycle);
         if self.has_backlog(cycle) {

@@ -239,6 +239,39 @@ fn a_distress_beacon_rejoins_its_vessel_after_a_short_error() {
 }
 
 #[test]
+#[should_panic(expected = "the helicopter stands twice")]
+fn a_helicopter_joins_its_radar_track_after_an_initial_error() {
+    let helicopter = Target::new([-1000.0, 1000.0], [30.0, 0.0]);
+    let mut harbour = Harbour::new(1, &[], 0);
+    harbour.sector = Sector::new(1, 1, vec![helicopter]);
+    for seconds in 0..100 {
+        let error_m = 70.0 * f64::from((40 - seconds).clamp(0, 10));
+        harbour.sector.radars[0].filter = Box::new(move |list| {
+            list.profile.domains.air = false;
+            list.tracks[0].position.lat_deg -= error_m / METRES_PER_DEGREE;
+        });
+        harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
+        harbour.run_cycles(1);
+    }
+    assert_eq!(harbour.picture.tracks.len(), 1, "the helicopter stands twice");
+}
+
+#[test]
+#[should_panic(expected = "a true beacon disagrees")]
+fn a_beacon_on_a_vessel_that_gets_under_way_does_not_disagree() {
+    let mut harbour = Harbour::new(1, &[Target::new([0.0, 1000.0], [0.0; 2])], 0);
+    harbour.run_cycles(20);
+    for cycle_index in 0..60_u32 {
+        harbour.sector.targets[0].velocity_mps[0] = cycle_index.saturating_sub(15).min(8).into();
+        harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
+        if cycle_index >= 8 {
+            let status = get_transponder(harbour.get_track_of(BEACON)).status;
+            assert_ne!(status, Disagrees, "a true beacon disagrees");
+        }
+    }
+}
+
+#[test]
 fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
     for (seed, age_cycles) in SEEDS.flat_map(|seed| [(seed, 30), (seed, 170)]) {
         let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [0.3, 0.3])], 0);
@@ -252,6 +285,15 @@ fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
 
 #[test]
 fn two_ships_with_transponders_do_not_merge_while_each_radar_holds_only_one() {
+    check_rendezvous(false);
+}
+
+#[test]
+fn a_new_leader_keeps_two_ships_alongside_apart() {
+    check_rendezvous(true);
+}
+
+fn check_rendezvous(has_failover: bool) {
     for seed in SEEDS {
         let ships =
             [Target::new([0.0, 1000.0], [4.0, 0.0]), Target::new([0.0, 1190.0], [4.0, -3.0])];
@@ -262,6 +304,14 @@ fn two_ships_with_transponders_do_not_merge_while_each_radar_holds_only_one() {
             radar.hidden_targets.insert(index);
         }
         for (north_mps, cycle_count) in [(-3.0, 20), (0.0, 60), (3.0, 25)] {
+            if has_failover && north_mps > 0.0 {
+                harbour.restart_root_merge();
+                assert_eq!(
+                    harbour.run_cycles(20).iter().filter(|t| !t.sources.is_empty()).count(),
+                    2,
+                    "seed {seed}: the ships merged"
+                );
+            }
             harbour.sector.targets[1].velocity_mps[1] = north_mps;
             harbour.run_cycles(cycle_count);
         }

@@ -39,6 +39,8 @@ pub struct Transponders {
     stale_limit_cycles: u64,
     /// The cycle of the last picture, or an earlier one just after an absence of the root merge.
     listening_cycle: Cycle,
+    /// The last cycle in which `reassociate` ran.
+    association_cycle: Cycle,
     expiry_clock: ExpiryClock,
 }
 
@@ -53,6 +55,7 @@ impl Transponders {
             statements: Statements::default(),
             stale_limit_cycles,
             listening_cycle: Cycle(0),
+            association_cycle: Cycle(0),
             expiry_clock: ExpiryClock::new(stale_limit_cycles),
         };
         let Some(saved) = saved else { return transponders };
@@ -65,8 +68,16 @@ impl Transponders {
         transponders
     }
 
+    /// Marks the confirmed radar tracks, if `reassociate` did not run in the cycle before `cycle`.
+    pub fn restore_confirmations(&self, store: &mut Store, cycle: Cycle) {
+        if self.association_cycle + 1 < cycle {
+            self.emitters.values().for_each(|e| association::record_confirmation(e, store, cycle));
+        }
+    }
+
     /// Associates the emitters with the radar tracks. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, store: &mut Store, survey: &Survey, cycle: Cycle) {
+        self.association_cycle = cycle;
         self.last_fix_times
             .retain(|_, time| cycle.start_time().seconds_since(*time) < MAX_FIX_LIFETIME_S);
         let oldest_cycle = self.listening_cycle - self.stale_limit_cycles;
