@@ -373,6 +373,22 @@ fn a_slow_track_with_a_squawk_and_a_low_pressure_altitude_is_an_aircraft() {
     }
 }
 
+/// The record equals that of a low helicopter.
+#[test]
+#[should_panic(expected = "the ship is an air track")]
+fn a_ship_with_a_mode_c_altitude_is_a_surface_track() {
+    let mut sensor = create_fixed_sensor();
+    Record { number: 1, altitude_ft: Some(9000), ..Record::default() }.add_to(&mut sensor, 0);
+    let (squawk, pressure_altitude_ft) = (Some(0o1400), Some(-100));
+    Record { speed_mps: 6, squawk, pressure_altitude_ft, ..Record::default() }
+        .add_to(&mut sensor, 0);
+    assert_eq!(
+        list_tracks(&mut sensor, 0.0)[0].domain,
+        Domain::Surface,
+        "the ship is an air track"
+    );
+}
+
 /// The records equal those of a fast boat.
 #[test]
 #[should_panic(expected = "the aircraft is a surface track")]
