@@ -373,7 +373,20 @@ fn a_frozen_position_is_not_confirmed_400_m_from_its_ship() {
 }
 
 #[test]
-#[should_panic(expected = "an ID changed")]
+#[should_panic(expected = "the ship has the tug's ID")]
+fn a_tug_that_is_heard_before_its_ship_keeps_its_id() {
+    let mut harbour = Harbour::new(0, &[], 0);
+    harbour.sector = Sector::new(0, 1, vec![Target::new([0.0; 2], [4.0, 0.0])]);
+    let ids = [(MMSI + 1, 60.0), (MMSI, 0.0)].map(|(mmsi, north_m)| {
+        let vessel = Target::new([harbour.sector.targets[0].position_m[0], north_m], [4.0, 0.0]);
+        harbour.add_fix(TransponderId::Mmsi(mmsi), vessel, INTERVAL_S);
+        harbour.run_cycles(6);
+        harbour.get_track_of(TransponderId::Mmsi(mmsi)).id
+    });
+    assert_ne!(ids[0], ids[1], "the ship has the tug's ID");
+}
+
+#[test]
 fn two_vessels_alongside_with_one_echo_keep_their_ids() {
     for seed in SEEDS {
         let mut harbour = Harbour::new(seed, &[], 0);

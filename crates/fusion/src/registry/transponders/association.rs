@@ -124,7 +124,7 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
             rows.push(row);
         }
     }
-    for (row, choice) in rows.iter().zip(assign_rows(&rows)) {
+    for (row, choice) in rows.iter().zip(assign_rows(&rows, emitters)) {
         apply_choice(&mut emitters[row.key], row, choice, cycle);
     }
 }
@@ -149,7 +149,7 @@ pub fn bind_new_tracks(
     let rows = emitters.iter().filter(|(_, e)| !is_empty && is_own(e) && e.doubt_cycle.is_none());
     let rows = rows.map(|(key, emitter)| context.create_row(key, emitter));
     let rows: Vec<_> = rows.filter(|row| !row.choices.is_empty()).collect();
-    for (row, choice) in rows.iter().zip(assign_rows(&rows)) {
+    for (row, choice) in rows.iter().zip(assign_rows(&rows, emitters)) {
         let emitter = &mut emitters[row.key];
         emitter.label = choice.filter(|choice| is_clear(row, choice)).map(|choice| choice.id);
         emitter.doubt_cycle = choice.filter(|_| emitter.label.is_none()).map(|_| cycle);
@@ -264,13 +264,23 @@ fn get_slot(store: &Store, emitter: &Emitter, handle: Handle) -> Slot {
     (handle, is_ais_aircraft && data.is_some_and(|data| data.fused.estimate.domain == Domain::Air))
 }
 
-fn assign_rows(rows: &[Row]) -> Vec<Option<Choice>> {
+fn assign_rows(rows: &[Row], emitters: &Emitters) -> Vec<Option<Choice>> {
+    let find_confirmed_slot = |row: &Row| {
+        let bound = row.choices.iter().find(|choice| Some(choice.id) == emitters[row.key].label)?;
+        (bound.has_data && bound.fit_score > 0.0).then_some(bound.slot)
+    };
+    let confirmed_slots: FxHashSet<_> = rows.iter().filter_map(find_confirmed_slot).collect();
     let (mut columns, mut candidates) = (FxHashMap::<Slot, u32>::default(), Vec::new());
-    for (row, Row { choices, .. }) in (0..).zip(rows) {
+    for (row, Row { key, choices, .. }) in (0..).zip(rows) {
+        let emitter = &emitters[*key];
+        let has_own_track = emitter.label.is_none() && emitter.get_listed_id().is_some();
         for choice in choices {
             let column_count = columns.len() as u32;
             let column = *columns.entry(choice.slot).or_insert(column_count);
-            candidates.push(Candidate { row, column, gain: choice.score });
+            // A false merge ends an ID, so it also needs its margin over the bound emitter.
+            let is_displacing = has_own_track && confirmed_slots.contains(&choice.slot);
+            let margin = if is_displacing { EARLY_MERGE_SCORE } else { 0.0 };
+            candidates.push(Candidate { row, column, gain: choice.score - margin });
         }
     }
     let assigned = solve_assignment(rows.len(), columns.len(), &candidates);
