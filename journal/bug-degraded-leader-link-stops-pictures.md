@@ -28,6 +28,14 @@ Longest time without a picture, on real processes, one run each. With one slow l
 
 **Second fix.** The independent test of the fix found the bug unchanged on a backbone of under 100 Mbit/s, which the code took for a radio. The configuration now tells. On virtual time, with 1,500 tracks, the gap is 2.0 s at 10 and 50 Mbit/s and 3.0 s at 2 Mbit/s; before, it grew without a limit. The timeout grows with the entry, so 1,490 new tracks at once still take over 3 s (`replaced_during_a_surge`). A fault just after a new tier's first picture took 3.04 s; the test has it after the third.
 
-**Open: two degraded links among five.** A replica that has stepped down can be elected again, and then stays (`two_with_degraded_links`). Stepping down without a limit would never finish a transfer if all links are slow.
+**Third fix.** The independent backbone test found that a replica which had stepped down led again, and then stayed: no global picture for 12 to 25 s, with two degraded links among five, or with a central leader among three. Stepping down without a limit would never finish a transfer if all links are slow, so the three ways back were closed:
+
+- It campaigned when the second leader stepped down. A replica that could not step down now waits as that leader does. After a leader's death it does not wait.
+- Its wait ended with any new term, also one without a leader. It now ends with a known leader, or the timeout.
+- The new leader handed over to it as the central replica. It now refuses until it may step down again, so a handover can come 30 s later. This was the only suspect for three replicas, and alone changed nothing in 8 of 8 seeds.
+
+The tests are `two_with_degraded_links`, `saving_resumes_after_two_degraded_leaders`, `is_not_elected_again` and `refuses_a_handover`.
+
+**Open: slow replacements.** Two degraded leaders in a row, or replicas 100 ms or more apart, can take over 3 s (`two_degraded_leaders_are_replaced`, `distant_replicas_replace`). A degraded replica that wins after a leader's death, or because the others elect nobody in time, still stays.
 
 **Open.** The root behind the slow link serves no picture while the fault lasts, as a follower with that fault did before, and `status` names no fault. It hears a leader with a majority, so it offers the global scope. Without that offer it would pull pictures over the same link, so a fix needs the mesh to give up a backbone link that still answers. That was not tried. `a_follower_behind_a_slow_link_leaves_the_global_scope` is the expected failure.

@@ -26,6 +26,11 @@ const MAX_ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
 /// at most for the airtime of `MAX_BACKOFF_FRAMES`.
 const BACKOFF_FACTOR: Micros = 4;
 const MAX_BACKOFF_FRAMES: Micros = 30;
+/// Backbone echoes that exceed twice the round-trip estimate by `MIN_DELAY_STEP` replace it, after
+/// `DELAY_STEP_DURATION` and `DELAY_STEP_SAMPLE_COUNT` samples.
+const MIN_DELAY_STEP: Micros = 50 * MILLISECOND;
+const DELAY_STEP_DURATION: Micros = SECOND / 2;
+const DELAY_STEP_SAMPLE_COUNT: usize = 5;
 
 /// Short slots cover the tracks at the start of a cycle, and long ones cover the rest.
 const SHORT_SLOT_COUNT: Micros = 16;
@@ -51,6 +56,13 @@ impl QueueProfile {
     }
 }
 
+/// Consecutive echoes with nearly equal round-trip times.
+struct EchoSeries {
+    started_at: Micros,
+    first_sample: Micros,
+    sample_count: usize,
+}
+
 pub struct Medium {
     pub interface: Interface,
     pub config: LinkConfig,
@@ -59,6 +71,8 @@ pub struct Medium {
     pub queue: DriverQueue,
     /// The lower quartile of the round-trip time without airtime, over all links.
     round_trip: Option<Micros>,
+    /// The latest echoes, if they are far above `round_trip`.
+    slow_echoes: Option<EchoSeries>,
     /// The mean and the decaying peak of the delays of acknowledgements that no queue explains,
     /// over all links. They come from peers whose processors are overloaded.
     mean_stall: Micros,
@@ -91,6 +105,7 @@ impl Medium {
             rate_limited_until: 0,
             queue: DriverQueue::new(now, full_airtime),
             round_trip: None,
+            slow_echoes: None,
             mean_stall: 0,
             peak_stall: 0,
             peak_waits: [0; PROFILE_SLOT_COUNT],
@@ -145,6 +160,28 @@ impl Medium {
             *estimate -= (*estimate * 3 / 64).max((*estimate - sample) / 4);
         } else {
             *estimate += *estimate / if sample < *estimate * 2 { 64 } else { 512 } + 1;
+        }
+    }
+
+    /// Records the round trip of a hello. On the backbone, a steady series of long ones means a longer
+    /// path, because a queue would drain while the windows are shrunk.
+    pub fn record_echo(&mut self, now: Micros, sample: Micros) {
+        self.record_round_trip(sample);
+        if self.interface != Interface::Backbone
+            || sample < self.get_round_trip() * 2 + MIN_DELAY_STEP
+        {
+            self.slow_echoes = None;
+            return;
+        }
+        self.slow_echoes.take_if(|series| (sample - series.first_sample).abs() > sample / 8);
+        let first = EchoSeries { started_at: now, first_sample: sample, sample_count: 0 };
+        let series = self.slow_echoes.get_or_insert(first);
+        series.sample_count += 1;
+        if now - series.started_at > DELAY_STEP_DURATION
+            && series.sample_count >= DELAY_STEP_SAMPLE_COUNT
+        {
+            self.round_trip = Some(sample.min(2 * SECOND));
+            self.slow_echoes = None;
         }
     }
 

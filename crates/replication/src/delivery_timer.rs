@@ -19,8 +19,8 @@ pub struct DeliveryTimer {
     undelivered: VecDeque<(u64, Instant)>,
     /// Set from a step-down until the next one is allowed.
     rearm_at: Option<Instant>,
-    /// The term of the last step-down, and the time until which the others may elect undisturbed.
-    election_window: Option<(u64, Instant)>,
+    /// The time until which the others may elect undisturbed, in however many terms.
+    yield_until: Option<Instant>,
 }
 
 impl DeliveryTimer {
@@ -59,13 +59,26 @@ impl DeliveryTimer {
         self.rearm_at.is_none()
     }
 
-    pub fn record_step_down(&mut self, now: Instant, term: u64, election_timeout: Duration) {
+    pub fn record_step_down(&mut self, now: Instant, election_timeout: Duration) {
         self.rearm_at = Some(now + REARM_DELAY);
-        self.election_window = Some((term, now + election_timeout));
+        self.yield_until = Some(now + election_timeout);
+    }
+
+    /// Another leader has stepped down. A replica that could not step down in turn lets the others
+    /// campaign first.
+    pub fn record_peer_step_down(&mut self, now: Instant, election_timeout: Duration) {
+        if !self.may_step_down() {
+            self.yield_until = Some(now + election_timeout);
+        }
+    }
+
+    /// A leader is known. If it fails, this replica may campaign at once.
+    pub fn record_leader(&mut self) {
+        self.yield_until = None;
     }
 
     /// Returns whether this replica must not campaign. It has the longest log, so it would win.
-    pub fn is_yielding(&self, now: Instant, term: u64) -> bool {
-        self.election_window.is_some_and(|(last_term, end)| last_term == term && now < end)
+    pub fn is_yielding(&self, now: Instant) -> bool {
+        self.yield_until.is_some_and(|end| now < end)
     }
 }

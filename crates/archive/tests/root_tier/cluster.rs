@@ -77,6 +77,10 @@ pub struct Station {
     pub sent_bytes: usize,
     /// Overrides the rate of the network for the messages that this station sends.
     pub rate_bit_s: Option<f64>,
+    /// Added to the delay of the messages that this station sends.
+    pub extra_delay: Duration,
+    /// Longer messages from and to this station are dropped.
+    pub max_message_bytes: Option<usize>,
     busy_until: Instant,
     announced_cycle: Option<Cycle>,
     proposed_cycle: Option<Cycle>,
@@ -439,7 +443,13 @@ impl Cluster {
     fn send_message(&mut self, from: usize, to: usize, mut bytes: Vec<u8>) {
         assert!(bytes.len() <= MAX_MESSAGE_BYTES);
         self.stations[from].sent_bytes += bytes.len();
+        let mut byte_limits =
+            [from, to].into_iter().filter_map(|index| self.stations.get(index)?.max_message_bytes);
+        if byte_limits.any(|limit| bytes.len() > limit) {
+            return;
+        }
         let (network, rng) = (self.network, &mut self.rng);
+        let delay = network.delay + self.stations[from].extra_delay;
         let is_fragmented = bytes.len() > MTU_BYTES;
         let rate_bit_s = self.stations[from].rate_bit_s.unwrap_or(network.rate_bit_s);
         let airtime = Duration::from_secs_f64(bytes.len() as f64 * 8.0 / rate_bit_s);
@@ -461,7 +471,7 @@ impl Cluster {
             let jitter =
                 if is_straggler { seconds(6) } else { network.jitter }.mul_f64(rng.random());
             self.sequence += 1;
-            let arrival = (sent_at + network.delay + jitter, self.sequence);
+            let arrival = (sent_at + delay + jitter, self.sequence);
             self.in_flight.insert(arrival, (from, to, bytes.clone()));
         }
     }

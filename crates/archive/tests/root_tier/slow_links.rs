@@ -1,5 +1,7 @@
 //! Backbone links that pass heartbeats, but delay entries by seconds.
 
+use std::time::Duration;
+
 use crate::cluster::{BACKBONE, Cluster, Network, millis, seconds};
 
 const SLOW_RATE_BIT_S: f64 = 40e3;
@@ -47,7 +49,6 @@ fn a_leader_with_a_degraded_link_is_replaced_during_a_surge() {
 }
 
 #[test]
-#[should_panic(expected = "a replica with a degraded link leads, or none: Some")]
 fn five_replicas_elect_none_of_two_with_degraded_links() {
     for seed in 0..8 {
         let mut cluster = Cluster::new(5, BACKBONE, seed);
@@ -62,6 +63,86 @@ fn five_replicas_elect_none_of_two_with_degraded_links() {
         assert!(
             leader.is_some_and(|index| !degraded.contains(&index)),
             "a replica with a degraded link leads, or none: {leader:?}"
+        );
+    }
+}
+
+/// Drops the long messages of the leader and of one follower among five replicas.
+fn expect_progress_with_two_degraded_links(timeout: Duration) {
+    for seed in 0..16 {
+        let mut cluster = Cluster::new(5, BACKBONE, seed);
+        cluster.expect_progress(seconds(2));
+        cluster.track_count = 200;
+        for index in [cluster.find_leader().unwrap(), cluster.list_followers()[0]] {
+            cluster.stations[index].max_message_bytes = Some(800);
+        }
+        cluster.expect_progress(timeout);
+    }
+}
+
+#[test]
+fn saving_resumes_after_two_degraded_leaders() {
+    expect_progress_with_two_degraded_links(seconds(5));
+}
+
+#[test]
+#[should_panic(expected = "nothing was saved in 3s")]
+fn two_degraded_leaders_are_replaced_within_three_seconds() {
+    expect_progress_with_two_degraded_links(seconds(3));
+}
+
+/// Returns a cluster that drops the long messages of its leader, station 0. The messages of the other
+/// two stations take `remote_delay` longer.
+fn create_cluster_with_degraded_central_leader(remote_delay: Duration, seed: u64) -> Cluster {
+    let mut cluster = Cluster::new_stopped(3, BACKBONE, seed);
+    (0..3).for_each(|index| cluster.create_station(index));
+    cluster.stations[1..].iter_mut().for_each(|station| station.extra_delay = remote_delay);
+    cluster.track_count = 200;
+    cluster.run_for(seconds(10));
+    cluster.expect_progress(seconds(2));
+    assert_eq!(cluster.find_leader(), Some(0));
+    cluster.stations[0].max_message_bytes = Some(800);
+    cluster
+}
+
+#[test]
+fn a_central_leader_with_a_degraded_link_is_not_elected_again() {
+    for seed in 0..4 {
+        let mut cluster = create_cluster_with_degraded_central_leader(millis(100), seed);
+        cluster.expect_progress(seconds(4));
+        (0..35).for_each(|_| cluster.expect_progress(seconds(3)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "nothing was saved in 3s")]
+fn distant_replicas_replace_a_degraded_leader_within_three_seconds() {
+    create_cluster_with_degraded_central_leader(millis(200), 0).expect_progress(seconds(3));
+}
+
+#[test]
+fn a_central_replica_refuses_a_handover_until_its_link_is_repaired() {
+    for seed in 0..4 {
+        let mut cluster = create_cluster_with_degraded_central_leader(millis(200), seed);
+        cluster.expect_progress(seconds(8));
+        (0..35).for_each(|_| cluster.expect_progress(seconds(3)));
+        cluster.stations[0].max_message_bytes = None;
+        (0..60).for_each(|_| cluster.expect_progress(seconds(3)));
+        assert_eq!(cluster.find_leader(), Some(0));
+    }
+}
+
+#[test]
+fn a_replica_that_has_stepped_down_does_not_delay_the_next_failover() {
+    for delay_ms in (0..2000).step_by(100) {
+        let mut cluster = create_cluster_with_degraded_central_leader(millis(0), delay_ms);
+        let has_new_leader = |cluster: &Cluster| cluster.find_leader() > Some(0);
+        assert!(cluster.run_until(seconds(3), has_new_leader).is_some());
+        cluster.stations[0].max_message_bytes = None;
+        cluster.run_for(millis(delay_ms));
+        cluster.kill_station(cluster.find_leader().unwrap());
+        assert!(
+            cluster.run_until(millis(500), |cluster| cluster.find_leader().is_some()).is_some()
         );
     }
 }

@@ -127,7 +127,7 @@ impl Mesh {
             let echoed_at = (echo.stamp + Micros::from(echo.hold_us)).min(now);
             session.record_response(echoed_at, header.stamp);
             select_medium(&mut self.radio, &mut self.backbone, key.interface)
-                .record_round_trip(now - echoed_at);
+                .record_echo(now, now - echoed_at);
         }
         let sent_at = session.to_earliest_time(header.stamp).min(now);
         let standstill = old_time.filter(|_| has_stood_still).zip(get_peer_time(peer));

@@ -171,6 +171,33 @@ fn a_busy_replica_causes_no_retransmission_on_a_backbone_without_loss() {
     assert_eq!(network.get_counter(0, "retransmissions"), previous_count);
 }
 
+/// Sets the backbone's delay to 220 ms, and then sends an entry of 30 kB each second.
+fn expect_entries_at_a_long_backbone_delay(initial_delay: u64) {
+    let conditions = Conditions { backbone_delay: initial_delay, ..Conditions::default() };
+    let mut network = Network::new(conditions, 3, &[[0.0, 0.0], [50.0, 0.0], [100.0, 0.0]]);
+    network.run_for(10 * SECOND);
+    network.conditions.backbone_delay = 220 * MILLISECOND;
+    let mut arrival_times = vec![network.time];
+    for _ in 0..40 {
+        network.send(0, Destination::Node(NodeId(1)), Priority::Control, vec![7; 30_000]);
+        network.run_for(SECOND);
+    }
+    arrival_times.extend(network.take_deliveries(1).into_iter().map(|(time, _)| time));
+    arrival_times.push(network.time);
+    let max_gap = arrival_times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(max_gap <= 3 * SECOND, "no entry arrived for {max_gap} µs");
+}
+
+#[test]
+fn entries_cross_a_backbone_with_a_constant_long_delay() {
+    expect_entries_at_a_long_backbone_delay(220 * MILLISECOND);
+}
+
+#[test]
+fn entries_cross_a_backbone_after_a_delay_step() {
+    expect_entries_at_a_long_backbone_delay(2 * MILLISECOND);
+}
+
 #[test]
 fn the_backbone_may_have_a_smaller_mtu_than_the_radio() {
     let mut network = start_grid(Conditions { backbone_mtu_bytes: 400, ..Conditions::default() });

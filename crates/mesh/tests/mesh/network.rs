@@ -30,6 +30,7 @@ pub struct Conditions {
     /// `None` disables the backbone.
     pub backbone_loss: Option<f64>,
     pub backbone_mtu_bytes: usize,
+    pub backbone_delay: u64,
     pub seed: u64,
 }
 
@@ -42,6 +43,7 @@ impl Default for Conditions {
             rate_bit_s: 10e6,
             backbone_loss: Some(0.0),
             backbone_mtu_bytes: 1200,
+            backbone_delay: 2 * MILLISECOND,
             seed: 1,
         }
     }
@@ -386,9 +388,10 @@ impl Network {
                 Interface::Radio => {
                     (self.rng.random_range(3000..7000), Action::Arrive(frame.bytes.clone()))
                 }
-                Interface::Backbone => {
-                    (2000, Action::Deliver(Interface::Backbone, frame.bytes.clone()))
-                }
+                Interface::Backbone => (
+                    self.conditions.backbone_delay,
+                    Action::Deliver(Interface::Backbone, frame.bytes.clone()),
+                ),
             };
             self.agenda.push(Reverse((start_time + delay, receiver, action)));
         }

@@ -136,8 +136,10 @@ impl Replica {
         {
             return;
         }
+        // A replica that could not step down refuses a handover: its link may still be degraded.
         if converted.msg_type == MessageType::MsgTimeoutNow
-            && !self.consensus.is_term_covered(message.term + 1)
+            && (!self.consensus.is_term_covered(message.term + 1)
+                || !self.transfers.delivery_timer.may_step_down())
         {
             return;
         }
@@ -202,6 +204,8 @@ impl Replica {
             && standing.term >= self.get_term()
         {
             self.consensus.end_lease();
+            let election_timeout = self.compute_election_timeout();
+            self.transfers.delivery_timer.record_peer_step_down(now, election_timeout);
         }
         if let Some(age) = majority_age.filter(|_| self.consensus.get_leader() == Some(sender)) {
             let age_us = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);

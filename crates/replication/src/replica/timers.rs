@@ -77,9 +77,7 @@ impl Replica {
             || self.get_leader().is_none())
             && self.is_blocked_by_slow_voters(now);
         self.update_delivery_timer(now);
-        if needs_recovery
-            || self.is_yielding(now)
-            || self.transfers.delivery_timer.is_yielding(now, self.get_term())
+        if needs_recovery || self.is_yielding(now) || self.transfers.delivery_timer.is_yielding(now)
         {
             if self.consensus.node.raft.state != StateRole::Follower {
                 self.consensus.step_down();
@@ -171,6 +169,9 @@ impl Replica {
         if !self.has_backbone {
             return;
         }
+        if self.consensus.get_leader().is_some() {
+            self.transfers.delivery_timer.record_leader();
+        }
         let raft = &self.consensus.node.raft;
         if raft.state == StateRole::Leader {
             let (delivered, last) = (self.find_delivered_index(), raft.raft_log.last_index());
@@ -189,9 +190,14 @@ impl Replica {
             .collect();
         if can_elect_leader(&get_membership(raft), &standings) {
             tracing::warn!("stepping down: the backbone does not deliver entries to a majority");
-            let election_timeout = DELIVERY_MARGIN + self.peers.get_retry_interval() * 5;
-            timer.record_step_down(now, raft.term, election_timeout);
+            let election_timeout = self.compute_election_timeout();
+            self.transfers.delivery_timer.record_step_down(now, election_timeout);
         }
+    }
+
+    /// Returns the time that the other replicas get to elect a leader after a step-down.
+    pub(super) fn compute_election_timeout(&self) -> Duration {
+        DELIVERY_MARGIN + self.peers.get_retry_interval() * 5
     }
 
     /// On a leader: returns the last entry that a majority has received, whether synced or not.

@@ -1,0 +1,15 @@
+# A step of the backbone's delay stopped the global picture
+
+**Found by** the independent backbone test.
+
+**Symptom.** When the delay rose to 220 ms one way, there was no global picture for 6.8 to 15.6 s, in 5 of 5 runs. The same delay from the start did no harm.
+
+**Cause.** The mesh took every long round trip for a queue. Its estimate rose by 1/512 for each sample, and the window shrank to two frames for each round trip meanwhile.
+
+**Fix.** On the backbone, the estimate jumps when all echoes of half a second, at least five, exceed twice the estimate by 50 ms and agree within an eighth. It falls as quickly as before. The radio is unchanged.
+
+**Failed.** The first version took the lowest echo of half a second, whether steady or not. It mistook a queue for a longer path: on a backbone reduced to 2 Mbit/s with a queue of 300 ms and a background transfer, 30 of 40 entries arrived in place of 36. With the steadiness condition, 28 combinations of 1 to 10 Mbit/s, load and queues of 60 to 3,000 ms gave the same counts and longest gaps as without the fix.
+
+**Test.** `entries_cross_a_backbone_after_a_delay_step`, whose longest gap was 8.7 s.
+
+**Limits.** There is one estimate for all backbone peers, so one near peer keeps it low. Jitter of more than an eighth of the round trip also leaves only the slow rise.
