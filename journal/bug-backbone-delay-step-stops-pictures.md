@@ -12,4 +12,6 @@
 
 **Test.** `entries_cross_a_backbone_after_a_delay_step`, whose longest gap was 8.7 s.
 
+**Open.** On real processes the gap is now 2.1 to 2.4 s in 9 of 10 runs. One had 4.9 s, with partial pictures and no change of leader. It kept no logs, so it is untraced and has no test.
+
 **Limits.** There is one estimate for all backbone peers, so one near peer keeps it low. Jitter of more than an eighth of the round trip also leaves only the slow rise.
