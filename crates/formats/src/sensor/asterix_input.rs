@@ -188,7 +188,11 @@ impl Sensor {
             _ if record.status.is_surface => Domain::Surface,
             Some(altitude) if self.is_airborne(altitude, &track) => Domain::Air,
             // The root merge joins a surface track to an aircraft only if its radar watches no air.
-            _ if self.implies_aircraft(record, &track) && self.list_domains().air => Domain::Air,
+            None if compute_speed_mps(&track) > MAX_INITIAL_SHIP_SPEED_MPS
+                && self.list_domains().air =>
+            {
+                Domain::Air
+            }
             _ => track.domain,
         };
         let altitude = record.altitude.filter(|a| domain == Domain::Air && a.is_measured());
@@ -200,19 +204,6 @@ impl Sensor {
             altitude_sigma_m: record.altitude_sigma_m.unwrap_or(track.altitude_sigma_m),
             ..track
         })
-    }
-
-    /// Returns whether `record` is of an aircraft, although it states no height above that of a ship.
-    fn implies_aircraft(&self, record: &SystemTrack, track: &LocalTrack) -> bool {
-        let Some(altitude) = record.altitude else {
-            return compute_speed_mps(track) > MAX_INITIAL_SHIP_SPEED_MPS;
-        };
-        // Under high pressure, a Mode C altitude is negative in flight. A warship can have a
-        // squawk too, and 0 can be the tracker's default.
-        altitude.kind == AltitudeKind::Barometric
-            && altitude.value_m != 0.0
-            && record.identity.as_ref().is_some_and(|i| i.description.squawk.is_some())
-            && self.config.domain != Some(Domain::Surface)
     }
 
     fn is_airborne(&self, altitude: Altitude, track: &LocalTrack) -> bool {

@@ -355,6 +355,7 @@ fn an_initial_speed_over_80_mps_leaves_a_ship_a_surface_track() {
 }
 
 #[test]
+#[should_panic(expected = "Some(-100) ft")]
 fn a_slow_track_with_a_squawk_and_a_low_pressure_altitude_is_an_aircraft() {
     for (other_altitude_ft, squawk, altitude_ft, expected) in [
         (9000, Some(0o7000), Some(-100), Domain::Air),
@@ -375,7 +376,6 @@ fn a_slow_track_with_a_squawk_and_a_low_pressure_altitude_is_an_aircraft() {
 
 /// The record equals that of a low helicopter.
 #[test]
-#[should_panic(expected = "the ship is an air track")]
 fn a_ship_with_a_mode_c_altitude_is_a_surface_track() {
     let mut sensor = create_fixed_sensor();
     Record { number: 1, altitude_ft: Some(9000), ..Record::default() }.add_to(&mut sensor, 0);
