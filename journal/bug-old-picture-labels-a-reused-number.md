@@ -11,3 +11,5 @@
 **Cost.** A source that was new in that picture, and whose radar has no cursor of the global scope, is associated anew.
 
 **Test.** `an_old_picture_gives_no_id_to_an_unlabelled_source_with_a_reused_number`.
+
+**Second fix.** The independent test of the fix moved six IDs by 10 km with two plain cuts. A radar that joins a partition after 48 s starts a new scope. Its base is the partition's last picture, which is recent, but whose bindings of that radar are old. The age now counts from the cycle in which the base last heard the radar. The test is `a_number_that_a_long_absent_radar_has_reused`.

@@ -36,7 +36,11 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         store.atlas.project(position.to_ecef())
     });
     let label_cycle = request.cursor.map_or(request.cycle, |cursor| cursor.changed);
-    let is_base_outdated = label_cycle > store.base_cycle + SAVED_PICTURE_LAG_CYCLES;
+    // A recent picture has old bindings of a radar that it has not heard for long.
+    let heard_cycle =
+        store.radars.get(&radar).map_or(store.base_cycle, |state| state.sync_cycle + 1);
+    let is_base_outdated =
+        label_cycle > store.base_cycle.min(heard_cycle) + SAVED_PICTURE_LAG_CYCLES;
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)

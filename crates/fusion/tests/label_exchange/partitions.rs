@@ -238,3 +238,26 @@ fn a_source_that_only_an_upload_has_bound_gives_its_track_an_altitude() {
     let track = &network.run_cycle().tracks[0];
     assert_eq!((track.sources.len(), track.age_cycles, track.altitude_m), (2, 0, Some(150)));
 }
+
+#[test]
+fn a_recent_picture_gives_no_id_to_a_number_that_a_long_absent_radar_has_reused() {
+    let mut network = Network::new(1, 3);
+    let saved = network.run_cycles(5);
+    network.radars[0].number_by_target.remove(&2);
+    network.run_cycles(4);
+    network.radars[0].number_by_target.insert(40, 2);
+    let expected_ids = list_ids(&network.run_cycles(20));
+    // The last picture of a partition that has not heard the radar since `saved`.
+    let scope = Scope::Partial { root: NodeId(9), since: saved.cycle };
+    let mut registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    let mut base = saved.clone();
+    while base.cycle + 1 < network.cycle {
+        base = registry.build_picture(base.cycle + 1);
+    }
+    assert_eq!(list_ids(&base), list_ids(&saved));
+    start_partition(&mut network, Some(&base));
+    network.exchange_labels();
+    let picture = network.run_cycles(8);
+    assert_eq!(list_ids(&picture), expected_ids);
+    network.assert_consistent(&picture);
+}
