@@ -247,6 +247,9 @@ fn a_recent_picture_gives_no_id_to_a_number_that_a_long_absent_radar_has_reused(
     network.run_cycles(4);
     network.radars[0].number_by_target.insert(40, 2);
     let expected_ids = list_ids(&network.run_cycles(20));
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(2);
+    network.radars[0].is_cut_off = false;
     // The last picture of a partition that has not heard the radar since `saved`.
     let scope = Scope::Partial { root: NodeId(9), since: saved.cycle };
     let mut registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
