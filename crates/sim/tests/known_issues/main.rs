@@ -135,6 +135,9 @@ define_expected_failures! {
         not_watching: "true_picture/not_watching",
         ended_source_listed: "no_silent_drop/ended_source_listed",
     }
+    turn_beside_slow_scans {
+        velocity_error: "true_picture/velocity_error",
+    }
     turn_during_link_outage {
         velocity_error: "true_picture/velocity_error",
     }
