@@ -433,3 +433,23 @@ fn a_radar_track_that_has_moved_from_a_boat_to_a_ship_joins_that_ship() {
         assert!(track_count < 2, "seed {seed}: the ship has two radar tracks");
     }
 }
+
+#[test]
+#[should_panic(expected = "the boat has the ship's ID")]
+fn a_moored_ship_keeps_its_id_beside_a_boat_that_reports_more_often() {
+    let mut harbour = Harbour::new(0, &[], 0);
+    harbour.sector = Sector::new(0, 1, vec![Target::new([0.0; 2], [0.0; 2])]);
+    harbour.add_fix(TransponderId::Mmsi(MMSI), harbour.sector.targets[0], 180);
+    harbour.run_cycles(10);
+    let ship_id = harbour.get_track_of(TransponderId::Mmsi(MMSI)).id;
+    for seconds in (10..110).step_by(10) {
+        let boat = match seconds {
+            ..45 => Target::new([0.0, f64::from(300 - 6 * seconds)], [0.0, -6.0]),
+            _ => Target::new([0.0, 30.0], [0.0; 2]),
+        };
+        harbour.add_fix(TransponderId::Mmsi(MMSI + 1), boat, INTERVAL_S);
+        harbour.run_cycles(10);
+        let boat_id = harbour.get_track_of(TransponderId::Mmsi(MMSI + 1)).id;
+        assert_ne!(boat_id, ship_id, "the boat has the ship's ID at {seconds} s");
+    }
+}
