@@ -26,7 +26,7 @@ Longest time without a picture, on real processes, one run each. With one slow l
 
 **Cost.** If all links become slow, up to one election for each replica. Tiers without a backbone are unchanged.
 
-**Second fix.** The independent test of the fix found the bug unchanged on a backbone of under 100 Mbit/s, which the code took for a radio. The configuration now tells. On virtual time, with 1,500 tracks, the gap is 2.0 s at 10 and 50 Mbit/s and 3.0 s at 2 Mbit/s; before, it grew without a limit. The timeout grows with the entry, so 1,490 new tracks at once still take over 3 s (`replaced_during_a_surge`). A fault just after a new tier's first picture took 3.04 s; the test has it after the third.
+**Second fix.** The independent test of the fix found the bug unchanged on a backbone of under 100 Mbit/s, which the code took for a radio. The configuration now tells. On virtual time, with 1,500 tracks, the gap is 2.0 s at 10 and 50 Mbit/s and 3.0 s at 2 Mbit/s; before, it grew without a limit. The timeout grows with the entry, so 1,490 new tracks at once still take over 3 s (`replaced_during_a_surge`). A fault just after a new tier's first picture took 3.04 s; the test has it after the third. The cost now applies to such backbones too: configured at 10 Mbit/s, with 40 kB/s on all links, 6 of 22 runs on real processes had a gap of over 3 s, at most 10.6 s, against none of 13. Five roots at 0.5 Mbit/s exceeded 3 s in 11 of 34 surges and failovers, against 6.
 
 **Third fix.** The independent backbone test found that a replica which had stepped down led again, and then stayed: no global picture for 12 to 25 s, with two degraded links among five, or with a central leader among three. Stepping down without a limit would never finish a transfer if all links are slow, so the three ways back were closed:
 

@@ -27,3 +27,5 @@ off in 2.7 pictures of a track per run, against 1.9. All were right at the end. 
 
 **Open.** A displaced transponder leaves its ID with the radar track (`a_tug_that_is_heard_before_its_ship_keeps_its_id`). At 30 m an ID changed in 102 of 200 runs
 if the tug was heard first, against 200, and in 9 against 140 otherwise. If a tug that was heard first leaves, its ID always stays on the ship, as before.
+
+The independent test of the fix counted 2.2 times the pictures with a wrong confirmed MMSI over 100 m off, on real processes.
