@@ -42,3 +42,12 @@ three alternating runs. The host delayed the virtual CPUs most in the second run
 
 No median p99 is above the earlier range. Only `field` broke promises: 2, 2 and 1 violations at aedcfb8, and 10, 2 and 7 at
 8c86171, of which 5, 2 and 3 were of `exactly_once`. Each commit ran its own checker, and the later one excuses less.
+
+## After the last fixes
+
+The same method, on `reference`. Every run kept every promise.
+
+| | aedcfb8 | 21ca39c |
+|---|---|---|
+| p99, ms | 123, 131, 132 | 129, 130, 143 |
+| cores | 3.74, 4.03, 3.89 | 3.82, 3.84, 3.80 |

@@ -113,13 +113,14 @@ void test("a tab that changes its feed during a partition keeps its annotations"
   );
   for (const tabId of [1, 2]) renewSubscription(tabId, { urls: URLS, token: "" }, () => undefined);
   await advanceTime(6000);
-  renewSubscription(3, { urls: URLS.slice(0, 1), token: "" }, () => undefined);
-  let zoneCount: number | undefined;
-  renewSubscription(2, { urls: URLS.slice(0, 1), token: "" }, ({ frame }) => {
-    zoneCount = frame.annotations.zones.length;
-  });
+  // Tab 2 starts a new feed, and tab 1 joins it.
+  const zoneCounts: Record<number, number> = {};
+  for (const tabId of [2, 1])
+    renewSubscription(tabId, { urls: URLS.slice(0, 1), token: "" }, ({ frame }) => {
+      zoneCounts[tabId] = frame.annotations.zones.length;
+    });
   await advanceTime(2000);
-  assert.equal(zoneCount, 1);
+  assert.deepEqual(zoneCounts, { 1: 1, 2: 1 });
 });
 
 void test("a request passes two hung nodes within half a second", async (t) => {

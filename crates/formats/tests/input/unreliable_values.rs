@@ -358,12 +358,12 @@ fn an_initial_speed_over_80_mps_leaves_a_ship_a_surface_track() {
 #[should_panic(expected = "Some(-100) ft")]
 fn a_slow_track_with_a_squawk_and_a_low_pressure_altitude_is_an_aircraft() {
     for (other_altitude_ft, squawk, altitude_ft, expected) in [
-        (9000, Some(0o7000), Some(-100), Domain::Air),
-        (9000, Some(0o7000), Some(75), Domain::Air),
         (9000, Some(0o7000), Some(0), Domain::Surface),
         (9000, Some(0o7000), None, Domain::Surface),
         (9000, None, Some(-100), Domain::Surface),
         (0, Some(0o7000), Some(-100), Domain::Surface),
+        (9000, Some(0o7000), Some(-100), Domain::Air),
+        (9000, Some(0o7000), Some(75), Domain::Air),
     ] {
         let mut sensor = create_fixed_sensor();
         Record { number: 1, altitude_ft: Some(other_altitude_ft), ..Record::default() }
