@@ -1,6 +1,6 @@
 /** Fills the state from the nodes: live pictures through the worker, and the rest by polling. */
 
-import { batch, computed, effect } from "@preact/signals";
+import { batch, computed } from "@preact/signals";
 import type { GeoJSON } from "geojson";
 
 import type { NodeStatus, Settings } from "./api";
@@ -39,26 +39,40 @@ function startLiveFeed() {
     const nodes = { urls: [...new Set([location.origin, ...others])], token: state.token.value };
     return { kind: "live", tabId, nodes };
   });
+  // A worker loads its script from the node that served the page. This one is loaded now, so that
+  // the feed can continue if the shared worker ends after that node has failed.
+  const tabWorker = new Worker("worker.js", { type: "module" });
   let port: MessagePort | Worker | undefined;
+  let isConnecting = false;
   let timer: ReturnType<typeof setTimeout> | undefined;
   const renewSubscription = () => {
     port?.postMessage(command.value);
     clearTimeout(timer);
-    timer = setTimeout(() => {
-      connectToWorker();
-      renewSubscription();
-    }, WORKER_TIMEOUT_MS);
+    timer = setTimeout(connectToWorker, WORKER_TIMEOUT_MS);
   };
-  const connectToWorker = () => {
-    if ("SharedWorker" in globalThis) port = new SharedWorker("worker.js", { type: "module" }).port;
-    else port ??= new Worker("worker.js", { type: "module" });
+  const selectPort = (newPort: MessagePort | Worker) => {
+    port = newPort;
     port.onmessage = ({ data }: MessageEvent<FrameEvent>) => {
       renewSubscription();
       state.livePicture.value = state.stampPicture(data);
     };
+    renewSubscription();
+  };
+  const connectToWorker = () => {
+    if (!("SharedWorker" in globalThis)) return selectPort(tabWorker);
+    if (isConnecting) selectPort(tabWorker);
+    isConnecting = true;
+    const sharedPort = new SharedWorker("worker.js", { type: "module" }).port;
+    // The first message confirms that the shared worker runs.
+    sharedPort.onmessage = () => {
+      isConnecting = false;
+      tabWorker.postMessage({ kind: "unsubscribe", tabId } satisfies FeedCommand);
+      selectPort(sharedPort);
+    };
+    renewSubscription();
   };
   connectToWorker();
-  effect(renewSubscription);
+  command.subscribe(renewSubscription);
 }
 
 function startPolling(poll: () => Promise<void>) {

@@ -384,6 +384,35 @@ void test("a tab stays live after the tab that started their shared feed has clo
   await waitUntil(async () => (await readShownTime(secondTab)) > closingTime + 1);
 });
 
+void test("a tab whose shared worker does not load fails over, and joins it later", async (t) => {
+  const { page, network } = await openConsole(t);
+  // The status 404 stands for a script whose node has failed.
+  await page.addInitScript(`{
+    globalThis.isWorkerBlocked = true;
+    globalThis.SharedWorker = class extends SharedWorker {
+      constructor(url, options) {
+        super(isWorkerBlocked ? "missing" : url, options);
+        this.port.addEventListener("message", () => (globalThis.hasConnected = true));
+      }
+    };
+  }`);
+  await page.reload();
+  await page.waitForRequest(`${network.replicas[2].url}/v1/timeline*`);
+  await waitForHeadline(page, "GLOBAL");
+  network.replicas[0].isHung = true;
+  const hangTime = network.getTime();
+  await waitUntil(async () => (await readShownTime(page)) > hangTime);
+  // The tab connects again in the next gap of its feed.
+  await page.evaluate("isWorkerBlocked = false");
+  network.replicas[0].isHung = false;
+  network.hasLivePictures = false;
+  await waitUntil(() => page.evaluate("globalThis.hasConnected"));
+  network.hasLivePictures = true;
+  const joinTime = network.getTime();
+  await waitUntil(async () => (await readShownTime(page)) > joinTime + 3);
+  await waitUntil(() => network.openStreams.size === 1);
+});
+
 void test("expected failure: tabs without a common worker share a stream", async (t) => {
   const { page, network } = await openMarkForm(t);
   await page.context().addInitScript("delete globalThis.SharedWorker");

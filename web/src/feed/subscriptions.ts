@@ -44,6 +44,12 @@ export function renewSubscription(
   for (const previous of previousFeeds) if (!listFeeds().includes(previous)) previous.stop();
 }
 
+export function cancelSubscription(tabId: number) {
+  const feed = subscriptions.get(tabId)?.feed;
+  subscriptions.delete(tabId);
+  if (feed && !listFeeds().includes(feed)) feed.stop();
+}
+
 function listFeeds(): LiveFeed[] {
   return [...subscriptions.values()].map(({ feed }) => feed);
 }

@@ -4,12 +4,13 @@ import { fetchSavedPicture, type ReplayAbsence } from "../archive";
 import type { Nodes } from "../request";
 import type { EncodedPicture } from "./delta";
 import { type Frame, packFrame } from "./frame";
-import { type FrameEvent, renewSubscription } from "./subscriptions";
+import { cancelSubscription, type FrameEvent, renewSubscription } from "./subscriptions";
 
-/** Each worker serves one kind of command, so a replay does not delay the live picture. */
-export type FeedCommand = { nodes: Nodes } & (
-  { kind: "live"; tabId: number } | { kind: "replay"; time: number }
-);
+/** A worker serves either the live feed or replay, so a replay delays no live picture. */
+export type FeedCommand =
+  | { kind: "live"; tabId: number; nodes: Nodes }
+  | { kind: "unsubscribe"; tabId: number }
+  | { kind: "replay"; time: number; nodes: Nodes };
 
 export type ReplayEvent = FrameEvent | { absence: ReplayAbsence };
 
@@ -31,6 +32,7 @@ async function postSavedPicture(nodes: Nodes, time: number) {
 
 function handleCommand(command: FeedCommand, postLiveFrame: (event: FrameEvent) => void) {
   if (command.kind === "replay") void postSavedPicture(command.nodes, command.time);
+  else if (command.kind === "unsubscribe") cancelSubscription(command.tabId);
   else renewSubscription(command.tabId, command.nodes, postLiveFrame);
 }
 
@@ -43,4 +45,5 @@ addEventListener("connect", (connection) => {
   const [port] = (connection as MessageEvent).ports;
   port.onmessage = ({ data }: MessageEvent<FeedCommand>) =>
     handleCommand(data, (event) => port.postMessage(event));
+  port.postMessage("connected");
 });

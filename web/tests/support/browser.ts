@@ -18,7 +18,14 @@ export const BINARY_PATH = resolve(process.env.TRACKMESH ?? "../target/debug/tra
 
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim(),
-  args: ["--disable-quic", "--disable-background-networking", "--enable-unsafe-swiftshader"],
+  args: [
+    "--disable-quic",
+    "--disable-background-networking",
+    "--enable-unsafe-swiftshader",
+    // The authority of a test's certificates is not installed in the browser, and a page's
+    // `ignoreHTTPSErrors` does not cover the requests of a shared worker.
+    "--ignore-certificate-errors",
+  ],
 });
 const pageErrors: string[] = [];
 
@@ -48,9 +55,7 @@ export async function openPage(
   { hasWebGl = true, isTablet = false, hasMockClock = false } = {},
 ): Promise<Page> {
   const viewport = isTablet ? { width: 768, height: 1024 } : { width: 1280, height: 640 };
-  // The authority of a test's certificates is not installed in the browser.
-  const options = { viewport, hasTouch: isTablet, ignoreHTTPSErrors: true };
-  const page = await browser.newPage(options);
+  const page = await browser.newPage({ viewport, hasTouch: isTablet });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("request", (request) => {
