@@ -13,7 +13,7 @@ use trackmesh_types::{
 use super::{
     description::StatedDescription,
     domain::DomainFilter,
-    duplicates::{Candidate, mark_duplicates},
+    duplicates::{Candidate, Listing, mark_duplicates},
     senders::SenderId,
 };
 use crate::profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S};
@@ -47,8 +47,8 @@ struct Entry {
     /// missed a scan. Its number may name another target from then on, so only an update at its
     /// predicted position continues it.
     continuation_deadline: Option<UnixTime>,
-    /// The track of another sender that is listed for the same target.
-    original: Option<TrackNumber>,
+    first_observation_time: UnixTime,
+    listing: Listing,
     description: StatedDescription,
     /// The track has coasted for so long that another sender may have a newer description.
     is_description_outdated: bool,
@@ -151,7 +151,8 @@ impl TrackTable {
             is_displaced: false,
             has_lost_input: false,
             continuation_deadline: None,
-            original: None,
+            first_observation_time: track.time,
+            listing: Listing::default(),
             description: StatedDescription::default(),
             is_description_outdated: false,
             domain_filter: DomainFilter::new(track.domain),
@@ -225,8 +226,8 @@ impl TrackTable {
             .collect();
         described.sort_by_key(|entry| entry.description.change_time);
         let mut descriptions = BTreeMap::<_, TrackDescription>::new();
-        for Entry { original, track, description: stated, .. } in described {
-            let number = original.unwrap_or(track.number);
+        for Entry { listing, track, description: stated, .. } in described {
+            let number = listing.original.unwrap_or(track.number);
             let merged = descriptions
                 .entry(number)
                 .or_insert(TrackDescription { number, ..Default::default() });
@@ -272,24 +273,28 @@ impl TrackTable {
         self.timed_out_tracks.retain(|_, track| {
             now.seconds_since(track.time).abs() <= MAX_SCAN_INTERVAL_S + MAX_LATENCY_S
         });
-        self.entries.values_mut().for_each(|entry| entry.expire_description(now, timeouts));
+        let ended_numbers = std::mem::take(&mut self.ended_numbers);
+        for entry in self.entries.values_mut() {
+            entry.expire_description(now, timeouts);
+            entry.listing.original.take_if(|number| ended_numbers.contains(number));
+        }
         let candidates = self.entries.iter_mut().map(|(key, entry)| Candidate {
             sender: key.0.0,
             is_coasting: now.seconds_since(entry.track.time) > timeouts.coasting_s,
             track: &entry.track,
-            original: &mut entry.original,
+            is_new: entry.track.time == entry.first_observation_time,
+            listing: &mut entry.listing,
         });
-        mark_duplicates(candidates.collect());
-        let ended_numbers = std::mem::take(&mut self.ended_numbers);
+        // A track whose number this list lacks must not hide the track of another sender.
+        let candidates = candidates.filter(|c| !ended_numbers.contains(&c.track.number));
+        mark_duplicates(now, candidates.collect());
         let mut tracks: Vec<_> = (self.entries.values())
-            .filter(|entry| {
-                entry.original.is_none() && !ended_numbers.contains(&entry.track.number)
-            })
+            .filter(|entry| entry.listing.start_time.is_some())
             .map(|entry| entry.track)
             .collect();
         tracks.sort_by_key(|track| track.number);
-        for Entry { track: duplicate, original, .. } in self.entries.values() {
-            if let Some(original) = original
+        for Entry { track: duplicate, listing, .. } in self.entries.values() {
+            if let Some(original) = &listing.original
                 && duplicate.altitude_m.is_some()
                 && now.seconds_since(duplicate.time) <= timeouts.coasting_s
                 && let Ok(index) = tracks.binary_search_by_key(original, |track| track.number)

@@ -6,6 +6,7 @@ mod manual_speed;
 mod native;
 mod navigation;
 mod nmea;
+mod shared_targets;
 mod support;
 mod transponders;
 mod unreliable_values;
