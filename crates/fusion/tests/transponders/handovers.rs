@@ -422,3 +422,24 @@ fn a_fix_in_a_turn_does_not_rule_out_the_rest_of_that_turn() {
         assert_eq!(harbour.sector.get_pure_ids(&harbour.picture), ids);
     }
 }
+
+/// Returns whether a class B boat keeps its ID if its first fix at rest is `gap_s` after its last fix.
+fn keeps_id_after_stop(gap_s: usize) -> bool {
+    let mut harbour = Harbour::new(1, &[Target::new([1000.0, 2000.0], [1.5, 0.0])], 0);
+    harbour.set_visible(false);
+    harbour.run_cycles(15);
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().interval_s = 30);
+    let (id, ..) = harbour.run_single_track(5);
+    harbour.sector.targets[0].velocity_mps = [0.0; 2];
+    harbour.run_cycles(gap_s - 5);
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().interval_s = 180);
+    harbour.run_single_track(5).0 == id
+}
+
+#[test]
+#[should_panic(expected = "the boat has a new ID after 185 s")]
+fn a_boat_that_stops_between_two_fixes_keeps_its_id() {
+    for gap_s in [175, 185] {
+        assert!(keeps_id_after_stop(gap_s), "the boat has a new ID after {gap_s} s");
+    }
+}
