@@ -169,8 +169,11 @@ pub async fn get_time_lookup(
 ) -> Result<Json<TimeLookup>, ApiError> {
     let time = time?.0;
     let mut timeline = read_timeline(&hub, Range::default()).await?;
-    // A replica that lags or is cut off would take a time after its newest picture for a gap.
-    if timeline.spans.last().is_none_or(|span| span.get_last_time() < time) {
+    // A replica that lags or is cut off lacks the newest cycles. After the correction of clocks that
+    // were ahead, those also show times before its newest picture.
+    if timeline.spans.last().is_none_or(|span| span.get_last_time() < time)
+        || TimeLookup::new(&timeline, time).cycle.is_none()
+    {
         read_range_up_to(&hub, Cycle(u64::MAX)).await?;
         timeline = read_timeline(&hub, Range::default()).await?;
     }

@@ -72,6 +72,30 @@ fn a_404_of_a_server_that_is_no_node_is_no_gap() {
     assert!(matches!(client.fetch_picture(Cycle(1)), Err(ClientError::NotReplica)));
 }
 
+#[test]
+fn an_export_of_times_that_a_replica_lacks_needs_the_majority() {
+    let timeline = r#"{"spans": [{"first_cycle": 60, "last_cycle": 120, "first_time": 60},
+        {"first_cycle": 3600, "last_cycle": 3720, "first_time": 3600}]}"#;
+    for (bounds, needs_majority) in [
+        ("--to 1970-01-01T00:02", false),
+        ("--to 1970-01-01T00:02:01", true),
+        ("--to 1970-01-01T01:01", true),
+        ("--from 1970-01-01T00:00:59 --to 1970-01-01T00:02", true),
+        ("--from 1970-01-01T01:00 --to 1970-01-01T01:01", false),
+        ("--from 120 --to 1970-01-01T01:01", true),
+        ("--from 3600 --to 1970-01-01T01:01", false),
+        ("--to 3660", false),
+    ] {
+        let (directory, server) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let arguments = format!("export http://{} {bounds}", server.local_addr().unwrap());
+        let _export = Program::start(directory.path(), &arguments);
+        answer_request(&server, 200, timeline);
+        let request = BufReader::new(server.accept().unwrap().0).lines().next().unwrap().unwrap();
+        assert_eq!(request.contains("/v1/timeline"), needs_majority, "{bounds}: {request}");
+    }
+}
+
 fn interrupt_export(signal: Signal) {
     // A background job ignores SIGINT, and its children inherit that. They inherit no handler.
     flag::register_conditional_default(SIGINT, Arc::new(AtomicBool::new(true))).unwrap();

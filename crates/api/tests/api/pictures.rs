@@ -311,11 +311,27 @@ fn the_timeline_maps_times_to_cycles_and_lists_gaps() {
     ]});
     assert_eq!(node.fetch_json("/v1/timeline?local=true").1, expected);
     assert_eq!(node.fetch_json("/v1/timeline/123").1["cycle"], 1103);
+    node.publish_picture(&pictures[4]);
+    node.start_confirming_reads();
     let expected = json!({"time": 110, "cycle": null, "previous_time": 101, "next_time": 122});
     assert_eq!(node.fetch_json("/v1/timeline/110").1, expected);
     let id = pictures[4].tracks[0].id;
     let (_, history) = node.fetch_json(&format!("/v1/tracks/{id}?from=1104&to=1104"));
     assert_eq!(history["points"][0]["time"], 124);
+}
+
+#[test]
+fn a_replica_without_a_majority_denies_no_time() {
+    let mut pictures = generate_pictures(5, 5);
+    for picture in pictures[2..].iter_mut().map(Arc::make_mut) {
+        (picture.cycle, picture.time) = (picture.cycle + 3600, (picture.cycle + 3600).start_time());
+    }
+    let node = TestNode::start_root(&pictures[..4]);
+    node.publish_picture(&convert_to_partial(&pictures[4]));
+    node.start_confirming_reads();
+    for (time, expected) in [(50, 503), (101, 200), (110, 503), (9000, 503)] {
+        assert_eq!(node.fetch_json(&format!("/v1/timeline/{time}")).0, expected, "time {time}");
+    }
 }
 
 #[test]

@@ -72,8 +72,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let format = select_format(arguments.format, arguments.out.as_deref())?;
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
-    let timeline =
-        fetch_timeline_up_to(&mut client, arguments.to).context("cannot list the saved cycles")?;
+    let timeline = fetch_timeline_up_to(&mut client, arguments.from, arguments.to)
+        .context("cannot list the saved cycles")?;
     let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
     let write = |output: &mut dyn Write| {
         check_history_start(&mut client, &timeline, arguments.from)?;

@@ -36,19 +36,37 @@ pub fn parse_bound(text: &str) -> Result<Bound, String> {
     }
 }
 
-/// Returns a timeline with every saved cycle up to `to`. A replica without a majority knows those
-/// only if it has reached `to`.
+/// Returns a timeline with every saved cycle between `from` and `to`. A replica without a majority
+/// knows those only if it has reached `to`.
 pub fn fetch_timeline_up_to(
     client: &mut NodeClient,
+    from: Option<Bound>,
     to: Option<Bound>,
 ) -> Result<Timeline, ClientError> {
     let Some(to) = to else { return client.fetch_approximate_timeline(false) };
     let timeline = client.fetch_approximate_timeline(true)?;
     let is_complete = timeline.spans.last().is_some_and(|newest| match to {
         Bound::Cycle(cycle) => cycle <= newest.last_cycle,
-        Bound::Time(time) => time <= newest.get_last_time(),
+        Bound::Time(time) => time <= newest.get_last_time() && covers_times(&timeline, from, time),
     });
     if is_complete { Ok(timeline) } else { client.fetch_approximate_timeline(false) }
+}
+
+/// Returns whether `timeline` has no gap between `from` and `last_time`. A gap can come from clocks
+/// that were ahead, and the cycles after their correction then fill it.
+fn covers_times(timeline: &Timeline, from: Option<Bound>, last_time: i64) -> bool {
+    let first_time = match from {
+        Some(Bound::Time(time)) => Some(time),
+        _ => (timeline.spans.iter())
+            .filter(|span| !matches!(from, Some(Bound::Cycle(cycle)) if span.last_cycle < cycle))
+            .map(|span| span.first_time)
+            .min(),
+    };
+    let first_time = first_time.unwrap_or(last_time).min(last_time);
+    let spans = timeline.sort_by_time().into_iter();
+    let spans = spans.filter_map(|span| span.crop_to(first_time..=last_time));
+    let covered_s: i64 = spans.map(|span| span.get_last_time() - span.first_time + 1).sum();
+    covered_s > last_time - first_time
 }
 
 /// Fails if `from` precedes `timeline` and the replica lacks saved cycles there. The times of those
