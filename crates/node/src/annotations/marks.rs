@@ -21,8 +21,9 @@ pub fn record_skipped_cycles(previous: &Picture, picture: &mut Picture) {
 }
 
 pub fn detect_stale_tracks(annotations: &mut Annotations, picture: &Picture) {
-    // No source could report while the root was absent.
-    let skipped_counts = picture.control_state.skipped_cycle_counts;
+    // No source could report while the root was absent. A greater age than `max_age_cycles` means that
+    // the third predecessor was already stale, whatever the length of the gap before it.
+    let [skipped_counts @ .., _] = picture.control_state.skipped_cycle_counts;
     let max_age_cycles =
         skipped_counts.into_iter().fold(MAX_TOLERATED_AGE_CYCLES, u32::saturating_add);
     for mark in annotations.marks.clone().iter() {

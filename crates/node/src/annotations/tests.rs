@@ -373,6 +373,22 @@ fn a_stale_alarm_needs_four_pictures_without_data() {
     }
 }
 
+#[test]
+fn cycles_skipped_before_the_last_data_delay_no_stale_alarm() {
+    let mut log = Log::new(vec![build_track(1, 0.0)]);
+    log.watch_track(1);
+    // The alarm appears in the picture after the fourth stale one.
+    for age_cycles in [0, 0, 1, 4, 7, 10, 13] {
+        assert_eq!(log.list_open_alarms(), []);
+        let mut picture = Picture::create_empty(log.picture.cycle + 3, Scope::Global);
+        picture.previous_cycle = Some(log.picture.cycle);
+        picture.tracks = vec![Track { age_cycles, ..build_track(1, 0.0) }];
+        Evaluation::new(log.picture.into()).continue_annotations(&mut picture);
+        log.picture = picture;
+    }
+    assert_eq!(log.list_open_alarms(), [(AlarmCause::Stale, 1)], "the stale alarm is late");
+}
+
 /// The merge's `age_cycles` and `previous_cycle` omit the cycles that a forward clock step passed over.
 #[test]
 fn a_forward_clock_step_delays_no_stale_alarm() {
