@@ -88,6 +88,7 @@ impl Sensor {
 
     /// Records that the input of the last `duration_s` was not read, which is no silence of the sensor.
     pub fn record_pause(&mut self, duration_s: f64) {
+        self.observer.record_pause();
         if duration_s <= MAX_PAUSE_S {
             self.tracks.record_pause(duration_s, self.convert_scans_to_s(MISSED_SCAN_LIMIT));
         }

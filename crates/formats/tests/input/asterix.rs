@@ -223,3 +223,51 @@ fn a_queued_nogo_ends_although_its_revocation_is_lost() {
     let sensor = run_pause_with_statuses(0, 1, &[0x80]);
     assert_eq!(find_fault(&sensor, 4.0), None, "the revoked NOGO holds");
 }
+
+/// Adds tracks 0 to 49. Track 0 coasts after second 0.
+fn add_scan(sensor: &mut Sensor, seconds: f64) {
+    for number in 0..50 {
+        let status = if number == 0 && seconds > 0.0 { COASTING } else { CONFIRMED };
+        let mut datagram = build_datagram(1, seconds, status);
+        datagram[21] = number;
+        sensor.add_asterix_datagram(get_time(seconds), &datagram).unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_scan_period(sensor: &mut Sensor, seconds: f64, expected_s: f64) {
+    let profile = sensor.take_list(get_time(seconds)).unwrap().profile;
+    assert_eq!(profile.compute_coasting_age_s(), 1.5 * expected_s, "at {seconds} s");
+    // This value is stored for the next start.
+    assert!(sensor.estimate_scan_period_s().is_none_or(|period_s| period_s == expected_s));
+}
+
+#[test]
+fn a_nogo_makes_no_coasting_track_fresh() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (-10..40).step_by(2).map(f64::from) {
+        let is_nogo = (1.0..19.0).contains(&seconds) && seconds != 10.0;
+        add_status(&mut sensor, seconds, 1, if is_nogo { 0x80 } else { 0 });
+        add_scan(&mut sensor, seconds);
+        assert_scan_period(&mut sensor, seconds, 2.0);
+    }
+}
+
+#[test]
+fn repeated_pauses_make_no_coasting_track_fresh() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (0..100).step_by(10).map(f64::from) {
+        add_scan(&mut sensor, seconds);
+        assert_scan_period(&mut sensor, seconds, 2.0);
+        sensor.record_pause(9.0);
+    }
+}
+
+#[test]
+fn a_slower_scan_is_observed_within_four_scans() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (-10..0).step_by(2).chain((0..=20).step_by(5)) {
+        add_scan(&mut sensor, seconds.into());
+    }
+    assert_scan_period(&mut sensor, 20.0, 5.0);
+}

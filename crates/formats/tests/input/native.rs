@@ -79,7 +79,7 @@ fn errors_name_the_track_and_the_field() {
 
 /// Returns the list that `receiver` makes of `list` in version 1, which has no profile.
 fn receive_version_1(receiver: &mut ListReceiver, list: &TrackList) -> TrackList {
-    let mut datagram = encode_track_list(list, 1400).remove(0);
+    let mut datagram = encode_track_list(list, 4000).remove(0);
     datagram[3] = 1;
     datagram.drain(28..37);
     receiver.add_datagram(list.time, None, &datagram).unwrap().unwrap()
@@ -102,6 +102,31 @@ fn the_profile_of_a_version_1_feed_is_observed() {
         assert_eq!(profile.scan_period_s, scan_period_s as f64);
         assert!((profile.latency_s - latency_s as f64).abs() <= 1.0, "{profile:?}");
         assert_eq!(profile.domains, DomainSet { surface: false, air: true });
+    }
+}
+
+#[test]
+fn lost_lists_of_a_version_1_feed_make_no_coasting_track_fresh() {
+    // The last observation of track 0 precedes the lost lists, or is first stated in one of them.
+    for last_observation_s in [119, 122] {
+        let mut receiver = ListReceiver::default();
+        for time_s in (100..120).chain(128..130).chain(138..170) {
+            let mut list = build_list(time_s, 50);
+            list.tracks[0].time = UnixTime(time_s.min(last_observation_s) * 1_000_000);
+            let limit_s = receive_version_1(&mut receiver, &list).profile.compute_coasting_age_s();
+            assert!(limit_s < 1.51, "{limit_s} s at {time_s} s, last seen at {last_observation_s}");
+        }
+    }
+}
+
+#[test]
+fn a_latency_that_begins_after_lost_lists_is_observed() {
+    let mut receiver = ListReceiver::default();
+    for time_s in (100..120).chain(128..170) {
+        let (mut list, latency_s) = (build_list(time_s, 1), if time_s < 120 { 0 } else { 3 });
+        list.tracks[0].time = UnixTime((time_s - latency_s) * 1_000_000);
+        let profile = receive_version_1(&mut receiver, &list).profile;
+        assert!(profile.latency_s == latency_s as f64 || (128..131).contains(&time_s));
     }
 }
 
