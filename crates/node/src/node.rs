@@ -199,6 +199,11 @@ impl Node {
         self.mesh.get_network_time(now)
     }
 
+    /// Returns the wall clock minus the Unix time of the network.
+    pub fn get_clock_error_s(&self, now: Now) -> f64 {
+        self.mesh.get_clock_error_ms(now) / 1e3
+    }
+
     /// After a change to the replica, the driver sends `Input::Timeout`.
     pub fn replica_mut(&mut self) -> Option<&mut Replica> {
         self.roles.sink.replica_mut()

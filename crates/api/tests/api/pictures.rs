@@ -320,8 +320,8 @@ fn the_timeline_maps_times_to_cycles_and_lists_gaps() {
     assert_eq!(history["points"][0]["time"], 124);
 }
 
-#[test]
-fn a_replica_without_a_majority_denies_no_time() {
+/// Its last two saved pictures are from clocks that were an hour ahead.
+fn start_cut_off_replica() -> TestNode {
     let mut pictures = generate_pictures(5, 5);
     for picture in pictures[2..].iter_mut().map(Arc::make_mut) {
         (picture.cycle, picture.time) = (picture.cycle + 3600, (picture.cycle + 3600).start_time());
@@ -329,6 +329,20 @@ fn a_replica_without_a_majority_denies_no_time() {
     let node = TestNode::start_root(&pictures[..4]);
     node.publish_picture(&convert_to_partial(&pictures[4]));
     node.start_confirming_reads();
+    node
+}
+
+/// An hour after the correction, the majority has saved this time again.
+#[test]
+#[should_panic(expected = "the lookup gives the cycle of a wrong clock")]
+fn a_cut_off_replica_gives_no_cycle_of_a_wrong_clock() {
+    let status = start_cut_off_replica().fetch_json("/v1/timeline/3702").0;
+    assert_eq!(status, 503, "the lookup gives the cycle of a wrong clock");
+}
+
+#[test]
+fn a_replica_without_a_majority_denies_no_time() {
+    let node = start_cut_off_replica();
     for (time, expected) in [(50, 503), (101, 200), (110, 503), (9000, 503)] {
         assert_eq!(node.fetch_json(&format!("/v1/timeline/{time}")).0, expected, "time {time}");
     }

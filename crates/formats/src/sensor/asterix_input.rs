@@ -148,14 +148,15 @@ impl Sensor {
     }
 
     fn convert_record(
-        &self,
+        &mut self,
         now: UnixTime,
         record: &SystemTrack,
     ) -> Result<LocalTrack, SensorError> {
         let number = record.number;
         let build_error = |quantity, cause| SensorError::Missing { number, quantity, cause };
-        let time = self.resolve_time(now, record.time_of_day_s);
-        let time = time.map_err(|offset_s| SensorError::Time { number, offset_s })?;
+        let target_time = self.resolve_target_time(now, record.time_of_day_s);
+        let target_time = target_time.map_err(|offset_s| SensorError::Time { number, offset_s })?;
+        let time = target_time.time;
         let own_position = self.own_ship.find_position(time);
         let build_position_error = || build_error("own position", FeedFault::NoOwnPosition);
         let sensor =
@@ -196,14 +197,14 @@ impl Sensor {
             _ => track.domain,
         };
         let altitude = record.altitude.filter(|a| domain == Domain::Air && a.is_measured());
-        Ok(LocalTrack {
+        Ok(target_time.add_position_error(LocalTrack {
             domain,
             altitude_m: altitude.map(|altitude| altitude.value_m),
             position_covariance: record.position_covariance.unwrap_or(track.position_covariance),
             velocity_sigma_mps: record.velocity_sigma_mps.unwrap_or(track.velocity_sigma_mps),
             altitude_sigma_m: record.altitude_sigma_m.unwrap_or(track.altitude_sigma_m),
             ..track
-        })
+        }))
     }
 
     fn is_airborne(&self, altitude: Altitude, track: &LocalTrack) -> bool {

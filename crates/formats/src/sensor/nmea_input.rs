@@ -152,18 +152,19 @@ impl Sensor {
 
     /// Takes own position, heading and velocity at the time of the observation.
     fn convert_target(
-        &self,
+        &mut self,
         now: UnixTime,
         key: &SenderKey,
         target: &Target,
     ) -> Result<LocalTrack, SensorError> {
         let number = target.number;
+        let target_time = self.resolve_target_time(now, target.time_of_day_s);
+        let target_time = target_time.map_err(|offset_s| SensorError::Time { number, offset_s })?;
+        let time = target_time.time;
         let build_error = |quantity, cause| match self.own_ship.is_ambiguous() {
             true => SensorError::AmbiguousNavigation,
             false => SensorError::Missing { number, quantity, cause },
         };
-        let time = self.resolve_time(now, target.time_of_day_s);
-        let time = time.map_err(|offset_s| SensorError::Time { number, offset_s })?;
         let sensor = self.own_ship.find_position(time);
         let sensor = sensor.ok_or_else(|| build_error("own position", FeedFault::NoOwnPosition))?;
         let get_zero_deg = |is_from_heading: bool| match is_from_heading {
@@ -185,7 +186,8 @@ impl Sensor {
         let plane = LocalPlane::new(sensor);
         let point = plane.unproject(convert_polar(target.range_m, bearing_deg));
         let velocity_mps = plane.map_axes_at(point).invert().apply(velocity_mps);
-        Ok(self.build_track(number, time, sensor, point.to_geo_point(), velocity_mps))
+        let track = self.build_track(number, time, sensor, point.to_geo_point(), velocity_mps);
+        Ok(target_time.add_position_error(track))
     }
 
     /// Returns the velocity over ground of the frame of the true vectors of a radar.

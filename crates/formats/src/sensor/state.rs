@@ -25,6 +25,8 @@ const MIN_TIMEOUT_S: f64 = 1.5;
 const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
 /// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
 pub(super) const MAX_LEAD_S: f64 = 1.0;
+/// The wall clock agrees with the network time if they differ by at most this.
+const MAX_CLOCK_ERROR_S: f64 = 0.1;
 /// After a longer pause, no prediction can tell whether a number still names the same target.
 const MAX_PAUSE_S: f64 = 600.0;
 
@@ -45,6 +47,28 @@ pub struct Sensor {
     /// The wall clock minus the clock of `now`, which must not step. Time stamps in the input and in
     /// the lists are on the wall clock.
     pub wall_offset_s: f64,
+    /// The wall clock minus the Unix time of the network. A sender's clock can equal either.
+    pub clock_error_s: f64,
+    /// The `clock_error_s` when the time stamp of a target was last plausible on the wall clock.
+    accepted_clock_error_s: Option<f64>,
+}
+
+/// The time of the observation of a target.
+pub(super) struct TargetTime {
+    pub time: UnixTime,
+    /// The standard deviation of `time`, if the clock of its time stamp is in doubt.
+    sigma_s: f64,
+}
+
+impl TargetTime {
+    /// Adds the error along the course that follows from `sigma_s`.
+    pub fn add_position_error(&self, mut track: LocalTrack) -> LocalTrack {
+        let [east_m, north_m] = track.velocity_mps.map(|speed_mps| speed_mps * self.sigma_s);
+        track.position_covariance.xx += east_m * east_m;
+        track.position_covariance.xy += east_m * north_m;
+        track.position_covariance.yy += north_m * north_m;
+        track
+    }
 }
 
 impl Sensor {
@@ -61,6 +85,8 @@ impl Sensor {
             has_barometric_altitude: false,
             observer: ProfileObserver::default(),
             wall_offset_s: 0.0,
+            clock_error_s: 0.0,
+            accepted_clock_error_s: None,
         }
     }
 
@@ -183,6 +209,45 @@ impl Sensor {
             position_covariance: errors.compute_covariance(sensor, position),
             velocity_sigma_mps: errors.velocity_sigma_mps,
             altitude_sigma_m: errors.altitude_sigma_m,
+        }
+    }
+
+    /// Like `resolve_time`, but allows for a sender that has the network time while the wall clock is wrong.
+    pub(super) fn resolve_target_time(
+        &mut self,
+        now: UnixTime,
+        time_of_day_s: Option<f64>,
+    ) -> Result<TargetTime, f64> {
+        let (Some(stated_s), TrackClock::Sensor) = (time_of_day_s, self.config.clock) else {
+            return Ok(TargetTime { time: now, sigma_s: 0.0 });
+        };
+        let error_s = self.clock_error_s;
+        let lag_s = now.seconds_since(UnixTime(0)) + self.wall_offset_s - stated_s;
+        let [wall_lag_s, network_lag_s] = [lag_s, lag_s - error_s]
+            .map(|lag_s| lag_s - (lag_s / SECONDS_PER_DAY).round() * SECONDS_PER_DAY);
+        let [wall_mismatch_s, network_mismatch_s] =
+            [wall_lag_s, network_lag_s].map(|lag_s| (lag_s - self.config.latency_s).abs());
+        let is_lead_explained = wall_lag_s < -MAX_CLOCK_ERROR_S && error_s < 0.0;
+        let fits_network_time = error_s.abs() > MAX_CLOCK_ERROR_S
+            && (network_mismatch_s < wall_mismatch_s || is_lead_explained);
+        let converted_time =
+            self.resolve_time(now, Some(stated_s + error_s)).ok().filter(|_| fits_network_time);
+        match self.resolve_time(now, time_of_day_s) {
+            // A sender on the wall clock with another latency gives the same input, so both times
+            // must lie within the stated error.
+            Ok(time) => {
+                self.accepted_clock_error_s = Some(error_s);
+                let doubt_s = converted_time.map_or(0.0, |other| other.seconds_since(time).abs());
+                Ok(TargetTime { time, sigma_s: doubt_s / 2.0 })
+            }
+            Err(offset_s) => {
+                // The data of a sender that has shown the wall clock is late, not on another clock.
+                let shares_wall_clock = (self.accepted_clock_error_s)
+                    .is_some_and(|accepted_s| (accepted_s - error_s).abs() <= MAX_LEAD_S);
+                let time = converted_time
+                    .filter(|_| network_mismatch_s <= MAX_LEAD_S && !shares_wall_clock);
+                Ok(TargetTime { time: time.ok_or(offset_s)?, sigma_s: 0.0 })
+            }
         }
     }
 

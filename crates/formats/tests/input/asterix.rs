@@ -271,3 +271,55 @@ fn a_slower_scan_is_observed_within_four_scans() {
     }
     assert_scan_period(&mut sensor, 20.0, 5.0);
 }
+
+/// Adds an observation at `MIDNIGHT` of the network time. The errors of the node's and the tracker's
+/// clock are relative to that time. Returns the error of the track's time, and its added sigma.
+fn measure_time_error_s(
+    sensor: &mut Sensor,
+    [node_error_s, tracker_error_s]: [f64; 2],
+    latency_s: f64,
+) -> Option<[f64; 2]> {
+    sensor.clock_error_s = node_error_s;
+    let datagram = build_datagram(1, tracker_error_s, CONFIRMED);
+    sensor.add_asterix_datagram(get_time(node_error_s + latency_s), &datagram).ok()?;
+    let track = list_tracks(sensor, node_error_s + latency_s)[0];
+    let mut reference = create_fixed_sensor();
+    add_record(&mut reference, 0.0, CONFIRMED);
+    let variance_m2 =
+        track.position_covariance.xx - list_tracks(&mut reference, 0.0)[0].position_covariance.xx;
+    let sigma_s = variance_m2.sqrt() / track.velocity_mps[0];
+    Some([track.time.seconds_since(get_time(node_error_s)).abs(), sigma_s])
+}
+
+#[test]
+fn a_wrong_node_clock_drops_no_track_and_stays_within_its_covariance() {
+    for error_s in [-40_000.0, -30.0, -2.5, -0.875, 0.5, 0.875, 2.5, 7.0, 30.0, 90_000.0] {
+        for latency_s in [0.0, 0.5] {
+            let result =
+                measure_time_error_s(&mut create_fixed_sensor(), [error_s, 0.0], latency_s);
+            let is_covered = result.is_some_and(|[error_s, sigma_s]| error_s <= 3.0 * sigma_s);
+            assert!(is_covered, "{result:?} at error_s={error_s}, latency_s={latency_s}");
+        }
+    }
+}
+
+/// This is also the input of a node and a tracker with true clocks, while the network time is wrong.
+#[test]
+fn a_tracker_that_shares_a_wrong_node_clock_keeps_its_times() {
+    for error_s in [-3600.0, -7.0, -0.875, 0.875, 2.5, 7.0, 30.0] {
+        let mut sensor = create_fixed_sensor();
+        assert_eq!(measure_time_error_s(&mut sensor, [error_s; 2], 0.0), Some([0.0; 2]));
+        for latency_s in [0.875, 2.5, 7.0, 30.0] {
+            let result = measure_time_error_s(&mut sensor, [error_s; 2], latency_s);
+            assert_eq!(result.map(|[error_s, _]| error_s), (latency_s <= 6.0).then_some(0.0));
+        }
+    }
+}
+
+/// The input equals that of a tracker on the node's clock with a latency of 0.875 s.
+#[test]
+#[should_panic(expected = "the track is displaced")]
+fn a_small_node_clock_error_displaces_no_track() {
+    let [error_s, _] = measure_time_error_s(&mut create_fixed_sensor(), [0.875, 0.0], 0.0).unwrap();
+    assert_eq!(error_s, 0.0, "the track is displaced");
+}

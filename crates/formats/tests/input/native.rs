@@ -119,6 +119,16 @@ fn lost_lists_of_a_version_1_feed_make_no_coasting_track_fresh() {
     }
 }
 
+/// The list equals the first one of a sensor that scans every 10 s.
+#[test]
+#[should_panic(expected = "the coasting track is fresh")]
+fn the_first_version_1_list_makes_no_coasting_track_fresh() {
+    let mut list = build_list(100, 2);
+    list.tracks[0].time = list.time.add_seconds(-10.0);
+    let profile = receive_version_1(&mut ListReceiver::default(), &list).profile;
+    assert!(profile.compute_coasting_age_s() < 10.0, "the coasting track is fresh");
+}
+
 #[test]
 fn a_latency_that_begins_after_lost_lists_is_observed() {
     let mut receiver = ListReceiver::default();

@@ -216,6 +216,7 @@ impl<P: Platform> EventLoop<P> {
     fn poll_feed(&mut self) {
         let Some(feed) = &mut self.feed else { return };
         let now = self.platform.read_clocks();
+        feed.set_clock_error(self.node.get_clock_error_s(now));
         // The feed sees a standstill of the monotonic clock as a pause.
         let monotonic = now.monotonic + self.node.get_standstill_duration();
         let inputs = feed.poll_inputs(Now { monotonic, ..now }, self.node.get_network_time(now));

@@ -17,6 +17,9 @@ pub trait Feed {
     /// Returns when to poll although no input has arrived.
     fn next_deadline(&self) -> Instant;
 
+    /// Takes the wall clock minus the Unix time of the network. Call it before each poll.
+    fn set_clock_error(&mut self, _error_s: f64) {}
+
     /// Returns the observed scan period, if the feed needs it after a restart.
     fn get_scan_period_s(&self) -> Option<u8> {
         None

@@ -86,6 +86,10 @@ impl Feed for Vec<Box<dyn Feed>> {
         self.iter().map(|feed| feed.next_deadline()).fold(Instant::NEVER, Instant::min)
     }
 
+    fn set_clock_error(&mut self, error_s: f64) {
+        self.iter_mut().for_each(|feed| feed.set_clock_error(error_s));
+    }
+
     fn get_scan_period_s(&self) -> Option<u8> {
         self.iter().find_map(|feed| feed.get_scan_period_s())
     }

@@ -165,6 +165,10 @@ impl Feed for SensorFeed {
         self.deadline
     }
 
+    fn set_clock_error(&mut self, error_s: f64) {
+        self.sensor.clock_error_s = error_s;
+    }
+
     fn get_scan_period_s(&self) -> Option<u8> {
         self.scan_period_s
     }
