@@ -156,6 +156,10 @@ fn adopt_label(
         store.end_source(displaced, first_cycle, request.cycle);
     }
     store.end_source(source, request.cycle, request.cycle);
+    if let Some(old_track) = old_track {
+        // `source` only moves. Its vacancy would count as a second source that it has overlapped.
+        store.tracks[old_track].vacancies.retain(|vacancy| vacancy.radar != source.radar);
+    }
     store.bind_sources(track, &[(source, first_cycle)]);
     if let Some(old_track) = old_track.filter(|&old| store.tracks[old].has_ended) {
         match store.tracks[old_track].is_published {

@@ -266,15 +266,19 @@ fn a_recent_picture_gives_no_id_to_a_number_that_a_long_absent_radar_has_reused(
 }
 
 #[test]
-#[should_panic(expected = "the target stands twice")]
 fn a_radar_that_was_briefly_global_doubles_no_target_of_its_partition() {
     let mut network = Network::new(2, 1);
     start_partition(&mut network, None);
     let base = network.run_cycles(10);
     network.registry = Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES);
     network.radars[1].is_cut_off = true;
-    network.run_cycles(3);
+    let global_ids = list_ids(&network.run_cycles(3));
     network.radars[1].is_cut_off = false;
     start_partition(&mut network, Some(&base));
-    assert_eq!(network.run_cycles(6).tracks.len(), 1, "the target stands twice");
+    network.run_cycles(3);
+    for _ in 0..12 {
+        let picture = network.run_cycle();
+        assert_eq!(list_ids(&picture), global_ids, "the target stands twice");
+        network.assert_consistent(&picture);
+    }
 }
