@@ -128,16 +128,23 @@ fn a_rescuer_that_stops_at_a_distress_beacon_does_not_end_its_track() {
 
 #[test]
 fn a_helicopter_that_hovers_over_a_vessel_keeps_its_track() {
-    check_hovering_helicopter(None);
+    check_hovering_helicopter(50, None);
 }
 
 #[test]
 #[should_panic(expected = "merged at")]
 fn a_new_leader_keeps_a_hovering_helicopter_apart() {
-    check_hovering_helicopter(Some(100));
+    check_hovering_helicopter(50, Some(100));
 }
 
-fn check_hovering_helicopter(failover_s: Option<i32>) {
+/// The approach of 20 s starts 200 m from the vessel.
+#[test]
+#[should_panic(expected = "merged at")]
+fn a_helicopter_that_is_first_heard_near_a_vessel_keeps_its_track() {
+    check_hovering_helicopter(20, None);
+}
+
+fn check_hovering_helicopter(approach_s: i32, failover_s: Option<i32>) {
     for seed in SEEDS {
         let vessel = Target::new([0.0, 1000.0], [4.0, 0.0]);
         let mut harbour = Harbour::create_with_marine_radars(seed, vessel);
@@ -145,7 +152,7 @@ fn check_hovering_helicopter(failover_s: Option<i32>) {
             if failover_s == Some(seconds) {
                 harbour.restart_root_merge();
             }
-            let north_mps = f64::from((seconds - 50).min(0));
+            let north_mps = f64::from((seconds - approach_s).min(0));
             let [east_m, north_m] = harbour.sector.targets[0].position_m;
             let position_m = [east_m, north_m + north_mps * north_mps / 2.0];
             harbour.add_fix(HELICOPTER, Target::new(position_m, [4.0, north_mps]), 1);
@@ -220,17 +227,30 @@ fn a_boat_that_a_radar_finds_after_its_departure_is_one_track() {
 }
 
 #[test]
-#[should_panic(expected = "the vessel stands twice")]
 fn a_distress_beacon_rejoins_its_vessel_after_a_short_error() {
+    check_beacon_after_radar_error(61..65, |position| {
+        position.lat_deg += 250.0 / METRES_PER_DEGREE
+    });
+}
+
+#[test]
+#[should_panic(expected = "the vessel stands twice")]
+fn a_distress_beacon_rejoins_its_vessel_after_a_long_bearing_error() {
+    check_beacon_after_radar_error(61..110, |position| {
+        position.lon_deg += 220.0 / METRES_PER_DEGREE / position.lat_deg.to_radians().cos()
+    });
+}
+
+fn check_beacon_after_radar_error(error_cycles: Range<u32>, add_error: fn(&mut GeoPoint)) {
     for seed in SEEDS {
         let mut harbour = Harbour::new(seed, &[], 0);
         harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0; 2], [3.0, 0.0])]);
         harbour.run_cycles(20);
         for cycle_index in 0..150 {
-            let error_m = if (61..65).contains(&cycle_index) { 250.0 } else { 0.0 };
-            harbour.sector.radars[0].filter = Box::new(move |list| {
-                list.tracks[0].position.lat_deg += error_m / METRES_PER_DEGREE
-            });
+            harbour.sector.radars[0].filter = match error_cycles.contains(&cycle_index) {
+                true => Box::new(move |list| add_error(&mut list.tracks[0].position)),
+                false => Box::new(|_| {}),
+            };
             harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
             assert!(cycle_index != 60 || harbour.run_single_track(0).1 == Confirmed);
         }
@@ -239,7 +259,25 @@ fn a_distress_beacon_rejoins_its_vessel_after_a_short_error() {
 }
 
 #[test]
-#[should_panic(expected = "the helicopter stands twice")]
+fn outliers_of_a_rescuer_do_not_end_the_track_of_a_distress_beacon() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0, -400.0], [0.0; 2])]);
+        for cycle_index in 0..200 {
+            // The first error puts the rescuer on the beacon, and the second takes it away again.
+            let error_m = if matches!(cycle_index, 10..13 | 121..125) { 400.0 } else { 0.0 };
+            harbour.sector.radars[0].filter = Box::new(move |list| {
+                list.tracks[0].position.lat_deg += error_m / METRES_PER_DEGREE
+            });
+            let north_mps = if (20..60).contains(&cycle_index) { 10.0 } else { 0.0 };
+            harbour.sector.targets[0].velocity_mps[1] = north_mps;
+            harbour.run_beacon_cycle(cycle_index, Target::new([0.0; 2], [0.0; 2]));
+            assert!(cycle_index < 5 || harbour.picture.tracks.len() == 2, "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_helicopter_joins_its_radar_track_after_an_initial_error() {
     let helicopter = Target::new([-1000.0, 1000.0], [30.0, 0.0]);
     let mut harbour = Harbour::new(1, &[], 0);

@@ -9,6 +9,7 @@ mod intake;
 mod picture;
 mod receiver;
 mod saved_state;
+mod separation;
 mod statements;
 
 use rustc_hash::FxHashMap;
