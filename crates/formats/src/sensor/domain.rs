@@ -38,9 +38,11 @@ impl DomainFilter {
             update.domain = Domain::Air;
         }
         let is_air = update.domain == Domain::Air;
+        let confirms_air = is_air && !has_overstated_speed(previous, update);
         if update.domain == previous.domain {
             self.mismatch_count = 0;
-            self.air_count = self.air_count.saturating_add(if is_air { increment } else { 0 });
+            self.air_count =
+                self.air_count.saturating_add(if confirms_air { increment } else { 0 });
             return;
         }
         self.mismatch_count = self.mismatch_count.saturating_add(increment);
@@ -52,9 +54,19 @@ impl DomainFilter {
         };
         if is_justified && update.time >= previous.time {
             let mismatch_count = std::mem::take(&mut self.mismatch_count);
-            self.air_count = self.air_count.saturating_add(if is_air { mismatch_count } else { 0 });
+            self.air_count =
+                self.air_count.saturating_add(if confirms_air { mismatch_count } else { 0 });
         } else {
             (update.domain, update.altitude_m) = (previous.domain, None);
         }
     }
+}
+
+/// Returns whether `update` states over `MAX_SHIP_SPEED_MPS`, and over twice the speed of its
+/// displacement from `previous`.
+fn has_overstated_speed(previous: &LocalTrack, update: &LocalTrack) -> bool {
+    let speed_mps = compute_speed_mps(update);
+    speed_mps > MAX_SHIP_SPEED_MPS
+        && speed_mps * update.time.seconds_since(previous.time)
+            > 2.0 * previous.position.to_ecef().distance_m(update.position.to_ecef())
 }

@@ -188,14 +188,17 @@ fn the_shared_ships_of_a_lane_are_listed_once_in_any_direction() {
 #[test]
 fn one_record_does_not_make_a_ship_an_aircraft() {
     let cases = [
-        ([6, 45, 6, 6, 6, 6, 6], "SSSSSSS"),
-        ([45, 6, 6, 6, 6, 6, 6], "AAASSSS"),
-        ([6, 45, 45, 45, 6, 6, 6], "SSSAAAA"),
+        ([6, 45, 6, 6, 6, 6, 6], 0, "SSSSSSS"),
+        ([45, 6, 6, 6, 6, 6, 6], 0, "AAASSSS"),
+        ([6, 45, 45, 45, 6, 6, 6], 45, "SSSAAAA"),
+        ([6, 45, 45, 45, 6, 6, 6], 0, "SSSAAAS"),
     ];
-    for (speeds_mps, expected) in cases {
+    for (speeds_mps, true_speed_mps, expected) in cases {
         let mut sensor = create_fixed_sensor();
         let run_scan = |(seconds, speed_mps): (u32, i16)| {
-            let record = Record { speed_mps, altitude_ft: Some(0), ..Record::default() };
+            let position_m = [0, true_speed_mps * seconds.min(3) as i32];
+            let record =
+                Record { position_m, speed_mps, altitude_ft: Some(0), ..Record::default() };
             record.add_to(&mut sensor, seconds);
             let list = sensor.take_list(get_time(seconds.into())).unwrap();
             assert!(expected.contains('A') || !list.profile.domains.air);
@@ -343,6 +346,29 @@ fn a_fast_track_without_an_altitude_is_an_aircraft_if_its_radar_watches_the_air(
 fn initial_speeds_of_up_to_80_mps_leave_a_ship_a_surface_track() {
     for speeds_mps in [[45, 6, 6, 6, 6], [80, 60, 45, 6, 6], [6, 45, 45, 45, 6]] {
         assert_eq!(list_domains_without_altitude(9000, speeds_mps), "SSSSS");
+    }
+}
+
+#[test]
+fn stated_speeds_confirm_an_aircraft_only_if_its_positions_agree() {
+    for (first_seconds, true_speed_mps, expected) in [
+        (0, 6, Domain::Surface),
+        (4, 6, Domain::Surface),
+        (0, 70, Domain::Air),
+        (4, 70, Domain::Air),
+    ] {
+        let (mut sensor, mut north_m) = (create_fixed_sensor(), 0);
+        for seconds in (0..=first_seconds + 12).step_by(2) {
+            Record { number: 1, altitude_ft: Some(9000), ..Record::default() }
+                .add_to(&mut sensor, seconds);
+            let is_fast = (first_seconds..first_seconds + 8).contains(&seconds);
+            north_m += 2 * if is_fast { true_speed_mps } else { 6 };
+            let speed_mps = if is_fast { 85 } else { 6 };
+            Record { position_m: [0, north_m], speed_mps, ..Record::default() }
+                .add_to(&mut sensor, seconds);
+        }
+        let domain = list_tracks(&mut sensor, (first_seconds + 12).into())[0].domain;
+        assert_eq!(domain, expected, "{true_speed_mps} m/s from {first_seconds} s");
     }
 }
 
