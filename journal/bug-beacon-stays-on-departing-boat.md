@@ -22,9 +22,9 @@ With one radar, a fix 230 m from the boat still had a positive score. Beyond 200
 **Open.** Until the second burst, the distance is within the errors of a single radar. The beacon was `confirmed` beyond 200 m in 13 pictures, up to 240 m,
 against 148 before (`one_radar_does_not_confirm_a_beacon_200_m_from_the_boat`).
 
-**Regression, open,** found by the independent test of fusion. A radar error of 250 m for 2 s splits a beacon from the vessel that carries it, for good
-(`a_distress_beacon_rejoins_its_vessel_after_a_short_error`, with the error in a fix). Both tracks are at the true position, whereas the old bug hid the position
-of a casualty, so the fix stays. Not tried: waiting for a second misfit, which at the end of a burst would delay a true split by 46 s.
+**Regressions,** found by the independent test of fusion. [A radar error split a beacon from its vessel for good](bug-radar-error-excludes-a-track-for-good.md).
 
-The same test found that a true beacon `disagrees` in about 10 pictures, if its vessel gets under way at 8 m/s between two bursts
-(`a_beacon_on_a_vessel_that_gets_under_way_does_not_disagree`). Until the next fix, that input equals the one of a beacon which was left behind.
+Still open: a true beacon `disagrees` in about 10 pictures, if its vessel gets under way at 8 m/s between two bursts
+(`a_beacon_on_a_vessel_that_gets_under_way_does_not_disagree`). The inputs allow no fix. All 8 fixes of that test precede the departure, so
+a beacon that stays behind sends the same ones, and the radar data is the same. For that beacon `confirmed` is the old bug. A track of its own
+would double the one aboard, and `unverified`, `unseen` and `silent` are untrue of it.

@@ -13,6 +13,8 @@ A negative history score was rejected, since it decays during a hover.
 **Open.** No picture saves the earlier fixes, so after a failover in the hover the two merge
 (`a_new_leader_keeps_a_hovering_helicopter_apart`). A beacon and its rescuer have the same limit.
 
-**Regression, open,** found by the independent test of fusion. A helicopter whose marine radar track starts 500 to 700 m off stands twice after that error has ended,
-in 4 of 4 runs; 400 m passed (`a_helicopter_joins_its_radar_track_after_an_initial_error`). An expiry of the exclusion would merge every longer hover,
-and leave the mark on the vessel. That needs no radar error, so the fix stays. No change was tried.
+A helicopter that is within that distance at its first test is never excluded (`a_helicopter_that_is_first_heard_near_a_vessel_keeps_its_track`).
+With one radar at 6 km, 98 of 100 merged from 450 m, and none from 600 m. A smaller distance would double helicopters whose track has an ordinary bias.
+
+**Regression,** found by the independent test of fusion. [A track that started 500 m off stood twice for good](bug-radar-error-excludes-a-track-for-good.md).
+An expiry of the exclusion was rejected, since it would merge every longer hover.

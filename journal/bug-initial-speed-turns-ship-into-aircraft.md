@@ -13,5 +13,10 @@ a surface track, unless `sensor.domain` is `air`.
 
 **Test.** `initial_speeds_of_up_to_80_mps_leave_a_ship_a_surface_track`.
 
-**Open.** A wrong speed over 80 m/s has the same effect (`an_initial_speed_over_80_mps_leaves_a_ship_a_surface_track`).
-Without the rule, every jet without an altitude would stand twice for good, which is worse.
+**Second fix.** Three wrong speeds over 80 m/s still confirmed an aircraft for good. A speed now confirms one only if the positions show at least half
+of it, so the ship is a surface track again after three slow records (`stated_speeds_confirm_an_aircraft_only_if_its_positions_agree`).
+One case of `one_record_does_not_make_a_ship_an_aircraft` had expected a lasting aircraft from a record that never moved. Its record now moves, and a new case has the old input.
+
+**Open.** Until then the ship is an air track (`an_initial_speed_over_80_mps_leaves_a_ship_a_surface_track`). Its first record equals that of a jet,
+so no rule gets both right, and withholding a record for a scan of over 3 s would leave the jet missing. Ending the air track at its first
+slow record would turn a new jet into a ship on one wrong record.

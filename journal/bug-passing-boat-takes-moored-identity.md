@@ -21,5 +21,7 @@ All 400 moored or swinging ships were bound within 4 cycles.
 **Open.** At its start, a slow boat's track equals that of the ship within the errors (`a_slow_boat_that_appears_beside_a_moored_ship`).
 
 **Regression, open.** The independent test of fusion showed the double of a class B boat that is first tracked after its departure
-(`a_boat_that_a_radar_finds_after_its_departure_is_one_track`). Its input equals that of a passing boat. A false `confirmed` identity, which also
+(`a_boat_that_a_radar_finds_after_its_departure_is_one_track`). The inputs allow no fix. In that test, a boat that stays moored and unseen
+sends the same single fix, and another one that is first tracked 80 m past it gives the same radar data. The direction would tell the two tests apart,
+but would give the identity to every boat that is first tracked while it recedes. A false `confirmed` identity, which also
 suppresses an alarm, is worse than a double until the next fix, so the fix stays.
