@@ -25,7 +25,7 @@ Only the first fix of an exclusion is tested, so an outlier of a rescuer that ha
 
 On real processes, the beacon now stands twice in 5 pictures. The helicopter does in 25, with an error that lasts 20 s.
 
-**Failed first.** Each version also ran 4,900 encounters of two targets: returns, circles, approaches and hovers, with tracker lags of up
+**Failed first.** Each version also ran up to 4,900 encounters of two targets: returns, circles, approaches and hovers, with tracker lags of up
 to 30 s, outliers and noise.
 
 - With the errors of the integral in both tests, and the radar's bias counted twice, only half of the beacons rejoined at 250 m.
@@ -33,7 +33,7 @@ to 30 s, outliers and noise.
 - With a test in two dimensions, noise across the offset and a lag along it merged 9 of 100 returning boats. It now tests only along the offset.
 
 **Cost.** Without outliers, no count of these encounters changed. With outliers of 400 m, 1 more beacon of 600 merged with its rescuer. Of 600 helicopters
-that start within 500 m of a vessel, 380 stayed apart, against 433. Outliers had excluded vessels that are too near otherwise: without them, 337 stay apart.
+that start within 500 m of a vessel, 381 stayed apart, against 433. Outliers had excluded vessels that are too near otherwise: without them, 337 stay apart.
 
 **Tests.** `a_distress_beacon_rejoins_its_vessel_after_a_short_error`, `a_helicopter_joins_its_radar_track_after_an_initial_error`,
 and as a control `outliers_of_a_rescuer_do_not_end_the_track_of_a_distress_beacon`.
