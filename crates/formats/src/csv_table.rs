@@ -61,10 +61,18 @@ pub fn read_table<'a>(
         let mut line_counter = LineCounter { text, byte_offset: 0, line: 1 };
         let header_line = line_counter.find_line(&header);
         check_quotes(text, &header, delimiter, expected).map_err(|error| (header_line, error))?;
+        let columns = list_columns(&header);
         let to_row = move |record: StringRecord| {
             let (line, found) = (line_counter.find_line(&record), record.len());
             check_quotes(text, &record, delimiter, expected).map_err(|error| (line, error))?;
             let record = normalize_fields(&record);
+            if is_header(&record) && list_columns(&record) != columns {
+                let message = format!(
+                    "this header has other columns than the header in line {header_line}; \
+                     give both the same columns in the same order"
+                );
+                return Err((line, message));
+            }
             if record.iter().skip(expected).any(|field| !field.is_empty()) {
                 let message = format!("the row has {found} fields, but the header has {expected}");
                 return Err((line, message));
@@ -79,6 +87,12 @@ pub fn read_table<'a>(
         return Ok((Header(normalize_fields(&header)), records.map(to_row).filter(is_data)));
     }
     Err((1, format!("no header row has all of the columns {}", required_names.join(", "))))
+}
+
+/// Returns the index and the normalized name of each named column.
+fn list_columns(header: &StringRecord) -> Vec<(usize, String)> {
+    let names = header.iter().map(|field| normalize_name(field).collect::<String>());
+    names.enumerate().filter(|(_, name)| !name.is_empty()).collect()
 }
 
 /// The `csv` crate accepts any quoting, so a stray quote would turn the rows after it into text.
@@ -208,6 +222,18 @@ mod tests {
         for (text, expected_line) in cases {
             let (line, message) = read_names(text).unwrap_err();
             assert_eq!((line, message.contains("is not closed")), (expected_line, true), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_repeated_header_is_skipped_only_if_it_has_the_same_columns() {
+        for header in ["id,name,x", "ID, Name ,X,,"] {
+            assert_eq!(read_names(&format!("id,name,x,\n1,a\n{header}\n2,b")).unwrap(), ["a", "b"]);
+        }
+        for header in ["name,id,x", "id,name,y", "id,name", "id,name,x,y"] {
+            let (line, message) =
+                read_names(&format!("id,name,x,\n1,a\n{header}\n2,b")).unwrap_err();
+            assert_eq!((line, message.contains("header in line 1")), (3, true), "{header}");
         }
     }
 
