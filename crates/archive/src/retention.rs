@@ -60,14 +60,23 @@ impl Catalog {
         retention_cycles: Option<u64>,
     ) -> Option<Duration> {
         let bytes_per_cycle = self.compute_bytes_per_cycle().filter(|_| self.is_listed())?;
-        let fits_disk = |cycle_count: u64| {
-            let used_bytes: u64 = self.segments.values().map(|file| file.length).sum();
-            let kept_bytes =
-                cycle_count.saturating_add(RETENTION_EXCESS_CYCLES) as f64 * bytes_per_cycle;
-            kept_bytes < used_bytes as f64 + free_bytes as f64
-        };
-        let time = Duration::try_from_secs_f64(free_bytes as f64 / bytes_per_cycle).ok();
-        time.filter(|_| !retention_cycles.is_some_and(fits_disk))
+        let mut remaining_count: u64 = self.iterate_cycle_counts().map(|(_, count)| count).sum();
+        let mut cycles_until_full = free_bytes as f64 / bytes_per_cycle;
+        let fits_disk = retention_cycles.is_some_and(|cycle_count| {
+            let kept_count = cycle_count.saturating_add(RETENTION_EXCESS_CYCLES);
+            let mut segments = self.iterate_outer_segments().zip(self.iterate_cycle_counts());
+            // The bytes of a segment are free only if it expires before the disk is full.
+            segments.all(|((_, file), (_, count))| {
+                remaining_count -= count;
+                let is_freed =
+                    (kept_count.saturating_sub(remaining_count) as f64) < cycles_until_full;
+                if is_freed {
+                    cycles_until_full += file.length as f64 / bytes_per_cycle;
+                }
+                is_freed
+            })
+        });
+        Duration::try_from_secs_f64(cycles_until_full).ok().filter(|_| !fits_disk)
     }
 }
 
@@ -117,5 +126,40 @@ pub fn write_pending_retention(
         (Some(old_name), None) => file_system.rename_file(old_name, NO_PENDING_PATH),
         (None, Some(new_name)) => file_system.write_file_atomically(&new_name, &[]),
         (None, None) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::SegmentFile;
+
+    /// Builds an hour of segments for each growth rate in `bytes_per_cycle`.
+    fn build_catalog(bytes_per_cycle: [u64; 2]) -> Catalog {
+        let mut catalog = Catalog::default();
+        for first_index in (0..7200).step_by(60) {
+            let last_index = first_index + 60;
+            let (first_cycle, last_cycle) = (Cycle(first_index + 1), Cycle(last_index + 1));
+            let span = Span { first_index, last_index, first_cycle, last_cycle };
+            let length = 60 * bytes_per_cycle[first_index as usize / 3600];
+            catalog
+                .segments
+                .insert(first_index, SegmentFile { span, length, ..SegmentFile::default() });
+        }
+        catalog
+    }
+
+    #[test]
+    fn bytes_count_as_free_only_once_they_have_expired() {
+        let estimate_s = |bytes_per_cycle, free_bytes, retention_cycles| {
+            let catalog = build_catalog(bytes_per_cycle);
+            Some(catalog.estimate_time_until_full(free_bytes, retention_cycles)?.as_secs())
+        };
+        assert_eq!(estimate_s([1000, 1], 1000, Some(86_400)), Some(1000));
+        assert_eq!(estimate_s([1000, 1], 80_000, Some(86_400)), None);
+        assert_eq!(estimate_s([1000, 1], 80_000, None), Some(80_000));
+        assert_eq!(estimate_s([10, 10], 2000, Some(7200)), None);
+        // Each minute frees the bytes of 30 s, and 28 segments expire in time.
+        assert_eq!(estimate_s([5, 10], 10_000, Some(7200)), Some(1000 + 28 * 30));
     }
 }
