@@ -51,11 +51,19 @@ async function findLeaderUrl(): Promise<string | undefined> {
   return rootUrls.find((_, index) => statuses[index].replica?.state === "leader");
 }
 
+/** An unpinned page takes the node that delivers first, which need not be the one that served it. */
+async function followLeader() {
+  await page.goto(`${leaderUrl}/?webgl&pinned`);
+  findState = await recordPageStates(page);
+  await waitForHeadline(page, "GLOBAL");
+  await page.getByLabel("This node only").dispatchEvent("click");
+}
+
 before(async () => {
   rootUrls = (await launcher.waitForNodes("root")).map(({ api }) => api);
   leaderUrl = await waitUntil(findLeaderUrl);
-  page = await openPage(`${leaderUrl}/?webgl`);
-  findState = await recordPageStates(page);
+  page = await openPage("about:blank");
+  await followLeader();
   pinnedPage = await openPage(`${rootUrls[PARTITION_ROOT_INDEX]}/?pinned`, { hasWebGl: false });
   findPinnedState = await recordPageStates(pinnedPage);
   // A loaded host can elect another leader before the first fault, and the page then moves to it.
@@ -63,8 +71,8 @@ before(async () => {
     const url = await findLeaderUrl().catch(() => undefined);
     if ((await fetchPath<Settings>(rootUrls, "/v1/console")).narration) return true;
     if (!url || url === leaderUrl) return false;
-    await page.goto(`${(leaderUrl = url)}/?webgl`);
-    findState = await recordPageStates(page);
+    leaderUrl = url;
+    await followLeader();
     return false;
   });
 });

@@ -141,8 +141,13 @@ void test("a partition's ID is shown short, and search takes it unless it is amb
 });
 
 void test("the coverage moves with a drag, and is redrawn where the drag ends", async (t) => {
-  const { page } = await openConsole(t, { tracks: [] });
-  // A paused replay gets no further picture that would redraw the coverage.
+  const { page, network } = await openConsole(t, { tracks: [] });
+  // A land tile, the last poll of a closed network panel and a picture each redraw the coverage.
+  // A paused replay on a new page without land has none of them.
+  await page.route("**/land/*", () => undefined);
+  await page.goto(network.replicas[0].url);
+  await waitForHeadline(page, "GLOBAL");
+  await page.getByText("Vectors: surface").waitFor();
   await page.getByRole("button", { name: "Pause" }).click();
   await waitForHeadline(page, "REPLAY");
   const canvas = page.locator(".chart > canvas:first-child");
