@@ -53,9 +53,16 @@ impl Schedule {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
-        replace_file(path, &serde_json::to_vec(self)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+    /// Syncs the file only if `is_resumable`, because a stalled sync makes the launcher miss faults.
+    pub fn write(&self, path: &Path, is_resumable: bool) -> anyhow::Result<()> {
+        let content = serde_json::to_vec(self)?;
+        let result = if is_resumable {
+            replace_file(path, &content)
+        } else {
+            let temporary_path = path.with_extension("tmp");
+            fs::write(&temporary_path, content).and_then(|()| fs::rename(&temporary_path, path))
+        };
+        result.with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn to_unix_time(&self, time_s: f64) -> UnixTime {
@@ -160,6 +167,17 @@ mod tests {
     use trackmesh_types::Role;
 
     use super::*;
+
+    #[test]
+    fn only_the_schedule_of_a_resumable_run_is_synced() {
+        for is_resumable in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("schedule.json");
+            // A write to /dev/null succeeds, and a sync of it fails.
+            std::os::unix::fs::symlink("/dev/null", path.with_extension("tmp")).unwrap();
+            assert_eq!(Schedule::default().write(&path, is_resumable).is_err(), is_resumable);
+        }
+    }
 
     #[test]
     fn kills_and_resumes_decide_power_and_boot() {

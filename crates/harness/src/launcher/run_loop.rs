@@ -20,6 +20,8 @@ const CLIENT_LINGER_S: f64 = 3.0;
 pub(super) struct Launcher {
     pub(super) plan: Plan,
     pub(super) schedule: Schedule,
+    /// Whether the run has a `--start-time`, by which another launcher can resume it.
+    pub(super) is_resumable: bool,
     pub(super) events: EventSink,
     pub(super) supervisor: Supervisor,
     pub(super) reports: ReportBoard,
@@ -83,7 +85,7 @@ impl Launcher {
         let report_step = step.saturating_sub(self.plan.placement.is_multi_host().into());
         let reports = self.peers.collect_reports(report_step);
         if self.faults.choose_nodes(&mut self.schedule, next_step, self.end_s, &reports) {
-            self.schedule.write(&self.plan.get_schedule_file())?;
+            self.schedule.write(&self.plan.get_schedule_file(), self.is_resumable)?;
         }
         self.supervisor.copy_old_disks(self.faults.list_old_disk_kills(step))?;
         if f64::from(step) < self.end_s {
@@ -103,7 +105,7 @@ impl Launcher {
             for fault in &mut self.schedule.faults {
                 fault.end_s = fault.end_s.min(early_end_s);
             }
-            self.schedule.write(&self.plan.get_schedule_file())?;
+            self.schedule.write(&self.plan.get_schedule_file(), self.is_resumable)?;
             self.progress.print_line("Interrupted. Press Ctrl-C again to skip the check.");
         }
         self.events.append_entry_at(self.schedule.to_unix_time(self.end_s), Entry::RunEnded);

@@ -110,7 +110,8 @@ pub fn start_run(
         prefault_memory(&options.scenario);
         schedule.first_cycle = clock::read_wall_clock().add_seconds(START_MARGIN_S).to_cycle() + 1;
     }
-    schedule.write(&plan.get_schedule_file())?;
+    let is_resumable = first_cycle.is_some();
+    schedule.write(&plan.get_schedule_file(), is_resumable)?;
     Manifest::new(Mode::Processes, plan.clustering, schedule.first_cycle)
         .write(&plan.run_directory)?;
     supervisor.release_processes(&schedule)?;
@@ -123,6 +124,7 @@ pub fn start_run(
         planning_step: start_s as u32,
         plan,
         schedule,
+        is_resumable,
         events,
         supervisor,
         reports,
