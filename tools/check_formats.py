@@ -137,7 +137,7 @@ def list_rows() -> list[Json]:
 
 def start_feeds(deployment: Deployment, server: socket.socket, capture: bytes | None) -> None:
     sender = deployment.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-    connection = deployment.enter_context(server.accept()[0])
+    send_lines = deployment.accept_node(server)
 
     def send_scan(now: float) -> None:
         aircraft = build_track_items(2, AIRCRAFT, now) | {"130": (3000.0, "ft")}
@@ -153,7 +153,7 @@ def start_feeds(deployment: Deployment, server: socket.socket, capture: bytes | 
         for node_id, datagram in datagrams:
             sender.sendto(datagram, (get_host(node_id), FEED_PORT))
         sender.sendto(navigation, (get_host(TCP_RADAR), NAVIGATION_PORT))
-        connection.sendall(encode_ttm(117, SHARED_TARGET, SHIP, now, SHIP_HEADING_DEG))
+        send_lines(encode_ttm(117, SHARED_TARGET, SHIP, now, SHIP_HEADING_DEG))
 
     deployment.start_feeder(send_scan)
 

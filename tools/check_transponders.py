@@ -93,7 +93,7 @@ def encode_airliner(unix_time: float) -> bytes:
 
 def start_feeds(deployment: Deployment, server: socket.socket) -> None:
     sender = deployment.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-    connection = deployment.enter_context(server.accept()[0])
+    send_lines = deployment.accept_node(server)
     tanker, yacht = {"mmsi": 247_000_001}, {"mmsi": 247_000_002}
     descriptions = encode_ais(
         tanker
@@ -121,7 +121,7 @@ def start_feeds(deployment: Deployment, server: socket.socket) -> None:
         )
         for node_id in [ROOT, RADAR]:
             sender.sendto(positions + descriptions, (get_host(node_id), AIS_PORT))
-        connection.sendall(encode_airliner(now))
+        send_lines(encode_airliner(now))
 
     deployment.start_feeder(send_scan)
 

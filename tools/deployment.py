@@ -8,12 +8,14 @@ import argparse
 import json
 import math
 import os
+import select
+import socket
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -165,6 +167,22 @@ class Deployment(ExitStack):
         self.run_command(f"fleet fleet.csv --out . --rate-mbit-s 10 {radio_arguments}")
         self.run_command("keygen network.key")
         self.run_command("root init --config root-1.toml")
+
+    def accept_node(self, server: socket.socket) -> Callable[[bytes], None]:
+        """Waits for a node to connect, and returns a function that sends on its newest connection.
+
+        A node reconnects after a pause of its process, which a busy host can cause.
+        """
+        connection = self.enter_context(server.accept()[0])
+
+        def send_lines(lines: bytes) -> None:
+            nonlocal connection
+            while select.select([server], [], [], 0)[0]:
+                connection = self.enter_context(server.accept()[0])
+            with suppress(ConnectionError):
+                connection.sendall(lines)
+
+        return send_lines
 
     def start_feeder(self, send_scan: Callable[[float], None]) -> None:
         """Calls send_scan with the Unix time, once a second."""

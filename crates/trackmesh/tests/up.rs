@@ -29,6 +29,9 @@ faults = [
 ]
 "#;
 
+/// No root tier forms unless the launchers are set up 1 s before `--start-time`.
+const START_DELAY_S: u64 = 10;
+
 fn create_directory(scenario: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("tiny.toml"), scenario).unwrap();
@@ -126,7 +129,7 @@ fn three_launchers_share_a_run_and_one_resumes_after_its_death() {
     // The process ID keeps these loopback addresses apart from those of other test runs.
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let hosts = [1, 2, 3].map(|index| format!("127.{high}.{low}.{}:9000", 200 + index)).join(",");
-    let start_time = clock::read_wall_clock().to_cycle() + 3;
+    let start_time = clock::read_wall_clock().to_cycle() + START_DELAY_S;
     let start_launcher = |index: usize| {
         let share = format!("--hosts {hosts} --host-index {index} --start-time {start_time}");
         let paths = format!("--key-file run.key --out host{index} --data data{index}");

@@ -100,6 +100,8 @@ pub struct TestNode {
     pub status: Arc<Mutex<NodeStatus>>,
     change_log: Mutex<ChangeLog>,
     requests: Mutex<mpsc::Receiver<NodeRequest>>,
+    /// Built in advance: that reads the CA files of the host, and a picture is live for only 1.5 s.
+    http_client: reqwest::blocking::Client,
 }
 
 impl TestNode {
@@ -116,11 +118,13 @@ impl TestNode {
             NodeRequest::Status(reply) => reply.send_status(current_status.lock().unwrap().clone()),
             request => drop(sender.send(request)),
         });
+        let builder = reqwest::blocking::Client::builder().no_proxy().pool_max_idle_per_host(0);
         Self {
             server: server.unwrap().into(),
             status,
             change_log: Mutex::default(),
             requests: receiver.into(),
+            http_client: builder.build().unwrap(),
         }
     }
 
@@ -185,8 +189,7 @@ impl TestNode {
     }
 
     pub fn build_request(&self, path: &str) -> reqwest::blocking::RequestBuilder {
-        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-        http.get(self.build_url(path))
+        self.http_client.get(self.build_url(path))
     }
 
     /// Returns the status code and the body.
