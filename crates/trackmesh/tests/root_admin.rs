@@ -128,7 +128,9 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     let newest_cycle = wait_for_cycle_after(directory, 4, cycle);
 
     drop((first, second));
-    wait_for_status(directory, 4, |status| status.reachable.is_empty());
+    wait_for_status(directory, 4, |status| {
+        status.reachable.is_empty() && status.replica.leader.is_none()
+    });
     expect_exit_code(directory, "root recover --config 4.toml", 2);
     let get_saved_cycle = || wait_for_status(directory, 4, |_| true).replica.newest_saved_cycle;
     let previous_cycle = get_saved_cycle();
@@ -290,4 +292,34 @@ fn status_on_one_root_checks_every_root_of_replica_urls() {
         });
         assert!(urls.iter().all(|url| report.matches(url).count() == 1), "{report}");
     }
+}
+
+#[test]
+fn root_recover_waits_for_the_first_contact_with_an_intact_replica() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, prefix) = (directory.path(), get_subnet_prefix(0));
+    expect_exit_code(directory, "keygen key", 0);
+    // The IDs and the radio port differ from those of the other test in this subnet.
+    for id in 11..=13 {
+        write_config(directory, &prefix, id, &[11, 12, 13], 7420);
+        expect_exit_code(directory, &format!("root init --config {id}.toml"), 0);
+    }
+    let [first, second, third] = [11, 12, 13].map(|id| start_root(directory, id));
+    wait_for_cycle_after(directory, 12, Cycle(0));
+    drop((first, third));
+    fs::remove_dir_all(directory.join("data11/archive")).unwrap();
+
+    // The pause puts the first contact after the start of the command.
+    second.send_signal(Signal::SIGSTOP);
+    let _first = start_root(directory, 11);
+    wait_for_status(directory, 11, |_| true);
+    let result = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            second.send_signal(Signal::SIGCONT);
+        });
+        run_command(directory, "root recover --accept-data-loss --config 11.toml")
+    });
+    let (code, message) = result.unwrap_err();
+    assert!(code == Some(2) && message.contains("replica 12 has the best log"), "{message}");
 }

@@ -1,7 +1,7 @@
 //! The subcommands of `trackmesh root`. `docs/root-tier.md` gives the procedures.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -27,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PENDING_RETENTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A working disk writes a cycle that the majority has saved within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Two replicas that have just started, or whose link has just returned, reach each other within this time.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
@@ -185,7 +187,7 @@ fn request_status(config: &Config, request: &AdminRequest) -> anyhow::Result<Gro
 fn repeat_request(
     config: &Config,
     request: &AdminRequest,
-    is_done: impl Fn(&GroupStatus) -> bool,
+    mut is_done: impl FnMut(&GroupStatus) -> bool,
 ) -> anyhow::Result<GroupStatus> {
     let start_time = Instant::now();
     loop {
@@ -273,8 +275,26 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
     Ok(())
 }
 
+/// Returns a status that has a leader, or in which each unreachable replica has been so for
+/// `DISCOVERY_TIMEOUT`. A single status cannot tell a stopped replica from one that is yet to be heard.
+fn discover_replicas(config: &Config) -> anyhow::Result<GroupStatus> {
+    let status = request_status(config, &AdminRequest::GetStatus)?;
+    if status.replica.leader.is_some() {
+        return Ok(status);
+    }
+    println!("Listening for other replicas for {DISCOVERY_TIMEOUT:?}.");
+    let (start_time, mut contact_times) = (Instant::now(), BTreeMap::new());
+    repeat_request(config, &AdminRequest::GetStatus, |status| {
+        let now = Instant::now();
+        contact_times.extend(status.reachable.iter().map(|&id| (id, now)));
+        let unreachable = contact_times.iter().filter(|(id, _)| !status.reachable.contains(id));
+        let last_contact_time = unreachable.map(|(_, &time)| time).fold(start_time, Ord::max);
+        status.replica.leader.is_some() || now - last_contact_time >= DISCOVERY_TIMEOUT
+    })
+}
+
 fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()> {
-    let GroupStatus { replica, reachable, .. } = request_status(config, &AdminRequest::GetStatus)?;
+    let GroupStatus { replica, reachable, .. } = discover_replicas(config)?;
     if let Some(leader) = replica.leader {
         bail!("replica {leader} is the leader, so no recovery is needed");
     }
