@@ -101,6 +101,8 @@ pub struct Element {
     pub transponder: Option<TransponderId>,
     /// Those of its track, if `is_whole_track`.
     pub vacancies: SmallVec<[Vacancy; 1]>,
+    /// The latest end of a source of its track, if one is known.
+    pub latest_source_end: Option<Cycle>,
     /// Empty unless it has a long gap.
     pub rivals: Vec<Rival>,
 }
@@ -229,6 +231,7 @@ pub(crate) mod tests {
             is_whole_track: false,
             transponder: None,
             vacancies: SmallVec::new(),
+            latest_source_end: None,
             rivals: Vec::new(),
         }
     }

@@ -3,15 +3,15 @@
 
 use std::cmp::Reverse;
 
-use trackmesh_types::{Cycle, Estimate};
+use trackmesh_types::{Cycle, Estimate, NodeId};
 
 use super::{
     element::{ClutterPrior, Element, Rival},
-    group::{Lineage, Summary},
+    group::{Lineage, MAX_BREAK_CYCLES, Summary},
 };
 use crate::{
     estimate::{CovarianceExt, Measurement, split_vector, subtract},
-    model::{score::compute_rough_distance, slant::SlantPlot},
+    model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance, slant::SlantPlot},
 };
 
 /// Radars miss a small target together, so their misses add up to no more than this.
@@ -108,7 +108,8 @@ impl<'a> Scorer<'a> {
     /// is this element, one of its rivals, or unseen.
     ///
     /// While its sources last, a false merge hides a target, so it is recognized only near its
-    /// prediction. Once they have ended, it would be lost, and its target is most likely seen.
+    /// prediction. Once they have ended, it would be lost, so their restart is recognized anywhere in
+    /// its reach. A source that began at another time is most likely a newcomer, and must fit the prediction.
     pub fn score_recognition(&self, stale: &Element) -> f64 {
         let is_distant = |pair: [Measurement; 2]| {
             let [own, other] = pair.map(|measurement| measurement.estimate);
@@ -119,6 +120,11 @@ impl<'a> Scorer<'a> {
         // A target that appeared elsewhere only passes the prediction.
         let is_distant = is_distant([self.element.measurement, stale.measurement])
             || self.element.predict_to_gap_end(stale).is_some_and(is_distant);
+        let distance = compute_rough_distance(&self.element.measurement, &stale.measurement);
+        let needs_manoeuvre = is_distant || distance > REASSOCIATION_GATE;
+        if stale.has_ended && needs_manoeuvre && begins_outside_break(self.element, stale) {
+            return f64::NEG_INFINITY;
+        }
         let (seen_odds, margin) = match stale.has_ended {
             true => (self.prior.detection_odds.min(MAX_RECOGNITION_ODDS), 0.0),
             false if is_distant => return f64::NEG_INFINITY,
@@ -194,6 +200,18 @@ impl<'a> Scorer<'a> {
             other.position_covariance.trace() + RANGE_LIMIT_SIGMA_M.powi(2) + travel_m.powi(2);
         if shown_m > 0.0 { 0.0 } else { (excess_m.powi(2) / variance / 2.0).min(MAX_RANGE_COST) }
     }
+}
+
+/// Returns whether `element` began too long after the end of `ended` to be its restart, or at a
+/// common radar too long before it. An end that a restore has lost is dated to its discovery.
+fn begins_outside_break(element: &Element, ended: &Element) -> bool {
+    let first_cycle = element.first_cycle.min(element.fresh_since);
+    let is_early = |&(radar, start_cycle): &(NodeId, Cycle)| {
+        let mut vacancies = ended.vacancies.iter().filter(|v| v.radar == radar && !v.is_reboot);
+        vacancies.any(|vacancy| start_cycle + MAX_BREAK_CYCLES < vacancy.earliest_end_cycle)
+    };
+    ended.latest_source_end.is_some_and(|end_cycle| end_cycle + MAX_BREAK_CYCLES < first_cycle)
+        || element.source_starts.iter().any(is_early)
 }
 
 #[cfg(test)]

@@ -255,6 +255,7 @@ impl Problem {
                 })
                 .map(|(id, _)| id),
             vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
+            latest_source_end: track.latest_source_end,
             rivals: Vec::new(),
             is_inside_coverage: false,
         };

@@ -166,6 +166,8 @@ pub struct TrackState {
     pub absent_since: Cycle,
     /// The last source of some radars that has ended.
     pub vacancies: SmallVec<[Vacancy; 1]>,
+    /// The latest `end_cycle` of any of its sources. A reboot counts with the cycle in which it became known.
+    pub latest_source_end: Option<Cycle>,
     /// The evidence that its confirmed sources belong to other tracks.
     pub history: History<Handle>,
     /// The cycle for which a radar was asked to send its data directly.

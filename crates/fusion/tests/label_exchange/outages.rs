@@ -94,3 +94,54 @@ fn a_radar_that_is_cut_off_after_the_first_request_of_a_boot_keeps_its_ids() {
     // The third target has vanished, and its track ends once the radar has had time to report it.
     assert_eq!(list_ids(&network.run_cycles(4)), saved_ids[..2]);
 }
+
+/// Ends target 2 in a gap of 180 cycles in the global history, and starts another 1 km away after
+/// `break_cycle_count` cycles. Returns whether that one gets the ID. With `is_restore`, a root merge
+/// whose pictures are lost has confirmed the end.
+fn is_id_passed_on(radar_count: usize, break_cycle_count: usize, is_restore: bool) -> bool {
+    let mut network = Network::new(radar_count, 3);
+    let saved = network.run_cycles(15);
+    let run_gap = |network: &mut Network, cycle_count| match is_restore {
+        true => _ = network.run_cycles(cycle_count),
+        false => run_outage(network, cycle_count),
+    };
+    run_gap(&mut network, 5);
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.remove(&2));
+    run_gap(&mut network, break_cycle_count);
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(3, 70));
+    run_gap(&mut network, 175 - break_cycle_count);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    let picture = network.run_cycles(12);
+    network.assert_consistent(&picture);
+    assert_eq!((picture.tracks.len(), &list_ids(&picture)[..2]), (3, &list_ids(&saved)[..2]));
+    list_ids(&picture) == list_ids(&saved)
+}
+
+#[test]
+fn a_target_that_ended_in_an_outage_passes_no_id_to_a_later_one() {
+    assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 145, false)), [false; 2]);
+}
+
+#[test]
+fn a_target_that_ended_after_a_backup_passes_no_id_to_a_later_one() {
+    assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 145, true)), [false; 2]);
+}
+
+#[test]
+fn a_manoeuvring_target_whose_sources_restarted_in_an_outage_keeps_its_id() {
+    assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 3, false)), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "the later target has the ID")]
+fn a_target_that_ended_before_a_reboot_passes_no_id_in_an_outage() {
+    let mut network = Network::new(1, 3);
+    let saved = network.run_cycles(15);
+    network.radars[0].number_by_target.remove(&2);
+    run_outage(&mut network, 150);
+    let number_by_target = [(0, 0), (1, 1), (3, 70)].into();
+    network.radars[0] = Radar { boot: 1, number_by_target, ..Radar::default() };
+    run_outage(&mut network, 30);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    assert_ne!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the later target has the ID");
+}
