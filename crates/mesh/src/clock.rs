@@ -128,6 +128,9 @@ pub struct NetworkClock {
     /// The network time of the newest saved picture that this node holds.
     saved_time: Micros,
     saved_cycle_offset: Micros,
+    /// On a replica that has started from a backup: the largest cycle offset that a radar has stored.
+    /// The lost history can have raised the offset to that.
+    pub lost_cycle_offset: Option<Micros>,
     /// The majority's wall clock minus the local time, and the local time of its last step.
     majority_wall_offset: Option<Micros>,
     majority_stepped_at: Micros,
@@ -152,6 +155,7 @@ impl NetworkClock {
             standstill_duration: 0,
             saved_time: LONG_AGO,
             saved_cycle_offset: 0,
+            lost_cycle_offset: None,
             majority_wall_offset: None,
             majority_stepped_at: LONG_AGO,
         }
@@ -382,9 +386,10 @@ impl NetworkClock {
     }
 
     /// The offset that a radar has stored may be that of another network, and must not spread to this one.
+    /// After a restore, however, it is the only record of the offset that clients have had.
     fn discard_unconfirmed_cycle_offset(&mut self) {
-        self.own_cycle_offset = self.saved_cycle_offset;
-        self.set_cycle_offset(self.saved_cycle_offset);
+        self.own_cycle_offset = self.saved_cycle_offset.max(self.lost_cycle_offset.unwrap_or(0));
+        self.set_cycle_offset(self.own_cycle_offset);
     }
 
     /// Keeps the Unix time.

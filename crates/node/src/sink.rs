@@ -307,6 +307,9 @@ impl Sink {
         if let Some(token) = pictures.take_confirmation_request(context) {
             replica.request_read(now, token);
         }
+        if replica.is_restored() {
+            context.mesh.record_restored_archive();
+        }
         if let Some(saved) = replica.get_newest_saved() {
             context.mesh.record_saved_picture(context.now, &saved);
             pictures.annotations.record_annotations(&saved);

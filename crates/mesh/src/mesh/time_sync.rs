@@ -86,6 +86,20 @@ impl Mesh {
         self.clock.record_saved_picture(now, picture.cycle.start_time().0, picture.time.0);
     }
 
+    /// On a replica: records that its archive is a backup, whose cycle offset can be outdated.
+    pub fn record_restored_archive(&mut self) {
+        self.clock.lost_cycle_offset.get_or_insert(0);
+    }
+
+    /// Collects the stored cycle offsets of the radars, until a restored replica has confirmed its time.
+    fn update_lost_cycle_offset(&mut self) {
+        if let Some(offset) = self.clock.lost_cycle_offset.filter(|_| !self.clock.is_confirmed) {
+            let times = self.list_radar_times().filter(|time| time.evidence.has_confirmed_offset);
+            let max_offset = times.map(|time| time.cycle_offset).fold(offset, Ord::max);
+            self.clock.lost_cycle_offset = Some(max_offset);
+        }
+    }
+
     /// Returns the last time at which a majority of the replicas was joined to this one.
     pub(super) fn get_majority_contact_time(&self) -> Micros {
         let get_contact_time = |(&id, contact): (&NodeId, &ReplicaContact)| match self
@@ -282,6 +296,7 @@ impl Mesh {
     pub(super) fn update_clock(&mut self) {
         let (old_cycle_offset, old_skipped) = (self.clock.cycle_offset, self.get_skipped_cycles());
         let (old_offset, was_confirmed) = (self.clock.offset, self.clock.is_confirmed);
+        self.update_lost_cycle_offset();
         if !(self.is_replica && self.follow_replicas()) {
             self.follow_peers();
             self.clock.pass_saved_time(self.now);

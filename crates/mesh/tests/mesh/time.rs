@@ -670,3 +670,46 @@ fn a_clock_error_of_under_two_seconds_spreads_to_no_unconfirmed_node() {
         }
     }
 }
+
+/// Starts `replica_count` replicas, and `radar_delay_s` later 2 radars that have stored an offset of
+/// 3,600 s. Asserts that all then have the right time and `expected_offset_s`.
+fn assert_offset_after_start(
+    replica_count: usize,
+    is_restored: bool,
+    radar_delay_s: i64,
+    expected_offset_s: i64,
+) {
+    let mut network = create_stopped_network(replica_count, replica_count as u32 + 2);
+    let mut groups = [0..replica_count, replica_count..replica_count + 2];
+    groups.rotate_left(usize::from(radar_delay_s < 0));
+    for indexes in groups {
+        for index in indexes {
+            network.start(index);
+            if index >= replica_count {
+                let stored = StoredTime { cycle_offset_s: 3600, cycle: None };
+                network.call(index, |mesh, _| mesh.restore_time(stored));
+            } else if is_restored {
+                network.call(index, |mesh, _| mesh.record_restored_archive());
+            }
+        }
+        network.run_for(radar_delay_s.unsigned_abs() * SECOND);
+    }
+    network.run_for(3 * SECOND);
+    for index in 0..network.stations.len() {
+        assert_eq!(get_errors_s(&network, index), [0, expected_offset_s], "the cycle offset");
+    }
+}
+
+#[test]
+fn only_restored_replicas_take_the_stored_cycle_offset_of_running_radars() {
+    for (replica_count, radar_delay_s) in [(3, -5), (3, 0), (1, -5), (1, 0)] {
+        assert_offset_after_start(replica_count, true, radar_delay_s, 3600);
+        assert_offset_after_start(replica_count, false, radar_delay_s, 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cycle offset")]
+fn a_restore_without_a_running_radar_keeps_the_cycle_offset() {
+    assert_offset_after_start(3, true, 5, 3600);
+}

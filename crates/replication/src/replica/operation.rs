@@ -72,6 +72,11 @@ impl Replica {
         }
     }
 
+    /// Returns whether the log is a restored backup, to which no entry has been added.
+    pub fn is_restored(&self) -> bool {
+        self.recovery.history.is_restored(&self.consensus)
+    }
+
     /// Returns the dispute that has stopped members of the own history, if no leader is left, as of
     /// the next tick. A voter can win its own comparison with the other side while they lose theirs.
     fn find_member_dispute(&self) -> Option<Obstacle> {
