@@ -8,4 +8,4 @@
 
 **Failed attempt.** Postponing the doubtful resumption of a source that already has an ID did not prevent the exchange. Neither did e1555f2.
 
-**Test.** It has none of its own. `radar_outages` is the expected failure for targets that manoeuvre unseen for over 22 s.
+**Test.** `ships_that_turn_during_a_long_cut_exchange_no_ids_after_a_reboot` is the expected failure. Without the turns, no ID moves. A first version with the distances of seed 20 and opposite courses passed for all turns of up to 150 degrees: the score also uses the change of velocity, so distances alone do not decide. The test's geometry is one of 1,500 random ones, of which 9 moved an ID.

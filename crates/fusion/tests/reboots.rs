@@ -83,3 +83,30 @@ fn a_track_that_its_rebooted_radar_does_not_resume_ends_after_five_cycles() {
     assert_eq!(sector.run_cycles(5).tracks.len(), 2);
     assert_eq!(sector.run_cycles(2).tracks.len(), 1);
 }
+
+/// Two ships turn by `turn_angles_deg` as their radar is cut off for 120 s, during which it reboots.
+fn assert_no_id_moves_after_long_cut(turn_angles_deg: [f64; 2]) {
+    let ships = [Target::new([0.0; 2], [8.0, 0.0]), Target::new([700.0, 300.0], [3.0, 7.0])];
+    let mut sector = Sector::new(0, 1, ships.to_vec());
+    let before = sector.run_cycles(12);
+    let old_ids = sector.get_pure_ids(&before);
+    sector.radars[0].is_silent = true;
+    sector.targets.iter_mut().zip(turn_angles_deg).for_each(|(ship, angle)| ship.turn_by(angle));
+    sector.run_cycles(120);
+    sector.radars[0].reboot();
+    sector.radars[0].is_silent = false;
+    let after = sector.run_cycles(12);
+    let ids = sector.get_pure_ids(&after);
+    assert!(
+        ids[0] != old_ids[1] && ids[1] != old_ids[0],
+        "an ID has moved with turn_angles_deg {turn_angles_deg:?}: {old_ids:?} became {ids:?}"
+    );
+}
+
+/// After the turns the ships are 1.1 km apart, and each is about 600 m from the other's prediction.
+#[test]
+#[should_panic(expected = "an ID has moved with turn_angles_deg [-50.0, 80.0]")]
+fn ships_that_turn_during_a_long_cut_exchange_no_ids_after_a_reboot() {
+    assert_no_id_moves_after_long_cut([0.0; 2]);
+    assert_no_id_moves_after_long_cut([-50.0, 80.0]);
+}
