@@ -12,6 +12,8 @@
 
 **Test.** `entries_cross_a_backbone_after_a_delay_step`, whose longest gap was 8.7 s.
 
-**Open.** On real processes the gap is now 2.1 to 2.4 s in 9 of 10 runs. One had 4.9 s, with partial pictures and no change of leader. It kept no logs, so it is untraced and has no test.
+**Open.** On real processes the gap is now 2.1 to 2.4 s in 9 of 10 runs. One had 4.9 s, with partial pictures and no change of leader. It kept no logs.
+
+The simulator, which runs both the mesh and the replicas, shows a gap of over 3 s in 14 of 60 seeds, at most 5.1 s. In the one traced seed the step outlasted the leader's lease, because the tick still followed the old round trip. Two terms began within 130 ms, less than one round trip, and had no leader. The first leader won the third, 3.5 s after the step. So there were partial pictures and no visible change of leader, as in the real run. Neither a backbone timeout of 950 ms nor disabling the step-down for overdue entries changed the count. `a_delay_step_to_220_ms_causes_no_picture_gap` is the expected failure, and `a_constant_delay_of_220_ms_causes_no_picture_gap` its control.
 
 **Limits.** There is one estimate for all backbone peers, so one near peer keeps it low. Jitter of more than an eighth of the round trip also leaves only the slow rise.

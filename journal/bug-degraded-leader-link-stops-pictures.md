@@ -38,4 +38,11 @@ The tests are `two_with_degraded_links`, `saving_resumes_after_two_degraded_lead
 
 **Open: slow replacements.** Two degraded leaders in a row, or replicas 100 ms or more apart, can take over 3 s (`two_degraded_leaders_are_replaced`, `distant_replicas_replace`). A degraded replica that wins after a leader's death, or because the others elect nobody in time, still stays.
 
-**Open.** The root behind the slow link serves no picture while the fault lasts, as a follower with that fault did before, and `status` names no fault. It hears a leader with a majority, so it offers the global scope. Without that offer it would pull pictures over the same link, so a fix needs the mesh to give up a backbone link that still answers. That was not tried. `a_follower_behind_a_slow_link_leaves_the_global_scope` is the expected failure.
+**Open.** The root behind the slow link serves no picture while the fault lasts, as a follower with that fault did before, and `status` names no fault. It hears a leader with a majority, so it offers the global scope. Without that offer it would pull pictures over the same link, so a fix needs the mesh to give up a backbone link that still answers. `a_follower_behind_a_slow_link_leaves_the_global_scope` is the expected failure.
+
+**Failed attempts** at that, in the simulator with 1,500 targets and 10 seeds for each figure:
+
+- A follower that had lacked a committed entry for 600 ms stopped confirming the majority. Behind 130 kbit/s its longest time without a picture was still 23 s, against 25 s.
+- The mesh sent a replica's messages by radio for 10 s after a transfer to it had expired. That time fell to 3.0 s, and with all links at 240 kbit/s no global gap exceeded 3 s. But an expiry does not show that the radio is better. With 4,000 targets, radios of 0.5 Mbit/s and a backbone of 150 ms with 30% loss, 10 seeds had a global gap of over 3 s in place of 2, and the longest was 17.5 s in place of 3.7 s. That version already required a radio route and an answering backbone peer. It was left out, because it trades the outage of one root for that of all. A fix needs the measured throughput of both paths.
+
+Most of the step-downs with all links at 40 kB/s had [another cause](bug-retries-congest-slow-backbone.md).

@@ -26,6 +26,8 @@ const MAX_ACK_STAMPS: usize = 32;
 const LOSSLESS_BACKBONE_DELAY: Micros = 100 * MILLISECOND;
 /// A link counts as lossy for this long after a frame was passed over or never acknowledged.
 const LOSS_MEMORY: Micros = 20 * SECOND;
+/// A smaller `excess_delay` is the decayed remainder of an earlier one, or scheduling noise.
+const MIN_QUEUEING_DELAY: Micros = 5 * MILLISECOND;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
 /// One copy of a packet.
@@ -332,6 +334,11 @@ impl Link {
     /// Returns whether more frames were lost in a row than one, which is usually chance.
     pub fn has_repeated_losses(&self) -> bool {
         self.lost_frame_count >= 2
+    }
+
+    /// Returns whether recent round trips have exceeded the idle timeout.
+    pub fn has_queueing_delay(&self) -> bool {
+        self.excess_delay >= MIN_QUEUEING_DELAY
     }
 
     pub fn get_failure_count(&self) -> u8 {

@@ -20,5 +20,5 @@ mod settle;
 mod simulation;
 
 pub use officer::Officer;
-pub use options::Options;
+pub use options::{BackboneChange, Options};
 pub use simulation::{Outcome, SlowEvent, replay_track_lists, simulate, simulate_with_officer};

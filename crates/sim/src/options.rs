@@ -1,5 +1,6 @@
 //! What a run depends on besides its scenario.
 
+use trackmesh_scenario::BackboneConfig;
 use trackmesh_types::{ClusteringPolicy, Cycle, Instant, NodeId, UnixTime};
 
 pub(crate) const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -11,6 +12,16 @@ pub struct Options {
     pub client_radar: Option<NodeId>,
     /// Runs the central reference associator in place of the nodes.
     pub is_central: bool,
+    pub backbone_change: Option<BackboneChange>,
+}
+
+/// A permanent change of the backbone's links. The nodes keep their configured rate, and the checker
+/// judges the run as if the links were unchanged.
+#[derive(Clone, Copy, Debug)]
+pub struct BackboneChange {
+    pub at_s: f64,
+    /// Its `enabled` and `loss` are ignored.
+    pub config: BackboneConfig,
 }
 
 impl Options {

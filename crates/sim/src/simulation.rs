@@ -14,7 +14,7 @@ use trackmesh_scenario::{
     ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario,
     Selector, SharedChannel, TRANSMISSION_DELAY_S, Transceiver, World,
 };
-use trackmesh_types::{Instant, NodeId, NodeStatus, Picture, Role, TrackList};
+use trackmesh_types::{Instant, Interface, NodeId, NodeStatus, Picture, Role, TrackList};
 use trackmesh_verify::recording::{
     Entry, EventLog, Manifest, Mode, NodeList, NodeListEntry, prepare_run_directory,
 };
@@ -79,6 +79,7 @@ enum Action {
     StartFault(usize),
     UpdatePartitionClients,
     ProbeReads,
+    ChangeBackbone,
 }
 
 pub(crate) struct Simulation {
@@ -190,6 +191,9 @@ impl Simulation {
             officer: None,
             event_log: EventLog::create(run_directory, "simulator")?,
         };
+        if let Some(change) = options.backbone_change {
+            simulation.timeline.insert((to_instant(change.at_s), Action::ChangeBackbone));
+        }
         let mut roots = simulation.list_roots();
         for _ in 0..scenario.clients {
             let entry = simulation.clients.start_client(Instant(0), roots.clone(), None);
@@ -241,8 +245,19 @@ impl Simulation {
             Action::StartFault(index) => self.start_fault(index)?,
             Action::UpdatePartitionClients => self.update_partition_clients()?,
             Action::ProbeReads => self.probe_reads(),
+            Action::ChangeBackbone => self.change_backbone(),
         }
         Ok(())
+    }
+
+    fn change_backbone(&mut self) {
+        let Some(change) = self.environment.options.backbone_change else { return };
+        for root in self.list_roots() {
+            self.scheduler.update_host(root, |host| {
+                *host.links.get_transceiver(Interface::Backbone) =
+                    Transceiver::new_backbone(&change.config);
+            });
+        }
     }
 
     fn begin_step(&mut self, step: u32) {

@@ -52,7 +52,8 @@ impl Router<'_> {
                     && !best.is_congested
                     && !self.radio.is_saturated
             }
-            Interface::Backbone => is_retry,
+            // A second copy helps against random loss, but adds to the loss at a full queue.
+            Interface::Backbone => is_retry && !self.peers[&best.peer].link.has_queueing_delay(),
         };
         let copy_count = match best.peer.interface {
             _ if !is_urgent => 1,

@@ -1,0 +1,68 @@
+//! The gaps between global pictures after the links of the backbone have changed.
+
+mod common;
+
+use std::path::Path;
+
+use trackmesh_scenario::{BackboneConfig, Scenario};
+use trackmesh_sim::{BackboneChange, Options};
+
+fn create_scenario(target_count: usize, backbone: BackboneConfig) -> Scenario {
+    let text = format!(
+        "duration_s = 30
+        clients = 3
+        roots = [{{ position_km = [0, 0] }}, {{ position_km = [3, 0] }}, {{ position_km = [6, 0] }}]
+        radars = [{{ kind = 'boat', count = 3, area_km = [1, 1, 5, 3], speed_mps = [0, 0] }}]
+        [[targets]]
+        domain = 'surface'
+        count = {target_count}
+        area_km = [-5, -6, 11, 10]
+        speed_mps = [1, 2]"
+    );
+    Scenario { backbone, ..Scenario::parse(&text, Path::new("test.toml")).unwrap() }
+}
+
+/// Changes all links to `config`, for each seed at another phase of the cycle.
+fn assert_no_picture_gap(mut scenario: Scenario, config: BackboneConfig, seed_count: u32) {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    for seed in 0..seed_count {
+        scenario.seed = seed.into();
+        let change = BackboneChange { at_s: 15.0 + (0.618 * f64::from(seed)).fract(), config };
+        let options = Options { backbone_change: Some(change), ..Options::default() };
+        let directory = tempfile::tempdir().unwrap();
+        for failure in pool.install(|| common::check_run(&scenario, options, directory.path()).1) {
+            assert!(failure.kind != "exactly_once/picture_gap", "seed {seed}: {failure:?}");
+        }
+    }
+}
+
+/// Reduces a backbone of 10 Mbit/s and 50 ms to `rate_mbit_s`, with a queue of 8 frames.
+fn assert_no_picture_gap_at_rate(rate_mbit_s: f64, seed_count: u32) {
+    let backbone = BackboneConfig { rate_mbit_s: 10.0, delay_ms: 50.0, ..Default::default() };
+    let reduced = BackboneConfig { rate_mbit_s, queue_frames: 8, ..backbone };
+    assert_no_picture_gap(create_scenario(1500, backbone), reduced, seed_count);
+}
+
+#[test]
+fn retries_do_not_congest_a_backbone_reduced_to_330_kbit_s() {
+    assert_no_picture_gap_at_rate(0.33, 3);
+}
+
+#[test]
+#[should_panic(expected = "exactly_once/picture_gap")]
+fn a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap() {
+    assert_no_picture_gap_at_rate(0.24, 30);
+}
+
+#[test]
+#[should_panic(expected = "exactly_once/picture_gap")]
+fn a_delay_step_to_220_ms_causes_no_picture_gap() {
+    let delayed = BackboneConfig { delay_ms: 220.0, ..Default::default() };
+    assert_no_picture_gap(create_scenario(50, BackboneConfig::default()), delayed, 60);
+}
+
+#[test]
+fn a_constant_delay_of_220_ms_causes_no_picture_gap() {
+    let delayed = BackboneConfig { delay_ms: 220.0, ..Default::default() };
+    assert_no_picture_gap(create_scenario(50, delayed), delayed, 3);
+}
