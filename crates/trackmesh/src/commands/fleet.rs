@@ -54,6 +54,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         fleet.files.iter().try_for_each(|(name, text)| fs::write(directory.join(name), text))
     };
     write_files().with_context(|| format!("cannot write to {}", directory.display()))?;
-    println!("wrote {} configurations to {}", fleet.files.len(), directory.display());
+    print_line(format_args!(
+        "wrote {} configurations to {}",
+        fleet.files.len(),
+        directory.display()
+    ))?;
     Ok(Outcome::Success)
 }

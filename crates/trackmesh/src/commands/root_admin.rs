@@ -19,7 +19,7 @@ use trackmesh_runtime::{
 };
 use trackmesh_types::{Cycle, NodeId, ReplicaState, UnixTime};
 
-use super::outcome::Outcome;
+use super::{outcome::Outcome, output::print_line};
 
 const CYCLES_PER_DAY: u64 = 86_400;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -100,7 +100,10 @@ fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
     Archive::create(open_directory(directory))
         .and_then(|archive| archive.record_initialization_time(now))
         .with_context(|| format!("cannot initialize {}", directory.display()))?;
-    println!("Initialized {}. The root tier starts once all replicas run.", directory.display());
+    print_line(format_args!(
+        "Initialized {}. The root tier starts once all replicas run.",
+        directory.display()
+    ))?;
     Ok(())
 }
 
@@ -149,10 +152,10 @@ fn report_copy(
     let (source, destination) = (source.display(), destination.display());
     let summary = summary.with_context(|| format!("cannot copy {source} to {destination}"))?;
     let newest_cycle = summary.newest_cycle.map_or("none".to_owned(), |cycle| cycle.to_string());
-    println!(
+    print_line(format_args!(
         "Copied {} bytes to {destination}. Newest cycle: {newest_cycle}.",
         summary.copied_bytes
-    );
+    ))?;
     for path in &summary.damaged_paths {
         eprintln!("error: {source}/{path} is damaged, unreadable or absent");
     }
@@ -236,12 +239,14 @@ fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::
         && previous.is_leader_reachable
         && previous.replica.members == status.replica.members
     {
-        println!(
+        print_line(format_args!(
             "Nothing was changed: replica {old} was no member, and replica {new} already was."
-        );
+        ))?;
     }
     let members = join_ids(&status.replica.members);
-    println!("The members are {members}. Set `replicas` to them in each root's configuration.");
+    print_line(format_args!(
+        "The members are {members}. Set `replicas` to them in each root's configuration."
+    ))?;
     Ok(())
 }
 
@@ -263,8 +268,11 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
             .map_or("none".to_owned(), |count| format!("{} days", count / CYCLES_PER_DAY))
     );
     match status.retention_cycles {
-        Some(count) => println!("Saved cycles are deleted after {} days.", count / CYCLES_PER_DAY),
-        None => println!("Saved cycles are never deleted."),
+        Some(count) => print_line(format_args!(
+            "Saved cycles are deleted after {} days.",
+            count / CYCLES_PER_DAY
+        ))?,
+        None => print_line("Saved cycles are never deleted.")?,
     }
     if status.is_retention_pending {
         eprintln!(
@@ -282,7 +290,7 @@ fn discover_replicas(config: &Config) -> anyhow::Result<GroupStatus> {
     if status.replica.leader.is_some() {
         return Ok(status);
     }
-    println!("Listening for other replicas for {DISCOVERY_TIMEOUT:?}.");
+    print_line(format_args!("Listening for other replicas for {DISCOVERY_TIMEOUT:?}."))?;
     let (start_time, mut contact_times) = (Instant::now(), BTreeMap::new());
     repeat_request(config, &AdminRequest::GetStatus, |status| {
         let now = Instant::now();
@@ -301,17 +309,26 @@ fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()
     let (present, absent): (Vec<NodeId>, Vec<NodeId>) =
         replica.members.iter().partition(|&id| *id == config.id || reachable.contains(id));
     let newest_cycle = replica.newest_saved_cycle.map_or("none".to_owned(), |c| c.to_string());
-    println!("Recovery continues from the log of replica {}.", config.id);
-    println!("Its newest saved cycle: {newest_cycle}. Reachable members: {}.", join_ids(&present));
-    println!("Risks:");
-    println!("- Saved cycles that no reachable replica holds are lost.");
+    print_line(format_args!("Recovery continues from the log of replica {}.", config.id))?;
+    print_line(format_args!(
+        "Its newest saved cycle: {newest_cycle}. Reachable members: {}.",
+        join_ids(&present)
+    ))?;
+    print_line("Risks:")?;
+    print_line("- Saved cycles that no reachable replica holds are lost.")?;
     if !absent.is_empty() {
         let absent = join_ids(&absent);
-        println!("- If replicas {absent} still run elsewhere, two global pictures can exist.");
-        println!("- If replicas {absent} return with such cycles, their archives are set aside.");
+        print_line(format_args!(
+            "- If replicas {absent} still run elsewhere, two global pictures can exist."
+        ))?;
+        print_line(format_args!(
+            "- If replicas {absent} return with such cycles, their archives are set aside."
+        ))?;
     }
     if present.len() <= replica.members.len() / 2 {
-        println!("- The root tier shrinks to the reachable members, until `root replace --new`.");
+        print_line(
+            "- The root tier shrinks to the reachable members, until `root replace --new`.",
+        )?;
     }
     ensure!(accepts_data_loss, "nothing was changed; pass --accept-data-loss to recover");
     request_status(config, &AdminRequest::ForceRecovery)?;
@@ -329,13 +346,13 @@ fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()
         "the recovery has not saved a cycle yet. Keep the replica running until `trackmesh status` \
          shows a new saved cycle, and set `replicas` to the members that it shows",
     )?;
-    println!("Recovered. The members are {}.", join_ids(&status.replica.members));
+    print_line(format_args!("Recovered. The members are {}.", join_ids(&status.replica.members)))?;
     if BTreeSet::from_iter(&status.replica.members) != BTreeSet::from_iter(&config.replicas) {
-        println!(
+        print_line(format_args!(
             "Set `replicas = [{}]` in their configurations now. After a restart they can otherwise \
              wait for the other replicas that it names.",
             join_ids(&status.replica.members)
-        );
+        ))?;
     }
     Ok(())
 }

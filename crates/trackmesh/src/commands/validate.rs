@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use trackmesh_runtime::{config::Config, deployment};
 use trackmesh_scenario::Scenario;
 
-use super::outcome::Outcome;
+use super::{outcome::Outcome, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,12 +28,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let mut error_count = 0;
     let mut print_result = |path: &Path, result: anyhow::Result<Vec<String>>| match result {
         Ok(warnings) => {
-            warnings.iter().for_each(|text| println!("{}: warning: {text}", path.display()));
-            println!("{}: valid", path.display());
+            for text in warnings {
+                print_line(format_args!("{}: warning: {text}", path.display()))?;
+            }
+            print_line(format_args!("{}: valid", path.display()))
         }
         Err(error) => {
             eprintln!("error: {error:#}");
             error_count += 1;
+            Ok(())
         }
     };
     let mut fleet = BTreeMap::new();
@@ -49,10 +52,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             fleet.insert(path.display().to_string(), config);
             Ok(warnings)
         };
-        print_result(path, Config::load_any_role(path).and_then(check));
+        print_result(path, Config::load_any_role(path).and_then(check))?;
     }
     for path in &arguments.scenario {
-        print_result(path, Scenario::load(path).map(|s| s.list_warnings()).map_err(Into::into));
+        print_result(path, Scenario::load(path).map(|s| s.list_warnings()).map_err(Into::into))?;
     }
     if error_count > 0 {
         bail!("{error_count} invalid file(s)");

@@ -16,6 +16,7 @@ use tabwriter::{Alignment, TabWriter};
 use self::figures::{FIGURES, PolicyRun};
 use super::{
     outcome::Outcome,
+    output::print_line,
     run_arguments::{build_default_directory, parse_policy},
 };
 
@@ -62,8 +63,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     plot::write_plot(&path, &title, &runs)
         .with_context(|| format!("cannot write {}", path.display()))?;
     let channel = trackmesh_scenario::Scenario::load(&arguments.scenario)?.radio.channel;
-    println!("\n{title}. {}", channel.get_description());
-    println!("Plot: {}", path.display());
+    print_line(format_args!("\n{title}. {}", channel.get_description()))?;
+    print_line(format_args!("Plot: {}", path.display()))?;
     Ok(Outcome::Success)
 }
 
