@@ -24,6 +24,11 @@ fn publish_until_update(
     update.expect("the client delivers no picture")
 }
 
+/// Repeats only `picture`, so that no later one is in flight after a slow delivery.
+fn deliver_picture(client: &Client, node: &TestNode, picture: &Arc<Picture>) {
+    publish_until_update(client, &[node], &mut std::iter::repeat_n(picture.clone(), 60));
+}
+
 #[test]
 fn the_client_leaves_a_silent_or_dead_replica_and_misses_no_end() {
     let pictures = generate_pictures(40, 500);
@@ -79,8 +84,8 @@ fn a_partial_picture_that_the_client_refuses_costs_no_end() {
     let node = TestNode::start_radar();
     node.start_confirming_reads();
     let client = Client::connect(build_config(&[&node])).unwrap();
-    let first = publish_until_update(&client, &[&node], &mut pictures.iter().cloned());
-    let later = &pictures[(first.picture.cycle.0 - FIRST_CYCLE) as usize + 1..];
+    deliver_picture(&client, &node, &pictures[0]);
+    let later = &pictures[1..];
     // The client changes to a stream of any scope, and then refuses a cycle this far ahead.
     assert!(client.receive_update(Duration::from_millis(2500)).is_none());
     node.publish_picture(&convert_to_partial(&pictures[58]));
@@ -98,12 +103,11 @@ fn a_partial_picture_that_the_client_refuses_hides_no_earlier_global_one() {
     let node = TestNode::start_radar();
     node.start_confirming_reads();
     let client = Client::connect(build_config(&[&node])).unwrap();
-    let mut remaining = pictures.iter().cloned();
-    publish_until_update(&client, &[&node], &mut remaining);
+    deliver_picture(&client, &node, &pictures[0]);
     assert!(client.receive_update(Duration::from_millis(2500)).is_none());
     node.publish_picture(&convert_to_partial(&pictures[58]));
     assert!(client.receive_update(Duration::from_millis(500)).is_none());
-    let update = publish_until_update(&client, &[&node], &mut remaining.take(10));
+    let update = publish_until_update(&client, &[&node], &mut pictures[1..=10].iter().cloned());
     assert_eq!(update.picture.scope, Scope::Global);
 }
 
