@@ -181,10 +181,13 @@ impl Radar {
             self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
         }
         context.emit_stage(cycle, Stage::RadarReported);
+        let is_first_barometric_list =
+            list.profile.has_barometric_altitude && !self.has_barometric_altitude();
         self.last_list = Some((cycle, list));
-        if was_awaiting_tracks {
-            // The last request had no track count for the picture of `cycle`, which is still open.
-            self.send_request(context, true);
+        if was_awaiting_tracks || is_first_barometric_list {
+            // The picture of `cycle` is still open, and the last request lacked its track count or
+            // its kind of altitude.
+            self.send_request(context, was_awaiting_tracks);
         }
         let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
         self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
@@ -354,6 +357,10 @@ impl Radar {
             && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
     }
 
+    fn has_barometric_altitude(&self) -> bool {
+        self.last_list.as_ref().is_some_and(|(_, list)| list.profile.has_barometric_altitude)
+    }
+
     fn count_sensor_lists(&self) -> u64 {
         self.list_count - self.sensor_start_index.unwrap_or(0)
     }
@@ -413,10 +420,7 @@ impl Radar {
             },
             alignment: self.list_alignment,
             reporting: self.reporting,
-            has_barometric_altitude: self
-                .last_list
-                .iter()
-                .any(|last| last.1.profile.has_barometric_altitude),
+            has_barometric_altitude: self.has_barometric_altitude(),
         });
         let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         let is_urgent = self.lacks_many_labels() || request.has_next_page;

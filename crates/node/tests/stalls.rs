@@ -22,6 +22,8 @@ struct Driver {
     first_unseen_cycle: Option<Cycle>,
     /// The cycles whose pictures show the radar as watching.
     watching_cycles: Vec<Cycle>,
+    /// Whether the altitude of the first track is barometric, in each picture with a watching radar.
+    barometric_flags: Vec<(Cycle, bool)>,
     /// With the time at which it finishes.
     running_job: Option<(Instant, Job)>,
 }
@@ -57,6 +59,7 @@ impl Driver {
             profile: SensorProfile::default(),
             first_unseen_cycle: None,
             watching_cycles: Vec::new(),
+            barometric_flags: Vec::new(),
             running_job: None,
         }
     }
@@ -79,6 +82,8 @@ impl Driver {
                     if picture.radars.iter().any(|r| r.age_cycles == 0 && r.feed_ok) =>
                 {
                     self.watching_cycles.push(picture.cycle);
+                    let flag = picture.tracks.first().map(|t| picture.is_altitude_barometric(t));
+                    self.barometric_flags.extend(flag.map(|flag| (picture.cycle, flag)));
                     let mut transponders = picture
                         .tracks
                         .iter()
@@ -222,4 +227,19 @@ fn a_ship_is_unseen_only_10_s_after_the_first_scan_has_been_listed() {
         driver.first_unseen_cycle.map(|cycle| cycle.cycles_since(FIRST_CYCLE + start_step))
     });
     assert!(matches!(delays_s, [Some(28..=30), Some(28..=30)]), "unseen after {delays_s:?} s");
+}
+
+#[test]
+fn the_picture_of_the_first_barometric_list_has_barometric_altitudes() {
+    let mut driver = Driver { track_count: 1, ..Driver::create_radar() };
+    for step in 0..START_STEP + 3 {
+        driver.send_input(Input::Subscribe { area: None, after: None });
+        driver.profile.has_barometric_altitude = step >= START_STEP;
+        driver.run_cycle();
+    }
+    for step in START_STEP - 1..START_STEP + 2 {
+        let (flags, expected) =
+            (&driver.barometric_flags, (FIRST_CYCLE + step, step >= START_STEP));
+        assert!(flags.contains(&expected), "{expected:?} is not in {flags:?}");
+    }
 }

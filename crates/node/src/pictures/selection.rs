@@ -31,6 +31,7 @@ pub struct Selection {
     own_positions: Vec<GeoPoint>,
     own_positions_expiry: Instant,
     own_domains: DomainSet,
+    has_barometric_altitude: bool,
     published: Option<(Arc<Picture>, Option<BoundingBox>)>,
     published_at: Instant,
     /// The scope whose pictures are being withheld, and the cycle of the first of them.
@@ -44,6 +45,7 @@ impl Selection {
             own_positions: Vec::new(),
             own_positions_expiry: Instant(0),
             own_domains: DomainSet::ALL,
+            has_barometric_altitude: false,
             published: None,
             published_at: Instant(0),
             withheld: None,
@@ -56,12 +58,14 @@ impl Selection {
         self.own_positions = tracks.map(|track| track.position).collect();
         self.own_positions_expiry = now + TRACK_LIST_LIFETIME;
         self.own_domains = list.profile.domains;
+        self.has_barometric_altitude = list.profile.has_barometric_altitude;
     }
 
     /// Limits the coverage in this radar's own picture to what its sensor watches now.
     pub fn limit_own_coverage(&self, picture: &mut Picture, feed_fault: Option<FeedFault>) {
         for radar in picture.radars.iter_mut().filter(|radar| radar.id == self.own_id) {
             radar.domains = self.own_domains;
+            radar.has_barometric_altitude = self.has_barometric_altitude;
             (radar.feed_ok, radar.feed_fault) = (feed_fault.is_none(), feed_fault);
         }
     }
@@ -227,7 +231,7 @@ mod tests {
             time: Cycle(10).start_time(),
             sensor_position: GeoPoint::default(),
             sensor_range_m: 9e3,
-            profile: SensorProfile { domains, ..Default::default() },
+            profile: SensorProfile { domains, has_barometric_altitude: true, ..Default::default() },
             tracks: Vec::new(),
         };
         let mut selection = Selection::new(OWN_ID);
@@ -239,7 +243,13 @@ mod tests {
         selection.limit_own_coverage(&mut picture, feed_fault);
         assert_eq!(
             picture.radars,
-            [RadarCoverage { domains, feed_ok: false, feed_fault, ..watching }]
+            [RadarCoverage {
+                domains,
+                has_barometric_altitude: true,
+                feed_ok: false,
+                feed_fault,
+                ..watching
+            }]
         );
     }
 
