@@ -153,7 +153,7 @@ fn restore_groups(candidates: Vec<Candidate<'_>>) -> Vec<Group<'_>> {
             let (first, track) = (group[0].track, candidate.track);
             let is_match = find_member(group, candidate.sender).is_none()
                 && is_domain_match(first, track, true)
-                && measure_match_m(first, track, HYSTERESIS).is_some();
+                && measure_match_m(first, track, HYSTERESIS, TURN_RATE_RAD_S).is_some();
             if is_match || candidate.is_coasting {
                 candidate.listing.is_superseded |= !is_match;
                 group.push(candidate);
@@ -229,7 +229,7 @@ fn compute_exchange_gain(
     let compute_gain = |c: &Candidate<'_>, old: &[Candidate<'_>], new: &[Candidate<'_>]| {
         let is_match = find_partner(c, new).is_none_or(|partner| {
             is_domain_match(partner, c.track, false)
-                && measure_match_m(partner, c.track, 1.0).is_some()
+                && measure_match_m(partner, c.track, 1.0, TURN_RATE_RAD_S).is_some()
         });
         (is_match && !c.is_coasting).then(|| compute_pair_cost(c, old) - compute_pair_cost(c, new))
     };
@@ -282,7 +282,7 @@ fn find_nearest_group(
     let track = groups[index][0].track;
     (track_index.list_neighbours(track, scale))
         .filter(|&other| !groups[other].is_empty() && can_merge(&groups[other], &groups[index]))
-        .filter_map(|other| Some((measure_match_m(groups[other][0].track, track, scale)?, other)))
+        .filter_map(|other| Some((measure_merge_m(&groups[other], &groups[index], scale)?, other)))
         .min_by(|a, b| a.0.total_cmp(&b.0))
         .map(|(_, other)| other)
 }
@@ -295,13 +295,25 @@ fn find_member(group: &[Candidate<'_>], sender: SenderId) -> Option<usize> {
 /// Returns whether the senders, the domains and the listings of two groups allow one target.
 fn can_merge(kept: &[Candidate<'_>], group: &[Candidate<'_>]) -> bool {
     let (first, second) = (&kept[0], &group[0]);
-    // Both were listed at the last observation of `second`, and only its prediction matches.
-    let is_known_distinct = second.is_coasting
-        && second.listing.start_time.is_some()
-        && first.listing.start_time.is_some_and(|time| time <= second.track.time);
+    // A prediction is no evidence that two listed targets are one.
+    let is_known_distinct =
+        (first.is_coasting || second.is_coasting) && is_listed(kept) && is_listed(group);
     !is_known_distinct
         && group.iter().all(|c| c.listing.is_superseded || find_member(kept, c.sender).is_none())
         && is_domain_match(first.track, second.track, false)
+}
+
+fn is_listed(group: &[Candidate<'_>]) -> bool {
+    group.iter().any(|c| c.listing.start_time.is_some())
+}
+
+/// Returns the distance between two groups that match within `scale` times the gates. If both are
+/// listed or one coasts, a difference in course counts as a crossing and not as a turn.
+fn measure_merge_m(kept: &[Candidate<'_>], group: &[Candidate<'_>], scale: f64) -> Option<f64> {
+    let (first, second) = (&kept[0], &group[0]);
+    let may_cross =
+        first.is_coasting || second.is_coasting || (is_listed(kept) && is_listed(group));
+    measure_match_m(first.track, second.track, scale, if may_cross { 0.0 } else { TURN_RATE_RAD_S })
 }
 
 fn is_domain_match(first: &LocalTrack, second: &LocalTrack, was_matched: bool) -> bool {
@@ -327,13 +339,20 @@ fn measure_normalized_distance(first: &LocalTrack, second: &LocalTrack) -> f64 {
     ((yy * x * x - 2.0 * xy * x * y + xx * y * y) / (xx * yy - xy * xy)).sqrt() / GATE.sigma_count
 }
 
-fn measure_match_m(first: &LocalTrack, second: &LocalTrack, scale: f64) -> Option<f64> {
+fn measure_match_m(
+    first: &LocalTrack,
+    second: &LocalTrack,
+    scale: f64,
+    turn_rate_rad_s: f64,
+) -> Option<f64> {
     let [east_mps, north_mps] = [0, 1].map(|i| first.velocity_mps[i] - second.velocity_mps[i]);
     let sigma_mps = first.velocity_sigma_mps.hypot(second.velocity_sigma_mps);
     let interval_s = second.time.seconds_since(first.time).abs().min(MAX_SCAN_PERIOD_S);
     // Two trackers also lag differently in a turn.
-    let turn_rad = 0.1_f64.max(TURN_RATE_RAD_S * interval_s);
-    let velocity_gate_mps = GATE.sigma_count * sigma_mps + turn_rad * compute_speed_mps(first);
+    let lag_share = 0.1_f64;
+    let [speed_gate_mps, velocity_gate_mps] =
+        [lag_share, lag_share.max(turn_rate_rad_s * interval_s)]
+            .map(|share| GATE.sigma_count * sigma_mps + share * compute_speed_mps(first));
     let altitude_gate_m = GATE.sigma_count * first.altitude_sigma_m.hypot(second.altitude_sigma_m);
     let altitudes_m = first.altitude_m.zip(second.altitude_m);
     let distance_m = compute_distance_m(first, second);
@@ -343,6 +362,7 @@ fn measure_match_m(first: &LocalTrack, second: &LocalTrack, scale: f64) -> Optio
     };
     let is_match = distance_m <= scale * GATE.compute_radius_m(first, second)
         && east_mps.hypot(north_mps) <= scale * velocity_gate_mps
+        && (compute_speed_mps(first) - compute_speed_mps(second)).abs() <= scale * speed_gate_mps
         && altitudes_m.is_none_or(|(a, b)| (a - b).abs() <= scale * altitude_gate_m)
         && ([first, second].into_iter().any(is_aircraft)
             || measure_normalized_distance(first, second) <= scale * MAX_NORMALIZED_DISTANCE);

@@ -137,6 +137,61 @@ fn a_passing_boat_does_not_hide_the_coasting_track_of_another_sender() {
 }
 
 #[test]
+fn a_boat_that_is_acquired_later_does_not_hide_the_coasting_track_of_another_sender() {
+    let mut feed = Feed::new();
+    feed.run_scans(5, &[(101, SHIP)]);
+    feed.run_scans(5, &[(101, None)]);
+    for scan in 0..200 {
+        let records = [(101, None), (201, Some([0, 4700 + 4 * scan, 2]))];
+        assert_eq!(feed.run_scans(1, &records), [101, 201], "scan {scan}");
+    }
+}
+
+/// Returns the final track count of an air sensor with scans of 12 s. Each record has a time in s, a
+/// sender, a speed in m/s and a course in degrees. Every target is 20 km north at the last time.
+fn count_crossing_tracks(records: &[(f64, u8, f64, f64)]) -> Option<usize> {
+    let config = serde_json::json!({
+        "position": [63, -4.5], "range_km": 60, "scan_period_s": 12, "domain": "air"
+    });
+    let mut sensor = Sensor::new(serde_json::from_value(config).unwrap());
+    let mut track_count = None;
+    for &(seconds, sender, speed_mps, course_deg) in records {
+        let distance_km = speed_mps * (seconds - records.last()?.0) / 1e3;
+        let (sine, cosine) = course_deg.to_radians().sin_cos();
+        let [east_km, north_km] = [distance_km * sine, 20.0 + distance_km * cosine];
+        let body = format!(
+            "RATTM,{sender},{:.3},{:.2},T,{:.1},{course_deg:.1},T,,,K,,T",
+            east_km.hypot(north_km),
+            east_km.atan2(north_km).to_degrees().rem_euclid(360.0),
+            3.6 * speed_mps,
+        );
+        add_bytes(&mut sensor, seconds, &format!("127.0.0.{sender}:1"), &build_line(&body))
+            .unwrap();
+        track_count = count_tracks(&mut sensor, seconds);
+    }
+    track_count
+}
+
+#[test]
+fn the_turn_allowance_admits_no_speed_difference() {
+    assert_eq!(count_crossing_tracks(&[(0.0, 1, 150.0, 90.0), (10.0, 2, 100.0, 90.0)]), Some(2));
+}
+
+#[test]
+fn the_turn_allowance_pairs_no_new_track_with_a_coasting_one() {
+    for (course_deg, expected_count) in [(60.0, 2), (90.0, 1)] {
+        let records = [(0.0, 1, 50.0, 90.0), (20.0, 2, 50.0, course_deg)];
+        assert_eq!(count_crossing_tracks(&records), Some(expected_count));
+    }
+}
+
+#[test]
+fn the_turn_allowance_pairs_no_two_listed_tracks() {
+    let records = [(0.0, 2, 150.0, 60.0), (2.0, 1, 150.0, 90.0), (12.0, 2, 150.0, 60.0)];
+    assert_eq!(count_crossing_tracks(&records), Some(2));
+}
+
+#[test]
 fn a_target_of_three_senders_is_listed_once_whichever_of_them_coast() {
     let mut feed = Feed::new();
     feed.run_scans(20, &[(101, SHIP), (201, SHIP), (301, SHIP)]);
@@ -185,4 +240,22 @@ fn an_aircraft_that_turns_between_the_slow_scans_of_two_senders_is_listed_once()
 fn distinct_ships_within_the_gates_of_two_senders_are_both_listed() {
     let records = [(101, Some([0, 20_000, 0])), (201, Some([0, 20_350, 0]))];
     assert_eq!(Feed::new().run_scans(5, &records), [101, 201], "a ship is not listed");
+}
+
+/// The records equal those of two ships, each of which one sender holds.
+#[test]
+#[should_panic(expected = "the ship is listed twice")]
+fn a_range_bias_between_two_senders_doubles_no_ship() {
+    let records = [(101, Some([0, 35_000, 0])), (201, Some([0, 35_400, 0]))];
+    assert_eq!(Feed::new().run_scans(5, &records), [101], "the ship is listed twice");
+}
+
+/// Its first record equals an outlier of the other ship.
+#[test]
+#[should_panic(expected = "the new ship is not listed")]
+fn a_new_ship_just_outside_the_gates_is_listed_in_its_first_scan() {
+    let mut feed = Feed::new();
+    let records = [(101, Some([0, 35_000, 0])), (201, Some([850, 35_000, 0]))];
+    feed.run_scans(5, &records[..1]);
+    assert_eq!(feed.run_scans(1, &records), [101, 201], "the new ship is not listed");
 }
