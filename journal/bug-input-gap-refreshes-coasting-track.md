@@ -19,7 +19,7 @@ hide the latency of a sender of batches.
 `lost_lists_of_a_version_1_feed_make_no_coasting_track_fresh`.
 
 **Cost.** A scan that really slows down is followed up to three scans later. Until then its tracks are stale between
-updates, or time out if it is over three times as slow. So `scan_period_s` should be the longest period.
+updates, and time out in its first scan if it is over three times as slow. So `scan_period_s` should be the longest period.
 
 **Still open.** Until a version 1 feed has shown three intervals, its oldest track sets the scan period
 (`the_first_version_1_list`). That list equals the first one of a slow sensor.

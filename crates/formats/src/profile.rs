@@ -113,7 +113,8 @@ impl ProfileObserver {
         Some(self.scan_medians_s.iter().copied().fold(self.compute_median_interval_s()?, f64::min))
     }
 
-    fn compute_median_interval_s(&self) -> Option<f64> {
+    /// Returns the median of the last intervals, which a gap in the input lengthens too.
+    pub fn compute_median_interval_s(&self) -> Option<f64> {
         let mut intervals_s = Vec::from(self.intervals_s.clone());
         intervals_s.sort_by(f64::total_cmp);
         (intervals_s.len() >= MIN_INTERVAL_COUNT)

@@ -98,8 +98,10 @@ impl Sensor {
         let observed_s = self.observer.estimate_scan_period_s();
         self.scan_period_s = self.config.scan_period_s.max(observed_s.unwrap_or(0.0));
         let profile = self.build_profile();
+        // A timeout is irreversible, so it allows for a slower scan that is not yet confirmed.
+        let interval_s = self.observer.compute_median_interval_s().unwrap_or(0.0);
         let timeouts = Timeouts {
-            track_s: self.convert_scans_to_s(MISSED_SCAN_LIMIT),
+            track_s: self.convert_scans_to_s(MISSED_SCAN_LIMIT).max(UPDATE_SCAN_LIMIT * interval_s),
             displaced_track_s: self.convert_scans_to_s(UPDATE_SCAN_LIMIT),
             coasting_s: profile.compute_coasting_age_s(),
         };
@@ -234,18 +236,19 @@ impl Sensor {
             self.resolve_time(now, Some(stated_s + error_s)).ok().filter(|_| fits_network_time);
         match self.resolve_time(now, time_of_day_s) {
             // A sender on the wall clock with another latency gives the same input, so both times
-            // must lie within the stated error.
+            // must lie within the stated error, unless the network time implies a negative latency.
             Ok(time) => {
                 self.accepted_clock_error_s = Some(error_s);
-                let doubt_s = converted_time.map_or(0.0, |other| other.seconds_since(time).abs());
+                let other_time = converted_time.filter(|_| network_lag_s >= -MAX_CLOCK_ERROR_S);
+                let doubt_s = other_time.map_or(0.0, |other| other.seconds_since(time).abs());
                 Ok(TargetTime { time, sigma_s: doubt_s / 2.0 })
             }
             Err(offset_s) => {
                 // The data of a sender that has shown the wall clock is late, not on another clock.
                 let shares_wall_clock = (self.accepted_clock_error_s)
                     .is_some_and(|accepted_s| (accepted_s - error_s).abs() <= MAX_LEAD_S);
-                let time = converted_time
-                    .filter(|_| network_mismatch_s <= MAX_LEAD_S && !shares_wall_clock);
+                let is_late = shares_wall_clock && offset_s < 0.0;
+                let time = converted_time.filter(|_| !is_late);
                 Ok(TargetTime { time: time.ok_or(offset_s)?, sigma_s: 0.0 })
             }
         }

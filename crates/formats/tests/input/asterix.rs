@@ -272,6 +272,15 @@ fn a_slower_scan_is_observed_within_four_scans() {
     assert_scan_period(&mut sensor, 20.0, 5.0);
 }
 
+#[test]
+fn no_track_times_out_after_the_second_slower_scan() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (-10..0).step_by(2).chain([0, 10]) {
+        add_scan(&mut sensor, seconds.into());
+    }
+    assert_eq!(count_tracks(&mut sensor, 19.0), Some(50));
+}
+
 /// Adds an observation at `MIDNIGHT` of the network time. The errors of the node's and the tracker's
 /// clock are relative to that time. Returns the error of the track's time, and its added sigma.
 fn measure_time_error_s(
@@ -322,4 +331,37 @@ fn a_tracker_that_shares_a_wrong_node_clock_keeps_its_times() {
 fn a_small_node_clock_error_displaces_no_track() {
     let [error_s, _] = measure_time_error_s(&mut create_fixed_sensor(), [0.875, 0.0], 0.0).unwrap();
     assert_eq!(error_s, 0.0, "the track is displaced");
+}
+
+/// Returns how many records of the second scan are accepted, if a tracker on UTC sends scans as batches.
+fn count_accepted_records(error_s: f64) -> usize {
+    let mut sensor = create_fixed_sensor();
+    sensor.clock_error_s = error_s;
+    let [_, accepted_count] = [2.0, 4.0].map(|time_s| {
+        let datagrams =
+            [2.0, 1.5, 1.0, 0.5, 0.0].map(|lag_s| build_datagram(1, time_s - lag_s, CONFIRMED));
+        let now = get_time(error_s + time_s);
+        datagrams.iter().filter(|bytes| sensor.add_asterix_datagram(now, bytes).is_ok()).count()
+    });
+    accepted_count
+}
+
+#[test]
+fn a_wrong_node_clock_drops_no_part_of_a_batch() {
+    for error_s in [30.0, 7.0, 2.5, -2.5, -7.0, -30.0] {
+        assert_eq!(count_accepted_records(error_s), 5, "error_s={error_s}");
+    }
+}
+
+/// The input equals that of a tracker on the node's clock with latencies of 5 to 7 s. The limit is 6 s.
+#[test]
+#[should_panic(expected = "records are dropped")]
+fn a_small_node_clock_error_drops_no_part_of_a_batch() {
+    assert_eq!(count_accepted_records(5.0), 5, "records are dropped");
+}
+
+#[test]
+fn a_time_stamp_ahead_of_the_network_time_adds_no_covariance() {
+    let result = measure_time_error_s(&mut create_fixed_sensor(), [1.5; 2], 1.0);
+    assert_eq!(result, Some([0.0; 2]));
 }
