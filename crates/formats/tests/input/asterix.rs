@@ -272,6 +272,15 @@ fn a_slower_scan_is_observed_within_four_scans() {
     assert_scan_period(&mut sensor, 20.0, 5.0);
 }
 
+/// The silence equals that of a sensor whose tracks have ended.
+#[test]
+#[should_panic(expected = "tracks have timed out")]
+fn no_track_times_out_in_the_first_slower_scan() {
+    let mut sensor = create_fixed_sensor();
+    (-10..=0).step_by(2).for_each(|seconds| add_scan(&mut sensor, seconds.into()));
+    assert_eq!(count_tracks(&mut sensor, 7.0), Some(50), "tracks have timed out");
+}
+
 #[test]
 fn no_track_times_out_after_the_second_slower_scan() {
     let mut sensor = create_fixed_sensor();

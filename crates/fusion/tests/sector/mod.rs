@@ -247,7 +247,7 @@ impl Sector {
                     .fold(0, u32::max),
                 track_count: lists[index].tracks.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
-                has_barometric_altitude: false,
+                has_barometric_altitude: lists[index].profile.has_barometric_altitude,
             });
             let request =
                 radar.labels.create_request(cycle, radar.boot, sensor, self.registry.get_scope());
