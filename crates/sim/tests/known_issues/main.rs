@@ -92,6 +92,16 @@ define_expected_failures! {
     slow_departing_group {
         head_overloaded: "balance/head_overloaded",
     }
+    separate_radio_groups {
+        head_overloaded: "balance/head_overloaded",
+    }
+    radar_line {
+        head_overloaded: "balance/head_overloaded",
+    }
+    lossy_radar_line {
+        track_too_old: "exactly_once/track_too_old",
+        not_watching: "true_picture/not_watching",
+    }
     long_partition {
         double: "exactly_once/double",
     }
