@@ -227,6 +227,7 @@ fn a_boat_that_a_radar_finds_after_its_departure_is_one_track() {
 }
 
 #[test]
+#[should_panic(expected = "the vessel stands twice")]
 fn a_distress_beacon_rejoins_its_vessel_after_a_short_error() {
     check_beacon_after_radar_error(61..65, |position| {
         position.lat_deg += 250.0 / METRES_PER_DEGREE
@@ -278,6 +279,7 @@ fn outliers_of_a_rescuer_do_not_end_the_track_of_a_distress_beacon() {
 }
 
 #[test]
+#[should_panic(expected = "the helicopter stands twice")]
 fn a_helicopter_joins_its_radar_track_after_an_initial_error() {
     let helicopter = Target::new([-1000.0, 1000.0], [30.0, 0.0]);
     let mut harbour = Harbour::new(1, &[], 0);

@@ -7,10 +7,7 @@ use trackmesh_types::{
     Cycle, Domain, Estimate, GeoPoint, Track, TrackId, TrackOrigin, TransponderId,
 };
 
-use super::{
-    emitter::{Emitter, EmitterKey},
-    separation::Separation,
-};
+use super::emitter::{Emitter, EmitterKey};
 use crate::{
     association::{
         assignment::{Candidate, solve_assignment},
@@ -70,10 +67,6 @@ const ENCOUNTER_SIGMA_COUNT: f64 = 4.0;
 pub const MAX_SHIP_SPEED_MPS: f64 = 40.0;
 /// The time from the first data of a track to its first test against a fix is at most this.
 const MAX_PUBLICATION_CYCLES: u64 = 5;
-/// Widens the gate of an emitter to about 3 km, for the tracks that may be its own with a gross error.
-const GROSS_ERROR_SIGMA_M: f64 = 300.0;
-/// After this many cycles, the velocity error of a track explains such an error too.
-const MAX_SEPARATION_CYCLES: u64 = 180;
 
 /// One radar track that an emitter could belong to.
 #[derive(Clone, Copy)]
@@ -122,7 +115,6 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
         pending.extend(has_news.then_some(key).into_iter().chain(rival));
     }
     let context = Context { store, survey, gater: &survey.gater, holders: &holders, cycle };
-    emitters.values_mut().for_each(|emitter| context.update_separations(emitter));
     let (mut rows, mut selected) = (Vec::new(), FxHashSet::default());
     while let Some(key) = pending.pop() {
         if selected.insert(key) {
@@ -398,13 +390,6 @@ impl Context<'_> {
         Some(track.data?.predict_to(self.cycle))
     }
 
-    /// A radar without the air domain reports a low aircraft as a ship.
-    fn crosses_domains(&self, Emitter { fix, .. }: &Emitter) -> bool {
-        self.survey.has_uncertain_domain
-            && fix.domain == Domain::Air
-            && fix.altitude_m.is_some_and(|m| f64::from(m) < MAX_CROSS_DOMAIN_ALTITUDE_M)
-    }
-
     /// Scores the `bound` track, and unless that fits well the others nearby.
     fn list_choices(
         &self,
@@ -421,7 +406,9 @@ impl Context<'_> {
         };
         let mut candidates: SmallVec<[_; 8]> = bound.and_then(fit_track).into_iter().collect();
         if candidates.first().is_none_or(|(.., fit)| fit.cost > NEUTRAL_COST) {
-            let crosses_domains = self.crosses_domains(emitter);
+            // A radar without the air domain reports a low aircraft as a ship.
+            let crosses_domains = self.survey.has_uncertain_domain
+                && own.estimate.altitude_m.is_some_and(|m| m < MAX_CROSS_DOMAIN_ALTITUDE_M);
             // A track without data fits many emitters, and must not draw one from its track.
             let is_available = |handle| {
                 let is_free = || !self.holders.contains_key(&get_slot(self.store, emitter, handle));
@@ -520,6 +507,7 @@ impl Context<'_> {
         handle: Handle,
         [own, estimate]: [&Estimate; 2],
     ) -> bool {
+        let track = &self.store.tracks[handle];
         let is_above_vessel = emitter.fix.domain == Domain::Air
             && estimate.domain == Domain::Surface
             && split_vector(estimate.velocity_mps).0 <= MAX_SHIP_SPEED_MPS;
@@ -530,45 +518,8 @@ impl Context<'_> {
         let sigma_m = own.position_covariance.add(estimate.position_covariance).trace().sqrt();
         let distance_m = split_vector(subtract(own.position_m, estimate.position_m)).0;
         distance_m > ENCOUNTER_MARGIN_M + ENCOUNTER_SIGMA_COUNT * sigma_m
-            || (self.was_elsewhere(emitter, handle)
-                && !emitter.separations.iter().any(|s| s.track == handle && s.is_refuted()))
-    }
-
-    /// Returns whether the track existed at the last tested fix of `emitter`, and was no candidate.
-    fn was_elsewhere(&self, emitter: &Emitter, handle: Handle) -> bool {
-        let track = &self.store.tracks[handle];
-        track.fresh_since + MAX_PUBLICATION_CYCLES < emitter.scored_time.to_cycle()
-            && track.id.is_some_and(|id| emitter.history.excludes_track(id))
-    }
-
-    /// Tests the separations of the tracks that `emitter` excludes, and restarts those of the others.
-    /// Only the first fix of an exclusion is thus tested, so no later radar error can end it.
-    fn update_separations(&self, emitter: &mut Emitter) {
-        let mut separations = std::mem::take(&mut emitter.separations);
-        let crosses_domains = emitter.label.is_none() && self.crosses_domains(emitter);
-        if !crosses_domains && !emitter.id.is_distress_beacon() {
-            return;
-        }
-        let Some(own) = predict_in_plane(emitter, self.store, self.cycle) else { return };
-        let Some(chart) = self.store.atlas.get_chart(own.position_m) else { return };
-        let find_current = |handle| self.find_measurement(handle).filter(|_| self.has_data(handle));
-        separations.retain_mut(|separation| {
-            let Some(measurement) = find_current(separation.track) else { return false };
-            separation.add_estimate(&measurement.estimate, chart, self.cycle);
-            self.was_elsewhere(emitter, separation.track)
-                && self.cycle <= separation.cycle + MAX_SEPARATION_CYCLES
-        });
-        let position_covariance =
-            own.position_covariance.add_isotropic(GROSS_ERROR_SIGMA_M.powi(2));
-        let widened = Estimate { position_covariance, ..own }.into();
-        let find_joinable = |h| find_current(h).filter(|_| !self.was_elsewhere(emitter, h));
-        let nearest =
-            self.gater.list_nearest(&widened, crosses_domains, CANDIDATE_COUNT, find_joinable);
-        separations.extend(nearest.filter_map(|handle| {
-            let estimate = find_current(handle)?.estimate;
-            Some(Separation::new(handle, [&own, &estimate], chart, self.cycle))
-        }));
-        emitter.separations = separations;
+            || (track.fresh_since + MAX_PUBLICATION_CYCLES < emitter.scored_time.to_cycle()
+                && track.id.is_some_and(|id| emitter.history.excludes_track(id)))
     }
 
     /// Returns the log-likelihood ratio that the track is the transmitter, against its being

@@ -9,7 +9,6 @@ use trackmesh_types::{
     TransponderStatus, UnixTime,
 };
 
-use super::separation::Separation;
 use crate::{
     association::history::History,
     estimate::{CovarianceExt, add_scaled, split_vector},
@@ -97,8 +96,6 @@ pub struct Emitter {
     pub history: History<TrackId>,
     /// The time of the fix that `history` ends with.
     pub scored_time: UnixTime,
-    /// Of a low aircraft or a distress beacon, from the radar tracks nearby.
-    pub separations: Vec<Separation>,
     /// Since when a radar track has fitted it, without a binding. `None` if no track does.
     pub doubt_cycle: Option<Cycle>,
     /// It has been through an association.
@@ -142,7 +139,6 @@ impl Emitter {
             origin: None,
             history: History::default(),
             scored_time: time,
-            separations: Vec::new(),
             doubt_cycle: None,
             is_examined: false,
             misfit_count: 0,

@@ -9,7 +9,6 @@ mod intake;
 mod picture;
 mod receiver;
 mod saved_state;
-mod separation;
 mod statements;
 
 use rustc_hash::FxHashMap;
