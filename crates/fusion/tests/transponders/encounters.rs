@@ -127,6 +127,75 @@ fn a_rescuer_that_stops_at_a_distress_beacon_does_not_end_its_track() {
 }
 
 #[test]
+fn a_radio_cut_does_not_merge_a_distress_beacon_with_its_rescuer() {
+    for cut_cycles in [85..88, 110..115, 118..123] {
+        check_rescuer(0, cut_cycles);
+    }
+}
+
+#[test]
+#[should_panic(expected = "merged at")]
+fn a_rescuer_that_is_acquired_between_two_bursts_does_not_merge_with_the_beacon() {
+    check_rescuer(20, 0..0);
+}
+
+/// The rescuer covers the 350 m to the beacon in cycles 20 to 55, between two bursts.
+fn check_rescuer(acquisition_cycle: u32, cut_cycles: Range<u32>) {
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0, -350.0], [0.0; 2])]);
+        for cycle_index in 0..200 {
+            harbour.set_visible(cycle_index >= acquisition_cycle);
+            harbour.sector.radars[0].is_silent = cut_cycles.contains(&cycle_index);
+            let north_mps = if (20..55).contains(&cycle_index) { 10.0 } else { 0.0 };
+            harbour.sector.targets[0].velocity_mps[1] = north_mps;
+            harbour.run_beacon_cycle(cycle_index, Target::new([0.0; 2], [0.0; 2]));
+            assert!(
+                cycle_index < 5 || harbour.get_track_of(BEACON).sources.is_empty(),
+                "seed {seed}: merged at {cycle_index} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_radio_cut_does_not_merge_a_hovering_helicopter_with_a_vessel() {
+    for seed in SEEDS {
+        let mut harbour =
+            Harbour::create_with_marine_radars(seed, Target::new([0.0, 1000.0], [0.0; 2]));
+        for seconds in 0..120 {
+            for radar in &mut harbour.sector.radars {
+                radar.is_silent = matches!(seconds, 70..75 | 77..81);
+            }
+            let north_mps = f64::from((seconds - 50).min(0));
+            let position_m = [0.0, 1000.0 + north_mps * north_mps / 2.0];
+            harbour.add_fix(HELICOPTER, Target::new(position_m, [0.0, north_mps]), 1);
+            let track_count = harbour.run_cycles(1).len();
+            assert!(seconds < 5 || track_count == 2, "seed {seed}: merged at {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_distress_beacon_that_starts_around_a_radio_cut_joins_its_vessel() {
+    for seed in SEEDS {
+        for start_cycle in (20..52).step_by(3) {
+            let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [5.0, 0.0])], 0);
+            harbour.sector.radars[0].hidden_targets.insert(0);
+            for cycle_index in 0..130_u32 {
+                harbour.sector.radars[1].is_silent = (30..45).contains(&cycle_index);
+                harbour.sector.targets[0].turn_by(1.0);
+                match cycle_index.checked_sub(start_cycle) {
+                    Some(index) => harbour.run_beacon_cycle(index, harbour.sector.targets[0]),
+                    None => _ = harbour.run_cycles(1),
+                }
+            }
+            assert_eq!(harbour.picture.tracks.len(), 1, "seed {seed}, start_cycle {start_cycle}");
+        }
+    }
+}
+
+#[test]
 fn a_helicopter_that_hovers_over_a_vessel_keeps_its_track() {
     check_hovering_helicopter(50, None);
 }

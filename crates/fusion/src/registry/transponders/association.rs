@@ -507,7 +507,6 @@ impl Context<'_> {
         handle: Handle,
         [own, estimate]: [&Estimate; 2],
     ) -> bool {
-        let track = &self.store.tracks[handle];
         let is_above_vessel = emitter.fix.domain == Domain::Air
             && estimate.domain == Domain::Surface
             && split_vector(estimate.velocity_mps).0 <= MAX_SHIP_SPEED_MPS;
@@ -518,8 +517,19 @@ impl Context<'_> {
         let sigma_m = own.position_covariance.add(estimate.position_covariance).trace().sqrt();
         let distance_m = split_vector(subtract(own.position_m, estimate.position_m)).0;
         distance_m > ENCOUNTER_MARGIN_M + ENCOUNTER_SIGMA_COUNT * sigma_m
-            || (track.fresh_since + MAX_PUBLICATION_CYCLES < emitter.scored_time.to_cycle()
-                && track.id.is_some_and(|id| emitter.history.excludes_track(id)))
+            || self.was_elsewhere(emitter, handle)
+    }
+
+    /// Returns whether the track has been tested against `emitter`, and was no candidate at its last fix.
+    fn was_elsewhere(&self, emitter: &Emitter, handle: Handle) -> bool {
+        let track = &self.store.tracks[handle];
+        // A gap in the data of the track does not invalidate the tests before `absent_since`.
+        let was_tested_before_gap = emitter.history.get_first_cycle().is_some_and(|first_cycle| {
+            first_cycle.max(track.known_since) + MAX_PUBLICATION_CYCLES < track.absent_since
+        });
+        let data_since = if was_tested_before_gap { track.known_since } else { track.fresh_since };
+        data_since + MAX_PUBLICATION_CYCLES < emitter.scored_time.to_cycle()
+            && track.id.is_some_and(|id| emitter.history.excludes_track(id))
     }
 
     /// Returns the log-likelihood ratio that the track is the transmitter, against its being
