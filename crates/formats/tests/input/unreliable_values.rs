@@ -372,6 +372,25 @@ fn stated_speeds_confirm_an_aircraft_only_if_its_positions_agree() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the ship stays an air track")]
+fn position_noise_at_scans_of_1_s_does_not_confirm_an_aircraft() {
+    for noise_m in [0, 25] {
+        let mut sensor = create_fixed_sensor();
+        for seconds in 0..=60 {
+            Record { number: 1, altitude_ft: Some(9000), ..Record::default() }
+                .add_to(&mut sensor, seconds);
+            let east_m = if seconds % 2 == 0 { noise_m } else { -noise_m };
+            let speed_mps = if seconds < 4 { 85 } else { 6 };
+            Record { position_m: [east_m, 6 * seconds as i32], speed_mps, ..Record::default() }
+                .add_to(&mut sensor, seconds);
+        }
+        let is_surface = list_tracks(&mut sensor, 60.0)[0].domain == Domain::Surface;
+        assert!(is_surface || noise_m > 0, "the control without noise fails");
+        assert!(is_surface, "the ship stays an air track");
+    }
+}
+
 /// The first record equals that of an aircraft.
 #[test]
 #[should_panic(expected = "the ship is an air track")]
