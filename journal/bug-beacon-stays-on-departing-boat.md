@@ -22,7 +22,7 @@ With one radar, a fix 230 m from the boat still had a positive score. Beyond 200
 **Open.** Until the second burst, the distance is within the errors of a single radar. The beacon was `confirmed` beyond 200 m in 13 pictures, up to 240 m,
 against 148 before (`one_radar_does_not_confirm_a_beacon_200_m_from_the_boat`).
 
-**Regressions,** found by the independent test of fusion. [A radar error split a beacon from its vessel for good](bug-radar-error-excludes-a-track-for-good.md).
+**Regressions, open,** found by the independent test of fusion. [A radar error split a beacon from its vessel for good](bug-radar-error-excludes-a-track-for-good.md).
 
 Still open: a true beacon `disagrees` in about 10 pictures, if its vessel gets under way at 8 m/s between two bursts
 (`a_beacon_on_a_vessel_that_gets_under_way_does_not_disagree`). The inputs allow no fix. All 8 fixes of that test precede the departure, so

@@ -20,3 +20,8 @@ One case of `one_record_does_not_make_a_ship_an_aircraft` had expected a lasting
 **Open.** Until then the ship is an air track (`an_initial_speed_over_80_mps_leaves_a_ship_a_surface_track`). Its first record equals that of a jet,
 so no rule gets both right, and withholding a record for a scan of over 3 s would leave the jet missing. Ending the air track at its first
 slow record would turn a new jet into a ship on one wrong record.
+
+**The second fix is incomplete,** as the independent test of fusion found. With scans of 1 s and 25 m of position noise, 28 of 60 ships with four
+speeds of 85 m/s stayed air tracks, against 30 of 30 before it. Half of that speed is 42 m in one scan, which the noise alone often gives
+(the expected failure `position_noise_at_scans_of_1_s_does_not_confirm_an_aircraft`). No further fix was tried. The displacement
+along the stated velocity, summed over several scans, would be less sensitive to noise.

@@ -1,0 +1,13 @@
+# A rescuer that is acquired between two bursts merges with the beacon (open)
+
+**Found by** the independent test of fusion, on real processes.
+
+**Symptom.** A radar first tracks a rescuer 300 to 450 m from a distress beacon, between two bursts. When it had arrived, the two merged at 9 and 10 of 12 sites in two runs.
+
+**Cause.** The history of an emitter records only its fixes, so it excludes only a track that existed at the last one.
+A newer track is excluded while it is distant, and nothing remembers that distance.
+
+**No fix was tried.** Excluding every track that was once distant from the prediction of an old fix could double a vessel that carries the beacon
+and has turned since, or whose new track starts with an error. [Such an exclusion never ends](bug-radar-error-excludes-a-track-for-good.md).
+
+**Test.** The expected failure `a_rescuer_that_is_acquired_between_two_bursts_does_not_merge_with_the_beacon`.
