@@ -3,6 +3,8 @@
 **Found by** the independent test of fusion, on real processes.
 
 **Symptom.** A radar first tracks a rescuer 300 to 450 m from a distress beacon, between two bursts. When it had arrived, the two merged at 9 and 10 of 12 sites in two runs.
+A vessel whose track jumped 450 m onto the beacon for three scans also merged with it, at 4 of 4 sites. At the two that were examined, that lasted 13 s,
+the beacon kept its ID, and the vessel got a new one. The jump probably starts a new track; that was not traced.
 
 **Cause.** The history of an emitter records only its fixes, so it excludes only a track that existed at the last one.
 A newer track is excluded while it is distant, and nothing remembers that distance.
