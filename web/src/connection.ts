@@ -34,10 +34,10 @@ export function connectToNodes() {
 
 function startLiveFeed() {
   const tabId = Math.random();
-  const command = computed((): FeedCommand => {
+  const command = computed(() => {
     const others = state.isPinned.value ? [] : state.listReplicaUrls();
     const nodes = { urls: [...new Set([location.origin, ...others])], token: state.token.value };
-    return { kind: "live", tabId, nodes };
+    return { kind: "live", tabId, nodes } satisfies FeedCommand;
   });
   // A worker loads its script from the node that served the page. This one is loaded now, so that
   // the feed can continue if the shared worker ends after that node has failed.
@@ -45,10 +45,19 @@ function startLiveFeed() {
   let port: MessagePort | Worker | undefined;
   let isConnecting = false;
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const renewSubscription = () => {
-    port?.postMessage(command.value);
+  const restartTimer = () => {
     clearTimeout(timer);
     timer = setTimeout(connectToWorker, WORKER_TIMEOUT_MS);
+  };
+  const renewSubscription = () => {
+    if (port !== tabWorker || !isConnecting) {
+      port?.postMessage(command.value);
+      return restartTimer();
+    }
+    // Streams of several tabs to the page's own node would block the shared worker's script.
+    const nodes = { ...command.value.nodes, urls: command.value.nodes.urls.slice(1) };
+    const kind = nodes.urls.length > 0 ? "live" : "unsubscribe";
+    tabWorker.postMessage({ kind, tabId, nodes } satisfies FeedCommand);
   };
   const selectPort = (newPort: MessagePort | Worker) => {
     port = newPort;
@@ -69,7 +78,7 @@ function startLiveFeed() {
       tabWorker.postMessage({ kind: "unsubscribe", tabId } satisfies FeedCommand);
       selectPort(sharedPort);
     };
-    renewSubscription();
+    restartTimer();
   };
   connectToWorker();
   command.subscribe(renewSubscription);

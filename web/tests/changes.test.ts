@@ -402,12 +402,9 @@ void test("a tab whose shared worker does not load fails over, and joins it late
   network.replicas[0].isHung = true;
   const hangTime = network.getTime();
   await waitUntil(async () => (await readShownTime(page)) > hangTime);
-  // The tab connects again in the next gap of its feed.
   await page.evaluate("isWorkerBlocked = false");
   network.replicas[0].isHung = false;
-  network.hasLivePictures = false;
   await waitUntil(() => page.evaluate("globalThis.hasConnected"));
-  network.hasLivePictures = true;
   const joinTime = network.getTime();
   await waitUntil(async () => (await readShownTime(page)) > joinTime + 3);
   await waitUntil(() => network.openStreams.size === 1);

@@ -113,10 +113,11 @@ void test("a tab that changes its feed during a partition keeps its annotations"
   );
   for (const tabId of [1, 2]) renewSubscription(tabId, { urls: URLS, token: "" }, () => undefined);
   await advanceTime(6000);
-  // Tab 2 starts a new feed, and tab 1 joins it.
+  // Tab 2 starts a new feed, and tab 1 joins that of tab 3, which has had no global picture.
+  renewSubscription(3, { urls: [URLS[1]], token: "" }, () => undefined);
   const zoneCounts: Record<number, number> = {};
   for (const tabId of [2, 1])
-    renewSubscription(tabId, { urls: URLS.slice(0, 1), token: "" }, ({ frame }) => {
+    renewSubscription(tabId, { urls: [URLS[tabId]], token: "" }, ({ frame }) => {
       zoneCounts[tabId] = frame.annotations.zones.length;
     });
   await advanceTime(2000);

@@ -43,8 +43,6 @@ interface ChangeRequest {
 }
 
 export class MockNetwork {
-  /** Without them, every stream carries only heartbeats. */
-  hasLivePictures = true;
   private clockErrorS = 0;
   private cycleOffset = CYCLE_OFFSET;
   readonly replicas: Replica[] = [];
@@ -184,7 +182,7 @@ export class MockNetwork {
       const picture = this.buildPictureAt(this.getTime());
       if (replica.cutTime !== undefined) picture.scope = "partial";
       const isInScope = picture.scope === "global" || query.get("scope") === "any";
-      const isSelected = this.hasLivePictures && isInScope && picture.cycle > lastCycle;
+      const isSelected = isInScope && picture.cycle > lastCycle;
       if (isSelected) lastCycle = picture.cycle;
       response.write(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }, STREAM_INTERVAL_MS);
