@@ -6,6 +6,6 @@
 
 **Cause.** `println!` panics on a write error. The other `root` commands, `fleet`, `validate` and `compare` used it too.
 
-**Fix.** They use `print_line`, so they exit 2, and ignore a closed pipe.
+**Fix.** They use `print_line`, so they exit 2, and ignore a closed pipe. The test of that fix showed the same panic in `eprintln!`, so a failed write to standard error is now ignored.
 
-**Test.** `a_failed_write_to_stdout_exits_2`.
+**Tests.** `a_failed_write_to_stdout_exits_2` and `a_failed_write_to_stderr_keeps_the_exit_code`.

@@ -2,6 +2,14 @@
 //!
 //! Exit codes: 0 on success, 1 if a check failed, 2 on bad input or if the command could not run.
 
+/// Unlike `eprintln!`, this does not panic if standard error takes no write.
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 mod commands;
 mod log_queue;
 mod logging;
@@ -32,7 +40,7 @@ fn main() -> ExitCode {
         Ok(Outcome::Success) => ExitCode::SUCCESS,
         Ok(Outcome::CheckFailed) => ExitCode::from(1),
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic!("error: {error:#}");
             ExitCode::from(2)
         }
     }

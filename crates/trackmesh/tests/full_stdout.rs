@@ -1,4 +1,4 @@
-//! Commands whose standard output takes no write.
+//! Commands whose standard output or standard error takes no write.
 
 use std::{fs, process::Command};
 
@@ -24,4 +24,11 @@ fn a_failed_write_to_stdout_exits_2() {
         assert_eq!(output.status.code(), Some(2), "{arguments}: {stderr}");
         assert!(stderr.contains("No space left on device"), "{arguments}: {stderr}");
     }
+}
+
+#[test]
+fn a_failed_write_to_stderr_keeps_the_exit_code() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
+    command.args(["validate", "absent.toml"]).stderr(fs::File::create("/dev/full").unwrap());
+    assert_eq!(command.status().unwrap().code(), Some(2));
 }

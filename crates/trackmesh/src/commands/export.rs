@@ -106,7 +106,7 @@ fn write_export(
             writer.finish()?;
         }
     }
-    eprintln!("exported {row_count} track positions");
+    print_diagnostic!("exported {row_count} track positions");
     Ok(())
 }
 

@@ -35,7 +35,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let Arguments { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s, .. } = arguments;
     let settings = FleetSettings { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s };
     let fleet = Fleet::load(&arguments.file, &settings)?;
-    fleet.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    fleet.warnings.iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
     let Some(directory) = arguments.out else {
         fleet
             .files

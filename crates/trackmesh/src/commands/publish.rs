@@ -117,7 +117,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             picture_count += 1;
         } else {
             let errors: Vec<_> = client.get_errors().into_iter().flatten().collect();
-            eprintln!("warning: no picture for {OUTAGE_TIMEOUT:?}: {}", errors.join("; "));
+            print_diagnostic!("warning: no picture for {OUTAGE_TIMEOUT:?}: {}", errors.join("; "));
         }
         let is_sent = sender.send_messages(|is_new_socket| {
             if is_new_socket && let Encoder::Asterix(encoder) = &mut encoder {

@@ -115,7 +115,7 @@ fn run_backup(config: &Config, destination: &Path) -> anyhow::Result<Outcome> {
     let summary = back_up_replica(config, destination, saved_cycle);
     let outcome = report_copy(summary, &config.get_archive_directory(), destination)?;
     let Some(error) = status_error else { return Ok(outcome) };
-    eprintln!(
+    print_diagnostic!(
         "error: the backup may lack the newest saved cycles, because {error:#}. Run the command \
          as the user of the replica"
     );
@@ -157,21 +157,24 @@ fn report_copy(
         summary.copied_bytes
     ))?;
     for path in &summary.damaged_paths {
-        eprintln!("error: {source}/{path} is damaged, unreadable or absent");
+        print_diagnostic!("error: {source}/{path} is damaged, unreadable or absent");
     }
     for path in &summary.unrepaired_paths {
-        eprintln!("error: {destination}/{path} is damaged, and {source} cannot replace it");
+        print_diagnostic!("error: {destination}/{path} is damaged, and {source} cannot replace it");
     }
     for cycles in &summary.missing_cycles {
         let first =
             if cycles.start().0 > 1 { format!("from {} ", cycles.start()) } else { String::new() };
-        eprintln!("error: {destination} lacks the saved cycles {first}up to {}", cycles.end());
+        print_diagnostic!(
+            "error: {destination} lacks the saved cycles {first}up to {}",
+            cycles.end()
+        );
     }
     if summary.newest_cycle.is_none() {
-        eprintln!("error: {source} holds no saved cycle");
+        print_diagnostic!("error: {source} holds no saved cycle");
     }
     if summary.is_restore_pending {
-        eprintln!(
+        print_diagnostic!(
             "error: the restore is not finished, so the replica does not start. Repair the backup \
              and run the command again, or run it again unchanged to accept the loss"
         );
@@ -275,7 +278,7 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
         None => print_line("Saved cycles are never deleted.")?,
     }
     if status.is_retention_pending {
-        eprintln!(
+        print_diagnostic!(
             "warning: the disks are still full, so no cycle is being saved. Lower the limit or add \
              space; the replicas log the limit as soon as they can write."
         );

@@ -29,7 +29,7 @@ pub fn parse_policy(text: &str) -> Result<ClusteringPolicy, serde::de::value::Er
 impl RunArguments {
     /// Also prints the warnings of the scenario.
     pub fn apply_overrides(&self, mut scenario: Scenario) -> Scenario {
-        scenario.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        scenario.list_warnings().iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.duration_s = self.duration_s.unwrap_or(scenario.duration_s);
         scenario

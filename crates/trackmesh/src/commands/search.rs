@@ -64,7 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let Arguments { scenario: name, seed, count, duration_s, clustering, out, .. } = arguments;
     let mut scenario = name.as_ref().map(Scenario::load).transpose()?;
     if let Some(scenario) = &mut scenario {
-        scenario.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        scenario.list_warnings().iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
         scenario.duration_s = duration_s.unwrap_or(scenario.duration_s);
     }
     let search = Search {

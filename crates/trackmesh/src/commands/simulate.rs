@@ -51,13 +51,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let start = Instant::now();
     let outcome = pool.install(|| simulate(&scenario, options, &run_directory, report_progress))?;
     let (cycle_count, elapsed) = (scenario.duration_s, start.elapsed());
-    eprintln!("Simulated {cycle_count} cycles in {elapsed:.1?} into {}", run_directory.display());
+    print_diagnostic!(
+        "Simulated {cycle_count} cycles in {elapsed:.1?} into {}",
+        run_directory.display()
+    );
     for SlowEvent { node, role, time, cpu_time } in outcome.slowest_events {
         let time_s = time.0 as f64 / 1e6;
-        eprintln!("Slowest input: {cpu_time:.0?} of CPU on {role:?} {node} at {time_s:.3} s");
+        print_diagnostic!(
+            "Slowest input: {cpu_time:.0?} of CPU on {role:?} {node} at {time_s:.3} s"
+        );
     }
     fs::write(run_directory.join("statuses.json"), serde_json::to_vec(&outcome.statuses)?)?;
-    outcome.problems.iter().for_each(|problem| eprintln!("warning: {problem}"));
+    outcome.problems.iter().for_each(|problem| print_diagnostic!("warning: {problem}"));
 
     if !central {
         return pool.install(|| verify_and_print(&[run_directory], &VerifyOptions::default()));

@@ -49,7 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             matches!(status, Err(ClientError::Transport(_) | ClientError::Io(_)))
         };
         anyhow::ensure!(answers.iter().any(is_down), message);
-        eprintln!("ALARM {message}");
+        print_diagnostic!("ALARM {message}");
         return Ok(Outcome::CheckFailed);
     }
     // Only the leader knows the whole fleet, and only each replica its own disk and clock.

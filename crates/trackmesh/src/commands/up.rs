@@ -48,7 +48,9 @@ pub fn run(arguments: Arguments, log: &LogArguments) -> anyhow::Result<Outcome> 
     let Arguments { scenario: name, run, forever, data, share } = arguments;
     let scenario = name.as_ref().map_or_else(build_tour, |name| Ok(Scenario::load(name)?))?;
     if scenario.stress.is_some() {
-        eprintln!("warning: [stress] has no effect on real processes; `simulate` applies it");
+        print_diagnostic!(
+            "warning: [stress] has no effect on real processes; `simulate` applies it"
+        );
     }
     let run_directory = run.get_run_directory(name.as_deref().unwrap_or("tour".as_ref()));
     let is_whole_run = share.as_ref().is_none_or(|share| share.hosts.len() == 1);

@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             print_line(format_args!("{}: valid", path.display()))
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic!("error: {error:#}");
             error_count += 1;
             Ok(())
         }

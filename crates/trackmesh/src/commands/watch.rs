@@ -67,7 +67,7 @@ fn wait_for_update(client: &Client, urls: &[String], timeout: Duration) -> anyho
             message += &format!("\n  {url}: {}", error.as_deref().unwrap_or("has no live picture"));
         }
         anyhow::ensure!(remaining > WARNING_INTERVAL, message);
-        eprintln!("warning: {message}");
+        print_diagnostic!("warning: {message}");
     }
 }
 

@@ -53,7 +53,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let output_directory = arguments.out.clone().unwrap_or_else(default_directory);
     let mut runs = Vec::new();
     for policy in &arguments.policies {
-        eprintln!("Running {policy}");
+        print_diagnostic!("Running {policy}");
         runs.push(run_policy(&arguments, policy, &output_directory.join(policy))?);
     }
     print_table(&runs)?;
