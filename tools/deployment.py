@@ -26,6 +26,7 @@ import pynmea2
 from asterix.generated import Cat_062_1_21
 
 HANG_TIMEOUT_S = 180.0
+MAX_RECONNECT_COUNT = 3
 SECONDS_PER_DAY = 86_400
 NAUTICAL_MILE_M = 1852.0
 KNOT_MPS = NAUTICAL_MILE_M / 3600
@@ -173,14 +174,13 @@ class Deployment(ExitStack):
 
         A node reconnects after a pause of its process, which a busy host can cause.
         """
-        connection = self.enter_context(server.accept()[0])
+        connections = [self.enter_context(server.accept()[0])]
 
         def send_lines(lines: bytes) -> None:
-            nonlocal connection
-            while select.select([server], [], [], 0)[0]:
-                connection = self.enter_context(server.accept()[0])
+            while len(connections) <= MAX_RECONNECT_COUNT and select.select([server], [], [], 0)[0]:
+                connections.append(self.enter_context(server.accept()[0]))
             with suppress(ConnectionError):
-                connection.sendall(lines)
+                connections[-1].sendall(lines)
 
         return send_lines
 
