@@ -85,7 +85,11 @@ function advanceReplay() {
   const newestTime = getNewestTime() ?? -Infinity;
   const nextTime = Math.min(replay.time + replay.speed, newestTime);
   const isUnanswered = ["unavailable", "refused"].includes(result.absence?.reason ?? "");
-  if (!isUnanswered && nextTime > replay.time) seekToTime(nextTime);
+  // Without a majority, a replica lists its gaps but confirms no time in them.
+  const isInGap = state.savedRange.value?.gaps.some(
+    ({ first, last }) => first <= replay.time && replay.time <= last,
+  );
+  if ((!isUnanswered || isInGap) && nextTime > replay.time) seekToTime(nextTime);
   // A replica may have returned, or the time may have been saved since.
   else if (result.absence && result.absence.reason !== "skipped") requestPicture(replay.time);
 }

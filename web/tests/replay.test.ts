@@ -37,6 +37,16 @@ void test("replay passes the moment at which the first replica was cut off", asy
   assert.ok(network.firstTime + Number(await slider.getAttribute("max")) >= cutTime + 600);
 });
 
+void test("replay crosses a gap that no majority confirms", async (t) => {
+  const { page, network } = await openConsole(t);
+  for (const replica of network.replicas) replica.cutTime = network.getTime();
+  await typeTime(page, formatDateTime(network.gap.last - 30));
+  await waitForHeadline(page, "NO REPLAY");
+  await page.getByRole("button", { name: "20×" }).click();
+  await waitForHeadline(page, "REPLAY");
+  assert.ok((await readShownTime(page)) > network.gap.last);
+});
+
 void test("replay uses the third replica while two hang, and asks it first", async (t) => {
   const { page, network } = await openConsole(t);
   network.replicas[0].isHung = network.replicas[1].isHung = true;

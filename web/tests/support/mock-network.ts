@@ -156,7 +156,7 @@ export class MockNetwork {
       return { first: this.firstTime, last, gaps: [this.gap], spans } satisfies Timeline;
     }
     const time = resource === "pictures" ? parameter - this.cycleOffset : parameter;
-    if (cutTime !== undefined && time > cutTime) return 503;
+    if (cutTime !== undefined && this.lookUpTime(time, last).cycle === null) return 503;
     if (resource === "timeline") return this.lookUpTime(time, last);
     const isSkipped = time >= this.skippedTime && time < this.skippedTime + SKIPPED_S;
     const isSaved = this.lookUpTime(time, last).cycle !== null && !isSkipped;
