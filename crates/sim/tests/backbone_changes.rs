@@ -2,14 +2,19 @@
 
 mod common;
 
-use std::path::Path;
+use std::{ops::Range, path::Path};
 
 use trackmesh_scenario::{BackboneConfig, Scenario};
 use trackmesh_sim::{BackboneChange, Options};
 
 fn create_scenario(target_count: usize, backbone: BackboneConfig) -> Scenario {
+    create_faulty_scenario(target_count, backbone, "")
+}
+
+fn create_faulty_scenario(target_count: usize, backbone: BackboneConfig, faults: &str) -> Scenario {
     let text = format!(
         "duration_s = 30
+        {faults}
         clients = 3
         roots = [{{ position_km = [0, 0] }}, {{ position_km = [3, 0] }}, {{ position_km = [6, 0] }}]
         radars = [{{ kind = 'boat', count = 3, area_km = [1, 1, 5, 3], speed_mps = [0, 0] }}]
@@ -23,9 +28,9 @@ fn create_scenario(target_count: usize, backbone: BackboneConfig) -> Scenario {
 }
 
 /// Changes all links to `config`, for each seed at another phase of the cycle.
-fn assert_no_picture_gap(mut scenario: Scenario, config: BackboneConfig, seed_count: u32) {
+fn assert_no_picture_gap(mut scenario: Scenario, config: BackboneConfig, seeds: Range<u32>) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    for seed in 0..seed_count {
+    for seed in seeds {
         scenario.seed = seed.into();
         let change = BackboneChange { at_s: 15.0 + (0.618 * f64::from(seed)).fract(), config };
         let options = Options { backbone_change: Some(change), ..Options::default() };
@@ -37,32 +42,48 @@ fn assert_no_picture_gap(mut scenario: Scenario, config: BackboneConfig, seed_co
 }
 
 /// Reduces a backbone of 10 Mbit/s and 50 ms to `rate_mbit_s`, with a queue of 8 frames.
-fn assert_no_picture_gap_at_rate(rate_mbit_s: f64, seed_count: u32) {
+fn assert_no_picture_gap_at_rate(rate_mbit_s: f64, seeds: Range<u32>) {
     let backbone = BackboneConfig { rate_mbit_s: 10.0, delay_ms: 50.0, ..Default::default() };
     let reduced = BackboneConfig { rate_mbit_s, queue_frames: 8, ..backbone };
-    assert_no_picture_gap(create_scenario(1500, backbone), reduced, seed_count);
+    assert_no_picture_gap(create_scenario(1500, backbone), reduced, seeds);
 }
 
 #[test]
 fn retries_do_not_congest_a_backbone_reduced_to_330_kbit_s() {
-    assert_no_picture_gap_at_rate(0.33, 3);
+    assert_no_picture_gap_at_rate(0.33, 0..3);
 }
 
 #[test]
 #[should_panic(expected = "exactly_once/picture_gap")]
 fn a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap() {
-    assert_no_picture_gap_at_rate(0.24, 30);
+    assert_no_picture_gap_at_rate(0.24, 0..30);
 }
 
 #[test]
 #[should_panic(expected = "exactly_once/picture_gap")]
 fn a_delay_step_to_220_ms_causes_no_picture_gap() {
     let delayed = BackboneConfig { delay_ms: 220.0, ..Default::default() };
-    assert_no_picture_gap(create_scenario(50, BackboneConfig::default()), delayed, 60);
+    assert_no_picture_gap(create_scenario(50, BackboneConfig::default()), delayed, 0..60);
 }
 
 #[test]
 fn a_constant_delay_of_220_ms_causes_no_picture_gap() {
     let delayed = BackboneConfig { delay_ms: 220.0, ..Default::default() };
-    assert_no_picture_gap(create_scenario(50, delayed), delayed, 3);
+    assert_no_picture_gap(create_scenario(50, delayed), delayed, 0..3);
+}
+
+/// Without jitter, this is the only one of seeds 0 to 23 with a gap.
+#[test]
+#[should_panic(expected = "exactly_once/picture_gap")]
+fn a_lossy_backbone_with_a_long_delay_causes_no_picture_gap() {
+    let lossy = BackboneConfig { loss: 0.3, delay_ms: 150.0, ..Default::default() };
+    assert_no_picture_gap(create_scenario(1500, lossy), lossy, 23..24);
+}
+
+#[test]
+#[should_panic(expected = "exactly_once/picture_gap")]
+fn a_failover_on_a_lossy_backbone_causes_no_picture_gap() {
+    let lossy = BackboneConfig { loss: 0.2, delay_ms: 90.0, ..Default::default() };
+    let faults = "faults = [{ at_s = 18, action = 'kill', select = 'root_leader' }]";
+    assert_no_picture_gap(create_faulty_scenario(50, lossy, faults), lossy, 0..30);
 }

@@ -236,11 +236,10 @@ impl Sensor {
             self.resolve_time(now, Some(stated_s + error_s)).ok().filter(|_| fits_network_time);
         match self.resolve_time(now, time_of_day_s) {
             // A sender on the wall clock with another latency gives the same input, so both times
-            // must lie within the stated error, unless the network time implies a negative latency.
+            // must lie within the stated error.
             Ok(time) => {
                 self.accepted_clock_error_s = Some(error_s);
-                let other_time = converted_time.filter(|_| network_lag_s >= -MAX_CLOCK_ERROR_S);
-                let doubt_s = other_time.map_or(0.0, |other| other.seconds_since(time).abs());
+                let doubt_s = converted_time.map_or(0.0, |other| other.seconds_since(time).abs());
                 Ok(TargetTime { time, sigma_s: doubt_s / 2.0 })
             }
             Err(offset_s) => {

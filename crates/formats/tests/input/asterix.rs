@@ -370,7 +370,27 @@ fn a_small_node_clock_error_drops_no_part_of_a_batch() {
 }
 
 #[test]
+#[should_panic(expected = "the covariance is inflated")]
 fn a_time_stamp_ahead_of_the_network_time_adds_no_covariance() {
     let result = measure_time_error_s(&mut create_fixed_sensor(), [1.5; 2], 1.0);
-    assert_eq!(result, Some([0.0; 2]));
+    assert_eq!(result.unwrap(), [0.0; 2], "the covariance is inflated");
+}
+
+/// The input equals that of a tracker on the network time with a latency of 3 s.
+#[test]
+#[should_panic(expected = "late data is accepted")]
+fn late_data_on_a_shared_wrong_clock_is_refused_from_the_start() {
+    let result = measure_time_error_s(&mut create_fixed_sensor(), [6.0; 2], 9.0);
+    assert_eq!(result, None, "late data is accepted");
+}
+
+/// The input equals that of a scan that slows to 10 s.
+#[test]
+#[should_panic(expected = "the tracks outlive three scans")]
+fn tracks_time_out_in_the_second_of_two_feed_gaps() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (-10..0).step_by(2).chain([0, 10]) {
+        add_scan(&mut sensor, seconds.into());
+    }
+    assert_ne!(count_tracks(&mut sensor, 19.0), Some(50), "the tracks outlive three scans");
 }

@@ -259,3 +259,21 @@ fn a_new_ship_just_outside_the_gates_is_listed_in_its_first_scan() {
     feed.run_scans(5, &records[..1]);
     assert_eq!(feed.run_scans(1, &records), [101, 201], "the new ship is not listed");
 }
+
+#[test]
+#[should_panic(expected = "the ship is listed twice")]
+fn a_wrong_first_velocity_beside_a_coasting_track_doubles_no_ship() {
+    let mut feed = Feed::new();
+    feed.run_scans(5, &[(101, SHIP)]);
+    feed.run_scans(1, &[(101, None), (201, DEPARTING_SHIP)]);
+    assert_eq!(feed.run_scans(5, &[(101, None), (201, SHIP)]).len(), 1, "the ship is listed twice");
+}
+
+#[test]
+#[should_panic(expected = "the ship is listed twice")]
+fn a_track_that_coasts_on_a_wrong_velocity_doubles_no_ship() {
+    let mut feed = Feed::new();
+    assert_eq!(feed.run_scans(5, &[(101, SHIP), (201, SHIP)]), [101]);
+    feed.run_scans(1, &[(101, DEPARTING_SHIP), (201, SHIP)]);
+    assert_eq!(feed.run_scans(5, &[(101, None), (201, SHIP)]).len(), 1, "the ship is listed twice");
+}

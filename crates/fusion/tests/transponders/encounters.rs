@@ -348,6 +348,31 @@ fn outliers_of_a_rescuer_do_not_end_the_track_of_a_distress_beacon() {
 }
 
 #[test]
+#[should_panic(expected = "merged at")]
+fn a_radar_track_that_jumps_onto_a_distress_beacon_does_not_merge_with_it() {
+    let distances_m = [450.0, 600.0, 900.0];
+    for (seed, distance_m) in SEEDS.flat_map(|seed| distances_m.map(|d| (seed, d))) {
+        let mut harbour = Harbour::new(seed, &[], 0);
+        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0, -distance_m], [0.0; 2])]);
+        for cycle_index in 0..60 {
+            let error_m = if (20..28).contains(&cycle_index) { distance_m } else { 0.0 };
+            harbour.sector.radars[0].filter = Box::new(move |list| {
+                // The sensor input gives a new number to a track that jumps this far.
+                list.tracks[0].number +=
+                    u16::from(cycle_index >= 20) + u16::from(cycle_index >= 28);
+                list.tracks[0].position.lat_deg += error_m / METRES_PER_DEGREE
+            });
+            harbour.run_beacon_cycle(cycle_index, Target::new([0.0; 2], [0.0; 2]));
+            assert!(cycle_index != 19 || harbour.picture.tracks.len() == 2);
+            assert!(
+                cycle_index < 20 || harbour.get_track_of(BEACON).sources.is_empty(),
+                "seed {seed}: merged at {cycle_index} s"
+            );
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the helicopter stands twice")]
 fn a_helicopter_joins_its_radar_track_after_an_initial_error() {
     let helicopter = Target::new([-1000.0, 1000.0], [30.0, 0.0]);
