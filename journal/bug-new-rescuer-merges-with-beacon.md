@@ -13,3 +13,5 @@ A newer track is excluded while it is distant, and nothing remembers that distan
 and has turned since, or whose new track starts with an error. [Such an exclusion never ends](bug-radar-error-excludes-a-track-for-good.md).
 
 **Test.** The expected failure `a_rescuer_that_is_acquired_between_two_bursts_does_not_merge_with_the_beacon`.
+
+**The jump.** `jumps_onto_a_distress_beacon` is its expected failure, with jumps of 450 to 900 m that change the track's number. A jump of 450 m under the same number did not merge.

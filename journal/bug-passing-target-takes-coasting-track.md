@@ -18,3 +18,5 @@ because their targets never entered the position gate.
 
 **Not changed.** A coasting track still stays in its pair, since its separation doubled all targets of a failed sender.
 So a target that first appears within the gates of a coasting track, and with its velocity, hides it until its next observation.
+
+**Open.** The independent test of this fix found doubles after one wrong velocity. If it is the first record beside a coasting track, the double lasts 36 pictures, against 4 before. For an orbiting aircraft it lasts 53, against 14. If a paired track coasts on it, it lasts 38 in every version. No fix was tried. This one stays, because it ends a hidden ship. The expected failures are `a_wrong_first_velocity` and `coasts_on_a_wrong_velocity`.

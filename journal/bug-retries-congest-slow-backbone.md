@@ -25,3 +25,5 @@
 **Test.** `retries_do_not_congest_a_backbone_reduced_to_330_kbit_s`.
 
 **Open.** At 240 kbit/s, 8 of 10 seeds still have such a gap, at most 9.2 s; before the fix all had, at most 17.3 s. Without the step-down 3 have, so that part of the regression remains. `a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap` is the expected failure. A policer without a queue adds no delay, so retries through it still have two copies.
+
+**Regression.** Jitter also passes for queueing. At 30% loss, 50 ms and up to 200 ms of jitter, the independent test of the fix counted 36 gaps of over 3 s in 1,470 s, against 13 before. At 10% loss both versions have none. The fix stays, because the old bug needed only a lower rate, and such a backbone broke the limit before too. At 20% loss with jitter, half of the failovers take over 3 s in both versions. No fix was tried for either. The expected failures have `lossy_backbone` in their names, and a constant delay, since the simulated backbone has no jitter.

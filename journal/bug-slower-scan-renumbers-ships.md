@@ -11,7 +11,8 @@ One run each then gave 29 `lost` ends, against 24 before the regression. Stale r
 
 **Test.** `no_track_times_out_after_the_second_slower_scan`.
 
-**Cost.** Just after a gap in the input, a track that is no longer mentioned can stay, as stale, for up to 18 s.
+**Cost.** Just after a gap in the input, a track that is no longer mentioned can stay, as stale, for up to 18 s. So a number that is reused
+in a second gap passes on its ID, as it did before the confirmed period (`the_second_of_two_feed_gaps`). The input equals that of a slower scan.
 
 **Limit.** The first scan of over three times `scan_period_s` still times tracks out, because nothing announces it
 (`no_track_times_out_in_the_first_slower_scan`).
