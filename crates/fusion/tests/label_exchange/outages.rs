@@ -145,3 +145,21 @@ fn a_target_that_ended_before_a_reboot_passes_no_id_in_an_outage() {
     network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
     assert_ne!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the later target has the ID");
 }
+
+#[test]
+#[should_panic(expected = "the IDs after the outage")]
+fn a_manoeuvring_target_with_two_handovers_in_an_outage_keeps_its_id() {
+    let mut network = Network::new(3, 2);
+    network.radars[0].number_by_target.insert(2, 2);
+    let saved = network.run_cycles(15);
+    // Index 3 is the position of target 2 after its manoeuvre.
+    for radar_index in [1, 2] {
+        run_outage(&mut network, 60);
+        network.radars[radar_index].number_by_target.insert(3, 70);
+        run_outage(&mut network, 10);
+        network.radars[radar_index - 1].number_by_target.retain(|&target, _| target < 2);
+    }
+    run_outage(&mut network, 40);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    assert_eq!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the IDs after the outage");
+}

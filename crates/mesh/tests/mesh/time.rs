@@ -713,3 +713,42 @@ fn only_restored_replicas_take_the_stored_cycle_offset_of_running_radars() {
 fn a_restore_without_a_running_radar_keeps_the_cycle_offset() {
     assert_offset_after_start(3, true, 5, 3600);
 }
+
+/// Starts the radar at `index`, which has just stored a cycle that is 3,600 s ahead.
+fn start_radar_with_cycle_lead(network: &mut Network, index: usize, cycle_offset_s: i64) {
+    network.start(index);
+    let cycle = Some(Cycle((EPOCH as u64 + network.time) / SECOND + 3600));
+    network.call(index, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s, cycle }));
+}
+
+fn start_restored_replica(network: &mut Network, index: usize) {
+    network.start(index);
+    network.call(index, |mesh, _| mesh.record_restored_archive());
+}
+
+#[test]
+#[should_panic(expected = "the cycles have fallen")]
+fn a_restore_after_a_loss_with_clocks_ahead_keeps_the_cycles_increasing() {
+    let mut network = create_stopped_network(3, 5);
+    (3..5).for_each(|index| start_radar_with_cycle_lead(&mut network, index, 0));
+    network.run_for(5 * SECOND);
+    (0..3).for_each(|index| start_restored_replica(&mut network, index));
+    network.run_for(8 * SECOND);
+    assert!(get_errors_s(&network, 0)[1] >= 3600, "the cycles have fallen");
+}
+
+#[test]
+#[should_panic(expected = "the offset of the running replicas")]
+fn a_restored_replica_spreads_no_foreign_cycle_offset() {
+    let mut network = create_stopped_network(3, 4);
+    (0..2).for_each(|index| network.start(index));
+    start_radar_with_cycle_lead(&mut network, 3, 3600);
+    network.stations[2..].iter_mut().for_each(|station| station.group = 1);
+    network.run_for(5 * SECOND);
+    start_restored_replica(&mut network, 2);
+    network.run_for(4 * SECOND);
+    assert_eq!(get_errors_s(&network, 0), [0, 0]);
+    network.stations.iter_mut().for_each(|station| station.group = 0);
+    network.run_for(8 * SECOND);
+    assert_eq!(get_errors_s(&network, 0), [0, 0], "the offset of the running replicas");
+}
