@@ -248,15 +248,15 @@ tests. The same review of other changed tests:
 
 | seed | kind | cause |
 |---|---|---|
-| 970042 | `id_changed` | [A track break after a long outage](bug-outage-shortens-a-track-break.md). Fixed. |
-| 960020 | `missing_altitude` | [An old picture labelled a reused number](bug-old-picture-labels-a-reused-number.md). Fixed. |
-| 970387 | `wrong_age` | [An error of the checker](bug-checker-rejects-age-after-a-gap.md). Fixed. |
-| 970337 | `ended_source_listed` | Two ends missed a picture as their head died, and the next picture was not saved. One radar was then paused for 120 s. Open, as [`unsaved_ends`](bug-ends-lost-with-the-leader.md). |
+| 970042 | `id_changed` | [A track break after a long outage](bugs/outage-shortens-a-track-break.md). Fixed. |
+| 960020 | `missing_altitude` | [An old picture labelled a reused number](bugs/old-picture-labels-a-reused-number.md). Fixed. |
+| 970387 | `wrong_age` | [An error of the checker](bugs/checker-rejects-age-after-a-gap.md). Fixed. |
+| 970337 | `ended_source_listed` | Two ends missed a picture as their head died, and the next picture was not saved. One radar was then paused for 120 s. Open, as [`unsaved_ends`](bugs/ends-lost-with-the-leader.md). |
 | 970153 | `false_coverage` | Radars restarted 0.16 s before a cycle, and their first requests arrived 7 ms after its picture. Open, as `brief_restarts`. |
 | 970149 | `wrong_observation_age` | The report of a source that a partition had added arrived 30 ms before its upload. Open, as `a_source_that_a_partition_has_added`. |
 | 970091 | `source_unlisted` | A head died on a shared channel of 2 Mbit/s. Four cycles closed at their deadline, and the failing one lacked 218 of 535 tracks. Open, as `saturated_channel`. |
-| 970000 of `island-relay` | `missing_altitude` | Open, as [an upload without an altitude](bug-uploaded-source-lacks-altitude.md). |
+| 970000 of `island-relay` | `missing_altitude` | Open, as [an upload without an altitude](bugs/uploaded-source-lacks-altitude.md). |
 | 960011 of `tour` | `head_overloaded` | A radar with an overdue track was a head with a load of 1, beside the only other head of its partition. Open, with the networks of few heads. |
-| 960024 of `tour` | `double` | Open, as [`crowd_beside_partition`](bug-crowd-beside-partition.md). |
+| 960024 of `tour` | `double` | Open, as [`crowd_beside_partition`](bugs/crowd-beside-partition.md). |
 
-On top of 9c8777f, these fixes and [that of overdue tracks](bug-lost-request-ends-wait-for-overdue-track.md) take the seeds 970000 to 970099 from 97 to 99 passes, and none fails anew. One of the two is 970091, which passes only because its timing changed.
+On top of 9c8777f, these fixes and [that of overdue tracks](bugs/lost-request-ends-wait-for-overdue-track.md) take the seeds 970000 to 970099 from 97 to 99 passes, and none fails anew. One of the two is 970091, which passes only because its timing changed.

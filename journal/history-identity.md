@@ -21,11 +21,11 @@ No single criterion works:
 - The majority fails if the abandoned backup is restored on two of three.
 - The later cycle fails for a former only member that leads beside the running tier.
 
-So `forks.rs` asks in turn: did a minority resume without an operator, does a current `root recover` override the other side, and which side has a leader. Without a leader it weighs which side resumed, which votes and which saved last ([why](bug-stale-fork-stops-majority.md)). A recovery also needs a majority of the members on the winning side. Otherwise an operator decides.
+So `forks.rs` asks in turn: did a minority resume without an operator, does a current `root recover` override the other side, and which side has a leader. Without a leader it weighs which side resumed, which votes and which saved last ([why](bugs/stale-fork-stops-majority.md)). A recovery also needs a majority of the members on the winning side. Otherwise an operator decides.
 
 ### A side that `root recover` created
 
-R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bug-fork-rules-stop-a-healthy-tier.md), which only keeps R from winning. So does the remembered cycle, [unless the recovery ran on a voter](bug-current-recovery-is-set-aside.md).
+R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bugs/fork-rules-stop-a-healthy-tier.md), which only keeps R from winning. So does the remembered cycle, [unless the recovery ran on a voter](bugs/current-recovery-is-set-aside.md).
 
 | Case | What the replicas know | Result | Test |
 |---|---|---|---|
@@ -35,14 +35,14 @@ R is the recovered side, on station X. M is the side that it left out, which lis
 | X is restored and configured for R; M ran on | M saw X leave, and not return | R | `a_restored_recovery_precedes` |
 | The same, but M restarted | Proof 1 | Operator | `an_operator_decides_on_a_recovery` |
 | X restarts on its disk, configured for M | Proof 2 | Operator | The same, and `with_its_old_configuration` |
-| X is restored and configured for M; no return was seen | Proof 1 or 2 | Operator if R is longer, else M, and [X keeps its archive](bug-restored-recovery-is-set-aside.md) | The same, and `a_backup_of_a_discarded_forced_recovery` |
+| X is restored and configured for M; no return was seen | Proof 1 or 2 | Operator if R is longer, else M, and [X keeps its archive](bugs/restored-recovery-is-set-aside.md) | The same, and `a_backup_of_a_discarded_forced_recovery` |
 | X is no member of M | A test on a spare | M | `a_spare_with_a_tested_backup` |
 | X has an empty or older disk, configured for R; only M is reachable | Proof 3 | X waits | `does_not_follow_the_leader_of`, `with_an_empty_disk_names` |
 | The same, and R's other members start | They are ahead of X, and list it | R | `does_not_join_the_abandoned`, `resumes_beside_the_abandoned_leader` |
 
 1. In run A, X recovers, is backed up and loses its disk. In run B, X is then also emptied, rejoins M, and loses its disk again. In both, M restarts and X is restored. M's log shows the return in run B, unless retention has deleted it. So a return that is not found proves nothing.
 2. In run A, the operator forgets step 4 of the procedure. In run B, the operator regrets the recovery and restarts X to rejoin M. Every input of every process is the same.
-3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A. X [cannot tell with its own disk either](bug-old-replicas-keep-member-out.md).
+3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A. X [cannot tell with its own disk either](bugs/old-replicas-keep-member-out.md).
 
 In cases 1 and 2 both sides stop, set nothing aside and name neither as abandoned. The exception is a shorter backup under M's configuration: every file and the operator's last action then point to M, and one restored backup must not block a restart of all.
 

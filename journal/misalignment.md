@@ -1,7 +1,7 @@
 # A radar that is degrees or kilometres off
 
-The search and its evidence have changed since: see `bug-dense-traffic-defeats-registration.md` and
-`bug-regular-pattern-moves-radar.md`.
+The search and its evidence have changed since: see `bugs/dense-traffic-defeats-registration.md` and
+`bugs/regular-pattern-moves-radar.md`.
 
 ## The problem
 

@@ -60,4 +60,4 @@ It numbers its partial pictures by that clock. A client that has never had a glo
 | The client refuses pictures ahead of its own clock | The radar must serve a partial picture, and a client on the same host shares the error. |
 | A radar without a confirmed time counts on from its last stored cycle | Nothing, but that cycle must be stored ahead of every picture, and a new unit has none. This is the one to build. |
 
-The last option was built later: see [the bug](bug-lone-clock-blocks-clients.md).
+The last option was built later: see [the bug](bugs/lone-clock-blocks-clients.md).

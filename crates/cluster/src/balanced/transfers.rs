@@ -1,7 +1,7 @@
 //! A radar announces each change of its zones to their coordinators before it moves any track.
 //!
 //! Nodes hear of a zone at different times and over different routes, so only the radar itself
-//! knows in which cycle its tracks move (`journal/bug-load-moves-before-its-table.md`).
+//! knows in which cycle its tracks move (`journal/bugs/load-moves-before-its-table.md`).
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,12 @@
+# Tracks are too old on a long and lossy line of radars
+
+**Open** (`lossy_radar_line::`). **Found by** the recorded core test, once, on real processes and without a fault. On a line of 36 radars
+at 20% loss, the tracks of due targets were 4 and 5 cycles old. A link is usable up to 30% loss, and the promises limit no hop count,
+so this breaks `exactly_once`.
+
+The simulator shows `track_too_old` on 1 of 24 seeds of 60 cycles at 20% loss and 5 ms a hop, and on none at 28%. aedcfb8 shows it on
+none of either, which is too few to tell a regression. The test uses 30% loss and 20 ms a hop, where about a third of the seeds show it
+within 15 cycles. Radars are then also not watching, and some targets and sources are missing.
+
+**Cause.** Not traced, so the test may have another cause than the find. The [changing heads](radar-line-changes-heads.md) and the
+retries over 36 hops are the suspects. No fix was attempted.
