@@ -403,6 +403,9 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         scope: { type: string, enum: [global, partial] }
         partition: { $ref: "#/components/schemas/Partition" }
+        epoch: { type: string, pattern: "^[0-9a-f]{16}$", description: The history of the picture. }
+        epoch_conflict: { const: true, description: Another epoch is saving pictures too. }
+        time_confirmed: { type: boolean, description: "If false, time is that of an unconfirmed clock." }
         reset: { type: boolean, description: This picture replaces what the client had. }
         tracks: { type: array, items: { $ref: "#/components/schemas/Track" } }
         ended: { type: array, items: { $ref: "#/components/schemas/TrackEnd" } }
@@ -488,7 +491,7 @@ components:
          observation_age_s, sources]
       properties:
         id: { $ref: "#/components/schemas/TrackId" }
-        domain: { type: string, enum: [surface, air] }
+        domain: { type: string, enum: [surface, air, unknown] }
         lat: { type: number }
         lon: { type: number }
         alt_m: { type: [integer, "null"] }
@@ -497,7 +500,14 @@ components:
         accuracy_m: { type: integer, description: The expected RMS position error. }
         stale: { type: boolean }
         age_cycles: { type: integer, description: Cycles since the newest data. }
-        observation_age_s: { type: integer, description: Seconds since the newest observation. }
+        observation_age_s:
+          type: [integer, "null"]
+          description: Seconds since the newest observation, or null if no sensor states its time.
+        possibly:
+          type: array
+          description: The other tracks whose target this may be, the most likely first.
+          maxItems: 3
+          items: { $ref: "#/components/schemas/TrackId" }
         sources:
           type: array
           description: Empty if only a transponder supports the track.
@@ -518,11 +528,13 @@ components:
         icao: { type: string, pattern: "^[0-9A-F]{6}$" }
         transponder:
           type: string
-          enum: [confirmed, disagrees, unverified, unseen, silent]
+          enum: [confirmed, probable, disagrees, unverified, unseen, silent]
           description: >-
             With unverified and unseen, the position is self-reported. Absent if only a radar states
             the callsign or the squawk.
         duplicate: { const: true, description: Another transmitter sends the same address. }
+        distress: { enum: [active, test], description: It sends a distress signal or a test of one. }
+        on_ground: { const: true }
         offset_m: { type: integer, description: To the self-reported position, if it disagrees. }
         name: { type: string, maxLength: 20 }
         callsign: { type: string, maxLength: 20 }

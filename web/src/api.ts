@@ -12,7 +12,8 @@ export type Domain = "air" | "surface";
 /** Radar, boot and track number. */
 export type Source = [number, number, number];
 
-export type TransponderStatus = "confirmed" | "disagrees" | "unverified" | "unseen" | "silent";
+export type TransponderStatus =
+  "confirmed" | "disagrees" | "unverified" | "unseen" | "silent" | "probable";
 
 /** Its texts come from transponders, and are never markup. */
 export interface Identity {
@@ -24,6 +25,8 @@ export interface Identity {
   duplicate?: boolean;
   /** From the track to the self-reported position, if the two disagree. */
   offset_m?: number;
+  distress?: "active" | "test";
+  on_ground?: boolean;
   name?: string;
   callsign?: string;
   squawk?: string;
@@ -35,16 +38,18 @@ export interface Identity {
 
 export interface Track extends Position {
   id: string;
-  domain: Domain;
+  domain: Domain | "unknown";
   alt_m: number | null;
   speed_mps: number;
   course_deg: number;
   accuracy_m: number;
   age_cycles: number;
-  observation_age_s: number;
+  observation_age_s: number | null;
   sources: Source[];
   split_from?: string;
   replaces?: string;
+  /** The IDs of other tracks whose target this may be. */
+  possibly?: string[];
   identity?: Identity;
 }
 
@@ -75,7 +80,11 @@ export interface Picture {
   cycle: number;
   /** The Unix second of the positions. */
   time: number;
+  time_confirmed: boolean;
   scope: "global" | "partial";
+  epoch: string;
+  /** Another epoch is saving pictures too. */
+  epoch_conflict?: boolean;
   tracks: Track[];
   ended: TrackEnd[];
   radars: Radar[];

@@ -5,7 +5,7 @@ import type { Problem } from "./diagnosis";
 import type { RulerEnd } from "./state";
 import {
   advanceTrack,
-  formatDuration,
+  formatObservationAge,
   formatTrackId,
   measureLine,
   RADIANS_PER_DEGREE,
@@ -30,7 +30,7 @@ export function findRulerProblem(ends: RulerEnd[]): Problem | undefined {
     };
   const stale = followed.find((end) => end.track.age_cycles > 0)?.track;
   if (!stale) return undefined;
-  const age = formatDuration(stale.observation_age_s);
+  const age = formatObservationAge(stale);
   return {
     severity: "warning",
     text: `Track ${formatTrackId(stale.id)} is stale, last observed ${age} ago`,

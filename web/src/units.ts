@@ -131,3 +131,13 @@ export function formatDate(time: number): string {
 export function formatDateTime(time: number): string {
   return `${formatDate(time)} ${formatTime(time)}`;
 }
+
+/** Returns the time since the last observation of a track, `elapsedS` after its picture. */
+export function formatObservationAge(
+  { observation_age_s }: Pick<Track, "observation_age_s">,
+  elapsedS = 0,
+): string {
+  return observation_age_s === null
+    ? "an unknown time"
+    : formatDuration(observation_age_s + elapsedS);
+}

@@ -57,6 +57,8 @@ fn add_rare_values(mut picture: Picture, index: usize) -> Picture {
     tracks[5].origin = Some(TrackOrigin::SplitFrom(TrackId(3)));
     tracks[6].sources = [Source { radar: NodeId(65_000), boot: u32::MAX, number: 65_535 }].into();
     (tracks[7].velocity_dm_s, tracks[7].velocity_remainder) = ([3, -1], [-9, 7]);
+    (tracks[8].domain, tracks[8].observation_age_s) = (Domain::Unknown, Track::UNKNOWN_AGE_S);
+    tracks[9].possibly = [TrackId(3), partial_id][..1 + index % 2].into();
     add_identities(tracks, index);
     let radars = &mut picture.radars[index / 2..];
     radars[0] = RadarCoverage::create_unheard(radars[0].id);
@@ -65,6 +67,8 @@ fn add_rare_values(mut picture: Picture, index: usize) -> Picture {
     (radars[3].domains.air, radars[4].domains.surface) = (false, false);
     picture.ended.push(EndedTrack { id: TrackId(1 << 40), reason: EndReason::Expired });
     picture.time = (picture.cycle - index as u64 * 1000).start_time();
+    picture.epoch = EpochId(if index < 4 { 0 } else { u64::MAX - 7 });
+    (picture.has_epoch_conflict, picture.is_time_confirmed) = (index == 5, index != 6);
     if index >= 10 {
         picture.scope = Scope::Partial { root: NodeId(65_000), since: Cycle(FIRST_CYCLE) };
         picture.tracks.iter_mut().for_each(|track| track.id.0 += partial_id.0);
@@ -86,7 +90,17 @@ fn add_identities(tracks: &mut [Track], index: usize) {
     let create_transponder = |id| {
         let has_radar_squawk = status == TransponderStatus::Silent;
         let offset_m = if has_radar_squawk { 0 } else { 100 * index as u32 };
-        Some(Transponder { id, status, is_duplicate: index > 6, offset_m, has_radar_squawk })
+        Some(Transponder {
+            is_duplicate: index > 6,
+            offset_m,
+            has_radar_squawk,
+            is_on_ground: index == 3,
+            is_altitude_geometric: index == 4,
+            distress: [None, Some(Distress::Active), Some(Distress::Test)][index % 3],
+            other_address: (id == TransponderId::Icao(0xA2D6) && index > 4)
+                .then_some(TransponderId::Mmsi(111_257_001)),
+            ..Transponder::new(id, status)
+        })
     };
     let identities = [
         (create_transponder(TransponderId::Mmsi(2_570_001)), ship),

@@ -50,6 +50,7 @@ fn format_track(track: &Track, picture: &Picture, times: &str) -> String {
     let event_type = match track.domain {
         Domain::Surface => "a-u-S",
         Domain::Air => "a-u-A",
+        Domain::Unknown => "a-u-Z",
     };
     // `m-p` is machine-predicted and `m-f` is machine-fused.
     let (how, stale_label) = if track.is_stale() { ("m-p", " STALE") } else { ("m-f", "") };

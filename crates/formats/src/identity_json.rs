@@ -1,7 +1,7 @@
 //! The identity of a track as clients read it, in JSON and in CSV.
 
 use serde::Serialize;
-use trackmesh_types::{Description, Identity, TransponderId, TransponderStatus};
+use trackmesh_types::{Description, Distress, Identity, TransponderId, TransponderStatus};
 
 /// An unknown member is left out.
 #[derive(Default, Serialize)]
@@ -16,6 +16,10 @@ pub struct IdentityJson<'a> {
     pub duplicate: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub offset_m: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub distress: Option<Distress>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub on_ground: bool,
     #[serde(skip_serializing_if = "str::is_empty")]
     pub name: &'a str,
     #[serde(skip_serializing_if = "str::is_empty")]
@@ -33,16 +37,19 @@ pub struct IdentityJson<'a> {
 impl<'a> From<&'a Identity> for IdentityJson<'a> {
     fn from(Identity { transponder, description }: &'a Identity) -> Self {
         let Description { name, callsign, squawk, ship_type, length_m } = description;
-        let (mmsi, icao) = match transponder.map(|transponder| transponder.id) {
-            Some(id @ TransponderId::Mmsi(_)) => (Some(id.to_string()), None),
-            id => (None, id.map(|id| id.to_string())),
+        let find_address = |is_mmsi: bool| {
+            let mut addresses = transponder.as_ref()?.list_addresses();
+            let id = addresses.find(|id| matches!(id, TransponderId::Mmsi(_)) == is_mmsi)?;
+            Some(id.to_string())
         };
         Self {
-            mmsi,
-            icao,
+            mmsi: find_address(true),
+            icao: find_address(false),
             transponder: transponder.map(|transponder| transponder.status),
             duplicate: transponder.is_some_and(|transponder| transponder.is_duplicate),
             offset_m: transponder.map(|transponder| transponder.offset_m).filter(|&m| m > 0),
+            distress: transponder.and_then(|transponder| transponder.distress),
+            on_ground: transponder.is_some_and(|transponder| transponder.is_on_ground),
             name,
             callsign,
             squawk: squawk.map(|code| format!("{code:04o}")),

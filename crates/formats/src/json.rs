@@ -58,7 +58,11 @@ impl Serialize for IdText {
 pub(crate) struct PictureHeader<'a> {
     cycle: Cycle,
     time: i64,
+    time_confirmed: bool,
     scope: &'static str,
+    epoch: String,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    epoch_conflict: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     partition: Option<PartitionJson>,
     reset: bool,
@@ -91,7 +95,10 @@ impl<'a> PictureHeader<'a> {
         Self {
             cycle: picture.cycle,
             time: picture.time.to_seconds(),
+            time_confirmed: picture.is_time_confirmed,
             scope: get_scope_name(picture.scope),
+            epoch: picture.epoch.to_string(),
+            epoch_conflict: picture.has_epoch_conflict,
             partition,
             reset: changes.reset,
             ended: &changes.ended,
@@ -117,13 +124,15 @@ pub struct TrackJson<'a> {
     pub accuracy_m: u32,
     pub stale: bool,
     pub age_cycles: u32,
-    pub observation_age_s: u32,
+    pub observation_age_s: Option<u32>,
     #[serde(serialize_with = "serialize_sources")]
     pub sources: &'a [Source],
     #[serde(skip_serializing_if = "Option::is_none")]
     pub split_from: Option<IdText>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<IdText>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty", serialize_with = "serialize_ids")]
+    pub possibly: &'a [TrackId],
     #[serde(skip_serializing_if = "Option::is_none")]
     pub identity: Option<IdentityJson<'a>>,
 }
@@ -147,10 +156,11 @@ impl<'a> TrackJson<'a> {
             accuracy_m: track.accuracy_m,
             stale: track.is_stale(),
             age_cycles: track.age_cycles,
-            observation_age_s: track.observation_age_s,
+            observation_age_s: track.find_known_observation_age_s(),
             sources: &track.sources,
             split_from,
             replaces,
+            possibly: &track.possibly,
             identity: track.identity.as_deref().map(IdentityJson::from),
         }
     }
@@ -177,6 +187,10 @@ impl From<&EndedTrack> for EndJson {
 
 fn serialize_ends<S: Serializer>(ended: &[EndedTrack], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_seq(ended.iter().map(EndJson::from))
+}
+
+fn serialize_ids<S: Serializer>(ids: &[TrackId], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(ids.iter().copied().map(IdText))
 }
 
 fn serialize_sources<S: Serializer>(sources: &[Source], serializer: S) -> Result<S::Ok, S::Error> {

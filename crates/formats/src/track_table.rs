@@ -6,7 +6,7 @@ use trackmesh_types::Picture;
 
 use crate::json::{TrackJson, get_scope_name};
 
-const COLUMNS: [&str; 28] = [
+const COLUMNS: [&str; 32] = [
     "cycle",
     "time",
     "scope",
@@ -35,6 +35,10 @@ const COLUMNS: [&str; 28] = [
     "duplicate",
     "offset_m",
     "radar_squawk",
+    "possibly",
+    "distress",
+    "on_ground",
+    "epoch",
 ];
 
 pub struct TableWriter<W: Write>(csv::Writer<W>);
@@ -46,16 +50,18 @@ impl<W: Write> TableWriter<W> {
         Ok(Self(writer))
     }
 
-    /// Writes the sources of a track as `radar/boot/number`, separated by spaces.
+    /// Writes the sources of a track as `radar/boot/number`. Spaces separate the items of a list.
     pub fn write_picture(&mut self, picture: &Picture) -> io::Result<()> {
         let time = jiff::Timestamp::from_microsecond(picture.time.0)
             .map_err(io::Error::other)?
             .to_string();
+        let epoch = picture.epoch.to_string();
         for track in &picture.tracks {
             let row = TrackJson::new(track, track.origin);
             let sources: Vec<_> = (row.sources.iter())
                 .map(|source| format!("{}/{}/{}", source.radar, source.boot, source.number))
                 .collect();
+            let possibly: Vec<_> = row.possibly.iter().map(ToString::to_string).collect();
             let identity = row.identity.unwrap_or_default();
             let [name, callsign] = [identity.name, identity.callsign].map(escape_formula);
             self.0.serialize((
@@ -71,6 +77,7 @@ impl<W: Write> TableWriter<W> {
                     identity.offset_m,
                     identity.radar_squawk.then_some(true),
                 ),
+                (possibly.join(" "), identity.distress, identity.on_ground.then_some(true), &epoch),
             ))?;
         }
         Ok(())

@@ -23,21 +23,13 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         observation_age_s: 0,
         sources: [Source { radar: NodeId(4), boot: 1, number: 2 }].into(),
         origin: None,
+        possibly: Box::default(),
         identity: None,
     };
     Picture {
-        cycle: Cycle(1_800_000_042),
-        time: Cycle(1_800_000_042).start_time(),
-        scope,
-        previous_cycle: None,
         tracks: ids.into_iter().map(build_track).collect(),
-        ended: Vec::new(),
-        ending: Vec::new(),
-        roster: Default::default(),
-        control_state: Default::default(),
-        annotations: Default::default(),
-        radars: Vec::new(),
         next_track_id: TrackId(u64::MAX),
+        ..Picture::create_empty(Cycle(1_800_000_042), scope)
     }
 }
 
@@ -94,13 +86,8 @@ fn a_track_without_sources_keeps_its_number_by_its_transponder() {
     let mut encoder = create_encoder();
     let mut describe = |scope, id| {
         let mut picture = build_picture(scope, [id]);
-        let transponder = Some(Transponder {
-            id: TransponderId::Mmsi(2_570_001),
-            status: TransponderStatus::Unverified,
-            is_duplicate: false,
-            offset_m: 0,
-            has_radar_squawk: false,
-        });
+        let transponder =
+            Some(Transponder::new(TransponderId::Mmsi(2_570_001), TransponderStatus::Unverified));
         picture.tracks[0].sources = [].into();
         picture.tracks[0].identity =
             Some(Identity { transponder, description: Description::default() }.into());

@@ -18,15 +18,14 @@ fn build_picture() -> Picture {
         observation_age_s: 3,
         sources: [source(17, 1, 4012), source(230, 2, 77)].into(),
         origin: Some(TrackOrigin::SplitFrom(TrackId(5))),
+        possibly: Box::default(),
         identity: None,
     };
     let reason = EndReason::Merged { into: TrackId(47_002) };
     let position = FixedPoint { lat_e5: 6_369_000, lon_e5: 741_000 };
     Picture {
-        cycle: Cycle(1_800_000_042),
         time: UnixTime(1_800_000_040_000_000),
-        scope: Scope::Global,
-        previous_cycle: None,
+        epoch: EpochId(0xAB),
         tracks: vec![track],
         ended: vec![EndedTrack { id: TrackId(48_190), reason }],
         radars: vec![
@@ -38,11 +37,8 @@ fn build_picture() -> Picture {
             },
             RadarCoverage { duty: Duty::OffDuty, ..RadarCoverage::create_unheard(NodeId(18)) },
         ],
-        ending: Vec::new(),
-        roster: Default::default(),
-        control_state: Default::default(),
-        annotations: Default::default(),
         next_track_id: TrackId(48_212),
+        ..Picture::create_empty(Cycle(1_800_000_042), Scope::Global)
     }
 }
 
@@ -52,6 +48,7 @@ fn json_has_the_documented_members() {
     json::write_picture(&mut bytes, &picture, &Changes::from_picture(&picture)).unwrap();
     let expected = json!({
         "cycle": 1_800_000_042, "time": 1_800_000_040, "scope": "global", "reset": false,
+        "epoch": "00000000000000ab", "time_confirmed": true,
         "tracks": [{
             "id": "48211", "domain": "air", "lat": 63.71, "lon": -7.52001, "alt_m": 900,
             "speed_mps": 50.0, "course_deg": 323.1, "accuracy_m": 11, "stale": true,
@@ -69,6 +66,41 @@ fn json_has_the_documented_members() {
         }],
     });
     assert_eq!(serde_json::from_slice::<Value>(&bytes).unwrap(), expected);
+}
+
+#[test]
+fn json_and_csv_state_doubt_and_unknown_values() {
+    let mut picture = build_picture();
+    (picture.is_time_confirmed, picture.has_epoch_conflict) = (false, true);
+    let track = &mut picture.tracks[0];
+    (track.domain, track.observation_age_s) = (Domain::Unknown, Track::UNKNOWN_AGE_S);
+    track.possibly = [TrackId(7), TrackId(3)].into();
+    let transponder = Some(Transponder {
+        is_on_ground: true,
+        distress: Some(Distress::Test),
+        other_address: Some(TransponderId::Mmsi(111_257_001)),
+        ..Transponder::new(TransponderId::Icao(0xA2D6), TransponderStatus::Probable)
+    });
+    track.identity = Some(Identity { transponder, ..Default::default() }.into());
+    let [mut json, mut table] = [Vec::new(), Vec::new()];
+    json::write_picture(&mut json, &picture, &Changes::default()).unwrap();
+    let document: Value = serde_json::from_slice(&json).unwrap();
+    assert_eq!([&document["time_confirmed"], &document["epoch_conflict"]], [false, true]);
+    let identity = json!({
+        "mmsi": "111257001", "icao": "00A2D6", "transponder": "probable", "distress": "test",
+        "on_ground": true,
+    });
+    assert_eq!(
+        ["domain", "observation_age_s", "possibly", "identity"]
+            .map(|key| &document["tracks"][0][key]),
+        [&json!("unknown"), &Value::Null, &json!(["7", "3"]), &identity]
+    );
+    let mut writer = TableWriter::new(&mut table).unwrap();
+    writer.write_picture(&picture).unwrap();
+    writer.finish().unwrap();
+    let row = csv::Reader::from_reader(&table[..]).records().next().unwrap().unwrap();
+    let fields = [4, 16, 24, 28, 29, 30].map(|column| &row[column]);
+    assert_eq!(fields, ["unknown", "", "probable", "7 3", "test", "true"]);
 }
 
 #[test]
@@ -101,20 +133,18 @@ fn csv_rows_match_the_header() {
     writer.finish().unwrap();
     let expected = "cycle,time,scope,id,domain,lat,lon,alt_m,speed_mps,course_deg,accuracy_m,\
         stale,age_cycles,sources,split_from,replaces,observation_age_s,\
-        mmsi,icao,name,callsign,squawk,ship_type,length_m,transponder,duplicate,offset_m,radar_squawk\n\
+        mmsi,icao,name,callsign,squawk,ship_type,length_m,transponder,duplicate,offset_m,radar_squawk,\
+        possibly,distress,on_ground,epoch\n\
         1800000042,2027-01-15T08:00:40Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
-        true,2,17/1/4012 230/2/77,5,,3,,,,,,,,,,,\n";
+        true,2,17/1/4012 230/2/77,5,,3,,,,,,,,,,,,,,,00000000000000ab\n";
     assert_eq!(String::from_utf8(bytes).unwrap(), expected);
 }
 
 #[test]
 fn csv_shows_that_a_radar_states_the_squawk_of_a_silent_transponder() {
     let transponder = Some(Transponder {
-        id: TransponderId::Mmsi(2_570_001),
-        status: TransponderStatus::Silent,
-        is_duplicate: false,
-        offset_m: 0,
         has_radar_squawk: true,
+        ..Transponder::new(TransponderId::Mmsi(2_570_001), TransponderStatus::Silent)
     });
     let (mut picture, mut table) = (build_picture(), Vec::new());
     picture.tracks[0].identity =
@@ -149,13 +179,7 @@ fn the_text_of_a_transponder_stays_text_in_json_csv_and_cot() {
     let id = TransponderId::Mmsi(2_570_001);
     let status = TransponderStatus::Disagrees;
     let identity = Identity {
-        transponder: Some(Transponder {
-            id,
-            status,
-            is_duplicate: false,
-            offset_m: 400,
-            has_radar_squawk: false,
-        }),
+        transponder: Some(Transponder { offset_m: 400, ..Transponder::new(id, status) }),
         description: Description { name: name.clone(), squawk: Some(0o23), ..Default::default() },
     };
     let mut picture = build_picture();

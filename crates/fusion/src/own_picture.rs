@@ -36,6 +36,7 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
             observation_age_s: track.prediction_s as u32,
             sources: [Source { radar, boot, number }].into(),
             origin: None,
+            possibly: Box::default(),
             identity: None,
         })
     });
@@ -45,17 +46,9 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
     tracks.dedup_by_key(|track| track.id);
     let coverage = RadarCoverage::create_watching(radar, report.origin, range_m);
     Picture {
-        cycle,
-        time: cycle.start_time(),
-        previous_cycle: None,
-        scope: Scope::Partial { root: radar, since: cycle },
         tracks,
-        ended: Vec::new(),
-        ending: Vec::new(),
-        roster: Default::default(),
-        control_state: Default::default(),
-        annotations: Default::default(),
         radars: vec![coverage],
         next_track_id: get_end_id(cycle),
+        ..Picture::create_empty(cycle, Scope::Partial { root: radar, since: cycle })
     }
 }

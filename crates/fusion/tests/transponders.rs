@@ -75,6 +75,9 @@ impl Harbour {
             altitude_m: None,
             interval_s: INTERVAL_S,
             is_inoperative: false,
+            is_on_ground: false,
+            is_altitude_geometric: false,
+            distress: None,
         };
         let name = format!("SHIP {}", transmitter.mmsi);
         SelfReport {

@@ -209,6 +209,9 @@ fn a_ship_is_unseen_only_10_s_after_the_first_scan_has_been_listed() {
         altitude_m: None,
         interval_s: 10,
         is_inoperative: false,
+        is_on_ground: false,
+        is_altitude_geometric: false,
+        distress: None,
     };
     let delays_s = [0, 30].map(|start_step| {
         let profile = SensorProfile { latency_s: 15.0, scan_period_s: 4.0, ..Default::default() };

@@ -142,7 +142,7 @@ fn compute_tangent(path: &[Fix], index: usize) -> [f64; 2] {
 fn remove_outliers(fixes: &[Fix], domain: Domain) -> Vec<Fix> {
     let max_speed_mps = match domain {
         Domain::Surface => 75.0,
-        Domain::Air => 1_000.0,
+        Domain::Air | Domain::Unknown => 1_000.0,
     };
     let is_possible = |from, to| compute_length(compute_mean_velocity(from, to)) <= max_speed_mps;
     let mut kept: Vec<Fix> = Vec::new();

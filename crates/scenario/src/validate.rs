@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use trackmesh_types::Domain;
+
 use crate::{
     ActionKind, Area, BackboneConfig, FaultConfig, Motion, RadarGroup, RadioConfig, Scenario,
     StressConfig, TargetGroup, TransponderConfig,
@@ -165,7 +167,8 @@ fn validate_radar_group(table: &Table, group: &RadarGroup) -> Result<u32, Invali
 }
 
 fn validate_field_sensor(table: &Table, group: &RadarGroup) -> Validation {
-    table.require("domains", !group.domains.is_empty(), "expected \"air\", \"surface\" or both")?;
+    let is_known = !group.domains.is_empty() && !group.domains.contains(&Domain::Unknown);
+    table.require("domains", is_known, "expected \"air\", \"surface\" or both")?;
     for (key, value, limits) in [
         ("detection_share", group.detection_share, SHARE),
         ("miss_probability", group.miss_probability, SHARE),
@@ -197,6 +200,7 @@ fn validate_field_sensor(table: &Table, group: &RadarGroup) -> Validation {
 }
 
 fn validate_target_group(table: &Table, group: &TargetGroup) -> Result<u32, InvalidKey> {
+    table.require("domain", group.domain != Domain::Unknown, "expected \"air\" or \"surface\"")?;
     let is_replay = group.motion == Motion::Replay;
     for (key, is_present, is_replay_key) in [
         ("count", group.count.is_some(), false),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Classification, MarkFields, Polygon, TrackId, ZoneFields};
+use crate::{Classification, Domain, MarkFields, Polygon, TrackId, ZoneFields};
 
 const MAX_NAME_LENGTH: usize = 64;
 const MAX_NOTE_LENGTH: usize = 500;
@@ -97,6 +97,9 @@ fn check_zone(ZoneFields { name, vertices, filter, .. }: &ZoneFields) -> Result<
     check_name(name)?;
     if name.is_empty() {
         return Err("a zone needs a name".into());
+    }
+    if filter.domain == Some(Domain::Unknown) {
+        return Err("domain must be air or surface; a track of unknown domain matches both".into());
     }
     if filter.min_speed_cm_s > filter.max_speed_cm_s.or(Some(u32::MAX)) {
         return Err("the minimum speed is above the maximum speed".into());

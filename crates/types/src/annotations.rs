@@ -101,7 +101,7 @@ pub struct ZoneFilter {
 impl ZoneFilter {
     pub fn is_match(&self, track: &Track) -> bool {
         let speeds = self.min_speed_cm_s.unwrap_or(0)..=self.max_speed_cm_s.unwrap_or(u32::MAX);
-        self.domain.is_none_or(|domain| domain == track.domain)
+        self.domain.is_none_or(|domain| [domain, Domain::Unknown].contains(&track.domain))
             && speeds.contains(&convert_to_cm_s(track.speed_mps()))
             && !(self.not_transmitting && track.is_transmitting())
     }

@@ -12,6 +12,8 @@ pub enum Domain {
     #[default]
     Surface,
     Air,
+    /// No evidence tells an aircraft from a surface target. It prevents no merge and no alarm.
+    Unknown,
 }
 
 /// The domains that a sensor tracks.
@@ -24,10 +26,12 @@ pub struct DomainSet {
 impl DomainSet {
     pub const ALL: Self = Self { surface: true, air: true };
 
+    /// Returns whether a target of `domain` can be in this set.
     pub fn contains(self, domain: Domain) -> bool {
         match domain {
             Domain::Surface => self.surface,
             Domain::Air => self.air,
+            Domain::Unknown => self.surface || self.air,
         }
     }
 }

@@ -18,6 +18,39 @@ impl fmt::Display for NodeId {
     }
 }
 
+/// Names one history of saved cycles. Only an operator's command starts an epoch.
+///
+/// An epoch and a cycle name one global picture. It prints as 16 hexadecimal digits.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct EpochId(pub u64);
+
+impl EpochId {
+    /// The epoch of a history that was begun by a release without epochs.
+    pub const RELEASED: Self = Self(0);
+}
+
+impl fmt::Display for EpochId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("epoch {0:?} is not 16 hexadecimal digits")]
+pub struct ParseEpochIdError(String);
+
+impl FromStr for EpochId {
+    type Err = ParseEpochIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_complete = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let value = u64::from_str_radix(text, 16).ok().filter(|_| is_complete);
+        value.map(Self).ok_or_else(|| ParseEpochIdError(text.to_owned()))
+    }
+}
+
 /// Counts the starts of one radar. A new boot ends the sources of the previous boot.
 pub type Boot = u32;
 
@@ -119,6 +152,15 @@ mod tests {
     fn track_ids_round_trip_through_text() {
         for id in [TrackId(48_211), TrackId::first_partial(NodeId(65_535), Cycle(1_800_000_042))] {
             assert_eq!(id.to_string().parse(), Ok(id));
+        }
+    }
+
+    #[test]
+    fn an_epoch_parses_only_from_all_of_its_digits() {
+        assert_eq!(EpochId(0xAB).to_string(), "00000000000000ab");
+        assert_eq!("00000000000000AB".parse(), Ok(EpochId(0xAB)));
+        for text in ["ab", "+0000000000000ab", "00000000000000ag", ""] {
+            assert!(text.parse::<EpochId>().is_err(), "{text}");
         }
     }
 

@@ -98,12 +98,29 @@ pub enum TransponderStatus {
     Unseen = 3,
     /// It has not been heard for several of its reporting intervals.
     Silent = 4,
+    /// Radars hold a target where it says that it is, but no fix has tested that binding yet.
+    Probable = 5,
 }
 
 impl TransponderStatus {
     /// In the order of the discriminants.
-    pub const ALL: [Self; 5] =
-        [Self::Confirmed, Self::Disagrees, Self::Unverified, Self::Unseen, Self::Silent];
+    pub const ALL: [Self; 6] = [
+        Self::Confirmed,
+        Self::Disagrees,
+        Self::Unverified,
+        Self::Unseen,
+        Self::Silent,
+        Self::Probable,
+    ];
+}
+
+/// A distress signal that a transmitter sends. The discriminants are those of the picture encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Distress {
+    Active = 1,
+    /// The transmitter states that it is being tested.
+    Test = 2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,15 +133,46 @@ pub struct Transponder {
     pub offset_m: u32,
     /// With `Silent`, whether a radar still states a squawk. Otherwise false.
     pub has_radar_squawk: bool,
+    /// As in its last `Fix`, like the next two.
+    pub is_on_ground: bool,
+    pub is_altitude_geometric: bool,
+    pub distress: Option<Distress>,
+    /// An address of the other kind than `id`, of an aircraft that sends both AIS and ADS-B.
+    pub other_address: Option<TransponderId>,
 }
 
-/// Omits an unset `has_radar_squawk`, because saved run recordings hold digests without it.
+impl Transponder {
+    /// Returns a transponder whose other fields are zero, false or `None`.
+    pub fn new(id: TransponderId, status: TransponderStatus) -> Self {
+        Self {
+            id,
+            status,
+            is_duplicate: false,
+            offset_m: 0,
+            has_radar_squawk: false,
+            is_on_ground: false,
+            is_altitude_geometric: false,
+            distress: None,
+            other_address: None,
+        }
+    }
+
+    pub fn list_addresses(&self) -> impl Iterator<Item = TransponderId> + use<> {
+        std::iter::once(self.id).chain(self.other_address)
+    }
+}
+
+/// Omits the later fields while they are unset, because saved run recordings hold digests without them.
 impl Hash for Transponder {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { id, status, is_duplicate, offset_m, has_radar_squawk } = *self;
-        (id, status, is_duplicate, offset_m).hash(hasher);
-        if has_radar_squawk {
-            has_radar_squawk.hash(hasher);
+        (self.id, self.status, self.is_duplicate, self.offset_m).hash(hasher);
+        if self.has_radar_squawk {
+            self.has_radar_squawk.hash(hasher);
+        }
+        let states =
+            (self.is_on_ground, self.is_altitude_geometric, self.distress, self.other_address);
+        if states != (false, false, None, None) {
+            states.hash(hasher);
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annotations, BoundingBox, ControlState, Cycle, EndReason, EndedTrack, RadarCoverage,
+    Annotations, BoundingBox, ControlState, Cycle, EndReason, EndedTrack, EpochId, RadarCoverage,
     RadarRecord, Scope, Track, TrackId, UnixTime,
 };
 
@@ -21,7 +21,17 @@ pub struct Picture {
     pub cycle: Cycle,
     /// The whole Unix second at which the cycle began: `cycle` minus the saved cycle offset.
     pub time: UnixTime,
+    /// A majority of the root replicas has confirmed the clock behind `time`. Otherwise `cycle`
+    /// need not follow `time`.
+    #[serde(default = "get_true")]
+    pub is_time_confirmed: bool,
     pub scope: Scope,
+    /// The history that a global picture belongs to, or that a partial one continues.
+    #[serde(default)]
+    pub epoch: EpochId,
+    /// Another epoch is saving pictures too, until an operator ends one of the two.
+    #[serde(default)]
+    pub has_epoch_conflict: bool,
     /// The cycle of the previous picture of this scope. A reader detects a missed picture by it.
     pub previous_cycle: Option<Cycle>,
     /// Sorted by ID.
@@ -44,13 +54,20 @@ pub struct Picture {
     pub next_track_id: TrackId,
 }
 
+fn get_true() -> bool {
+    true
+}
+
 impl Picture {
     /// Returns a picture without tracks, radars or a predecessor, and with a cycle offset of 0.
     pub fn create_empty(cycle: Cycle, scope: Scope) -> Self {
         Self {
             cycle,
             time: cycle.start_time(),
+            is_time_confirmed: true,
             scope,
+            epoch: EpochId::RELEASED,
+            has_epoch_conflict: false,
             previous_cycle: None,
             tracks: Vec::new(),
             ended: Vec::new(),
@@ -96,7 +113,8 @@ impl Picture {
 
     /// Returns whether a barometric altitude may have entered that of `track`.
     pub fn is_altitude_barometric(&self, track: &Track) -> bool {
-        track.is_self_reported()
+        let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
+        track.is_self_reported() && !transponder.is_some_and(|t| t.is_altitude_geometric)
             || track.sources.iter().any(|source| {
                 let index = self.radars.binary_search_by_key(&source.radar, |radar| radar.id);
                 index.is_ok_and(|index| self.radars[index].has_barometric_altitude)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Description, Domain, FixedPoint, GeoPoint, TransponderId, UnixTime};
+use crate::{Description, Distress, Domain, FixedPoint, GeoPoint, TransponderId, UnixTime};
 
 /// By domain: what two positions of one transmitter can differ by at one instant, and by how much
 /// its speed can exceed those that it reports.
@@ -34,6 +34,11 @@ pub struct Fix {
     pub interval_s: u8,
     /// The positioning system has failed, so `position` is older than the message by an unknown time.
     pub is_inoperative: bool,
+    /// An aircraft states that it is on the ground, where no radar is expected to see it.
+    pub is_on_ground: bool,
+    /// `altitude_m` is from satellite navigation, and not from air pressure.
+    pub is_altitude_geometric: bool,
+    pub distress: Option<Distress>,
 }
 
 impl Fix {

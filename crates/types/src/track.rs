@@ -34,18 +34,31 @@ pub struct Track {
     pub accuracy_m: u32,
     /// Cycles since the newest radar data in this track. The track is stale if it is above 0.
     pub age_cycles: u32,
-    /// Whole seconds from the newest observation in this track to the start of the cycle.
+    /// Whole seconds from the newest observation in this track to the start of the cycle, or
+    /// [`Self::UNKNOWN_AGE_S`].
     pub observation_age_s: u32,
     /// Sorted. A track whose sources have all ended keeps the last of them. One that only
     /// a transponder supports has none.
     pub sources: Arc<[Source]>,
     pub origin: Option<TrackOrigin>,
+    /// The IDs of other tracks whose target this may be, the most likely first. At most
+    /// [`Self::MAX_POSSIBLY_COUNT`].
+    #[serde(default)]
+    pub possibly: Box<[TrackId]>,
     /// Only the picture encoding carries it. The tracks that a radar uploads have none.
     #[serde(skip)]
     pub identity: Option<Arc<Identity>>,
 }
 
 impl Track {
+    /// The `observation_age_s` of a track whose sensors do not state the time of any observation.
+    pub const UNKNOWN_AGE_S: u32 = u32::MAX;
+    pub const MAX_POSSIBLY_COUNT: usize = 3;
+
+    pub fn find_known_observation_age_s(&self) -> Option<u32> {
+        Some(self.observation_age_s).filter(|&age_s| age_s != Self::UNKNOWN_AGE_S)
+    }
+
     /// Returns whether a transponder of this track has been heard lately.
     pub fn is_transmitting(&self) -> bool {
         self.identity.as_ref().is_some_and(|identity| identity.is_transmitting())

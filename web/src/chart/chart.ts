@@ -33,6 +33,8 @@ const MIN_STEP_PIXELS = 0.2;
 const EMPTY_FRAME = packFrame({
   cycle: 0,
   time: 0,
+  time_confirmed: true,
+  epoch: "",
   scope: "global",
   tracks: [],
   ended: [],

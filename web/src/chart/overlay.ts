@@ -9,7 +9,7 @@ import * as state from "../state";
 import {
   formatAltitude,
   formatBearing,
-  formatDuration,
+  formatObservationAge,
   formatPosition,
   formatRange,
   formatSpeed,
@@ -61,7 +61,7 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
       const track = readTrack(sprites.frame, batch.trackIndexes[index]);
       const text = [
         showsIds && (getIdentityLabel(track.identity) ?? formatTrackId(track.id)),
-        isStale && formatDuration(track.observation_age_s + state.computePictureAgeS()),
+        isStale && formatObservationAge(track, state.computePictureAgeS()),
       ]
         .filter(Boolean)
         .join(" · ");
@@ -155,7 +155,7 @@ function describeTrack(track: Track): string {
   // The isolates keep a right-to-left name from reordering the numbers.
   if (name) parts.unshift(`\u2068${name}\u2069`);
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
-  const age = formatDuration(track.observation_age_s + state.computePictureAgeS());
+  const age = formatObservationAge(track, state.computePictureAgeS());
   parts.push(track.age_cycles > 0 ? `stale ${age}` : `age ${age}`);
   return parts.join("  ");
 }

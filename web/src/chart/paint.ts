@@ -17,6 +17,7 @@ export const COLOR = {
   text: "#e8f0f7",
   surface: "#3fd9ad",
   air: "#79b4ff",
+  unknown: "#e6e08a",
   stale: "#ffb03d",
   alarm: "#ff6262",
   network: "#c9a2ff",

@@ -1,6 +1,6 @@
 /** Advances the tracks to the moment of drawing, and lists those in view in screen pixels. */
 
-import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
+import { COLUMN, DOMAINS, type Frame, ROW_LENGTH } from "../feed/frame";
 import type { TrackFilter } from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE, roundToKnots } from "../units";
 import { getSymbolIndex, SYMBOLS } from "./symbols";
@@ -83,7 +83,7 @@ export class Sprites {
   readonly shownFlags: Uint8Array;
   /** Symbols and vectors shrink as the view gets crowded. */
   sizePixels = 0;
-  vectorS = { air: 0, surface: 0 };
+  vectorS = { air: 0, surface: 0, unknown: 0 };
   private sizedFor = { scale: 0, visibleCount: 0 };
 
   constructor(
@@ -98,22 +98,23 @@ export class Sprites {
       Object.assign(this, { sizePixels, vectorS, sizedFor });
     }
     this.shownFlags = new Uint8Array(frame.trackCount);
+    const showsDomain = { ...filter, unknown: filter.air || filter.surface };
     const members = SYMBOLS.map((): number[] => []);
     for (let index = 0, row = 0; index < frame.trackCount; index++, row += ROW_LENGTH) {
       if (appliesMasks && frame.maskFlags[index]) continue;
-      const isAir = frame.rows[row + COLUMN.isAir] > 0;
+      const domainIndex = frame.rows[row + COLUMN.domain];
       const isStale = frame.rows[row + COLUMN.ageCycles] > 0;
       const isSingle = frame.rows[row + COLUMN.hasOneSensor] > 0;
       const isTransmitting = frame.rows[row + COLUMN.isTransmitting] > 0;
       const isShown =
-        (isAir ? filter.air : filter.surface) &&
+        showsDomain[DOMAINS[domainIndex]] &&
         (filter.stale || !isStale) &&
         (filter.single || !isSingle || isTransmitting) &&
         (filter.transmitting || !isTransmitting) &&
         roundToKnots(frame.rows[row + COLUMN.speedMps]) >= (filter.minSpeedKn ?? 0);
       this.shownFlags[index] = Number(isShown);
       const isHollow = frame.rows[row + COLUMN.hasOneWatchingSensor] > 0;
-      if (isShown) members[getSymbolIndex(isStale, isAir, isHollow)].push(index);
+      if (isShown) members[getSymbolIndex(isStale, domainIndex, isHollow)].push(index);
     }
     this.batches = members.map((indexes) => new SpriteBatch(frame, indexes, originLon));
     const unmaskedCount = frame.trackCount - (appliesMasks ? frame.maskedCount : 0);
@@ -144,6 +145,7 @@ export class Sprites {
     this.vectorS = {
       air: chooseTime(TYPICAL_SPEED_MPS.air),
       surface: chooseTime(TYPICAL_SPEED_MPS.surface),
+      unknown: chooseTime(TYPICAL_SPEED_MPS.surface),
     };
     updateBatches();
   }

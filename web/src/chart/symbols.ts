@@ -1,11 +1,13 @@
 /** The track symbols: the shape tells the domain, a hollow one has one radar, a bar marks stale. */
 
+import { DOMAINS } from "../feed/frame";
 import { COLOR } from "./paint";
 
 /** Shapes point north in a box from -16 to 16. */
 export const SHAPES = {
   surface: "M0 -12 Q6 -5 6 1 V10 H-6 V1 Q-6 -5 0 -12 Z",
   air: "M0 -12 L10 11 L0 5 L-10 11 Z",
+  unknown: "M0 -12 L9 0 L0 11 L-9 0 Z",
 };
 export const STALE_BAR = "M-13 1 H13";
 export const CELL_PIXELS = 64;
@@ -20,15 +22,15 @@ export interface TrackSymbol {
 
 /** In drawing order, and in the order of `getSymbolIndex`. */
 export const SYMBOLS: TrackSymbol[] = [false, true].flatMap((isStale) =>
-  (["surface", "air"] as const).flatMap((domain) =>
+  DOMAINS.flatMap((domain) =>
     [false, true].map((isSingle) => {
       return { domain, isSingle, isStale, color: isStale ? COLOR.stale : COLOR[domain] };
     }),
   ),
 );
 
-export function getSymbolIndex(isStale: boolean, isAir: boolean, isSingle: boolean): number {
-  return 4 * Number(isStale) + 2 * Number(isAir) + Number(isSingle);
+export function getSymbolIndex(isStale: boolean, domainIndex: number, isSingle: boolean): number {
+  return 2 * (DOMAINS.length * Number(isStale) + domainIndex) + Number(isSingle);
 }
 
 /** Returns all symbols side by side. */

@@ -9,16 +9,21 @@ import { decodeAnnotations } from "./annotations";
 import { applyEdit, type BitReader } from "./bits";
 import { decodeIdentity } from "./identity";
 
-const VERSION = 2;
+/** A node encodes every picture that it serves in this version, also one saved in an earlier. */
+const VERSION = 3;
 const TRACKS_PER_BLOCK = 256;
 const MAX_AGE_CYCLES = 2 ** 32 - 1;
-const DOMAIN_CHANGED = 1;
+const DOMAIN_FLAGS = { air: 1, unknown: 32 };
 const ALTITUDE_PRESENCE_CHANGED = 2;
 const ORIGIN_FLAGS = 4 | 8;
 const IDENTITY_CHANGED = 16;
+const POSSIBLY_CHANGED = 64;
+const TIME_UNCONFIRMED = 1;
+const EPOCH_CONFLICT = 2;
 const BLANK_RADAR = { latE5: 0, lonE5: 0, rangeM: 0, feedOk: 0, age: 0, flags: 0, faultCode: 0 };
 const BLANK_TRACK = {
   isAir: false,
+  isDomainUnknown: false,
   latE5: 0,
   lonE5: 0,
   eastDmS: 0,
@@ -32,6 +37,7 @@ const BLANK_TRACK = {
   observationLagS: 0,
   sources: [] as Source[],
   identity: undefined as Identity | undefined,
+  possibly: undefined as string[] | undefined,
 };
 
 export type EncodedRadar = typeof BLANK_RADAR & { id: number };
@@ -41,6 +47,9 @@ export type EncodedTrack = typeof BLANK_TRACK & { id: string };
 export interface EncodedPicture {
   cycle: number;
   time: number;
+  isTimeConfirmed: boolean;
+  epoch: string;
+  hasEpochConflict: boolean;
   /** The value of `after_scope` that names its scope. */
   scopeName: string;
   radars: EncodedRadar[];
@@ -61,6 +70,12 @@ export function decodePicture(reader: BitReader, base?: EncodedPicture): Encoded
   const [baseCycle, sinceCycle] = [readEarlierCycle(), readEarlierCycle()];
   const scopeName = sinceCycle === undefined ? "global" : `${outline.readInteger()}-${sinceCycle}`;
   const time = cycle - Number(BigInt.asIntN(64, outline.readBigInteger()) / 1_000_000n);
+  const epoch = outline.readBigInteger().toString(16).padStart(16, "0");
+  const flags = outline.readInteger();
+  const states = {
+    isTimeConfirmed: !(flags & TIME_UNCONFIRMED),
+    hasEpochConflict: !!(flags & EPOCH_CONFLICT),
+  };
   // The previous cycle, the next ID and the ends. The frame lists the ends that a client needs.
   readEarlierCycle();
   outline.readInteger();
@@ -80,7 +95,7 @@ export function decodePicture(reader: BitReader, base?: EncodedPicture): Encoded
     tracks.push(...decodeBlock(reader.readSection(), block, elapsed));
   }
   const annotations = decodeAnnotations(reader, base?.annotations);
-  return { cycle, time, scopeName, radars, tracks, annotations };
+  return { cycle, time, epoch, ...states, scopeName, radars, tracks, annotations };
 }
 
 export function formatTrackId(id: bigint): string {
@@ -117,13 +132,14 @@ function decodeBlock(reader: BitReader, bases: EncodedTrack[], elapsed: number):
   // The frame lists the origins that a client needs.
   reader.readColumn(flags.filter((value) => value & ORIGIN_FLAGS).length);
   const sourceLists = decodeSources(reader, bases, removedCounts, insertedCounts);
-  return bases.map((base, row) => {
+  const tracks = bases.map((base, row) => {
     const [eastDmS, northDmS] = [base.eastDmS + east[row], base.northDmS + north[row]];
     const [latE5, lonE5] = predictPosition(base, eastDmS, northDmS, elapsed);
     const hasAltitude = (base.altitudeM !== null) !== !!(flags[row] & ALTITUDE_PRESENCE_CHANGED);
     return {
       id: base.id,
-      isAir: base.isAir !== !!(flags[row] & DOMAIN_CHANGED),
+      isAir: base.isAir !== !!(flags[row] & DOMAIN_FLAGS.air),
+      isDomainUnknown: base.isDomainUnknown !== !!(flags[row] & DOMAIN_FLAGS.unknown),
       latE5: latE5 + lat[row],
       lonE5: lonE5 + lon[row],
       eastDmS,
@@ -137,8 +153,15 @@ function decodeBlock(reader: BitReader, bases: EncodedTrack[], elapsed: number):
       sources: sourceLists[row],
       identity:
         flags[row] & IDENTITY_CHANGED ? decodeIdentity(reader, base.identity) : base.identity,
+      possibly: base.possibly,
     };
   });
+  tracks.forEach((track, row) => {
+    if (!(flags[row] & POSSIBLY_CHANGED)) return;
+    const ids = reader.readList(() => formatTrackId(reader.readBigInteger()));
+    track.possibly = ids.length > 0 ? ids : undefined;
+  });
+  return tracks;
 }
 
 function decodeSources(

@@ -12,7 +12,8 @@ export const COLUMN = {
   /** The node in an ID of the form p<node>-<sequence>, or -1. */
   idNode: 0,
   idSequence: 1,
-  isAir: 2,
+  /** An index in `DOMAINS`. */
+  domain: 2,
   lat: 3,
   lon: 4,
   /** NaN if unknown. */
@@ -21,6 +22,7 @@ export const COLUMN = {
   courseDeg: 7,
   accuracyM: 8,
   ageCycles: 9,
+  /** NaN if unknown. */
   observationAgeS: 10,
   sourceStart: 11,
   sourceCount: 12,
@@ -33,6 +35,7 @@ export const COLUMN = {
   /** For the symbol. */
   hasOneWatchingSensor: 17,
 } as const;
+export const DOMAINS = ["surface", "air", "unknown"] as const;
 export const ROW_LENGTH = 18;
 /** Radars reuse track numbers, so sources identify a target only across a step up to this. */
 export const MAX_SOURCE_STEP_S = 15;
@@ -53,6 +56,8 @@ export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars">, Sur
   identityText: string;
   /** The tracks whose transponders the chart marks. */
   warnedIndexes: number[];
+  /** `Track.possibly` by the index of each track that has it. */
+  possiblyLists: Map<number, string[]>;
 }
 
 /** The stream decoder keeps an unchanged identity from picture to picture. */
@@ -63,6 +68,7 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   const sources = new Uint32Array(3 * tracks.reduce((sum, track) => sum + track.sources.length, 0));
   const replacements = new Map<string, string>();
   const warnedIndexes: number[] = [];
+  const possiblyLists = new Map<number, string[]>();
   const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
   const watchingIds = new Set(roster.filter(isWatching).map(({ id }) => id));
   let identityText = "";
@@ -70,7 +76,7 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   tracks.forEach((track, index) => {
     const row = index * ROW_LENGTH;
     [rows[row + COLUMN.idNode], rows[row + COLUMN.idSequence]] = parseId(track.id);
-    rows[row + COLUMN.isAir] = Number(track.domain === "air");
+    rows[row + COLUMN.domain] = DOMAINS.indexOf(track.domain);
     rows[row + COLUMN.lat] = track.lat;
     rows[row + COLUMN.lon] = track.lon;
     rows[row + COLUMN.altitudeM] = track.alt_m ?? NaN;
@@ -78,11 +84,12 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     rows[row + COLUMN.courseDeg] = track.course_deg;
     rows[row + COLUMN.accuracyM] = track.accuracy_m;
     rows[row + COLUMN.ageCycles] = track.age_cycles;
-    rows[row + COLUMN.observationAgeS] = track.observation_age_s;
+    rows[row + COLUMN.observationAgeS] = track.observation_age_s ?? NaN;
     rows[row + COLUMN.sourceStart] = sourceEnd;
     rows[row + COLUMN.sourceCount] = track.sources.length;
     for (const source of track.sources) for (const value of source) sources[sourceEnd++] = value;
     if (track.age_cycles > 0) staleCount++;
+    if (track.possibly) possiblyLists.set(index, track.possibly);
     if (track.replaces) replacements.set(track.replaces, track.id);
     rows[row + COLUMN.identityStart] = identityText.length;
     if (track.identity) identityText += formatIdentity(track.identity);
@@ -95,7 +102,7 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   const counts = { trackCount: tracks.length, staleCount };
   const annotations = summary.annotations ?? NO_ANNOTATIONS;
   const marks = { annotations, ...surveyTracks(tracks, annotations) };
-  const identities = { identityText, warnedIndexes };
+  const identities = { identityText, warnedIndexes, possiblyLists };
   return {
     ...summary,
     ...counts,
@@ -123,6 +130,7 @@ export function readIdentity({ rows, identityText }: Frame, index: number): Iden
 
 export function readTrack(frame: Frame, index: number): Track {
   const [{ rows, sources }, identity] = [frame, readIdentity(frame, index)];
+  const possibly = frame.possiblyLists.get(index);
   const row = rows.subarray(index * ROW_LENGTH);
   const [node, sequence] = [row[COLUMN.idNode], row[COLUMN.idSequence]];
   const readSource = (_: unknown, position: number): Source => {
@@ -131,7 +139,7 @@ export function readTrack(frame: Frame, index: number): Track {
   };
   return {
     id: node < 0 ? String(sequence) : `p${node}-${sequence}`,
-    domain: row[COLUMN.isAir] ? "air" : "surface",
+    domain: DOMAINS[row[COLUMN.domain]],
     lat: row[COLUMN.lat],
     lon: row[COLUMN.lon],
     alt_m: Number.isNaN(row[COLUMN.altitudeM]) ? null : row[COLUMN.altitudeM],
@@ -139,8 +147,11 @@ export function readTrack(frame: Frame, index: number): Track {
     course_deg: row[COLUMN.courseDeg],
     accuracy_m: row[COLUMN.accuracyM],
     age_cycles: row[COLUMN.ageCycles],
-    observation_age_s: row[COLUMN.observationAgeS],
+    observation_age_s: Number.isNaN(row[COLUMN.observationAgeS])
+      ? null
+      : row[COLUMN.observationAgeS],
     sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
+    ...(possibly && { possibly }),
     ...(identity && { identity }),
   };
 }
@@ -161,7 +172,8 @@ export function findTrack(frame: Frame, id: string): Track | undefined {
 
 /** Returns whether the target of `from` can be at `to`, `elapsedS` earlier or later. */
 export function isWithinReach(from: Track, to: Track, elapsedS: number): boolean {
-  const durationS = Math.abs(elapsedS) + Math.max(from.observation_age_s, to.observation_age_s);
+  const agesS = [from, to].map((track) => track.observation_age_s ?? track.age_cycles);
+  const durationS = Math.abs(elapsedS) + Math.max(...agesS);
   const travelM = Math.max(from.speed_mps, to.speed_mps) * durationS;
   return measureLine(from, to).rangeM <= travelM + 3 * (from.accuracy_m + to.accuracy_m);
 }

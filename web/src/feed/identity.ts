@@ -9,7 +9,9 @@ export const TRANSPONDER_STATUSES = [
   "unverified",
   "unseen",
   "silent",
+  "probable",
 ] as const;
+export const DISTRESS_STATES = [undefined, "active", "test"] as const;
 const EDIT_KIND = { remove: 0, setTransponder: 1 };
 
 /** Reads one record, and returns the identity that it turns `base` into. */
@@ -23,18 +25,28 @@ export function decodeIdentity(reader: BitReader, base?: Identity): Identity | u
 }
 
 function readTransponder(reader: BitReader): Identity {
-  const [isIcao, address] = [reader.readBit(), reader.readBits(32)];
+  const address = readAddress(reader);
   const transponder = TRANSPONDER_STATUSES[reader.readInteger()];
   const [isDuplicate, offset] = [reader.readBit() === 1, reader.readInteger()];
   const hasRadarSquawk = transponder === "silent" && offset === 1;
+  // The second bit is the kind of the altitude, which the console does not show.
+  const isOnGround = (reader.readBits(2) & 1) === 1;
   return {
-    ...(isIcao
-      ? { icao: address.toString(16).toUpperCase().padStart(6, "0") }
-      : { mmsi: String(address).padStart(9, "0") }),
+    ...address,
     transponder,
     duplicate: isDuplicate || undefined,
     ...(hasRadarSquawk ? { radar_squawk: true } : { offset_m: offset || undefined }),
+    on_ground: isOnGround || undefined,
+    distress: DISTRESS_STATES[reader.readInteger()],
+    ...(reader.readBit() ? readAddress(reader) : {}),
   };
+}
+
+function readAddress(reader: BitReader): Identity {
+  const [isIcao, address] = [reader.readBit(), reader.readBits(32)];
+  return isIcao
+    ? { icao: address.toString(16).toUpperCase().padStart(6, "0") }
+    : { mmsi: String(address).padStart(9, "0") };
 }
 
 function readDescription(reader: BitReader): Identity {

@@ -14,6 +14,7 @@ const END_REASONS = ["merged", "lost", "expired"] as const;
 const ORIGIN_NAMES = ["split_from", "replaces"] as const;
 const RADAR_FLAG = { noSurface: 1, noAir: 2, offDuty: 4, noPosition: 8 };
 const REMAINDER_STEPS_PER_DM_S = 20;
+const UNKNOWN_AGE_S = 2 ** 32 - 1;
 const NEVER_HEARD_AGE = 2 ** 32 - 1;
 
 export interface DecodedFrame {
@@ -82,6 +83,9 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
   const picture: Picture = {
     cycle,
     time,
+    time_confirmed: encoded.isTimeConfirmed,
+    epoch: encoded.epoch,
+    epoch_conflict: encoded.hasEpochConflict || undefined,
     scope: scopeName === "global" ? "global" : "partial",
     tracks: encoded.tracks.map((track) => convertTrack(track, origins.get(track.id))),
     ended,
@@ -95,10 +99,11 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
 function convertTrack(track: EncodedTrack, origin?: Origin): Track {
   const eastMps = (track.eastDmS + track.eastRemainder / REMAINDER_STEPS_PER_DM_S) / 10;
   const northMps = (track.northDmS + track.northRemainder / REMAINDER_STEPS_PER_DM_S) / 10;
+  const observationAgeS = track.age + track.observationLagS;
   const courseDeg = (Math.atan2(eastMps, northMps) * 180) / Math.PI;
   return {
     id: track.id,
-    domain: track.isAir ? "air" : "surface",
+    domain: track.isDomainUnknown ? "unknown" : track.isAir ? "air" : "surface",
     lat: track.latE5 / 1e5,
     lon: track.lonE5 / 1e5,
     alt_m: track.altitudeM,
@@ -106,8 +111,9 @@ function convertTrack(track: EncodedTrack, origin?: Origin): Track {
     course_deg: (Math.round(courseDeg * 10 + 3600) % 3600) / 10,
     accuracy_m: track.accuracyM,
     age_cycles: track.age,
-    observation_age_s: track.age + track.observationLagS,
+    observation_age_s: observationAgeS === UNKNOWN_AGE_S ? null : observationAgeS,
     sources: track.sources,
+    possibly: track.possibly,
     identity: track.identity,
     ...origin,
   };

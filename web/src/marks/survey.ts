@@ -38,9 +38,10 @@ export function surveyTracks(tracks: Track[], { marks, zones, alarms }: Annotati
   return { notableIndexes, maskFlags, maskedCount, zoneCounts };
 }
 
+/** A track of unknown domain raises the alarms of both domains, and the mask of neither hides it. */
 function passesFilter(zone: Zone, { domain, speed_mps, identity }: Track): boolean {
   return (
-    (zone.domain ?? domain) === domain &&
+    ((zone.domain ?? domain) === domain || (domain === "unknown" && zone.kind === "alarm")) &&
     speed_mps >= (zone.min_speed_mps ?? 0) &&
     speed_mps <= (zone.max_speed_mps ?? Infinity) &&
     !(zone.not_transmitting && isTransmitting(identity))

@@ -8,6 +8,7 @@ import { Facts, ProblemNotice } from "./panel";
 
 const STATUS_TEXTS = {
   confirmed: "agrees with radar",
+  probable: "probably this track; the next fix will tell",
   disagrees: "disagrees with radar",
   unverified: "no radar to check it",
   unseen: "not seen by radar",

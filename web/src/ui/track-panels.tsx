@@ -14,6 +14,8 @@ import { MarkSection } from "./mark-form";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { KeyButton, SymbolIcon } from "./toolbar";
 
+const DOMAIN_NAMES = { air: "Air", surface: "Surface", unknown: "Air or surface" };
+
 export function TrackPanel({
   selection,
   frame,
@@ -27,12 +29,13 @@ export function TrackPanel({
     <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
     `Track ${units.formatTrackId(track.id)}`,
   ];
-  const age = units.formatDuration(track.observation_age_s + state.computePictureAgeS());
-  const observedTime = units.formatTime(time - track.observation_age_s);
+  const age = units.formatObservationAge(track, state.computePictureAgeS());
+  const observedTime =
+    track.observation_age_s !== null && units.formatTime(time - track.observation_age_s);
   return (
     <Panel name="Track" title={title} onClose={() => selectTrack(undefined)}>
       <p>
-        {track.domain === "air" ? "Air" : "Surface"},{" "}
+        {DOMAIN_NAMES[track.domain]},{" "}
         {absence ? `as it was at ${units.formatTime(time)}` : describeSupport(track, frame)}
       </p>
       <MarkSection key={formerIds.at(0) ?? track.id} id={track.id} formerIds={formerIds} />
@@ -54,7 +57,9 @@ export function TrackPanel({
           Speed: units.formatSpeed(track.speed_mps),
           Altitude: track.alt_m !== null && units.formatAltitude(track.alt_m),
           Accuracy: `± ${units.formatCount(track.accuracy_m)} m`,
-          Observed: absence ? observedTime : `${observedTime}, ${age} ago`,
+          Observed: observedTime
+            ? observedTime + (absence ? "" : `, ${age} ago`)
+            : "at an unknown time",
           Trail: units.formatDuration(cycle - (trail.at(0)?.cycle ?? cycle)),
         }}
       />

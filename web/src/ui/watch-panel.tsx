@@ -63,7 +63,7 @@ function WatchedRow({ mark, frame }: { mark: Mark; frame?: Frame }) {
       "is-alarm",
     ];
   } else if (track?.age_cycles) {
-    text = `stale ${units.formatDuration(track.observation_age_s)}`;
+    text = `stale ${units.formatObservationAge(track)}`;
   } else if (track) {
     [text, severity] = [
       `${units.formatBearing(track.course_deg)} ${units.formatSpeed(track.speed_mps)}`,

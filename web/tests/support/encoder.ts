@@ -1,7 +1,7 @@
 /** Writes keyframes for the mock nodes, with the simplest codes that docs/archive-format.md allows. */
 
 import type { Identity, Picture, Radar, RadarState, Track } from "../../src/api";
-import { TRANSPONDER_STATUSES } from "../../src/feed/identity";
+import { DISTRESS_STATES, TRANSPONDER_STATUSES } from "../../src/feed/identity";
 import { encodeAnnotations } from "./annotation-encoder";
 import { encodeVarint, encodeZigzag } from "./varint";
 
@@ -15,7 +15,8 @@ export function encodeFrame(picture: Picture): Buffer {
   const { cycle, time, scope, tracks } = picture;
   const radars = [...picture.radars, ...(picture.unlocated_radars ?? [])];
   const partition = scope === "global" ? "0" : "1" + encodeIntegers(cycle, 1);
-  const outline = `${encodeIntegers(cycle)}0${partition}${encodeIntegers((cycle - time) * 1e6)}0`;
+  const flags = Number(!picture.time_confirmed) + 2 * Number(!!picture.epoch_conflict);
+  const outline = `${encodeIntegers(cycle)}0${partition}${encodeIntegers((cycle - time) * 1e6, BigInt(`0x${picture.epoch}`), flags)}0`;
   const sections = [
     outline + encodeIntegers(0, 0) + encodeInsertions(tracks),
     encodeInsertions(radars) + encodeRows(radars.map((r) => listRadarFields(r).map(encodeZigzag))),
@@ -28,7 +29,7 @@ export function encodeFrame(picture: Picture): Buffer {
   const header = [1, 1, 0, 0, picture.ended.length, ...ends, 0];
   const { annotations } = picture;
   const optional = annotations ? [1, 3, ...prependLength(encodeAnnotations(annotations))] : [0];
-  const body = [2, ...sections.flatMap((bits) => prependLength(packBits(bits))), ...optional];
+  const body = [3, ...sections.flatMap((bits) => prependLength(packBits(bits))), ...optional];
   return Buffer.from(prependLength([...header, ...body]));
 }
 
@@ -47,8 +48,11 @@ function encodeBlock(tracks: Track[]): Bits {
     const velocity = [Math.sin(course), Math.cos(course)].map((share) => share * speed_mps * 10);
     const residuals = [...velocity, lat * 1e5, lon * 1e5, alt_m ?? 0, accuracy_m, age_cycles];
     const flags =
-      Number(track.domain === "air") + 2 * Number(alt_m !== null) + 16 * Number(!!track.identity);
-    const lag = encodeZigzag(track.observation_age_s - age_cycles);
+      { surface: 0, air: 1, unknown: 32 }[track.domain] +
+      64 * Number(!!track.possibly) +
+      2 * Number(alt_m !== null) +
+      16 * Number(!!track.identity);
+    const lag = encodeZigzag((track.observation_age_s ?? 2 ** 32 - 1) - age_cycles);
     return [...residuals.map(encodeZigzag), flags, 0, track.sources.length, lag, 0, 0];
   });
   const sources = tracks.flatMap((track) => track.sources);
@@ -57,7 +61,10 @@ function encodeBlock(tracks: Track[]): Bits {
   });
   const numbers = sources.map(([, , number]) => encodeBits(number, 16));
   const identities = tracks.map(({ identity }) => (identity ? encodeIdentity(identity) : ""));
-  return encodeRows(rows) + encodeRows(sourceRows) + [...numbers, ...identities].join("");
+  const hints = tracks.map(({ possibly }) =>
+    possibly ? encodeIntegers(possibly.length, ...possibly.map(BigInt)) : "",
+  );
+  return encodeRows(rows) + encodeRows(sourceRows) + [...numbers, ...identities, ...hints].join("");
 }
 
 function encodeIdentity(identity: Identity): Bits {
@@ -68,6 +75,9 @@ function encodeIdentity(identity: Identity): Bits {
     encodeIntegers(TRANSPONDER_STATUSES.indexOf(transponder)),
     duplicate ? "1" : "0",
     encodeIntegers(offset_m),
+    identity.on_ground ? "10" : "00",
+    encodeIntegers(DISTRESS_STATES.indexOf(identity.distress)),
+    "0",
   ];
   const texts = [identity.name, identity.callsign].flatMap((text = "") => [
     encodeIntegers(text.length),

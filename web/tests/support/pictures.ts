@@ -27,7 +27,15 @@ export function buildRadar(id: number, overrides: Partial<Radar> = {}): Radar {
 
 export function buildPicture(time: number, overrides: Partial<Picture> = {}): Picture {
   const content = { tracks: [buildTrack("63")], ended: [], radars: [buildRadar(17)] };
-  return { cycle: time + CYCLE_OFFSET, time, scope: "global", ...content, ...overrides };
+  const history = { epoch: "00000000000000ab", time_confirmed: true };
+  return {
+    cycle: time + CYCLE_OFFSET,
+    time,
+    ...history,
+    scope: "global",
+    ...content,
+    ...overrides,
+  };
 }
 
 export function buildMark(track: string, overrides: Partial<Mark> = {}): Mark {

@@ -350,10 +350,15 @@ fn picture_encoding_1_is_read_whole() {
     assert_eq!(read_golden_archive("version-1").1.len(), 5);
 }
 
+#[test]
+fn picture_encoding_2_is_read_whole() {
+    assert_eq!(read_golden_archive("version-2").1.len(), 5);
+}
+
 /// If this fails, the format has changed: raise its version, and keep reading the old one.
 #[test]
 fn the_current_format_is_read_and_written_unchanged() {
-    let (golden, pictures) = read_golden_archive("version-2");
+    let (golden, pictures) = read_golden_archive("version-3");
     for (path, bytes) in write_golden_archive(&pictures) {
         assert_eq!(golden.read_file(&path).unwrap(), bytes, "{path}");
     }
@@ -367,8 +372,11 @@ fn the_section_of_the_annotations_is_written_unchanged() {
         picture.annotations =
             trackmesh_wire::generate_sample_annotations(&picture.annotations, cycle);
     }
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/annotations.bin");
-    assert_eq!(trackmesh_wire::encode_picture(&picture, None), std::fs::read(path).unwrap());
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
+    let [released, current] = ["annotations.bin", "annotations-3.bin"]
+        .map(|name| std::fs::read(directory.join(name)).unwrap());
+    assert_eq!(trackmesh_wire::encode_picture(&picture, None), current);
+    assert_eq!(trackmesh_wire::decode_picture(&released, None), Ok(picture));
 }
 
 #[test]

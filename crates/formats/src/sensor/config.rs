@@ -81,7 +81,9 @@ pub struct ErrorModel {
 pub enum ConfigError {
     #[error("feed.sensor.{key} {value} is not in {range:?}")]
     Range { key: &'static str, value: f64, range: RangeInclusive<f64> },
-    #[error("feed.sensor.domains is empty; expected \"surface\", \"air\" or both")]
+    #[error(
+        "feed.sensor.domains is empty or lists \"unknown\"; expected \"surface\", \"air\" or both"
+    )]
     NoDomains,
 }
 
@@ -118,7 +120,7 @@ fn check_profile(
     latency_s: f64,
     domains: Option<&[Domain]>,
 ) -> Result<(), ConfigError> {
-    if domains.is_some_and(<[_]>::is_empty) {
+    if domains.is_some_and(|list| list.is_empty() || list.contains(&Domain::Unknown)) {
         return Err(ConfigError::NoDomains);
     }
     check_values([

@@ -212,6 +212,9 @@ fn create_fix(
         altitude_m: None,
         interval_s,
         is_inoperative: false,
+        is_on_ground: false,
+        is_altitude_geometric: false,
+        distress: None,
     })
 }
 

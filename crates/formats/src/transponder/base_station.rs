@@ -119,6 +119,9 @@ impl BaseStationDecoder {
             altitude_m: altitude_ft.map(|feet| (feet * FOOT_M).round() as i32),
             interval_s: INTERVAL_S,
             is_inoperative: false,
+            is_on_ground: false,
+            is_altitude_geometric: false,
+            distress: None,
         });
         let id = TransponderId::Icao(address);
         // Any whole message shows that the transponder is heard.

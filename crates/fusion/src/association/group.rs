@@ -139,7 +139,7 @@ impl Summary {
             // The score allows for a hull, so the fusion need not search for its centre.
             let to_measurement = |&Element { measurement, .. }| match measurement.estimate.domain {
                 Domain::Surface => measurement.estimate.into(),
-                Domain::Air => measurement,
+                Domain::Air | Domain::Unknown => measurement,
             };
             let measurements: Measurements = current.clone().map(to_measurement).collect();
             summary.fused = fuse_measurements(&measurements).fused;

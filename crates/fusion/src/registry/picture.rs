@@ -292,6 +292,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
             .max(bound_observation_age_s(store, track, &sources).unwrap_or(0)),
         sources,
         origin: track.origin,
+        possibly: Box::default(),
         identity: None,
     })
 }

@@ -17,6 +17,9 @@ impl Harbour {
             altitude_m: is_aircraft.then_some(150),
             interval_s,
             is_inoperative: false,
+            is_on_ground: false,
+            is_altitude_geometric: false,
+            distress: None,
         };
         self.add_message(0, |report| (report.id, report.fix) = (id, Some(fix)));
     }

@@ -209,6 +209,9 @@ fn add_beacon_message(harbour: &mut Harbour, is_inoperative: bool) {
             velocity_dm_s: None,
             interval_s: 60,
             is_inoperative,
+            is_on_ground: false,
+            is_altitude_geometric: false,
+            distress: None,
             ..fix
         });
     });

@@ -35,6 +35,7 @@ fn build_track(id: u64, east_m: f64) -> Track {
         observation_age_s: 0,
         sources: Arc::new([]),
         origin: None,
+        possibly: Box::default(),
         identity: None,
     }
 }

@@ -187,6 +187,7 @@ mod tests {
             observation_age_s: 0,
             sources: [Source { radar: NodeId(radar), boot: 1, number }].into(),
             origin: None,
+            possibly: Box::default(),
             identity: None,
         };
         let counts = (1..).zip(track_counts);

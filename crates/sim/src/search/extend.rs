@@ -126,6 +126,8 @@ fn add_long_fault(scenario: &mut Scenario, rng: &mut impl Rng) {
 fn add_manoeuvres(group: &mut TargetGroup, rng: &mut impl Rng) {
     (group.acceleration_mps2, group.climb_mps) = match group.domain {
         Domain::Surface => (choose(rng, &[0.1, 0.3, 0.5]), 0.0),
-        Domain::Air => (choose(rng, &[0.5, 1.0, 3.0]), choose(rng, &[3.0, 10.0, 20.0])),
+        Domain::Air | Domain::Unknown => {
+            (choose(rng, &[0.5, 1.0, 3.0]), choose(rng, &[3.0, 10.0, 20.0]))
+        }
     };
 }

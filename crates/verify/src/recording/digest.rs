@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{DomainSet, Duty, Picture, RadarCoverage, Track};
+use trackmesh_types::{DomainSet, Duty, EpochId, Picture, RadarCoverage, Track};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const CHUNK_BYTES: usize = 16 * 1024;
@@ -19,7 +19,10 @@ impl PictureDigest {
         let Picture {
             cycle,
             time,
+            is_time_confirmed,
             scope,
+            epoch,
+            has_epoch_conflict,
             previous_cycle,
             tracks,
             ended,
@@ -39,6 +42,8 @@ impl PictureDigest {
         hash_unless_default(roster, &Default::default(), &mut hasher);
         hash_unless_default(annotations, &Default::default(), &mut hasher);
         hash_unless_default(control_state, &Default::default(), &mut hasher);
+        let states = (*epoch, *has_epoch_conflict, *is_time_confirmed);
+        hash_unless_default(states, (EpochId::RELEASED, false, true), &mut hasher);
         Self(hasher.finish())
     }
 }
@@ -56,6 +61,7 @@ fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
         observation_age_s,
         sources,
         origin,
+        possibly,
         identity,
     } = track;
     (id, domain, position, velocity_dm_s, altitude_m, accuracy_m).hash(hasher);
@@ -63,6 +69,7 @@ fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
     hash_unless_default(observation_age_s, age_cycles, hasher);
     hash_unless_default(*velocity_remainder, [0; 2], hasher);
     hash_unless_default(identity, &None, hasher);
+    hash_unless_default(&**possibly, &[], hasher);
 }
 
 fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {

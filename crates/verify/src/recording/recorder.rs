@@ -92,7 +92,10 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
     let Picture {
         cycle,
         time,
+        is_time_confirmed,
         scope,
+        epoch,
+        has_epoch_conflict,
         previous_cycle,
         tracks,
         ended,
@@ -105,15 +108,17 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
     } = first;
     let mut chunks =
         tracks.chunks(TRACKS_PER_PREFETCH).zip(second.tracks.chunks(TRACKS_PER_PREFETCH));
-    (*cycle, *time, *scope, *previous_cycle, *next_track_id, tracks.len())
-        == (
-            second.cycle,
-            second.time,
-            second.scope,
-            second.previous_cycle,
-            second.next_track_id,
-            second.tracks.len(),
-        )
+    (*epoch, *has_epoch_conflict, *is_time_confirmed)
+        == (second.epoch, second.has_epoch_conflict, second.is_time_confirmed)
+        && (*cycle, *time, *scope, *previous_cycle, *next_track_id, tracks.len())
+            == (
+                second.cycle,
+                second.time,
+                second.scope,
+                second.previous_cycle,
+                second.next_track_id,
+                second.tracks.len(),
+            )
         && (ended, ending, radars, roster)
             == (&second.ended, &second.ending, &second.radars, &second.roster)
         && (annotations, control_state) == (&second.annotations, &second.control_state)

@@ -154,6 +154,7 @@ fn fuse_reports(id: TrackId, reports: &Reports, time_s: f64) -> Track {
         observation_age_s: observations().map(|o| (time_s - o.time_s) as u32).min().unwrap(),
         sources: reports.sources[..].into(),
         origin: None,
+        possibly: Box::default(),
         identity: None,
     }
 }

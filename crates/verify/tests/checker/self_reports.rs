@@ -26,13 +26,7 @@ fn create_run(group_keys: &str) -> Run {
 fn create_identity(world: &World) -> Option<Arc<Identity>> {
     let spec = world.get_transponders().get_spec(0).unwrap();
     let status = TransponderStatus::Unverified;
-    let transponder = Some(Transponder {
-        id: spec.id,
-        status,
-        is_duplicate: false,
-        offset_m: 0,
-        has_radar_squawk: false,
-    });
+    let transponder = Some(Transponder::new(spec.id, status));
     Some(Arc::new(Identity { transponder, description: spec.description.clone() }))
 }
 

@@ -31,13 +31,7 @@ fn create_run() -> (Run, [TrackId; 2]) {
     for (target, id) in (0..).zip(ids) {
         let spec = world.get_transponders().get_spec(target).unwrap();
         let status = TransponderStatus::Confirmed;
-        let transponder = Some(Transponder {
-            id: spec.id,
-            status,
-            is_duplicate: false,
-            offset_m: 0,
-            has_radar_squawk: false,
-        });
+        let transponder = Some(Transponder::new(spec.id, status));
         let identity = Arc::new(Identity { transponder, description: spec.description.clone() });
         run.edit_track(id, 0..STEP_COUNT, |track| track.identity = Some(identity.clone()));
     }

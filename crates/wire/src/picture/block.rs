@@ -9,7 +9,7 @@ use trackmesh_types::{Domain, FixedPoint, NodeId, Source, Track, TrackId, TrackO
 use super::{
     alignment::{
         Alignment, MAX_LIST_LENGTH, Provenance, convert_gaps_to_indexes, convert_indexes_to_gaps,
-        trace_items,
+        read_list_length, trace_items,
     },
     column::{decode_residual, encode_residual, read_column, write_column},
     identity::IdentityEdit,
@@ -37,11 +37,13 @@ const OBSERVATION_LAG: usize = 10;
 const VELOCITY_REMAINDERS: [usize; 2] = [11, 12];
 const COLUMN_COUNT: usize = 13;
 
-const DOMAIN_CHANGED: u64 = 1;
+const AIR_DOMAIN_CHANGED: u64 = 1;
 const ALTITUDE_PRESENCE_CHANGED: u64 = 2;
 const SPLIT_FROM: u64 = 4;
 const REPLACES: u64 = 8;
 const IDENTITY_CHANGED: u64 = 16;
+const UNKNOWN_DOMAIN_CHANGED: u64 = 32;
+const POSSIBLY_CHANGED: u64 = 64;
 
 const TRACK_NUMBER_WIDTH: u32 = 16;
 
@@ -60,6 +62,7 @@ pub fn create_blank_track(id: TrackId) -> Track {
         // All threads would contend for the one reference count of `Arc::default`.
         sources: Arc::from([]),
         origin: None,
+        possibly: Box::default(),
         identity: None,
     }
 }
@@ -94,6 +97,16 @@ fn compute_observation_lag_s(track: &Track) -> i64 {
     i64::from(track.observation_age_s) - i64::from(track.age_cycles)
 }
 
+/// The flags of two domains differ in those that a change between them sets.
+#[inline]
+fn get_domain_flags(domain: Domain) -> u64 {
+    match domain {
+        Domain::Surface => 0,
+        Domain::Air => AIR_DOMAIN_CHANGED,
+        Domain::Unknown => UNKNOWN_DOMAIN_CHANGED,
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Block {
     /// One value for each track.
@@ -103,6 +116,7 @@ pub struct Block {
     inserted_sources: Vec<Source>,
     origin_ids: Vec<u64>,
     identity_edits: Vec<IdentityEdit>,
+    possibly_lists: Vec<Box<[TrackId]>>,
     cursor: Cursor,
     /// Replaced source lists by length. Unlike the allocator's free blocks, they are in the cache.
     spare_lists: [Vec<Arc<[Source]>>; 32],
@@ -116,6 +130,7 @@ struct Cursor {
     inserted_offset: usize,
     origin_offset: usize,
     identity_offset: usize,
+    possibly_offset: usize,
 }
 
 impl Block {
@@ -139,7 +154,7 @@ impl Block {
         row[AGE] = encode_residual(track.age_cycles, predict_age(base.age_cycles, elapsed_cycles));
         row[OBSERVATION_LAG] =
             encode_residual(compute_observation_lag_s(track), compute_observation_lag_s(base));
-        row[FLAGS] = (u64::from(track.domain != base.domain) * DOMAIN_CHANGED)
+        row[FLAGS] = (get_domain_flags(track.domain) ^ get_domain_flags(base.domain))
             | (u64::from(track.altitude_m.is_some() != base.altitude_m.is_some())
                 * ALTITUDE_PRESENCE_CHANGED);
         if let Some(origin) = track.origin {
@@ -153,6 +168,10 @@ impl Block {
         if let Some(edit) = IdentityEdit::compute(&track.identity, &base.identity) {
             row[FLAGS] |= IDENTITY_CHANGED;
             self.identity_edits.push(edit);
+        }
+        if track.possibly != base.possibly {
+            row[FLAGS] |= POSSIBLY_CHANGED;
+            self.possibly_lists.push(track.possibly.clone());
         }
         if !Arc::ptr_eq(&track.sources, &base.sources) {
             [row[REMOVED_SOURCE_COUNT], row[INSERTED_SOURCE_COUNT]] =
@@ -194,6 +213,10 @@ impl Block {
             writer.write_bits(source.number.into(), TRACK_NUMBER_WIDTH);
         }
         self.identity_edits.drain(..).for_each(|edit| edit.write(writer));
+        for ids in self.possibly_lists.drain(..) {
+            writer.write_exp_golomb(ids.len() as u64);
+            ids.iter().for_each(|id| writer.write_exp_golomb(id.0));
+        }
     }
 
     /// Replaces this block with the `track_count` tracks that `bytes` hold.
@@ -232,7 +255,12 @@ impl Block {
         }
         self.identity_edits.clear();
         for _ in self.columns[FLAGS].iter().filter(|&flags| flags & IDENTITY_CHANGED != 0) {
-            self.identity_edits.push(IdentityEdit::read(reader)?);
+            self.identity_edits.push(IdentityEdit::read(reader, version)?);
+        }
+        self.possibly_lists.clear();
+        for _ in self.columns[FLAGS].iter().filter(|&flags| flags & POSSIBLY_CHANGED != 0) {
+            let ids = (0..read_list_length(reader)?).map(|_| reader.read_exp_golomb().map(TrackId));
+            self.possibly_lists.push(ids.collect::<Result<_, _>>()?);
         }
         self.cursor = Cursor::default();
         Ok(())
@@ -263,6 +291,8 @@ impl Block {
         cursor.origin_offset += usize::from(has_origin(self.columns[FLAGS][cursor.row]));
         cursor.identity_offset +=
             usize::from(self.columns[FLAGS][cursor.row] & IDENTITY_CHANGED != 0);
+        cursor.possibly_offset +=
+            usize::from(self.columns[FLAGS][cursor.row] & POSSIBLY_CHANGED != 0);
         cursor.row += 1;
     }
 
@@ -306,8 +336,15 @@ impl Block {
             self.cursor.row += 1;
             return Ok(());
         }
-        if flags & DOMAIN_CHANGED != 0 {
-            track.domain = if track.domain == Domain::Air { Domain::Surface } else { Domain::Air };
+        let domain_flags = get_domain_flags(track.domain) ^ flags;
+        track.domain = match domain_flags & (AIR_DOMAIN_CHANGED | UNKNOWN_DOMAIN_CHANGED) {
+            0 => Domain::Surface,
+            AIR_DOMAIN_CHANGED => Domain::Air,
+            UNKNOWN_DOMAIN_CHANGED => Domain::Unknown,
+            _ => return Err(DecodeError::InvalidField("domain")),
+        };
+        if flags & POSSIBLY_CHANGED != 0 {
+            track.possibly = self.possibly_lists[self.cursor.possibly_offset].clone();
         }
         track.origin = has_origin(flags).then(|| {
             let id = TrackId(self.origin_ids[self.cursor.origin_offset]);

@@ -150,13 +150,18 @@ impl<'a> Decoder<'a> {
         let radar_reader = &mut BitReader::new(sections.take_section()?);
         let radars =
             radars::read_radars(radar_reader, base_radars, elapsed_cycles, sections.version)?;
-        let PictureHeader { cycle, time, scope, .. } = header;
+        let PictureHeader {
+            cycle, time, is_time_confirmed, scope, epoch, has_epoch_conflict, ..
+        } = header;
         let (tracks, ending) = (Vec::new(), Vec::new());
         let picture = Picture {
             cycle,
             time,
+            is_time_confirmed,
             previous_cycle,
             scope,
+            epoch,
+            has_epoch_conflict,
             tracks,
             ended,
             ending,

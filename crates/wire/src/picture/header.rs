@@ -1,6 +1,8 @@
 //! The first section of an encoded picture: everything except its radars and track states.
 
-use trackmesh_types::{Cycle, EndReason, EndedTrack, NodeId, Picture, Scope, TrackId, UnixTime};
+use trackmesh_types::{
+    Cycle, EndReason, EndedTrack, EpochId, NodeId, Picture, Scope, TrackId, UnixTime,
+};
 
 use super::{
     alignment::{IdEdit, read_list_length},
@@ -11,12 +13,18 @@ use crate::{
     bits::{BitReader, BitWriter},
 };
 
+const TIME_UNCONFIRMED: u64 = 1;
+const EPOCH_CONFLICT: u64 = 2;
+
 /// What can be read of an encoded picture without its base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PictureHeader {
     pub cycle: Cycle,
     pub time: UnixTime,
+    pub is_time_confirmed: bool,
     pub scope: Scope,
+    pub epoch: EpochId,
+    pub has_epoch_conflict: bool,
     /// `None` in a keyframe.
     pub base_cycle: Option<Cycle>,
 }
@@ -36,7 +44,20 @@ impl PictureHeader {
         };
         let offset_us = if version == Version::One { 0 } else { reader.read_exp_golomb()? };
         let time = UnixTime(cycle.start_time().0.wrapping_sub(offset_us as i64));
-        Ok(Self { cycle, time, scope, base_cycle })
+        let (epoch, flags) = if version < Version::Three {
+            (EpochId::RELEASED, 0)
+        } else {
+            (EpochId(reader.read_exp_golomb()?), reader.read_exp_golomb()?)
+        };
+        Ok(Self {
+            cycle,
+            time,
+            is_time_confirmed: flags & TIME_UNCONFIRMED == 0,
+            scope,
+            epoch,
+            has_epoch_conflict: flags & EPOCH_CONFLICT != 0,
+            base_cycle,
+        })
     }
 
     fn write(&self, writer: &mut BitWriter) {
@@ -50,6 +71,11 @@ impl PictureHeader {
             }
         }
         writer.write_exp_golomb(self.cycle.start_time().0.wrapping_sub(self.time.0) as u64);
+        writer.write_exp_golomb(self.epoch.0);
+        writer.write_exp_golomb(
+            (u64::from(!self.is_time_confirmed) * TIME_UNCONFIRMED)
+                | (u64::from(self.has_epoch_conflict) * EPOCH_CONFLICT),
+        );
     }
 }
 
@@ -65,9 +91,18 @@ impl Outline {
     pub fn compute(picture: &Picture, base: Option<&Picture>) -> Self {
         let base_tracks = base.map_or(&[][..], |base| &base.tracks);
         let base_cycle = base.map(|base| base.cycle);
-        let Picture { cycle, time, scope, .. } = *picture;
+        let Picture { cycle, time, is_time_confirmed, scope, epoch, has_epoch_conflict, .. } =
+            *picture;
         Self {
-            header: PictureHeader { cycle, time, scope, base_cycle },
+            header: PictureHeader {
+                cycle,
+                time,
+                is_time_confirmed,
+                scope,
+                epoch,
+                has_epoch_conflict,
+                base_cycle,
+            },
             previous_cycle: picture.previous_cycle,
             next_track_id: picture.next_track_id,
             ended: picture.ended.clone(),

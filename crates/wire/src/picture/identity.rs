@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use trackmesh_types::{Description, Identity, Transponder, TransponderId, TransponderStatus};
+use trackmesh_types::{
+    Description, Distress, Identity, Transponder, TransponderId, TransponderStatus,
+};
 
+use super::sections::Version;
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -54,12 +57,12 @@ impl IdentityEdit {
         }
     }
 
-    pub fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
+    pub fn read(reader: &mut BitReader, version: Version) -> Result<Self, DecodeError> {
         match reader.read_exp_golomb()? {
             0 => Ok(Self::Remove),
-            1 => Ok(Self::SetTransponder(read_transponder(reader)?)),
+            1 => Ok(Self::SetTransponder(read_transponder(reader, version)?)),
             2 => {
-                let transponder = read_transponder(reader)?;
+                let transponder = read_transponder(reader, version)?;
                 let description = read_description(reader)?;
                 Ok(Self::Replace(Arc::new(Identity { transponder, description })))
             }
@@ -70,35 +73,61 @@ impl IdentityEdit {
 
 fn write_transponder(writer: &mut BitWriter, transponder: Option<Transponder>) {
     writer.write_bool(transponder.is_some());
-    let Some(Transponder { id, status, is_duplicate, offset_m, has_radar_squawk }) = transponder
-    else {
-        return;
-    };
-    let (TransponderId::Mmsi(address) | TransponderId::Icao(address)) = id;
-    writer.write_bool(matches!(id, TransponderId::Icao(_)));
-    writer.write_bits(address.into(), u32::BITS);
-    writer.write_exp_golomb(status as u64);
-    writer.write_bool(is_duplicate);
-    writer.write_exp_golomb(match status {
-        TransponderStatus::Silent if has_radar_squawk => 1,
-        _ => offset_m.into(),
+    let Some(transponder) = transponder else { return };
+    write_address(writer, transponder.id);
+    writer.write_exp_golomb(transponder.status as u64);
+    writer.write_bool(transponder.is_duplicate);
+    writer.write_exp_golomb(match transponder.status {
+        TransponderStatus::Silent if transponder.has_radar_squawk => 1,
+        _ => transponder.offset_m.into(),
     });
+    writer.write_bool(transponder.is_on_ground);
+    writer.write_bool(transponder.is_altitude_geometric);
+    writer.write_exp_golomb(transponder.distress.map_or(0, |distress| distress as u64));
+    writer.write_bool(transponder.other_address.is_some());
+    transponder.other_address.into_iter().for_each(|id| write_address(writer, id));
 }
 
-fn read_transponder(reader: &mut BitReader) -> Result<Option<Transponder>, DecodeError> {
+fn read_transponder(
+    reader: &mut BitReader,
+    version: Version,
+) -> Result<Option<Transponder>, DecodeError> {
     if !reader.read_bool()? {
         return Ok(None);
     }
-    let create_id = if reader.read_bool()? { TransponderId::Icao } else { TransponderId::Mmsi };
-    let id = create_id(reader.read_bits(u32::BITS)? as u32);
+    let id = read_address(reader)?;
     let status = TransponderStatus::ALL.get(reader.read_integer::<usize>("transponder status")?);
     let status = *status.ok_or(DecodeError::InvalidField("transponder status"))?;
-    let is_duplicate = reader.read_bool()?;
-    let (offset_m, has_radar_squawk) = match (status, reader.read_integer("transponder offset")?) {
-        (TransponderStatus::Silent, 1) => (0, true),
-        (_, offset_m) => (offset_m, false),
-    };
-    Ok(Some(Transponder { id, status, is_duplicate, offset_m, has_radar_squawk }))
+    let mut transponder = Transponder::new(id, status);
+    transponder.is_duplicate = reader.read_bool()?;
+    match (status, reader.read_integer("transponder offset")?) {
+        (TransponderStatus::Silent, 1) => transponder.has_radar_squawk = true,
+        (_, offset_m) => transponder.offset_m = offset_m,
+    }
+    if version >= Version::Three {
+        transponder.is_on_ground = reader.read_bool()?;
+        transponder.is_altitude_geometric = reader.read_bool()?;
+        transponder.distress = match reader.read_exp_golomb()? {
+            0 => None,
+            1 => Some(Distress::Active),
+            2 => Some(Distress::Test),
+            _ => return Err(DecodeError::InvalidField("distress")),
+        };
+        transponder.other_address =
+            reader.read_bool()?.then(|| read_address(reader)).transpose()?;
+    }
+    Ok(Some(transponder))
+}
+
+fn write_address(writer: &mut BitWriter, id: TransponderId) {
+    let (TransponderId::Mmsi(address) | TransponderId::Icao(address)) = id;
+    writer.write_bool(matches!(id, TransponderId::Icao(_)));
+    writer.write_bits(address.into(), u32::BITS);
+}
+
+fn read_address(reader: &mut BitReader) -> Result<TransponderId, DecodeError> {
+    let create_id = if reader.read_bool()? { TransponderId::Icao } else { TransponderId::Mmsi };
+    Ok(create_id(reader.read_bits(u32::BITS)? as u32))
 }
 
 fn write_description(writer: &mut BitWriter, description: &Description) {

@@ -49,20 +49,8 @@ pub fn generate_sample_picture(
     let radar_count = (track_count / 30).min(RADAR_COUNT.into()) as u16;
     let radars = (0..=radar_count).map(create_radar).collect();
     let previous_cycle = previous.map(|previous| previous.cycle);
-    Picture {
-        cycle,
-        time: cycle.start_time(),
-        previous_cycle,
-        scope: Scope::Global,
-        tracks,
-        ended,
-        ending: Vec::new(),
-        roster: Default::default(),
-        control_state: Default::default(),
-        annotations: Default::default(),
-        radars,
-        next_track_id,
-    }
+    let empty = Picture::create_empty(cycle, Scope::Global);
+    Picture { previous_cycle, tracks, ended, radars, next_track_id, ..empty }
 }
 
 fn draw_source(rng: &mut Pcg64Mcg) -> Source {
@@ -94,6 +82,7 @@ fn draw_track(id: TrackId, rng: &mut Pcg64Mcg) -> Track {
         observation_age_s: 0,
         sources: sources.into(),
         origin: None,
+        possibly: Box::default(),
         identity: None,
     }
 }

@@ -3,15 +3,16 @@
 use crate::{DecodeError, bits::BitWriter};
 
 /// The versions of the picture encoding that can be decoded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Version {
     One = 1,
     Two = 2,
+    Three = 3,
 }
 
 impl Version {
     /// The only version that is encoded.
-    pub const CURRENT: Self = Self::Two;
+    pub const CURRENT: Self = Self::Three;
 }
 
 pub fn append_section(bytes: &mut Vec<u8>, write_contents: impl FnOnce(&mut BitWriter)) {
@@ -36,6 +37,7 @@ impl<'a> Sections<'a> {
             None => Err(DecodeError::Truncated),
             Some((1, bytes)) => Ok(Self { version: Version::One, bytes }),
             Some((2, bytes)) => Ok(Self { version: Version::Two, bytes }),
+            Some((3, bytes)) => Ok(Self { version: Version::Three, bytes }),
             Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
         }
     }

@@ -37,9 +37,17 @@ impl SubsetEncoder {
 }
 
 fn copy_outline(picture: &Picture, tracks: Vec<Track>) -> Picture {
-    let Picture { cycle, time, scope, previous_cycle, next_track_id, .. } = *picture;
-    let (ended, empty) = (picture.ended.clone(), Picture::create_empty(cycle, scope));
-    Picture { time, previous_cycle, next_track_id, ended, tracks, ..empty }
+    Picture {
+        time: picture.time,
+        is_time_confirmed: picture.is_time_confirmed,
+        epoch: picture.epoch,
+        has_epoch_conflict: picture.has_epoch_conflict,
+        previous_cycle: picture.previous_cycle,
+        next_track_id: picture.next_track_id,
+        ended: picture.ended.clone(),
+        tracks,
+        ..Picture::create_empty(picture.cycle, picture.scope)
+    }
 }
 
 /// Returns the bytes of an output of `encode_picture` before, in and after the section of the radars.

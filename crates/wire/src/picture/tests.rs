@@ -32,10 +32,13 @@ prop_compose! {
         id in prop_oneof![any::<u32>().prop_map(TransponderId::Mmsi), Just(TransponderId::Icao(7))],
         status in prop::sample::select(TransponderStatus::ALL.to_vec()),
         (is_duplicate, offset_m) in any::<(bool, u32)>(),
+        (is_on_ground, is_altitude_geometric) in any::<(bool, bool)>(),
+        distress in option::of(prop_oneof![Just(Distress::Active), Just(Distress::Test)]),
+        other_address in option::of(any::<u32>().prop_map(TransponderId::Icao)),
     ) -> Transponder {
         let has_radar_squawk = status == TransponderStatus::Silent && offset_m % 2 == 1;
         let offset_m = if has_radar_squawk { 0 } else { offset_m };
-        Transponder { id, status, is_duplicate, offset_m, has_radar_squawk }
+        Transponder { id, status, is_duplicate, offset_m, has_radar_squawk, is_on_ground, is_altitude_geometric, distress, other_address }
     }
 }
 
@@ -62,20 +65,21 @@ prop_compose! {
         identity in option::of(any_identity()),
         id in any_id(),
         position in any_position(),
-        (is_air, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles) in any::<(bool, [i16; 2], [i8; 2], Option<i32>, u32, u32)>(),
+        (velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles) in any::<([i16; 2], [i8; 2], Option<i32>, u32, u32)>(),
         observation_age_s in any::<u32>(),
+        domain in prop::sample::select(vec![Domain::Surface, Domain::Air, Domain::Unknown]),
+        possibly in vec(any_id(), 0..=Track::MAX_POSSIBLY_COUNT),
         sources in vec(prop_oneof![(0..3u16, 0..2u32, 0..2u16), any::<(u16, u32, u16)>()], 0..5),
         origin in option::of(prop_oneof![
             any_id().prop_map(TrackOrigin::SplitFrom),
             any_id().prop_map(TrackOrigin::Replaces),
         ]),
     ) -> Track {
-        let domain = if is_air { Domain::Air } else { Domain::Surface };
         let sources = sources
             .into_iter()
             .map(|(radar, boot, number)| Source { radar: NodeId(radar), boot, number })
             .collect();
-        Track { id, domain, position, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin, identity }
+        Track { id, domain, position, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin, possibly: possibly.into(), identity }
     }
 }
 
@@ -146,7 +150,7 @@ prop_compose! {
 prop_compose! {
     fn any_picture()(
         (cycle, previous_cycle, partition) in any::<(u64, Option<u64>, Option<(u16, u64)>)>(),
-        time in any::<i64>().prop_map(UnixTime),
+        (time, is_time_confirmed, epoch, has_epoch_conflict) in any::<(i64, bool, u64, bool)>(),
         tracks in vec(any_track(), 0..10),
         ended in vec((any_id(), prop_oneof![
             Just(EndReason::Lost),
@@ -162,7 +166,10 @@ prop_compose! {
     ) -> Picture {
         Picture {
             cycle: Cycle(cycle),
-            time,
+            time: UnixTime(time),
+            is_time_confirmed,
+            epoch: EpochId(epoch),
+            has_epoch_conflict,
             previous_cycle: previous_cycle.map(Cycle),
             scope: partition.map_or(Scope::Global, |(root, since)| {
                 Scope::Partial { root: NodeId(root), since: Cycle(since) }

@@ -37,16 +37,22 @@ impl Kinematics {
             (Domain::Air, Some(_)) => 1,
             (Domain::Air, None) => 2,
             (Domain::Surface, Some(_)) => 3,
+            (Domain::Unknown, None) => 4,
+            (Domain::Unknown, Some(_)) => 5,
         }
     }
 
     /// Returns the row of `kind` whose values are all 0.
     fn create_zero(kind: i64) -> Self {
         Self {
-            domain: if matches!(kind, 1 | 2) { Domain::Air } else { Domain::Surface },
+            domain: match kind {
+                1 | 2 => Domain::Air,
+                4 | 5 => Domain::Unknown,
+                _ => Domain::Surface,
+            },
             position_m: [0.0; 2],
             velocity_mps: [0.0; 2],
-            altitude_m: matches!(kind, 1 | 3).then_some(0.0),
+            altitude_m: matches!(kind, 1 | 3 | 5).then_some(0.0),
             is_steady: false,
         }
     }

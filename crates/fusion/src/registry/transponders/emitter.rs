@@ -354,6 +354,7 @@ impl Emitter {
             observation_age_s: age_s.round() as u32,
             sources: Arc::from([]),
             origin: None,
+            possibly: Box::default(),
             identity: None,
         }
     }
@@ -377,6 +378,9 @@ fn compute_last_observation(track: &Track, cycle: Cycle) -> (Fix, UnixTime) {
         altitude_m: track.altitude_m,
         interval_s: 0,
         is_inoperative: false,
+        is_on_ground: false,
+        is_altitude_geometric: false,
+        distress: None,
     };
     (fix, cycle.start_time().add_seconds(-age_s))
 }

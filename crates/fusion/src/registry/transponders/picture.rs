@@ -439,8 +439,12 @@ fn build_identity(
     has_radar_squawk: bool,
 ) -> Arc<Identity> {
     let offset_m = if status == TransponderStatus::Disagrees { emitter.offset_m } else { 0 };
-    let transponder =
-        Some(Transponder { id: emitter.id, status, is_duplicate, offset_m, has_radar_squawk });
+    let transponder = Some(Transponder {
+        is_duplicate,
+        offset_m,
+        has_radar_squawk,
+        ..Transponder::new(emitter.id, status)
+    });
     let is_current =
         |old: &Arc<Identity>| old.transponder == transponder && old.description == *description;
     (emitter.identity.clone().filter(is_current))

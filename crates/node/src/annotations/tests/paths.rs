@@ -97,13 +97,8 @@ fn a_change_of_the_filter_keeps_the_occupants_near_the_border() {
 #[test]
 fn a_distress_beacon_that_is_stale_from_its_start_raises_one_entry_alarm() {
     for (mmsi, alarm_count) in [(970_010_001, 1), (257_000_001, 0)] {
-        let transponder = Some(Transponder {
-            id: TransponderId::Mmsi(mmsi),
-            status: TransponderStatus::Unverified,
-            is_duplicate: false,
-            offset_m: 0,
-            has_radar_squawk: false,
-        });
+        let transponder =
+            Some(Transponder::new(TransponderId::Mmsi(mmsi), TransponderStatus::Unverified));
         let identity = Some(Identity { transponder, description: Description::default() }.into());
         let track = Track { age_cycles: 1, velocity_dm_s: [0; 2], identity, ..build_track(1, 0.0) };
         let mut log = Log::create_with_zone(Vec::new(), build_zone(50.0, ZoneFilter::default()));
