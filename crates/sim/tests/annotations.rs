@@ -207,7 +207,7 @@ fn run_officer(scenario: &Scenario, officer: BusyOfficer) -> BusyOfficer {
     let outcome =
         simulate_with_officer(scenario, options, directory.path(), Some(officer.clone()), drop);
     assert_eq!(outcome.unwrap().problems, [""; 0]);
-    common::assert_only_open_kinds(&common::check_recording(directory.path()));
+    common::assert_within_search_budget(directory.path());
     officer.take()
 }
 

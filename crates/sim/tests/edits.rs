@@ -86,10 +86,7 @@ fn run_scenario<T: Officer + Default + 'static>(root_count: u16, officer: T, set
     let outcome =
         simulate_with_officer(&scenario, options, directory.path(), Some(officer.clone()), drop);
     assert_eq!(outcome.unwrap().problems, [""; 0]);
-    let mut failures = common::check_recording(directory.path());
-    // Repeated faults may leave no ten stable cycles.
-    failures.retain(|failure| failure.kind != "balance/unchecked");
-    common::assert_only_open_kinds(&failures);
+    common::assert_within_search_budget(directory.path());
     officer.take()
 }
 

@@ -5,7 +5,12 @@ use std::path::Path;
 use trackmesh_scenario::{ChannelModel, Scenario};
 use trackmesh_sim::{
     Options,
-    search::{RunResult, Search, generate_scenario, list_broken_promises},
+    search::{
+        RunResult, Search,
+        budget::{Budget, Excess},
+        check_seed, generate_scenario, list_broken_promises,
+        measurement::{ANY_KIND, Measurement},
+    },
     simulate,
 };
 use trackmesh_verify::{Report, VerifyOptions, recording::REPORT_FILE, verify_run};
@@ -147,19 +152,27 @@ fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
 }
 
 #[test]
-fn a_fixed_batch_keeps_every_promise() {
-    assert_eq!(search_failures(1..=32), []);
+fn a_collapsed_network_exceeds_the_budget_of_a_working_one() {
+    let measure_sample = |rate_mbit_s| -> Vec<_> {
+        let mut scenario = Scenario { duration_s: 25, ..Scenario::load("tiny").unwrap() };
+        scenario.radio.rate_mbit_s = rate_mbit_s;
+        let measure_seed = |seed| {
+            let directory = tempfile::tempdir().unwrap();
+            let result = check_seed(Some(&scenario), seed, Options::default(), directory.path());
+            Measurement::from_result(&result.unwrap()).unwrap()
+        };
+        (1..=10).map(measure_seed).collect()
+    };
+    let [working, collapsed] = [10.0, 0.005].map(measure_sample);
+    let budget = Budget::from_sample(&working);
+    assert!(budget.list_excesses(&working).is_empty());
+    let mut excesses = budget.list_excesses(&collapsed).into_iter().filter(Excess::is_significant);
+    assert!(excesses.any(|excess| excess.description.starts_with(ANY_KIND)));
 }
 
 #[test]
 fn a_second_head_of_a_small_network_keeps_balance() {
     assert_eq!(search_failures(700_484..=700_484), []);
-}
-
-#[test]
-#[should_panic(expected = r#"left: [(700021, "balance/head_overloaded")]"#)]
-fn a_small_network_keeps_balance_after_its_only_head_resigns() {
-    assert_eq!(search_failures(700_021..=700_021), []);
 }
 
 #[test]

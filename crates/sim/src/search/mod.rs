@@ -1,7 +1,10 @@
 //! Simulates and checks one scenario for each seed, several at once.
 
+pub mod budget;
 mod extend;
 mod generate;
+pub mod measurement;
+pub mod statistics;
 
 use std::{
     fs,
@@ -78,6 +81,46 @@ pub fn check_generated_scenario(
     check_scenario(&extended, options, run_directory)
 }
 
+/// Checks `scenario` with `seed` on one thread. `None` generates the scenario from `seed`.
+pub fn check_seed(
+    scenario: Option<&Scenario>,
+    seed: u64,
+    options: Options,
+    run_directory: &Path,
+) -> anyhow::Result<RunResult> {
+    let check = || match scenario.cloned() {
+        Some(fixed) => check_scenario(&Scenario { seed, ..fixed }, options, run_directory),
+        None => check_generated_scenario(generate_scenario(seed), options, run_directory),
+    };
+    // Parallel seeds use the cores better than several threads for one seed.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+    catch_unwind(AssertUnwindSafe(|| pool.install(check))).unwrap_or_else(|_| {
+        let failure = Failure { kind: "panic".into(), detail: "see standard error".into() };
+        Ok(RunResult { failures: vec![failure], report: None })
+    })
+}
+
+/// Runs `thread_count` jobs at once, and reports their results in the order of completion.
+///
+/// These are no rayon threads, which would start further jobs while they wait for a job's pool.
+pub fn run_jobs<Job: Copy + Send, Output: Send>(
+    jobs: impl Iterator<Item = Job> + Send,
+    thread_count: usize,
+    run_job: impl Fn(Job) -> anyhow::Result<Output> + Sync,
+    mut report_output: impl FnMut(Job, Output) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let jobs = Mutex::new(jobs);
+    let take_job = || jobs.lock().ok()?.next();
+    thread::scope(|scope| {
+        let (sender, outputs) = mpsc::channel();
+        for sender in vec![sender; thread_count] {
+            let mut runs = std::iter::from_fn(take_job).map(|job| (job, run_job(job)));
+            scope.spawn(move || runs.all(|run| sender.send(run).is_ok()));
+        }
+        outputs.into_iter().try_for_each(|(job, output)| report_output(job, output?))
+    })
+}
+
 impl Search {
     /// Passes the result of each seed to `report_result`, in the order of completion.
     pub fn run_seeds(
@@ -85,42 +128,21 @@ impl Search {
         seeds: impl Iterator<Item = u64> + Send,
         mut report_result: impl FnMut(u64, RunResult) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let seeds = Mutex::new(seeds);
-        let take_seed = || seeds.lock().ok()?.next();
-        thread::scope(|scope| {
-            let (sender, results) = mpsc::channel();
-            for sender in vec![sender; self.thread_count] {
-                let mut runs = std::iter::from_fn(take_seed).map(|s| (s, self.run_seed(s)));
-                scope.spawn(move || runs.all(|run| sender.send(run).is_ok()));
+        let run_seed = |seed| {
+            check_seed(self.scenario.as_ref(), seed, self.options, &self.get_run_directory(seed))
+        };
+        let mut failed_count = 0;
+        run_jobs(seeds, self.thread_count, run_seed, |seed, result| {
+            failed_count += usize::from(!result.failures.is_empty());
+            if result.failures.is_empty() || failed_count > self.max_recording_count {
+                fs::remove_dir_all(self.get_run_directory(seed))?;
             }
-            let mut failed_count = 0;
-            results.into_iter().try_for_each(|(seed, result)| {
-                let result = result?;
-                failed_count += usize::from(!result.failures.is_empty());
-                if result.failures.is_empty() || failed_count > self.max_recording_count {
-                    fs::remove_dir_all(self.get_run_directory(seed))?;
-                }
-                report_result(seed, result)
-            })
+            report_result(seed, result)
         })
     }
 
     fn get_run_directory(&self, seed: u64) -> PathBuf {
         self.output_directory.join(format!("seed-{seed}"))
-    }
-
-    fn run_seed(&self, seed: u64) -> anyhow::Result<RunResult> {
-        let run_directory = &self.get_run_directory(seed);
-        let check = || match self.scenario.clone() {
-            Some(fixed) => check_scenario(&Scenario { seed, ..fixed }, self.options, run_directory),
-            None => check_generated_scenario(generate_scenario(seed), self.options, run_directory),
-        };
-        // Parallel seeds use the cores better than several threads for one seed.
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-        catch_unwind(AssertUnwindSafe(|| pool.install(check))).unwrap_or_else(|_| {
-            let failure = Failure { kind: "panic".into(), detail: "see standard error".into() };
-            Ok(RunResult { failures: vec![failure], report: None })
-        })
     }
 }
 

@@ -7,61 +7,43 @@ use std::path::Path;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{
     Options,
-    search::{Failure, check_scenario, list_broken_promises},
+    search::{
+        Failure, RunResult,
+        budget::{Budget, is_kind_forbidden},
+        check_scenario, list_broken_promises,
+        measurement::{EPISODE_SUFFIX, Measurement},
+    },
 };
 use trackmesh_verify::{Report, VerifyOptions, verify_run};
-
-/// The kinds that open bugs cause on a few seeds of the fault search. Any change of timing selects
-/// other seeds, so a test of one seed cannot forbid them all. Remove a kind with its last bug.
-const OPEN_KINDS: [&str; 26] = [
-    "balance/head_overloaded",
-    "balance/headless_tracks",
-    "balance/loads_unaccounted",
-    "exactly_once/ambiguous",
-    "exactly_once/double",
-    "exactly_once/missing_target",
-    "exactly_once/picture_gap",
-    "exactly_once/track_too_old",
-    "no_silent_drop/ended_source_listed",
-    "no_silent_drop/source_unlisted",
-    "no_silent_drop/untrue_end_reason",
-    "no_silent_drop/wrong_age",
-    "no_silent_drop/wrong_observation_age",
-    "partial_label/ambiguous",
-    "partial_label/double",
-    "partial_label/id_changed",
-    "partial_label/missing_target",
-    "partial_label/no_partial_picture",
-    "partial_label/source_unlisted",
-    "partial_label/track_too_old",
-    "partial_label/wrong_age",
-    "stable_ids/ambiguous",
-    "stable_ids/id_changed",
-    "true_picture/false_coverage",
-    "true_picture/missing_altitude",
-    "true_picture/not_watching",
-];
 
 /// Asserts that no node crashed, no saved cycle was lost and no partial picture passed for global.
 ///
 /// The message omits the other `failures`, so that it satisfies no `should_panic`.
 #[track_caller]
 pub fn assert_safety(failures: &[Failure]) {
-    let prefixes = ["saved_cycles/", "partial_label/false_global", "simulator"];
     for failure in failures {
-        assert!(!prefixes.iter().any(|prefix| failure.kind.starts_with(prefix)), "{failure:?}");
+        assert!(!is_kind_forbidden(&failure.kind), "{failure:?}");
     }
 }
 
+/// Checks a run with faults whose subject is not the picture, so that it has no budget of its own.
+///
+/// Each kind that it shows must be in the budget of the generated scenarios, and last no longer.
 #[track_caller]
-pub fn assert_only_open_kinds(failures: &[Failure]) {
-    for failure in failures {
-        assert!(OPEN_KINDS.contains(&failure.kind.as_str()), "{failure:?}");
+pub fn assert_within_search_budget(run_directory: &Path) {
+    let budget: Budget = toml::from_str(include_str!("../budgets/generated/search.toml")).unwrap();
+    let report = verify_run(&[run_directory], &VerifyOptions::default()).unwrap();
+    let result = RunResult { failures: list_broken_promises(&report), report: Some(report) };
+    assert_safety(&result.failures);
+    let measurement = Measurement::from_result(&result).unwrap();
+    // Repeated faults may leave no ten stable cycles.
+    for failure in result.failures.iter().filter(|failure| failure.kind != "balance/unchecked") {
+        assert!(budget.limits.contains_key(&failure.kind), "{failure:?}");
+        let metric = format!("{}{EPISODE_SUFFIX}", failure.kind);
+        let max_cycle_count =
+            budget.limits.get(&metric).map_or(0, |limits| limits[limits.len() - 1].0);
+        assert!(measurement.get_value(&metric) <= max_cycle_count, "{failure:?}");
     }
-}
-
-pub fn check_recording(run_directory: &Path) -> Vec<Failure> {
-    list_broken_promises(&verify_run(&[run_directory], &VerifyOptions::default()).unwrap())
 }
 
 /// Simulates and checks `scenario`, and applies [`assert_safety`].

@@ -1,4 +1,6 @@
 //! Scenarios in which the fault search found a failure. Each file names the cause in its first line.
+//!
+//! Each test forbids that failure on the seed of the file. `budgets/` limits the other kinds.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -15,7 +17,7 @@ fn assert_failure_is_absent(name: &str, kind: &str) {
     let (scenario, directory) = (Scenario::load(path).unwrap(), tempfile::tempdir().unwrap());
     let result = check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
     result.failures.iter().for_each(|failure| assert!(failure.kind != kind, "{failure:?}"));
-    common::assert_only_open_kinds(&result.failures);
+    common::assert_safety(&result.failures);
 }
 
 /// Defines one test for each scenario file and the kind of failure that it once showed.
@@ -90,5 +92,5 @@ fn a_request_that_precedes_the_first_list_after_a_pause_proves_no_coverage() {
     let result = check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
     let kinds = ["true_picture/false_coverage", "no_silent_drop/wrong_observation_age"];
     assert!(result.failures.iter().all(|f| !kinds.contains(&&*f.kind)), "{:?}", result.failures);
-    common::assert_only_open_kinds(&result.failures);
+    common::assert_safety(&result.failures);
 }

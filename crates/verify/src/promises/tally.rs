@@ -16,6 +16,10 @@ const AMBIGUOUS_ALLOWANCE_CHECKS: u64 = 10_000;
 /// One cycle supplies at most this fraction of the examples of a kind.
 const EXAMPLE_SPREAD: usize = 5;
 
+pub fn is_ambiguous_allowance_exceeded(ambiguous_count: u64, check_count: u64) -> bool {
+    ambiguous_count * AMBIGUOUS_ALLOWANCE_CHECKS > check_count * AMBIGUOUS_ALLOWANCE
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct KindTally {
     pub violations: u64,
@@ -61,9 +65,7 @@ impl Tally {
     pub fn find_exceeded_allowance(&self) -> Option<(u64, u64)> {
         let mut counts =
             self.promise_counts.values().copied().chain([(self.ambiguous, self.checked)]);
-        counts.find(|(ambiguous, checked)| {
-            ambiguous * AMBIGUOUS_ALLOWANCE_CHECKS > checked * AMBIGUOUS_ALLOWANCE
-        })
+        counts.find(|&(ambiguous, checked)| is_ambiguous_allowance_exceeded(ambiguous, checked))
     }
 
     /// Runs `check`, whose ambiguous cases count against the checks of `promise` alone.
