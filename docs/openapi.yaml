@@ -470,7 +470,8 @@ components:
       required: [id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time]
       properties:
         id: { type: integer, description: A later alarm has a larger ID. }
-        cause: { type: string, enum: [entry, stale, ended] }
+        cause: { type: string, enum: [entry, stale, ended, distress] }
+        signal: { enum: [sart, man_overboard, epirb, unlawful_interference, radio_failure, emergency] }
         zone: { type: [integer, "null"], description: The zone of an entry. }
         track: { $ref: "#/components/schemas/TrackId" }
         time: { $ref: "#/components/schemas/Time" }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Alarm, AlarmCause, Cycle, Domain, EndedTrack, FixedPoint, GeoPoint, Mark, MarkFields, Picture,
-    Sighting, Zone, ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
+    Alarm, AlarmCause, Cycle, DistressSignal, Domain, EndedTrack, FixedPoint, GeoPoint, Mark,
+    MarkFields, Picture, Sighting, Zone, ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
 };
 
 use crate::json::{EndJson, IdText, get_scope_name};
@@ -153,6 +153,8 @@ struct AlarmJson {
     id: u64,
     cause: &'static str,
     zone: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signal: Option<DistressSignal>,
     track: IdText,
     time: i64,
     sighting: SightingJson,
@@ -163,12 +165,23 @@ struct AlarmJson {
 impl AlarmJson {
     fn new(alarm: &Alarm) -> Self {
         let Alarm { id, track, time, sighting, overflow_count, acknowledgement_time, .. } = *alarm;
-        let (cause, zone) = match alarm.cause {
-            AlarmCause::Entry { zone } => ("entry", Some(zone)),
-            AlarmCause::Stale => ("stale", None),
-            AlarmCause::Ended => ("ended", None),
+        let (cause, zone, signal) = match alarm.cause {
+            AlarmCause::Entry { zone } => ("entry", Some(zone), None),
+            AlarmCause::Stale => ("stale", None, None),
+            AlarmCause::Ended => ("ended", None, None),
+            AlarmCause::Distress { signal, .. } => ("distress", None, Some(signal)),
         };
         let (track, sighting) = (IdText(track), sighting.into());
-        Self { id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time }
+        Self {
+            id,
+            cause,
+            zone,
+            signal,
+            track,
+            time,
+            sighting,
+            overflow_count,
+            acknowledgement_time,
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, Domain, EndReason, FixedPoint, Record, Table, Track, TrackId};
+use crate::{Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track, TrackId};
 
 /// Part of every picture, so it is saved, replayed and backed up with it.
 ///
@@ -28,6 +28,13 @@ impl Annotations {
     pub fn advance_revision(&mut self, cycle: Cycle) -> u64 {
         self.revision = (self.revision + 1).max(cycle.0 * Self::REVISIONS_PER_CYCLE);
         self.revision
+    }
+
+    /// Moves past every revision that the root tier issues in `cycle`, so that the ID of an alarm
+    /// that a partition raises names no saved alarm.
+    pub fn skip_saved_revisions(&mut self, cycle: Cycle) {
+        let first_unsaved = cycle.0 * Self::REVISIONS_PER_CYCLE + Self::REVISIONS_PER_CYCLE * 3 / 4;
+        self.revision = self.revision.max(first_unsaved);
     }
 
     /// Returns the cycle of the last change.
@@ -148,6 +155,11 @@ pub enum AlarmCause {
     Stale,
     /// A watched track was lost or has expired.
     Ended,
+    /// While `is_ongoing`, the track still sends `signal`, which raises no further alarm.
+    Distress {
+        signal: DistressSignal,
+        is_ongoing: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +177,12 @@ pub struct Alarm {
     pub overflow_count: u32,
     /// Unset while the alarm is open.
     pub acknowledgement_time: Option<i64>,
+}
+
+impl Alarm {
+    pub fn is_ongoing(&self) -> bool {
+        matches!(self.cause, AlarmCause::Distress { is_ongoing: true, .. })
+    }
 }
 
 impl Record for Mark {

@@ -9,8 +9,16 @@ use trackmesh_types::{
 
 /// Each zone has its own limit, so that a flood in one displaces no other alarm.
 pub const MAX_OPEN_COUNT_PER_ZONE: usize = 100;
-const MAX_OPEN_WATCH_COUNT: usize = 1000;
+const MAX_OPEN_COUNT: usize = 1000;
 pub const MAX_ACKNOWLEDGED_COUNT: usize = 100;
+
+/// The open alarms that share one limit.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Group {
+    Zone(u64),
+    WatchList,
+    Distress,
+}
 
 /// Returns where `track` of `picture` was `age_s` earlier, by dead reckoning.
 pub fn create_sighting(picture: &Picture, track: &Track, age_s: u32) -> Sighting {
@@ -60,23 +68,30 @@ pub fn follow_merges(annotations: &mut Annotations, picture: &Picture) {
 }
 
 /// Drops the alarms that were acknowledged longest ago. Open ones beyond a limit are the oldest of
-/// their zone or of the watch list, and are counted in the oldest that remains.
+/// their group, and are counted in the oldest that remains. That of an ongoing signal always stays.
 pub fn limit_alarms(annotations: &mut Annotations) {
-    let mut open_groups: BTreeMap<Option<u64>, Vec<Alarm>> = BTreeMap::new();
+    let mut open_groups: BTreeMap<Group, Vec<Alarm>> = BTreeMap::new();
     let mut acknowledged = Vec::new();
-    for &alarm in annotations.alarms.iter() {
-        let zone = if let AlarmCause::Entry { zone } = alarm.cause { Some(zone) } else { None };
+    for &alarm in annotations.alarms.iter().filter(|alarm| !alarm.is_ongoing()) {
+        let group = match alarm.cause {
+            AlarmCause::Entry { zone } => Group::Zone(zone),
+            AlarmCause::Stale | AlarmCause::Ended => Group::WatchList,
+            AlarmCause::Distress { .. } => Group::Distress,
+        };
         match alarm.acknowledgement_time {
             Some(time) => acknowledged.push((time, alarm.id)),
-            None => open_groups.entry(zone).or_default().push(alarm),
+            None => open_groups.entry(group).or_default().push(alarm),
         }
     }
     acknowledged.sort_unstable();
     let expired = acknowledged.iter().rev().skip(MAX_ACKNOWLEDGED_COUNT);
     let mut dropped_ids: Vec<u64> = expired.map(|&(_, id)| id).collect();
-    for (zone, group) in open_groups {
-        let max_count = if zone.is_some() { MAX_OPEN_COUNT_PER_ZONE } else { MAX_OPEN_WATCH_COUNT };
-        let (overflow, kept) = group.split_at(group.len().saturating_sub(max_count));
+    for (group, alarms) in open_groups {
+        let max_count = match group {
+            Group::Zone(_) => MAX_OPEN_COUNT_PER_ZONE,
+            Group::WatchList | Group::Distress => MAX_OPEN_COUNT,
+        };
+        let (overflow, kept) = alarms.split_at(alarms.len().saturating_sub(max_count));
         if !overflow.is_empty() {
             let counts = overflow.iter().map(|alarm| alarm.overflow_count.saturating_add(1));
             let overflow_count = counts.fold(kept[0].overflow_count, u32::saturating_add);

@@ -103,6 +103,8 @@ fn merge_mark(annotations: &mut Annotations, mark: &Mark, into: TrackId, sightin
 }
 
 /// The position of a stale track in the picture is dead reckoning, and can be miles from this.
-fn find_last_observation(picture: &Picture, track: &Track) -> Sighting {
-    create_sighting(picture, track, picture.find_observation_age_s(track))
+pub fn find_last_observation(picture: &Picture, track: &Track) -> Sighting {
+    let age_s = picture.find_observation_age_s(track);
+    let is_known = age_s != Track::UNKNOWN_AGE_S;
+    create_sighting(picture, track, if is_known { age_s } else { track.age_cycles })
 }

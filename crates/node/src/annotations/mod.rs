@@ -9,6 +9,7 @@
 //! 3. The officers' edits are applied.
 
 mod alarms;
+mod distress;
 mod edit;
 mod marks;
 #[cfg(test)]
@@ -50,6 +51,7 @@ impl Evaluation {
         self.result.get_or_init(|| {
             let mut annotations = self.picture.annotations.clone();
             alarms::follow_merges(&mut annotations, &self.picture);
+            distress::detect_distress_signals(&mut annotations, &self.picture);
             zones::detect_entries(&mut annotations, &self.picture);
             marks::detect_stale_tracks(&mut annotations, &self.picture);
             alarms::limit_alarms(&mut annotations);
@@ -74,6 +76,8 @@ pub struct AnnotationKeeper {
     newest: Annotations,
     /// The last saved cycle that is known to hold `newest`.
     newest_cycle: Cycle,
+    /// `newest` with the distress alarms of the partial pictures since the last global one.
+    unsaved: Option<Annotations>,
     /// Of the newest saved picture, if it has annotations.
     evaluation: Option<Arc<Evaluation>>,
     start_time: Option<Instant>,
@@ -88,6 +92,7 @@ impl AnnotationKeeper {
     pub fn record_annotations(&mut self, Picture { annotations, scope, cycle, .. }: &Picture) {
         let cycle = if *scope == Scope::Global { *cycle } else { annotations.get_revision_cycle() };
         if (cycle, annotations.revision) > (self.newest_cycle, self.newest.revision) {
+            self.unsaved.take_if(|_| annotations.revision != self.newest.revision);
             self.newest = Annotations { occupants: Default::default(), ..annotations.clone() };
             self.newest_cycle = cycle;
         }
@@ -97,9 +102,29 @@ impl AnnotationKeeper {
     /// annotations than this node, or none.
     pub fn update_picture(&mut self, picture: &mut Arc<Picture>) {
         self.record_annotations(picture);
-        if picture.scope != Scope::Global && picture.annotations.revision != self.newest.revision {
-            Arc::make_mut(picture).annotations = self.newest.clone();
+        if picture.scope == Scope::Global {
+            self.unsaved = None;
+            return;
         }
+        let annotations = self.add_unsaved_alarms(picture);
+        if picture.annotations != annotations {
+            Arc::make_mut(picture).annotations = annotations;
+        }
+    }
+
+    /// Returns the annotations of the partial `picture`. Only distress raises alarms in it.
+    fn add_unsaved_alarms(&mut self, picture: &Picture) -> Annotations {
+        let mut annotations = self.unsaved.take().unwrap_or_else(|| self.newest.clone());
+        let old_revision = annotations.revision;
+        annotations.skip_saved_revisions(picture.cycle);
+        let unchanged_revision = annotations.revision;
+        alarms::follow_merges(&mut annotations, picture);
+        distress::detect_distress_signals(&mut annotations, picture);
+        alarms::limit_alarms(&mut annotations);
+        if annotations.revision == unchanged_revision {
+            annotations.revision = old_revision;
+        }
+        self.unsaved.insert(annotations).clone()
     }
 
     /// Takes a picture that this node has saved, or built as a partition root.

@@ -1,3 +1,4 @@
+mod distress;
 mod edit_targets;
 mod paths;
 

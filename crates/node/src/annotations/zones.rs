@@ -53,7 +53,9 @@ pub fn record_crossings(previous: &Picture, picture: &mut Picture) {
         if track.is_stale() {
             let start = project_to_chart(newest.value.into());
             // The target may have turned back at its last observation.
-            let duration_s = f64::from(track.observation_age_s) + (MAX_GAP_CYCLES + 1) as f64;
+            let duration_s =
+                f64::from(track.find_known_observation_age_s().unwrap_or(track.age_cycles))
+                    + (MAX_GAP_CYCLES + 1) as f64;
             let reach_m = PATH_MARGIN_M
                 + compute_exit_distance_m(track)
                 + 2.0 * track.speed_mps() * duration_s;

@@ -104,6 +104,7 @@ fn a_distress_beacon_that_is_stale_from_its_start_raises_one_entry_alarm() {
         let mut log = Log::create_with_zone(Vec::new(), build_zone(50.0, ZoneFilter::default()));
         log.append_tracks(Vec::new());
         (0..3).for_each(|_| log.append_tracks(vec![track.clone()]));
-        assert_eq!(log.list_open_alarms(), vec![(ENTRY, 1); alarm_count]);
+        let distress = AlarmCause::Distress { signal: DistressSignal::Sart, is_ongoing: true };
+        assert_eq!(log.list_open_alarms(), [(distress, 1), (ENTRY, 1)].repeat(alarm_count));
     }
 }

@@ -1,0 +1,42 @@
+//! The distress signals that the identity of a track can state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Distress, Identity, TransponderId};
+
+/// The order of the variants is that of the picture encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DistressSignal {
+    /// An AIS search and rescue transmitter.
+    Sart,
+    ManOverboard,
+    Epirb,
+    /// Squawk 7500.
+    UnlawfulInterference,
+    /// Squawk 7600.
+    RadioFailure,
+    /// Squawk 7700, or any other transmitter that states distress.
+    Emergency,
+}
+
+impl Identity {
+    /// A beacon transmits only in distress or in a test, so it is in distress unless it states a test.
+    pub fn find_distress_signal(&self) -> Option<DistressSignal> {
+        let squawk_signal = self.description.squawk.and_then(|code| match code {
+            0o7500 => Some(DistressSignal::UnlawfulInterference),
+            0o7600 => Some(DistressSignal::RadioFailure),
+            0o7700 => Some(DistressSignal::Emergency),
+            _ => None,
+        });
+        squawk_signal.or_else(|| {
+            let transponder = self.transponder.filter(|t| t.distress != Some(Distress::Test))?;
+            match transponder.id {
+                TransponderId::Mmsi(972_000_000..973_000_000) => Some(DistressSignal::ManOverboard),
+                TransponderId::Mmsi(974_000_000..975_000_000) => Some(DistressSignal::Epirb),
+                id if id.is_distress_beacon() => Some(DistressSignal::Sart),
+                _ => transponder.distress.map(|_| DistressSignal::Emergency),
+            }
+        })
+    }
+}
