@@ -1,41 +1,79 @@
 //! Pictures as Cursor on Target events.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, str::FromStr};
 
 use jiff::Timestamp;
 use quick_xml::escape::escape;
 use trackmesh_types::{
-    Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, TransponderStatus, UnixTime,
+    Distress, Domain, EpochId, GeoPoint, Identity, Picture, Scope, Track, TrackId,
+    TransponderStatus, UnixTime,
 };
 
-use crate::{identity_json::IdentityJson, json::get_scope_name};
+use crate::{identity_json::IdentityJson, json::get_scope_name, send_order::rotate_items};
 
 /// An event that is not renewed expires after this time, so a dead feed shows.
 const VALID_TIME_S: f64 = 5.0;
 /// The value of a height or an error that is not known.
 const UNKNOWN: i32 = 9_999_999;
 
+/// The part of each UID before `.ID`. A display keys its markers by UID, so it names the network.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UidPrefix(String);
+
+impl From<EpochId> for UidPrefix {
+    fn from(epoch: EpochId) -> Self {
+        let is_named = epoch != EpochId::RELEASED;
+        Self(if is_named { format!("trackmesh.{epoch}") } else { "trackmesh".to_owned() })
+    }
+}
+
+impl FromStr for UidPrefix {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        let is_valid = (1..=64).contains(&text.len()) && text.bytes().all(is_allowed);
+        is_valid.then(|| Self(text.to_owned())).ok_or("expected 1 to 64 letters, digits or . _ -")
+    }
+}
+
 /// Encodes successive pictures.
 #[derive(Default)]
 pub struct EventEncoder {
-    previous_ids: BTreeSet<TrackId>,
+    configured_prefix: Option<UidPrefix>,
+    /// That of the last global picture, since the root of a partition may not know it.
+    global_epoch: Option<EpochId>,
+    previous: Option<(UidPrefix, BTreeSet<TrackId>)>,
 }
 
 impl EventEncoder {
-    /// Returns one XML document for each track, and a deletion for each that `picture` now lacks.
+    /// Without `uid_prefix`, the UIDs hold the epoch.
+    pub fn new(uid_prefix: Option<UidPrefix>) -> Self {
+        Self { configured_prefix: uid_prefix, ..Self::default() }
+    }
+
+    /// Returns one XML document for each track, and a deletion for each UID that `picture` now lacks.
     pub fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
+        if picture.scope == Scope::Global {
+            self.global_epoch = Some(picture.epoch);
+        }
+        let epoch = self.global_epoch.unwrap_or(picture.epoch);
+        let prefix = self.configured_prefix.clone().unwrap_or_else(|| epoch.into());
         let (start, stale) =
             (format_time(picture.time), format_time(picture.time.add_seconds(VALID_TIME_S)));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
-        let deletions = self.previous_ids.difference(&ids).map(|&id| format_deletion(id, &times));
-        let updates = picture.tracks.iter().map(|track| format_track(track, picture, &times));
-        let prefix = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
-        let events =
-            deletions.chain(updates).map(|event| format!("{prefix}\n{event}").into_bytes());
-        let events = events.collect();
-        self.previous_ids = ids;
-        events
+        let mut events = Vec::with_capacity(ids.len());
+        if let Some((old_prefix, old_ids)) = &self.previous {
+            let ended_ids = old_ids.iter().filter(|id| *old_prefix != prefix || !ids.contains(id));
+            events.extend(ended_ids.map(|&id| format_deletion(old_prefix, id, &times)));
+        }
+        let deletion_count = events.len();
+        events.extend(picture.tracks.iter().map(|t| format_track(&prefix, t, picture, &times)));
+        rotate_items(&mut events[deletion_count..], picture.cycle);
+        self.previous = Some((prefix, ids));
+        let declaration = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
+        events.iter().map(|event| format!("{declaration}\n{event}").into_bytes()).collect()
     }
 }
 
@@ -43,9 +81,15 @@ fn format_time(time: UnixTime) -> String {
     format!("{:.3}", Timestamp::from_microsecond(time.0).unwrap_or(Timestamp::MAX))
 }
 
-fn format_track(track: &Track, picture: &Picture, times: &str) -> String {
+fn format_track(
+    UidPrefix(prefix): &UidPrefix,
+    track: &Track,
+    picture: &Picture,
+    times: &str,
+) -> String {
     let scope = picture.scope;
-    let Track { id, accuracy_m, observation_age_s, .. } = track;
+    let Track { id, accuracy_m, .. } = track;
+    let age = track.find_known_observation_age_s().map_or("unknown".into(), |s| format!("{s} s"));
     let GeoPoint { lat_deg, lon_deg } = track.position.into();
     let event_type = match track.domain {
         Domain::Surface => "a-u-S",
@@ -54,7 +98,11 @@ fn format_track(track: &Track, picture: &Picture, times: &str) -> String {
     };
     // `m-p` is machine-predicted and `m-f` is machine-fused.
     let (how, stale_label) = if track.is_stale() { ("m-p", " STALE") } else { ("m-f", "") };
-    let scope_label = if scope == Scope::Global { "" } else { " PARTIAL" };
+    let scope_label = match scope {
+        Scope::Global if picture.has_epoch_conflict => " CONFLICT",
+        Scope::Global => "",
+        Scope::Partial { .. } => " PARTIAL",
+    };
     let scope_name = get_scope_name(scope);
     // `hae` is the height above the ellipsoid.
     let (height_m, altitude_remark) = match track.altitude_m {
@@ -68,22 +116,35 @@ fn format_track(track: &Track, picture: &Picture, times: &str) -> String {
     let identity = track.identity.as_deref();
     let label = escape(identity.and_then(Identity::find_label).unwrap_or_else(|| id.to_string()));
     let identity_remarks = escape(identity.map(|i| format_identity(*id, i)).unwrap_or_default());
-    let warning =
-        identity.and_then(|identity| identity.transponder).map_or("", |t| match t.status {
-            TransponderStatus::Disagrees => " DISAGREES",
-            TransponderStatus::Unseen => " UNSEEN",
-            _ => "",
-        });
+    let warnings: String = list_warnings(track).map(|word| format!(" {word}")).collect();
+    let hints: String = track.possibly.iter().map(|id| format!("; possibly track {id}")).collect();
     [
-        format!(r#"<event version="2.0" uid="trackmesh.{id}" type="{event_type}" how="{how}" "#),
+        format!(r#"<event version="2.0" uid="{prefix}.{id}" type="{event_type}" how="{how}" "#),
         format!(r#"{times}><point lat="{lat_deg}" lon="{lon_deg}" hae="{height_m}" "#),
         format!(r#"ce="{accuracy_m}" le="{UNKNOWN}"/><detail>"#),
-        format!(r#"<contact callsign="{label}{warning}{stale_label}{scope_label}"/>"#),
+        format!(r#"<contact callsign="{label}{warnings}{stale_label}{scope_label}"/>"#),
         format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.2}"/>"#),
-        format!("<remarks>{scope_name} picture; age {observation_age_s} s; sources {source_count}"),
+        format!("<remarks>{scope_name} picture; age {age}; sources {source_count}{hints}"),
         format!("{altitude_remark}{identity_remarks}</remarks></detail></event>"),
     ]
     .concat()
+}
+
+/// Returns the words that qualify the label of `track`.
+fn list_warnings(track: &Track) -> impl Iterator<Item = &'static str> {
+    let identity = track.identity.as_deref();
+    let transponder = identity.and_then(|identity| identity.transponder);
+    let status = transponder.and_then(|transponder| match transponder.status {
+        TransponderStatus::Disagrees => Some("DISAGREES"),
+        // No radar is expected to see a life raft or a person.
+        TransponderStatus::Unseen if !transponder.id.is_distress_beacon() => Some("UNSEEN"),
+        TransponderStatus::Probable => Some("PROBABLE"),
+        _ => None,
+    });
+    let distress = identity.and_then(Identity::find_distress_signal).map(|_| "DISTRESS");
+    let is_test = transponder.is_some_and(|t| t.distress == Some(Distress::Test));
+    let hint = (!track.possibly.is_empty()).then_some("POSSIBLY DUPLICATE");
+    [distress, is_test.then_some("TEST"), status, hint].into_iter().flatten()
 }
 
 /// Lists the ID, which the label no longer shows, and each member that the JSON of `identity` has.
@@ -95,11 +156,11 @@ fn format_identity(id: TrackId, identity: &Identity) -> String {
     format!("; track {id}{}", members.collect::<String>())
 }
 
-fn format_deletion(id: TrackId, times: &str) -> String {
+fn format_deletion(UidPrefix(prefix): &UidPrefix, id: TrackId, times: &str) -> String {
     [
-        format!(r#"<event version="2.0" uid="trackmesh.{id}.end" type="t-x-d-d" how="m-g" "#),
+        format!(r#"<event version="2.0" uid="{prefix}.{id}.end" type="t-x-d-d" how="m-g" "#),
         format!(r#"{times}><point lat="0" lon="0" hae="0" ce="{UNKNOWN}" le="{UNKNOWN}"/>"#),
-        format!(r#"<detail><link uid="trackmesh.{id}" type="none" relation="none"/>"#),
+        format!(r#"<detail><link uid="{prefix}.{id}" type="none" relation="none"/>"#),
         "<__forcedelete/></detail></event>".to_owned(),
     ]
     .concat()

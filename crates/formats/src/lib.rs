@@ -12,6 +12,7 @@ pub mod json;
 pub mod native_feed;
 pub mod nmea;
 mod profile;
+mod send_order;
 pub mod sensor;
 pub mod text;
 pub mod toml_document;

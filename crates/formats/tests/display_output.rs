@@ -2,6 +2,8 @@
 //!
 //! `tools/check_formats.py` checks the encodings themselves with independent decoders.
 
+use std::collections::BTreeSet;
+
 use trackmesh_formats::{
     asterix::{AltitudeKind, DataSource, PictureEncoder, Record, SystemTrack, decode_datagram},
     cot::EventEncoder,
@@ -31,6 +33,11 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         next_track_id: TrackId(u64::MAX),
         ..Picture::create_empty(Cycle(1_800_000_042), scope)
     }
+}
+
+/// In cycle 0, the tracks are sent in the order of their IDs.
+fn build_unrotated_picture(ids: impl IntoIterator<Item = u64>) -> Picture {
+    Picture { cycle: Cycle(0), ..build_picture(Scope::Global, ids) }
 }
 
 fn create_encoder() -> PictureEncoder {
@@ -210,8 +217,7 @@ fn reserved_numbers_are_released_when_no_number_is_free() {
 #[test]
 fn numbers_are_stable_and_the_longest_free_one_is_reused_first() {
     let mut encoder = create_encoder();
-    let mut describe =
-        |ids: Vec<u64>| describe_batch(&mut encoder, &build_picture(Scope::Global, ids));
+    let mut describe = |ids: Vec<u64>| describe_batch(&mut encoder, &build_unrotated_picture(ids));
     assert_eq!(describe(vec![100, 200, 300]), ["1/1+", "1/2+", "1/3+"]);
     assert_eq!(describe(vec![100, 200, 400]), ["1/3-", "1/1", "1/2", "1/4+"]);
     assert_eq!(describe(vec![200, 400]), ["1/1-", "1/2", "1/4"]);
@@ -225,7 +231,7 @@ fn tracks_beyond_the_last_number_wait_and_are_flagged_as_overload() {
     let datagrams = encoder.encode_picture(&build_picture(Scope::Global, 1..=65_536));
     let status_byte = datagrams.last().unwrap()[11];
     assert_eq!(status_byte, 0x22);
-    let picture = build_picture(Scope::Global, 2..=65_536);
+    let picture = build_unrotated_picture(2..=65_536);
     let batch = describe_batch(&mut encoder, &picture);
     assert_eq!((batch.len(), batch[0].as_str()), (65_535, "1/1-"));
     assert_eq!(describe_batch(&mut encoder, &picture).last().unwrap(), "1/1+");
@@ -344,4 +350,62 @@ fn a_new_process_resets_both_sources() {
         };
         assert_eq!(Vec::from_iter(decode_records(&datagrams).filter_map(get_bit)), [false, true]);
     }
+}
+
+fn encode_events(encoder: &mut EventEncoder, picture: &Picture) -> Vec<String> {
+    encoder.encode_picture(picture).into_iter().map(|b| String::from_utf8(b).unwrap()).collect()
+}
+
+fn list_uids(encoder: &mut EventEncoder, picture: &Picture) -> Vec<String> {
+    let find_uid = |event: &String| event.split("uid=").nth(1)?.split('"').nth(1).map(String::from);
+    encode_events(encoder, picture).iter().filter_map(find_uid).collect()
+}
+
+#[test]
+fn a_uid_names_its_network_and_survives_a_partition() {
+    let in_epoch = |epoch, scope| Picture { epoch: EpochId(epoch), ..build_picture(scope, [10]) };
+    let encoder = &mut EventEncoder::default();
+    assert_eq!(list_uids(encoder, &in_epoch(1, Scope::Global)), ["trackmesh.0000000000000001.10"]);
+    assert_eq!(list_uids(encoder, &in_epoch(0, PARTIAL)), ["trackmesh.0000000000000001.10"]);
+    assert_eq!(
+        list_uids(encoder, &in_epoch(2, Scope::Global)),
+        ["trackmesh.0000000000000001.10.end", "trackmesh.0000000000000002.10"]
+    );
+    let encoder = &mut EventEncoder::new(Some("north".parse().unwrap()));
+    assert_eq!(list_uids(encoder, &in_epoch(1, Scope::Global)), ["north.10"]);
+    assert!("a\"b".parse::<trackmesh_formats::cot::UidPrefix>().is_err());
+}
+
+#[test]
+fn a_link_that_drops_half_of_each_batch_delivers_every_track_within_five_pictures() {
+    let (mut event_encoder, mut record_encoder) = (EventEncoder::default(), create_encoder());
+    let (mut uids, mut numbers) = (BTreeSet::new(), BTreeSet::new());
+    let mut picture = build_picture(Scope::Global, 1..=300);
+    for _ in 0..5 {
+        picture.cycle = picture.cycle + 1;
+        uids.extend(list_uids(&mut event_encoder, &picture).into_iter().take(150));
+        let records = decode_tracks(&record_encoder.encode_picture(&picture));
+        numbers.extend(records.iter().take(150).map(|record| record.number));
+    }
+    assert_eq!([uids.len(), numbers.len()], [300; 2]);
+}
+
+#[test]
+fn displays_get_doubt_distress_and_an_unknown_age() {
+    let mut picture = build_picture(Scope::Global, [10, 20]);
+    let beacon = Transponder::new(TransponderId::Mmsi(970_010_808), TransponderStatus::Probable);
+    let track = &mut picture.tracks[0];
+    track.identity = Some(Identity { transponder: Some(beacon), ..Default::default() }.into());
+    (track.possibly, track.observation_age_s) = ([TrackId(20)].into(), Track::UNKNOWN_AGE_S);
+    let event = encode_events(&mut EventEncoder::default(), &picture).remove(0);
+    for expected in
+        ["970010808 DISTRESS PROBABLE POSSIBLY DUPLICATE", "age unknown", "possibly track 20"]
+    {
+        assert!(event.contains(expected), "expected {expected} in {event}");
+    }
+    let datagrams = create_encoder().encode_picture(&picture);
+    assert_eq!(decode_tracks(&datagrams)[0].observation_age_s, None);
+    let special_purpose =
+        [&[13, 5][..], &970_010_808u32.to_be_bytes(), &[0, 0, 0, 0, 1, 0, 2]].concat();
+    assert!(datagrams.concat().windows(13).any(|bytes| bytes == special_purpose));
 }

@@ -12,7 +12,7 @@ pub mod endpoint;
 pub mod feed;
 pub mod keys;
 pub mod link;
-mod log_limit;
+pub mod log_limit;
 pub mod memory;
 mod multicast;
 mod request;

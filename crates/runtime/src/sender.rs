@@ -1,4 +1,4 @@
-//! Sends rate-limited messages to a display, over UDP or a TCP connection that is opened on demand.
+//! Sends paced messages to a display, over UDP or a TCP connection that is opened on demand.
 
 use std::{
     io::{self, Write},
@@ -10,6 +10,7 @@ use std::{
 
 use nix::{
     errno::Errno,
+    libc,
     sys::socket::{MsgFlags, recv},
 };
 use socket2::{Domain, Socket, Type};
@@ -23,6 +24,11 @@ const DISCARD_BYTES: usize = 1 << 20;
 /// Shorter sleeps would cost more than the sends between them.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 
+/// Without a configured rate, the datagrams of a picture are spread over this part of its cycle.
+const SPREAD_DURATION_S: f64 = 0.5;
+/// A batch that needs a lower rate than this is too small to overflow a queue.
+const MIN_SPREAD_RATE_BIT_S: f64 = 1e6;
+
 #[derive(Clone, Copy)]
 pub struct MulticastOptions {
     pub ttl: u8,
@@ -32,15 +38,27 @@ pub struct MulticastOptions {
 
 pub struct MessageSender {
     endpoint: Endpoint,
-    rate_bit_s: f64,
+    rate_bit_s: Option<f64>,
     multicast: MulticastOptions,
     socket: Option<Socket>,
     log_limit: LogLimit,
 }
 
 impl MessageSender {
-    pub fn new(endpoint: Endpoint, rate_bit_s: f64, multicast: MulticastOptions) -> Self {
+    pub fn new(endpoint: Endpoint, rate_bit_s: Option<f64>, multicast: MulticastOptions) -> Self {
         Self { endpoint, rate_bit_s, multicast, socket: None, log_limit: LogLimit::default() }
+    }
+
+    /// Blocks until a TCP display has acknowledged every message, or its connection has failed.
+    ///
+    /// Otherwise the buffers on the way to a slow display would fill with old pictures.
+    pub fn wait_until_delivered(&self) {
+        let (Endpoint::Tcp(_), Some(socket)) = (self.endpoint, &self.socket) else { return };
+        // `TCP_ACKNOWLEDGEMENT_TIMEOUT` bounds the wait, and leaves the socket without a peer.
+        while socket.peer_addr().is_ok() && count_unacknowledged_bytes(socket).is_ok_and(|n| n > 0)
+        {
+            thread::sleep(MIN_SLEEP);
+        }
     }
 
     /// Returns whether all messages of `encode` were sent. On a failure, logs it and drops the
@@ -72,13 +90,14 @@ impl MessageSender {
         let is_new = open_socket.is_none();
         let mut socket = open_socket.map_or_else(|| self.open_socket(), Ok)?;
         let messages = encode(is_new);
+        let rate_bit_s = self.select_rate_bit_s(&messages);
         let mut due_time = Instant::now();
         for message in &messages {
             match self.endpoint {
                 Endpoint::Udp(address) => socket.send_to(message, &address.into()).map(drop)?,
                 Endpoint::Tcp(_) => socket.write_all(message)?,
             }
-            due_time += Duration::from_secs_f64(message.len() as f64 * 8.0 / self.rate_bit_s);
+            due_time += Duration::from_secs_f64(message.len() as f64 * 8.0 / rate_bit_s);
             let delay = due_time.saturating_duration_since(Instant::now());
             if delay >= MIN_SLEEP {
                 thread::sleep(delay);
@@ -86,6 +105,16 @@ impl MessageSender {
         }
         self.socket = Some(socket);
         Ok(())
+    }
+
+    fn select_rate_bit_s(&self, messages: &[Vec<u8>]) -> f64 {
+        self.rate_bit_s.unwrap_or_else(|| match self.endpoint {
+            Endpoint::Tcp(_) => f64::INFINITY,
+            Endpoint::Udp(_) => {
+                let bit_count = 8 * messages.iter().map(Vec::len).sum::<usize>();
+                (bit_count as f64 / SPREAD_DURATION_S).max(MIN_SPREAD_RATE_BIT_S)
+            }
+        })
     }
 
     fn open_socket(&self) -> io::Result<Socket> {
@@ -114,6 +143,14 @@ impl MessageSender {
     }
 }
 
+#[allow(unsafe_code)]
+fn count_unacknowledged_bytes(socket: &Socket) -> nix::Result<libc::c_int> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: for a socket, TIOCOUTQ writes one `c_int`, and `byte_count` outlives the call.
+    Errno::result(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut byte_count) })?;
+    Ok(byte_count)
+}
+
 #[cfg(test)]
 mod tests {
     use std::{
@@ -134,7 +171,7 @@ mod tests {
         let endpoint = Endpoint::Tcp(display.local_addr().unwrap().as_socket().unwrap());
         let multicast = MulticastOptions { ttl: 1, interface: None };
         assert!(
-            !MessageSender::new(endpoint, 1e8, multicast)
+            !MessageSender::new(endpoint, None, multicast)
                 .send_messages(|_| panic!("a picture was encoded for no display"))
         );
     }
@@ -147,10 +184,42 @@ mod tests {
         display.listen(1).unwrap();
         let endpoint = Endpoint::Tcp(display.local_addr().unwrap().as_socket().unwrap());
         let multicast = MulticastOptions { ttl: 1, interface: None };
-        let mut sender = MessageSender::new(endpoint, 1e8, multicast);
+        let mut sender = MessageSender::new(endpoint, None, multicast);
         assert!(sender.send_messages(|_| vec![vec![0; 8000]]));
         let entry = PollFd::new(sender.socket.as_ref().unwrap().as_fd(), PollFlags::POLLIN);
         assert_eq!(poll(&mut [entry], PollTimeout::from(30_000u16)), Ok(1));
+        sender.wait_until_delivered();
+    }
+
+    #[test]
+    fn the_next_picture_waits_until_a_slow_display_has_the_last_one() {
+        let listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        listener.set_recv_buffer_size(1).unwrap();
+        listener.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        listener.listen(1).unwrap();
+        let endpoint = Endpoint::Tcp(listener.local_addr().unwrap().as_socket().unwrap());
+        let mut sender =
+            MessageSender::new(endpoint, None, MulticastOptions { ttl: 1, interface: None });
+        assert!(sender.send_messages(|_| vec![vec![0; 8000]]));
+        let count_queued_bytes = || count_unacknowledged_bytes(sender.socket.as_ref().unwrap());
+        assert_ne!(count_queued_bytes(), Ok(0));
+        let mut display = listener.accept().unwrap().0;
+        let reader = thread::spawn(move || display.read_exact(&mut [0; 8000]).map(|()| display));
+        sender.wait_until_delivered();
+        assert_eq!(count_queued_bytes(), Ok(0));
+        reader.join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn datagrams_are_spread_over_half_a_cycle_unless_a_rate_is_set() {
+        let endpoint = Endpoint::Udp((Ipv4Addr::LOCALHOST, 9).into());
+        let select_rate = |rate_bit_s, message_count| {
+            let multicast = MulticastOptions { ttl: 1, interface: None };
+            let sender = MessageSender::new(endpoint, rate_bit_s, multicast);
+            sender.select_rate_bit_s(&vec![vec![0; 500]; message_count])
+        };
+        assert_eq!([select_rate(None, 300), select_rate(None, 3)], [2.4e6, 1e6]);
+        assert_eq!(select_rate(Some(48e3), 300), 48e3);
     }
 
     #[test]
@@ -158,7 +227,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let multicast = MulticastOptions { ttl: 1, interface: None };
         let mut sender =
-            MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), 1e8, multicast);
+            MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), None, multicast);
         for expected in [b"abcd", b"efgh"] {
             assert!(sender.send_messages(|is_new| {
                 assert!(is_new);

@@ -137,6 +137,8 @@ pub struct SystemTrack {
     pub velocity_sigma_mps: Option<f64>,
     /// Only decoded.
     pub altitude_sigma_m: Option<f64>,
+    /// The numbers of the tracks whose target this may be. Only encoded.
+    pub possibly_numbers: Vec<u16>,
     /// Only the callsign and the squawk are decoded.
     pub identity: Option<Arc<Identity>>,
 }
@@ -168,6 +170,7 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
         velocity_mps: get_pair(VELOCITY_185, SPEED_UNIT_MPS),
         altitude,
         track_age_s: None,
+        possibly_numbers: Vec::new(),
         observation_age_s: decode_observation_age_s(fields),
         has_only_expired_secondary_ages: decode_observation_age_s(fields) == Some(MAX_AGE_S)
             && decode_ages(fields).is_some_and(|ages| ages.get_slice(PRIMARY_RADAR_AGE).is_none()),
@@ -329,7 +332,7 @@ pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
         // The top bit is the QNH flag.
         (BAROMETRIC_ALTITUDE_135, encode_altitude(true, FLIGHT_LEVEL_UNIT_M, 0x7fff)),
         (ACCURACIES_500, track.position_covariance.map(encode_accuracies)),
-        (SPECIAL_PURPOSE, identity.and_then(identity::encode_special_purpose)),
+        (SPECIAL_PURPOSE, identity::encode_special_purpose(identity, &track.possibly_numbers)),
     ])
 }
 

@@ -1,6 +1,6 @@
 //! The items of a CAT062 record that say who a track is.
 
-use trackmesh_types::{Description, Identity, Transponder, TransponderId};
+use trackmesh_types::{Description, Distress, Identity, TransponderId};
 
 use super::layout::{AIRCRAFT_DATA, Fields, PLAN, join_fields};
 
@@ -19,6 +19,10 @@ const PLAN_CALLSIGN: usize = 2;
 /// The flags of I062/060 for a code that is not validated, or garbled.
 const UNRELIABLE_CODE_MASK: u16 = 0xC000;
 const CODE_MASK: u16 = 0o7777;
+/// STI of I062/245: a callsign that the target has not sent as such.
+const STI_NOT_DOWNLINKED: u8 = 0x40;
+/// The status in the SP field of a track without a transponder.
+const NO_TRANSPONDER_STATUS: u8 = 0x7f;
 const CHARACTER_COUNT: usize = 8;
 
 /// Prefers the callsign that the aircraft sends to that of its flight plan.
@@ -64,13 +68,19 @@ pub fn encode_mode_3a(identity: &Identity) -> Option<Vec<u8>> {
 }
 
 /// A ship without a callsign has the start of its name.
-pub fn encode_identification(Identity { description, .. }: &Identity) -> Option<Vec<u8>> {
-    let text = encode_text(&description.callsign).or_else(|| encode_text(&description.name))?;
-    Some([&[0][..], &text].concat())
+pub fn encode_identification(identity: &Identity) -> Option<Vec<u8>> {
+    let Description { callsign, name, .. } = &identity.description;
+    let text = encode_text(callsign).or_else(|| encode_text(name))?;
+    // A radar's callsign can be that of a flight plan.
+    let is_downlinked = identity.transponder.is_some() && !callsign.is_empty();
+    Some([&[if is_downlinked { 0 } else { STI_NOT_DOWNLINKED }][..], &text].concat())
 }
 
 pub fn encode_aircraft_data(identity: &Identity) -> Option<Vec<u8>> {
-    let TransponderId::Icao(address) = identity.transponder?.id else { return None };
+    let address = identity.transponder?.list_addresses().find_map(|id| match id {
+        TransponderId::Icao(address) => Some(address),
+        TransponderId::Mmsi(_) => None,
+    })?;
     Some(join_fields(&[
         (AIRCRAFT_ADDRESS, Some(address.to_be_bytes()[1..].to_vec())),
         (AIRCRAFT_IDENTIFICATION, encode_text(&identity.description.callsign)),
@@ -78,17 +88,36 @@ pub fn encode_aircraft_data(identity: &Identity) -> Option<Vec<u8>> {
 }
 
 /// Holds what CAT062 has no item for. `docs/formats.md` specifies it.
-pub fn encode_special_purpose(identity: &Identity) -> Option<Vec<u8>> {
-    let Transponder { id, status, is_duplicate, .. } = identity.transponder?;
-    let Description { name, ship_type, length_m, .. } = &identity.description;
-    let mmsi = if let TransponderId::Mmsi(mmsi) = id { mmsi } else { 0 };
-    let content = [
-        &[status as u8 | u8::from(is_duplicate) << 7][..],
-        &mmsi.to_be_bytes(),
+pub fn encode_special_purpose(
+    identity: Option<&Identity>,
+    possibly_numbers: &[u16],
+) -> Option<Vec<u8>> {
+    let no_identity = Identity::default();
+    let identity = identity.unwrap_or(&no_identity);
+    let (transponder, Description { name, ship_type, length_m, .. }) =
+        (identity.transponder, &identity.description);
+    if transponder.is_none() && possibly_numbers.is_empty() {
+        return None;
+    }
+    let status = transponder
+        .map_or(NO_TRANSPONDER_STATUS, |t| t.status as u8 | u8::from(t.is_duplicate) << 7);
+    let mmsi = transponder.iter().flat_map(|t| t.list_addresses()).find_map(|id| match id {
+        TransponderId::Mmsi(mmsi) => Some(mmsi),
+        TransponderId::Icao(_) => None,
+    });
+    let mut content = [
+        &[status][..],
+        &mmsi.unwrap_or(0).to_be_bytes(),
         &[ship_type.unwrap_or(0)],
         &length_m.unwrap_or(0).to_be_bytes(),
         Description::clean_text(name).as_bytes(),
     ]
     .concat();
+    let distress = identity.find_distress_signal().map(|_| Distress::Active);
+    let distress = distress.or(transponder.and_then(|transponder| transponder.distress));
+    if distress.is_some() || !possibly_numbers.is_empty() {
+        content.extend([0, distress.map_or(0, |distress| distress as u8)]);
+        content.extend(possibly_numbers.iter().flat_map(|number| number.to_be_bytes()));
+    }
     Some([&[1 + content.len() as u8][..], &content].concat())
 }

@@ -14,6 +14,7 @@ use super::{
     common::{BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource},
     successors::match_successors,
 };
+use crate::send_order::rotate_items;
 
 const MAX_DATAGRAM_BYTES: usize = 1400;
 /// After a change of scope, a target can be missing for some cycles before it has its new ID.
@@ -159,6 +160,7 @@ impl PictureEncoder {
             }
             is_present
         });
+        let end_count = records.len();
         for track in &picture.tracks {
             records.extend(self.update_track(
                 picture,
@@ -166,6 +168,12 @@ impl PictureEncoder {
                 needs_reset || source != previous_source,
             ));
         }
+        let sent_tracks = picture.tracks.iter().filter(|t| self.sent_tracks.contains_key(&t.id));
+        for (record, track) in records[end_count..].iter_mut().zip(sent_tracks) {
+            let find_number = |id| Some(self.sent_tracks.get(id)?.last_record.number);
+            record.possibly_numbers = track.possibly.iter().filter_map(find_number).collect();
+        }
+        rotate_items(&mut records[end_count..], picture.cycle);
         let is_overloaded = self.sent_tracks.len() < picture.tracks.len();
         if is_global || is_overloaded {
             self.reservations.numbers_by_global_id.clear();
@@ -173,7 +181,7 @@ impl PictureEncoder {
         // Only now, so that no number names two tracks within one batch.
         self.free_numbers.extend(self.reservations.release_numbers());
 
-        let status = if is_global { 0 } else { STATUS_DEGRADED }
+        let status = if is_global && !picture.has_epoch_conflict { 0 } else { STATUS_DEGRADED }
             | if is_overloaded { STATUS_OVERLOAD } else { 0 };
         let final_status = Some(status | STATUS_RENUMBERING);
         let mut datagrams = Vec::new();
@@ -288,7 +296,7 @@ fn convert_track(track: &Track, picture: &Picture) -> SystemTrack {
         position: Some(track.position.into()),
         velocity_mps: Some(track.velocity_mps()),
         altitude: track.altitude_m.map(|value_m| Altitude { kind, value_m: value_m.into() }),
-        observation_age_s: Some(track.observation_age_s.into()),
+        observation_age_s: track.find_known_observation_age_s().map(f64::from),
         position_covariance: Some(Covariance { xx: variance, xy: 0.0, yy: variance }),
         identity: track.identity.clone(),
         ..SystemTrack::default()

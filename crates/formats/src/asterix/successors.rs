@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{GeoPoint, LocalPlane, Picture, Track, TrackId};
+use trackmesh_types::{Domain, GeoPoint, LocalPlane, Picture, Track, TrackId};
 
 /// In units of the RMS distance between two tracks of one target, which exceed it in 0.2% of cases.
 const GATE_RMS_FACTOR: f64 = 2.5;
@@ -60,7 +60,7 @@ fn is_compatible(ended: &Track, track: &Track) -> bool {
         ended.sources.iter().any(|a| track.sources.iter().any(|b| a.radar == b.radar));
     let [[east, north], [new_east, new_north]] = [ended, track].map(Track::velocity_mps);
     let tolerance_mps = VELOCITY_TOLERANCE_MPS + RELATIVE_VELOCITY_TOLERANCE * east.hypot(north);
-    ended.domain == track.domain
+    (ended.domain == track.domain || [ended.domain, track.domain].contains(&Domain::Unknown))
         && !shares_radar
         && transponder_ids.is_none_or(|(a, b)| a == b)
         && altitudes_m.is_none_or(|(a, b)| a.abs_diff(b) <= ALTITUDE_TOLERANCE_M)

@@ -1,17 +1,21 @@
 //! `trackmesh publish`.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{
+    net::Ipv4Addr,
+    time::{Duration, Instant},
+};
 
 use anyhow::ensure;
 use clap::ValueEnum;
 use trackmesh_client::Client;
 use trackmesh_formats::{
     asterix::{DataSource, PictureEncoder},
-    cot::EventEncoder,
+    cot::{EventEncoder, UidPrefix},
 };
 use trackmesh_runtime::{
     clock,
     endpoint::Endpoint,
+    log_limit::LogLimit,
     sender::{MessageSender, MulticastOptions},
 };
 use trackmesh_types::{BoundingBox, Picture};
@@ -20,6 +24,9 @@ use super::{connection::ConnectionArguments, outcome::Outcome};
 
 /// After this long without a picture, a CAT062 display is told that the service is down.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A display gets every picture only if each is delivered within its cycle.
+const MAX_DELIVERY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,9 +41,10 @@ pub struct Arguments {
     /// Only the tracks of this area, in degrees
     #[arg(long, value_name = "W,S,E,N", allow_hyphen_values = true)]
     bbox: Option<BoundingBox>,
-    /// Output is limited to this rate, so that a picture does not overflow the receiver's buffer
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
-    rate_mbit_s: u32,
+    /// The rate of the link to the display, such as 0.048
+    /// [default: UDP spreads each picture over half a second, and TCP paces itself]
+    #[arg(long, value_parser = parse_rate_mbit_s)]
+    rate_mbit_s: Option<f64>,
     /// The time to live of multicast datagrams
     #[arg(long, default_value_t = 1)]
     multicast_ttl: u8,
@@ -56,6 +64,14 @@ pub struct Arguments {
     /// The system identification code of a partial picture [default: --sic plus 1]
     #[arg(long, help_heading = "CAT062")]
     partial_sic: Option<u8>,
+    /// Each UID is PREFIX.ID [default: trackmesh.EPOCH]
+    #[arg(long, value_name = "PREFIX", help_heading = "Cursor on Target")]
+    uid_prefix: Option<UidPrefix>,
+}
+
+fn parse_rate_mbit_s(text: &str) -> Result<f64, &'static str> {
+    let rate_mbit_s = text.parse().ok().filter(|rate: &f64| rate.is_finite() && *rate >= 0.001);
+    rate_mbit_s.ok_or("expected a number of at least 0.001, with a decimal point")
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -74,7 +90,7 @@ enum Encoder {
 impl Encoder {
     fn new(arguments: &Arguments) -> anyhow::Result<Self> {
         let Format::Cat062 = arguments.format else {
-            return Ok(Self::Cot(EventEncoder::default()));
+            return Ok(Self::Cot(EventEncoder::new(arguments.uid_prefix.clone())));
         };
         let partial_sic = arguments.partial_sic.unwrap_or(arguments.sic.wrapping_add(1));
         ensure!(partial_sic != arguments.sic, "--partial-sic equals --sic {partial_sic}");
@@ -98,7 +114,7 @@ impl Encoder {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let mut encoder = Encoder::new(&arguments)?;
-    let rate_bit_s = f64::from(arguments.rate_mbit_s) * 1e6;
+    let rate_bit_s = arguments.rate_mbit_s.map(|rate_mbit_s| rate_mbit_s * 1e6);
     let multicast =
         MulticastOptions { ttl: arguments.multicast_ttl, interface: arguments.multicast_interface };
     ensure!(
@@ -109,6 +125,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let mut sender = MessageSender::new(arguments.to, rate_bit_s, multicast);
     let client = Client::connect(arguments.connection.build_config(arguments.bbox)?)?;
     let (mut picture_count, mut failure_count) = (0, 0u64);
+    let mut warning_limit = LogLimit::default();
     while arguments.count.is_none_or(|count| picture_count < count) {
         // The encoders compare whole pictures, so a slow display can skip to the newest one.
         let waiting = std::iter::from_fn(|| client.receive_update(Duration::ZERO)).last();
@@ -119,6 +136,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             let errors: Vec<_> = client.get_errors().into_iter().flatten().collect();
             print_diagnostic!("warning: no picture for {OUTAGE_TIMEOUT:?}: {}", errors.join("; "));
         }
+        let start_time = Instant::now();
         let is_sent = sender.send_messages(|is_new_socket| {
             if is_new_socket && let Encoder::Asterix(encoder) = &mut encoder {
                 encoder.reset_display();
@@ -129,6 +147,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             }
         });
         failure_count += u64::from(!is_sent);
+        sender.wait_until_delivered();
+        let delivery_time = start_time.elapsed();
+        if is_sent
+            && delivery_time > MAX_DELIVERY_TIME
+            && warning_limit.admit_message(clock::read_monotonic_clock()).is_some()
+        {
+            print_diagnostic!(
+                "warning: a picture took {delivery_time:.1?} to send to {}, so pictures are skipped; --bbox limits the tracks",
+                arguments.to
+            );
+        }
     }
     ensure!(
         failure_count == 0,
