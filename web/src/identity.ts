@@ -50,13 +50,23 @@ export function isSelfReported({ sources, identity }: Track): boolean {
   return status === "unverified" || status === "unseen" || (!!status && sources.length === 0);
 }
 
+/** A question mark follows an identity whose binding no fix has confirmed yet. */
 export function getIdentityLabel(identity?: Identity): string | undefined {
-  return identity?.name ?? identity?.callsign ?? identity?.mmsi ?? identity?.icao;
+  const label = identity?.name ?? identity?.callsign ?? identity?.mmsi ?? identity?.icao;
+  return label && identity?.transponder === "probable" ? `${label}?` : label;
+}
+
+/** Equals `Identity::find_distress_signal`. */
+export function isInDistress({ squawk = "", mmsi = "", distress }: Identity = {}): boolean {
+  if (["7500", "7600", "7700"].includes(squawk)) return true;
+  return distress ? distress === "active" : /^97[0-4]/.test(mmsi);
 }
 
 /** Returns the one word with which the chart marks a transponder, if it has a mark. */
 export function findWarning(identity?: Identity) {
   const status = identity?.transponder;
+  if (isInDistress(identity)) return "distress";
+  if (identity?.distress === "test") return "test";
   if (status === "disagrees" || status === "unseen") return status;
   return identity?.duplicate ? "duplicate" : undefined;
 }

@@ -14,6 +14,7 @@ import { takeTokenFromUrl } from "./marks/write";
 import { startReplay } from "./replay";
 import { followPicks } from "./selection";
 import * as state from "./state";
+import { tabStore } from "./storage";
 import { Banner, HEADLINES } from "./ui/banner";
 import { ChangeNotices, WriteTokenForm } from "./ui/change";
 import { TokenForm } from "./ui/panel";
@@ -33,7 +34,7 @@ function Narration() {
 }
 
 function ReadTokenForm() {
-  const setToken = (token: string) => sessionStorage.setItem("token", (state.token.value = token));
+  const setToken = (token: string) => tabStore.setItem("token", (state.token.value = token));
   // A radar on loopback needs no token, although its replicas do.
   const isReplayRefused = state.replayResult.value?.absence?.reason === "refused";
   if (state.refusedToken.value !== state.token.value && !isReplayRefused) return null;

@@ -8,6 +8,9 @@ import { formatDate } from "./units";
 const SECONDS_PER_DAY = 86_400;
 /** A time of day this far after the newest picture is still taken as one of the same day. */
 const MAX_LEAD_S = 3600;
+const MAX_MIDNIGHT_STEP_S = 6 * 3600;
+/** The four fields of a position in an NMEA sentence. */
+const NMEA_PATTERN = /(?<![\d.])(\d{4}\.\d+),([NS]),(\d{5}\.\d+),([EW])/;
 const TIME_PATTERN = new RegExp(
   String.raw`^(?:(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:T|,? ))?` +
     String.raw`(\d\d?)[:.](\d\d)(?:[:.](\d\d)(?:[.,]\d+)?)? ?(?:Z|UTC|([+-]\d\d):?(\d\d)?)?$`,
@@ -20,7 +23,8 @@ export function normalizeText(text: string): string {
 
 /**
  * Returns the Unix second of an ISO 8601 time, in UTC unless it has an offset. A time of day is on
- * the date of `shownTime`, or on the day before if it would be long after `newestTime`.
+ * the date of `shownTime` unless it is a few hours away across midnight, or on the day before if
+ * it would be long after `newestTime`.
  */
 export function parseTime(text: string, shownTime: number, newestTime: number) {
   const match = TIME_PATTERN.exec(normalizeText(text)) as (string | undefined)[] | null;
@@ -34,7 +38,10 @@ export function parseTime(text: string, shownTime: number, newestTime: number) {
   if (Number.isNaN(localTime) || formatDate(localTime) !== date) return undefined;
   const time = Date.parse(`${local}${offsetHours ?? "+00"}:${padField(offsetMinutes)}`) / 1000;
   if (!(time >= 0)) return undefined;
-  return !year && time > newestTime + MAX_LEAD_S ? time - SECONDS_PER_DAY : time;
+  if (year) return time;
+  const isNear = (candidate: number) => Math.abs(candidate - shownTime) <= MAX_MIDNIGHT_STEP_S;
+  const nearest = [time - SECONDS_PER_DAY, time + SECONDS_PER_DAY].find(isNear) ?? time;
+  return nearest > newestTime + MAX_LEAD_S ? nearest - SECONDS_PER_DAY : nearest;
 }
 
 /** Returns the parameters in `hash`, which begins with `#`. Unlike in a query, `+` is no space. */
@@ -70,6 +77,8 @@ export function parsePosition(text: string): Position | undefined {
 
 /** Returns the two angles, each with its hemisphere letter last. */
 function splitPosition(text: string): string[] | undefined {
+  const nmea = NMEA_PATTERN.exec(text);
+  if (nmea) return [nmea[1] + nmea[2], nmea[3] + nmea[4]];
   const body = text.replace(/^\((.*)\)$/, "$1");
   const prefixed = /^([NSEW])([^A-Z]+?)[ ,;/]*([NSEW])([^A-Z]+)$/.exec(body);
   const suffixed = /^([^A-Z]+)([NSEW])[ ,;/]*([^A-Z]+)([NSEW])$/.exec(body);

@@ -8,6 +8,7 @@ import type { Coastline } from "./coastline";
 import type { Frame } from "./feed/frame";
 import { parseSpeed } from "./parse";
 import type { Nodes } from "./request";
+import { tabStore } from "./storage";
 
 const FROZEN_TIMEOUT_MS = 1800;
 export const MAX_LIVE_AGE_S = 3;
@@ -92,7 +93,7 @@ export type TrackFilter = typeof ALL_TRACKS & { minSpeedKn?: number };
 
 /** `performance.now()`, updated several times a second. */
 export const clock = signal(0);
-export const token = signal(sessionStorage.getItem("token") ?? "");
+export const token = signal(tabStore.getItem("token") ?? "");
 /** The last token that the nodes refused; empty if they refused a request without one. */
 export const refusedToken = signal<string>();
 export const settings = signal<Settings>();

@@ -12,6 +12,8 @@ import { formatDate, formatTime } from "./units";
 
 /** Safari refuses more than 100 changes of the history in 30 s. */
 const WRITE_DELAY_MS = 350;
+/** For a position without a scale: about 30 km across a desktop screen. */
+const DEFAULT_METRES_PER_PIXEL = 25;
 const TRACK_KINDS = ["surface", "air", "single", "stale", "transmitting"] as const;
 
 /** The fragment whose selection waits for the first picture. */
@@ -64,7 +66,7 @@ function applyFragment() {
   const parameters = parseFragment(location.hash);
   const getValue = (name: string) => parameters.get(name) ?? "";
   const [lat, lon] = getValue("at").split(",").map(parseFloat);
-  const metresPerPixel = Number(getValue("scale"));
+  const metresPerPixel = Number(getValue("scale") || DEFAULT_METRES_PER_PIXEL);
   const hasView = Math.abs(lat) <= 90 && Math.abs(lon) <= 180 && metresPerPixel > 0;
   // A form encoder writes the space between the date and the time as `+`.
   const timeText = getValue("time").replace(/^([\d-]{10})\+/, "$1 ");

@@ -149,6 +149,17 @@ void test("a time is read in its usual spellings, and an impossible one is refus
   for (const text of invalid) assert.equal(parseAtNoon(text), undefined, text);
 });
 
+void test("a time of day is the near one across midnight", () => {
+  const midnight = Date.parse("2027-01-15T00:00Z") / 1000;
+  assert.equal(parseTime("00:05", midnight - 600, midnight + 7200), midnight + 300);
+  assert.equal(parseTime("23:50", midnight + 300, midnight + 200_000), midnight - 600);
+});
+
+void test("a position can be pasted from an NMEA sentence", () => {
+  for (const text of ["6342.600,N,00415.000,W", "$GPGGA,101010.00,6342.600,N,00415.000,W,1,08*5B"])
+    assert.deepEqual(parsePosition(text), { lat: 63.71, lon: -4.25 });
+});
+
 void test("a speed takes either decimal separator, and refuses other text", () => {
   const texts = ["", "12.5", "12,5", "12.", ".5", " 12.50 kn", "0"];
   assert.deepEqual(texts.map(parseSpeed), [0, 12.5, 12.5, 12, 0.5, 12.5, 0]);

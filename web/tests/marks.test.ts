@@ -304,7 +304,7 @@ void test("a change fails over from a hung replica, and a partition refuses it",
   await pauseNodes([roots[0]], () => saveForm(desktop));
   await pauseNodes(roots.slice(0, 2), async () => {
     await waitForHeadline(tablet, "PARTIAL");
-    await tablet.getByText("A partial picture raises no alarms").waitFor();
+    await tablet.getByText("A partial picture raises only distress alarms").waitFor();
     await pressButton(tablet, "Stop watching Trawler");
     await tablet.getByText("This station is cut off from the majority").waitFor();
     await dismissNotices(tablet);

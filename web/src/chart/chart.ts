@@ -125,6 +125,7 @@ export class Chart {
       const [x, y] = view.project(candidate);
       return state.showsNetwork.value && Math.hypot(x - point[0], y - point[1]) < PICK_PIXELS / 2;
     });
+    if (!radar && track && track.id === state.selection.value?.track.id) return;
     selectTrack(radar ? undefined : track);
     state.selectedRadarId.value = radar?.id;
   }

@@ -61,6 +61,7 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
       const track = readTrack(sprites.frame, batch.trackIndexes[index]);
       const text = [
         showsIds && (getIdentityLabel(track.identity) ?? formatTrackId(track.id)),
+        showsIds && describeHint(track),
         isStale && formatObservationAge(track, state.computePictureAgeS()),
       ]
         .filter(Boolean)
@@ -154,10 +155,16 @@ function describeTrack(track: Track): string {
   const name = marksByTrack.value.get(track.id)?.name || getIdentityLabel(track.identity);
   // The isolates keep a right-to-left name from reordering the numbers.
   if (name) parts.unshift(`\u2068${name}\u2069`);
+  if (track.possibly) parts.push(describeHint(track));
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
   const age = formatObservationAge(track, state.computePictureAgeS());
   parts.push(track.age_cycles > 0 ? `stale ${age}` : `age ${age}`);
   return parts.join("  ");
+}
+
+/** Shows the name of the track that `track` may be as a question. */
+function describeHint({ possibly: [id] = [] }: Track): string {
+  return id ? `= \u2068${marksByTrack.value.get(id)?.name || formatTrackId(id)}\u2069?` : "";
 }
 
 function drawBrackets(overlay: Overlay, [x, y]: Point, text: string, color: string) {

@@ -1,4 +1,4 @@
-/** Marks the transponders that the radars do not bear out, and those that share an address. */
+/** Marks distress signals, transponders that the radars do not bear out, and shared addresses. */
 
 import { COLUMN, readTrack, ROW_LENGTH } from "../feed/frame";
 import { findWarning, getIdentityLabel } from "../identity";
@@ -9,6 +9,8 @@ import type { Sprites } from "./sprites";
 import type { Point } from "./view";
 
 const STYLES = {
+  distress: { color: COLOR.alarm, width: 4 },
+  test: { color: COLOR.muted, width: 1, dash: [2, 3] },
   disagrees: { color: COLOR.alarm, width: 2 },
   unseen: { color: COLOR.stale, width: 2, dash: [5, 3] },
   duplicate: { color: COLOR.stale, width: 2 },
@@ -42,7 +44,11 @@ export function drawWarnings({ context, view, space, elapsedS }: Overlay, sprite
       addLine(path, corners);
       path.closePath();
     });
-    if (indexes.length > MAX_LABEL_COUNT || track.id === state.selection.value?.track.id) continue;
+    if (
+      (indexes.length > MAX_LABEL_COUNT && warning !== "distress") ||
+      track.id === state.selection.value?.track.id
+    )
+      continue;
     const text = `${getIdentityLabel(track.identity) ?? ""} ${warning}`;
     const start = space.reserveBeside(
       [x, y + sizePixels / 3],

@@ -1,14 +1,15 @@
 /** Decodes the section of the annotations of docs/archive-format.md, which is in postcard. */
 
 import type { Alarm, Annotations, Mark, Sighting, Vertex, Zone } from "../marks/api";
-import { CLASSIFICATIONS, NO_ANNOTATIONS } from "../marks/api";
+import { CLASSIFICATIONS, DISTRESS_SIGNALS, NO_ANNOTATIONS } from "../marks/api";
 import type { BitReader } from "./bits";
+import { formatTrackId } from "./track-id";
 
 const ANNOTATIONS_TAG = 3;
 const END_REASONS = ["merged", "lost", "expired"] as const;
 const ZONE_KINDS = ["alarm", "mask"] as const;
 const DOMAINS = ["surface", "air"] as const;
-const ALARM_CAUSES = ["entry", "stale", "ended"] as const;
+const ALARM_CAUSES = ["entry", "stale", "ended", "distress"] as const;
 
 const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
@@ -82,12 +83,20 @@ function readAlarm(reader: BitReader): Alarm {
     id,
     cause,
     zone: cause === "entry" ? readUnsigned(reader) : null,
+    ...(cause === "distress" && { signal: readSignal(reader) }),
     track: readTrackId(reader),
     time: readSigned(reader),
     sighting: readSighting(reader),
     overflow_count: readUnsigned(reader),
     acknowledgement_time: readOption(reader, readSigned),
   };
+}
+
+function readSignal(reader: BitReader) {
+  const signal = DISTRESS_SIGNALS[readUnsigned(reader)];
+  // Whether the signal is ongoing.
+  readBoolean(reader);
+  return signal;
 }
 
 function readSighting(reader: BitReader): Sighting {
@@ -103,9 +112,8 @@ function readSpeed(reader: BitReader): number {
   return readUnsigned(reader) / 100;
 }
 
-/** Only a global ID can be marked. */
 function readTrackId(reader: BitReader): string {
-  return String(reader.readVarint());
+  return formatTrackId(reader.readVarint());
 }
 
 function readText(reader: BitReader): string {

@@ -8,6 +8,9 @@ import type { Annotations } from "../marks/api";
 import { decodeAnnotations } from "./annotations";
 import { applyEdit, type BitReader } from "./bits";
 import { decodeIdentity } from "./identity";
+import { formatTrackId } from "./track-id";
+
+export { formatTrackId };
 
 /** A node encodes every picture that it serves in this version, also one saved in an earlier. */
 const VERSION = 3;
@@ -96,11 +99,6 @@ export function decodePicture(reader: BitReader, base?: EncodedPicture): Encoded
   }
   const annotations = decodeAnnotations(reader, base?.annotations);
   return { cycle, time, epoch, ...states, scopeName, radars, tracks, annotations };
-}
-
-export function formatTrackId(id: bigint): string {
-  if (id >> 63n === 0n) return String(id);
-  return `p${BigInt.asUintN(16, id >> 46n)}-${BigInt.asUintN(46, id)}`;
 }
 
 function predictAge(baseAge: number, elapsed: number): number {

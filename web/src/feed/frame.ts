@@ -1,7 +1,7 @@
 /** A picture with its tracks in typed arrays, which move from the worker without a copy. */
 
 import type { Identity, Picture, RadarState, Source, Track } from "../api";
-import { findWarning, hasOneSensor, isTransmitting } from "../identity";
+import { findWarning, hasOneSensor, isInDistress, isTransmitting } from "../identity";
 import { type Annotations, NO_ANNOTATIONS } from "../marks/api";
 import { type Survey, surveyTracks } from "../marks/survey";
 import { isWatching } from "../radar-state";
@@ -97,11 +97,13 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     rows[row + COLUMN.isTransmitting] = Number(isTransmitting(track.identity));
     rows[row + COLUMN.hasOneSensor] = Number(hasOneSensor(track));
     rows[row + COLUMN.hasOneWatchingSensor] = Number(hasOneSensor(track, watchingIds));
-    if (findWarning(track.identity)) warnedIndexes.push(index);
+    // The chart draws a limited number of warnings, from the start of the list.
+    if (isInDistress(track.identity)) warnedIndexes.unshift(index);
+    else if (findWarning(track.identity)) warnedIndexes.push(index);
   });
   const counts = { trackCount: tracks.length, staleCount };
   const annotations = summary.annotations ?? NO_ANNOTATIONS;
-  const marks = { annotations, ...surveyTracks(tracks, annotations) };
+  const marks = { annotations, ...surveyTracks(tracks, annotations, summary.scope === "partial") };
   const identities = { identityText, warnedIndexes, possiblyLists };
   return {
     ...summary,

@@ -1,6 +1,14 @@
 /** The JSON of marks, zones and alarms. See docs/marks.md. */
 
 export const CLASSIFICATIONS = ["unknown", "friendly", "neutral", "suspect", "hostile"] as const;
+export const DISTRESS_SIGNALS = [
+  "sart",
+  "man_overboard",
+  "epirb",
+  "unlawful_interference",
+  "radio_failure",
+  "emergency",
+] as const;
 export const MAX_NAME_LENGTH = 64;
 export const MAX_NOTE_LENGTH = 500;
 export const MAX_VERTEX_COUNT = 100;
@@ -45,8 +53,9 @@ export interface Zone {
 
 export interface Alarm {
   id: number;
-  cause: "entry" | "stale" | "ended";
+  cause: "entry" | "stale" | "ended" | "distress";
   zone: number | null;
+  signal?: (typeof DISTRESS_SIGNALS)[number];
   track: string;
   time: number;
   sighting: Sighting;

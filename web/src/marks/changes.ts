@@ -4,7 +4,7 @@ import { batch, signal } from "@preact/signals";
 
 import type { Frame } from "../feed/frame";
 import * as state from "../state";
-import type { Change, ChangeResult } from "./write";
+import { cancelledNonces, type Change, type ChangeResult } from "./write";
 
 /** A change that failed or got no confirmation. `result` loses its error if a picture holds it. */
 export interface ChangeNotice {
@@ -34,11 +34,23 @@ export function runChange(change: Change, onResult?: ChangeNotice["onResult"]) {
       pendingChanges.value = pendingChanges.value.filter((pending) => pending !== change);
       const notice = { change, result, baseRevision, onResult };
       if (result.error) changeNotices.value = [...changeNotices.value, notice];
-      else removeNotices(hasSameKey);
+      else removeNotices((earlier) => isSuperseded(earlier.change, change));
+      changeNotices.value = changeNotices.value.map(reportCancellation);
       onResult?.(result);
       confirmChanges(state.livePicture.value?.frame);
     }),
   );
+}
+
+function isSuperseded(earlier: Change, { key, fieldNames }: Change): boolean {
+  const isCovered = (name: string) => fieldNames?.includes(name);
+  return earlier.key === key && (earlier.fieldNames?.every(isCovered) ?? true);
+}
+
+function reportCancellation(notice: ChangeNotice): ChangeNotice {
+  const { nonce } = notice.result;
+  if (nonce === undefined || !cancelledNonces.delete(nonce)) return notice;
+  return { ...notice, result: { error: "Not saved. A later change has cancelled it." } };
 }
 
 export function removeNotices(isRemoved: (notice: ChangeNotice) => boolean) {
@@ -51,8 +63,10 @@ export function confirmChanges(frame: Frame | undefined) {
   for (const notice of changeNotices.value) {
     const { change, result, baseRevision, onResult } = notice;
     const isNewer = frame.annotations.revision > baseRevision;
-    if (!result.isUncertain || !isNewer || !change.isInEffect(frame)) continue;
+    if (!(result.isUncertain ?? result.obstacle) || !isNewer || !change.isInEffect(frame)) continue;
     removeNotices((other) => other === notice);
+    // A change that was never sent has since been made by another.
+    if (!result.isUncertain) continue;
     changeNotices.value = [...changeNotices.value, { ...notice, result: {} }];
     onResult?.({});
   }

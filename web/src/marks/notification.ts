@@ -2,24 +2,31 @@
 
 import { effect, signal } from "@preact/signals";
 
+import { browserStore } from "../storage";
 import { annotations, liveOpenAlarms, openAlarms, showsWatch } from "./state";
 
 const TONE_HZ = 880;
 const TONE_S = 0.25;
+/** Above the number of alarms that can be open at once. */
+const MAX_KNOWN_COUNT = 20_000;
 
-export const playsSound = signal(localStorage.getItem("sound") === "on");
+export const playsSound = signal(browserStore.getItem("sound") === "on");
 
 let audio: AudioContext | undefined;
 
 export function startNotifications() {
-  effect(() => localStorage.setItem("sound", playsSound.value ? "on" : "off"));
-  let [lastAlarmId, lastWatchedCount] = [0, 0];
+  effect(() => browserStore.setItem("sound", playsSound.value ? "on" : "off"));
+  // The alarms of a partition and those saved meanwhile do not arrive in the order of their IDs.
+  let [knownIds, lastWatchedCount] = [new Set<number>(), 0];
   effect(() => {
-    const alarmId = liveOpenAlarms.value.at(-1)?.id ?? openAlarms.value.at(-1)?.id ?? 0;
+    const alarms = liveOpenAlarms.value.length > 0 ? liveOpenAlarms.value : openAlarms.value;
+    const hasNewAlarm = alarms.some(({ id }) => !knownIds.has(id));
     const watchedCount = annotations.value.marks.filter((mark) => mark.watched).length;
-    if (alarmId > lastAlarmId || watchedCount > lastWatchedCount) showsWatch.value = true;
-    if (alarmId > lastAlarmId && playsSound.peek()) playTone();
-    [lastAlarmId, lastWatchedCount] = [Math.max(lastAlarmId, alarmId), watchedCount];
+    if (hasNewAlarm || watchedCount > lastWatchedCount) showsWatch.value = true;
+    if (hasNewAlarm && playsSound.peek()) playTone();
+    if (hasNewAlarm)
+      knownIds = new Set([...knownIds, ...alarms.map(({ id }) => id)].slice(-MAX_KNOWN_COUNT));
+    lastWatchedCount = watchedCount;
   });
 }
 

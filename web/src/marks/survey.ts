@@ -2,7 +2,7 @@
 
 import type { Track } from "../api";
 import { type Point, projectToWorld } from "../chart/view";
-import { isTransmitting } from "../identity";
+import { findWarning, isTransmitting } from "../identity";
 import { wrapLongitude } from "../units";
 import { type Annotations, isOpen, type Vertex, type Zone } from "./api";
 
@@ -16,8 +16,15 @@ export interface Survey {
   zoneCounts: Map<number, number>;
 }
 
-/** A mask never hides a track that has a mark or an open alarm. */
-export function surveyTracks(tracks: Track[], { marks, zones, alarms }: Annotations): Survey {
+/**
+ * A mask never hides a track that has a warning, or is or may be one with a mark or an open alarm. In a partial picture it
+ * hides nothing, since the marks that are known there can be outdated.
+ */
+export function surveyTracks(
+  tracks: Track[],
+  { marks, zones, alarms }: Annotations,
+  isPartial = false,
+): Survey {
   const notableIds = new Set([...marks, ...alarms.filter(isOpen)].map(({ track }) => track));
   const notableIndexes = new Map<string, number>();
   const listedIds = new Set([...marks, ...alarms].map(({ track }) => track));
@@ -28,7 +35,13 @@ export function surveyTracks(tracks: Track[], { marks, zones, alarms }: Annotati
     let count = 0;
     tracks.forEach((track, index) => {
       if (!isInside(track) || !passesFilter(zone, track)) return;
-      if (zone.kind === "mask" && notableIds.has(track.id)) return;
+      if (
+        zone.kind === "mask" &&
+        (isPartial ||
+          [track.id, ...(track.possibly ?? [])].some((id) => notableIds.has(id)) ||
+          findWarning(track.identity))
+      )
+        return;
       if (zone.kind === "mask") maskFlags[index] = 1;
       count++;
     });

@@ -6,6 +6,7 @@ import { findTrack, type Frame } from "../feed/frame";
 import { parseFragment } from "../parse";
 import { requestAny } from "../request";
 import * as state from "../state";
+import { browserStore, tabStore } from "../storage";
 import { type Alarm, isOpen, type MarkFields, NO_MARK, type Zone } from "./api";
 import { isSameZone, listMarkDifferences } from "./compare";
 import { getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
@@ -28,6 +29,8 @@ export interface ChangeResult {
   isConflict?: boolean;
   /** No replica confirmed the change, but one may have saved it. */
   isUncertain?: boolean;
+  /** Names an uncertain change in `cancelledNonces`. */
+  nonce?: bigint;
   /** The `writeObstacle` for which the change was not sent. */
   obstacle?: string;
 }
@@ -35,6 +38,8 @@ export interface ChangeResult {
 export interface Change {
   /** A change supersedes the notices of earlier changes with the same key. */
   key: string;
+  /** If it sets only these fields, it supersedes no change of other fields. */
+  fieldNames?: string[];
   /** Names the change in its notice. */
   subject: string;
   send: () => Promise<ChangeResult>;
@@ -67,7 +72,7 @@ export const tokenPrompt = signal<{
 export function takeTokenFromUrl() {
   const token = parseFragment(location.hash).get(TOKEN_NAME);
   if (token === null) return;
-  if (/^[!-~]+$/.test(token)) sessionStorage.setItem(TOKEN_NAME, token);
+  if (/^[!-~]+$/.test(token)) tabStore.setItem(TOKEN_NAME, token);
   const parts = location.hash.slice(1).split("&");
   const fragment = parts.filter((part) => !part.startsWith(TOKEN_NAME)).join("&");
   history.replaceState(null, "", Object.assign(new URL(location.href), { hash: fragment }));
@@ -84,6 +89,7 @@ export function buildMarkChange(
   const hasEnded = marksByTrack.value.get(track)?.end !== undefined;
   return {
     key: `mark ${track}`,
+    fieldNames: names,
     subject: `Mark of ${getTrackName(track)}`,
     send: () => sendChange("PATCH", `/v1/marks/${track}`, { ...next, expected }),
     isInEffect: (frame) => {
@@ -162,6 +168,9 @@ const pendingPaths = new Map<Promise<ChangeResult>, string>();
 /** The nonces of the changes whose answers this tab awaits. */
 const awaitedNonces = new Set<bigint>();
 
+/** The unconfirmed changes that a later one has cancelled, until their notices say so. */
+export const cancelledNonces = new Set<bigint>();
+
 addEventListener("beforeunload", (event) => {
   if (pendingPaths.size > 0) event.preventDefault();
 });
@@ -204,7 +213,8 @@ async function submitChange(method: string, path: string, body?: object): Promis
   awaitedNonces.add(nonce);
   const answer = await sendRequest(nonce, method, path, body);
   awaitedNonces.delete(nonce);
-  if (answer.isUncertain) return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
+  if (answer.isUncertain)
+    return { error: `Not confirmed. ${answer.message}.`, isUncertain: true, nonce };
   if (answer.status === 200) return {};
   return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
 }
@@ -215,15 +225,16 @@ async function submitChange(method: string, path: string, body?: object): Promis
  * gets 200 or 409 accordingly. Returns the failure, if any.
  */
 async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult | undefined> {
-  for (const key of Object.keys(localStorage)) {
+  for (const key of browserStore.listKeys()) {
     if (!key.startsWith(keyPrefix)) continue;
     const nonce = BigInt(key.slice(keyPrefix.length));
     // `sendChange` has waited for the awaited changes that may have the same target.
-    if (awaitedNonces.has(nonce) || localStorage.getItem(key) === null) continue;
+    if (awaitedNonces.has(nonce) || browserStore.getItem(key) === undefined) continue;
     const answer = await sendRequest(nonce, "POST", ACKNOWLEDGEMENT_PATH, { alarms: [] });
     if (!FINAL_STATUSES.includes(answer.status))
       return { error: `Not saved. An earlier change is still unconfirmed. ${answer.message}.` };
-    localStorage.removeItem(key);
+    if (answer.status === 409) cancelledNonces.add(nonce);
+    browserStore.removeItem(key);
   }
   return undefined;
 }
@@ -234,7 +245,7 @@ async function sendRequest(
   path: string,
   body?: object,
 ): Promise<Answer> {
-  const token = sessionStorage.getItem(TOKEN_NAME) ?? "";
+  const token = tabStore.getItem(TOKEN_NAME) ?? "";
   const headers = {
     authorization: `Bearer ${token}`,
     "content-type": "application/json",
@@ -258,13 +269,13 @@ async function sendRequest(
   const { urls } = state.getReplicas();
   // A request outlives its tab, which can crash without any event.
   const key = getKeyPrefix(path) + String(nonce);
-  if (path !== ACKNOWLEDGEMENT_PATH) localStorage.setItem(key, "");
+  if (path !== ACKNOWLEDGEMENT_PATH) browserStore.setItem(key, "");
   const answer = await requestAny(urls, TIMEOUT_MS, request, HEDGE_DELAY_MS).catch(selectRefusal);
-  if (!answer.isUncertain) localStorage.removeItem(key);
+  if (!answer.isUncertain) browserStore.removeItem(key);
   if (answer.status !== 401) return answer;
   const newToken = await askForToken(token !== "");
   if (newToken === undefined) return new Answer(401, "a change needs the write token");
-  sessionStorage.setItem(TOKEN_NAME, newToken);
+  tabStore.setItem(TOKEN_NAME, newToken);
   return sendRequest(nonce, method, path, body);
 }
 

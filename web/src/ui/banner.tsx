@@ -31,6 +31,14 @@ export function Banner() {
       <p>
         {explanation} {namesTime && formatDateTime(time)}
         <ClockWarning />
+        {shown?.frame.epoch_conflict && (
+          <strong class="is-warning" role="alert">
+            Two groups of stations are saving different pictures. Tell the operator
+          </strong>
+        )}
+        {shown?.frame.time_confirmed === false && (
+          <strong class="is-warning">The time is not confirmed</strong>
+        )}
       </p>
       {shown && <Figures shown={shown} />}
     </header>

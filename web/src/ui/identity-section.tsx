@@ -2,7 +2,7 @@
 
 import type { Identity } from "../api";
 import type { Problem } from "../diagnosis";
-import { describeShipType, isTransmitting } from "../identity";
+import { describeShipType, findWarning, isInDistress, isTransmitting } from "../identity";
 import { formatCount, formatRange } from "../units";
 import { Facts, ProblemNotice } from "./panel";
 
@@ -18,7 +18,7 @@ const STATUS_TEXTS = {
 export function IdentitySection({ identity = {} }: { identity?: Identity }) {
   const { mmsi, icao, transponder, name, callsign, squawk, ship_type, length_m } = identity;
   const status = transponder
-    ? `${icao ? "ADS-B" : "AIS"}, ${STATUS_TEXTS[transponder]}`
+    ? `${[mmsi && "AIS", icao && "ADS-B"].filter(Boolean).join(" and ")}, ${STATUS_TEXTS[transponder]}`
     : undefined;
   return (
     <>
@@ -32,6 +32,7 @@ export function IdentitySection({ identity = {} }: { identity?: Identity }) {
           MMSI: mmsi,
           ICAO: icao,
           Squawk: squawk,
+          State: identity.on_ground && "on the ground",
           Type: ship_type !== undefined && describeShipType(ship_type),
           Length: length_m !== undefined && `${formatCount(length_m)} m`,
           Transponder: status ?? (!isTransmitting(identity) && STATUS_TEXTS.silent),
@@ -41,14 +42,19 @@ export function IdentitySection({ identity = {} }: { identity?: Identity }) {
   );
 }
 
-function listProblems({ transponder, offset_m = 0, duplicate, icao }: Identity): Problem[] {
+function listProblems(identity: Identity): Problem[] {
+  const { transponder, offset_m = 0, duplicate, icao, distress } = identity;
   const problems: Problem[] = [];
+  if (isInDistress(identity))
+    problems.push({ severity: "alarm", text: "It sends a distress signal." });
+  if (distress === "test")
+    problems.push({ severity: "note", text: "It sends a test signal, and no distress." });
   if (transponder === "disagrees") {
     const detail = offset_m > 0 ? `is ${formatRange(offset_m)} away` : "does not fit";
     const text = `The position that it reports ${detail}. The chart shows that of the radars.`;
     problems.push({ severity: "alarm", text });
   }
-  if (transponder === "unseen") {
+  if (findWarning(identity) === "unseen") {
     const text = "Radars watch the position that it reports, and see nothing there.";
     problems.push({ severity: "warning", text });
   }

@@ -38,7 +38,8 @@ function setDraft(track: string, draft?: MarkDraft) {
   markDrafts.value = markDrafts.value.filter((other) => other.track !== track).concat(draft ?? []);
 }
 
-export function MarkSection({ id, formerIds }: { id: string; formerIds: string[] }) {
+export function MarkSection(props: { id: string; formerIds: string[]; isAbsent: boolean }) {
+  const { id, formerIds, isAbsent } = props;
   const mark = marksByTrack.value.get(id);
   const fields = mark ?? NO_MARK;
   const ids = [id, ...formerIds];
@@ -47,6 +48,8 @@ export function MarkSection({ id, formerIds }: { id: string; formerIds: string[]
   const mergedMarks = annotations.value.marks.filter(({ end }) => end?.into === id);
   const toggleWatch = () => runChange(buildWatchChange(id, !fields.watched));
   const startDraft = () => setDraft(id, { track: id, base: fields, changes: {} });
+  // Only a track of the picture can get a new mark.
+  if (isAbsent && !mark && !draft) return null;
   return (
     <div class="mark">
       {mark && <MarkText mark={mark} />}
@@ -121,6 +124,9 @@ function MarkForm({ id, draft, isPending }: { id: string; draft: MarkDraft; isPe
               : `The saved mark is shown above, and is ${saved.watched ? "" : "not "}watched.`}{" "}
             Saving again replaces the fields that you have edited.
           </p>
+        )}
+        {!draft.changedFields && saved === NO_MARK && draft.base !== NO_MARK && !isPending && (
+          <p class="notice is-warning">The mark was removed.</p>
         )}
         <label>
           Name

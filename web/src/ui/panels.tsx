@@ -40,6 +40,9 @@ export function Panels() {
       {selectedSighting.value && <SightingPanel {...selectedSighting.value} />}
       {radar && <RadarPanel radar={radar} />}
       {showsNetwork && <NetworkPanel />}
+      {state.showsNetwork.value && state.replay.value && (
+        <p class="panel">The network is not saved, so a replay does not show it.</p>
+      )}
     </aside>
   );
 }

@@ -14,7 +14,7 @@ export function SightingPanel({ id, sighting }: { id: string; sighting: Sighting
   return (
     <Panel name="Track" title={`Track ${id}`} onClose={() => selectTrack(undefined)}>
       <p class="notice is-alarm">Not in this picture{mark?.end && `: ${mark.end.reason}`}.</p>
-      {mark && <MarkSection key={id} id={id} formerIds={[]} />}
+      <MarkSection key={id} id={id} formerIds={[]} isAbsent />
       <Facts
         facts={{
           Name: name,

@@ -100,7 +100,10 @@ function TimeField({ time }: { time?: number }) {
         aria-label="Time in UTC"
         aria-invalid={isInvalid.value}
         value={draft.value ?? (time === undefined ? "" : formatDateTime(time))}
-        onFocus={({ currentTarget }) => (draft.value = currentTarget.value)}
+        onFocus={({ currentTarget }) => {
+          draft.value = currentTarget.value;
+          currentTarget.select();
+        }}
         onInput={({ currentTarget }) => (draft.value = currentTarget.value)}
         onBlur={() => ([draft.value, isInvalid.value] = [undefined, false])}
       />

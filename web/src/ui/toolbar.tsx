@@ -95,6 +95,12 @@ export function ChartButtons() {
 function MaskButton() {
   const [frame, isOn] = [state.picture.value?.frame, marks.appliesMasks.value];
   if (!frame?.annotations.zones.some(({ kind }) => kind === "mask")) return null;
+  if (frame.scope === "partial")
+    return (
+      <button disabled title="The marks and zones that this station knows can be outdated">
+        Masks off in a partial picture
+      </button>
+    );
   return (
     <button
       class={isOn && frame.maskedCount > 0 ? "is-warning" : ""}

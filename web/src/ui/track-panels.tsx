@@ -11,6 +11,7 @@ import * as state from "../state";
 import * as units from "../units";
 import { IdentitySection } from "./identity-section";
 import { MarkSection } from "./mark-form";
+import { PossiblyNotices } from "./possibly-notices";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { KeyButton, SymbolIcon } from "./toolbar";
 
@@ -38,7 +39,12 @@ export function TrackPanel({
         {DOMAIN_NAMES[track.domain]},{" "}
         {absence ? `as it was at ${units.formatTime(time)}` : describeSupport(track, frame)}
       </p>
-      <MarkSection key={formerIds.at(0) ?? track.id} id={track.id} formerIds={formerIds} />
+      <MarkSection
+        key={formerIds.at(0) ?? track.id}
+        id={track.id}
+        formerIds={formerIds}
+        isAbsent={Boolean(absence)}
+      />
       {absence && <p class="notice is-alarm">{absence}</p>}
       {isStale && !absence && (
         <p class="notice is-warning">
@@ -48,6 +54,7 @@ export function TrackPanel({
       {formerIds.length > 0 && (
         <p class="notice">Continues track {formerIds.map(units.formatTrackId).join(", ")}.</p>
       )}
+      {!absence && frame && <PossiblyNotices {...{ track, frame }} />}
       <IdentitySection identity={track.identity} />
       <Facts
         facts={{

@@ -26,6 +26,15 @@ const MAX_ROW_COUNT = 200;
 /** An alarm counts as shown this long after its row has come into view. */
 const SHOWN_DELAY_MS = 1000;
 
+const SIGNAL_TEXTS = {
+  sart: "SART",
+  man_overboard: "man overboard",
+  epirb: "EPIRB",
+  unlawful_interference: "squawk 7500",
+  radio_failure: "squawk 7600",
+  emergency: "emergency",
+};
+
 export function WatchPanel() {
   const frame = state.picture.value?.frame;
   const watched = marks.annotations.value.marks.filter((mark) => mark.watched);
@@ -34,7 +43,8 @@ export function WatchPanel() {
     <Panel name="Watch" title="Watch" onClose={() => (marks.showsWatch.value = false)}>
       {frame?.scope === "partial" && (
         <p class="notice is-warning">
-          A partial picture raises no alarms. These are the last saved ones that this station knows.
+          A partial picture raises only distress alarms. The others, and the marks, are the last
+          saved ones that this station knows.
         </p>
       )}
       {state.replay.value && (
@@ -94,6 +104,7 @@ function AlarmList({ time }: { time: number }) {
   const isRecent = (alarm: Alarm) =>
     (alarm.acknowledgement_time ?? Infinity) > hold.time - ACKNOWLEDGED_S;
   const alarms = marks.annotations.value.alarms.filter((a) => showsAll.value || isRecent(a));
+  const rows = alarms.filter(({ cause }, index) => index < MAX_ROW_COUNT || cause === "distress");
   const open = marks.openAlarms.value;
   const shownIds = useSignal(new Set<number>());
   const shown = open.filter(({ id }) => shownIds.value.has(id));
@@ -103,6 +114,15 @@ function AlarmList({ time }: { time: number }) {
     else ids.delete(id);
     shownIds.value = ids;
   };
+  const list = useRef<HTMLUListElement>(null);
+  const isHeld = performance.now() <= hold.until;
+  // Acknowledged rows must not hide an open one, but no row moves under the pointer.
+  const revealedId = useRef<number>(undefined);
+  useEffect(() => {
+    if (isHeld || revealedId.current === open.at(0)?.id) return;
+    revealedId.current = open.at(0)?.id;
+    list.current?.querySelector(".is-open")?.scrollIntoView({ block: "nearest" });
+  });
   const shownAtPress = useRef(shown);
   const acknowledgeShown = ({ detail: clickCount }: MouseEvent) => {
     const selected = clickCount > 0 ? shownAtPress.current : shown;
@@ -143,18 +163,17 @@ function AlarmList({ time }: { time: number }) {
         </label>
       </div>
       <ul
+        ref={list}
         class="entries"
         aria-label="Alarms"
         onPointerEnter={() => (hold.until = Infinity)}
         onPointerLeave={releaseRows}
       >
-        {alarms.slice(0, MAX_ROW_COUNT).map((alarm) => (
+        {rows.map((alarm) => (
           <AlarmRow key={alarm.id} {...{ alarm, setShown }} />
         ))}
-        {alarms.length > MAX_ROW_COUNT && (
-          <li class="is-alarm">
-            and {units.formatCount(alarms.length - MAX_ROW_COUNT)} later ones
-          </li>
+        {alarms.length > rows.length && (
+          <li class="is-alarm">and {units.formatCount(alarms.length - rows.length)} later ones</li>
         )}
       </ul>
     </>
@@ -189,6 +208,7 @@ function AlarmRow({
     entry: `entered ${zone?.name ?? "a deleted zone"}`,
     stale: "went stale",
     ended: "ended",
+    distress: `DISTRESS: ${SIGNAL_TEXTS[alarm.signal ?? "emergency"]}`,
   };
   const name = marks.getTrackName(track);
   const isSent = useSignal(false);
@@ -204,7 +224,12 @@ function AlarmRow({
         </span>
         <bdi>{events[cause]}</bdi>
         <small>{units.formatPosition(sighting)}</small>
-        {overflow_count > 0 && <b>{units.formatCount(overflow_count)} older dropped</b>}
+        {overflow_count > 0 && (
+          <b>
+            {units.formatCount(overflow_count)}{" "}
+            {cause === "distress" ? "more not listed" : "older dropped"}
+          </b>
+        )}
       </button>
       <button
         aria-label={isOpen(alarm) ? "Acknowledge" : "Acknowledged"}

@@ -245,6 +245,10 @@ function CornerField({ vertices }: { vertices: Vertex[] }) {
       <summary>Corners as text: {vertices.length}</summary>
       <textarea
         ref={(area) => area?.setCustomValidity(current?.error ?? "")}
+        // A browser reports no error of a field that is collapsed.
+        onInvalid={({ currentTarget }) =>
+          currentTarget.closest("details")?.setAttribute("open", "")
+        }
         aria-label="Corners, one a line"
         placeholder="63°42.6′N 004°15′E"
         rows={5}

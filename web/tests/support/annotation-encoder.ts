@@ -1,7 +1,7 @@
 /** Writes the section of the annotations of a keyframe for the mock nodes. */
 
 import type { Alarm, Annotations, Mark, Sighting, Vertex, Zone } from "../../src/marks/api";
-import { CLASSIFICATIONS } from "../../src/marks/api";
+import { CLASSIFICATIONS, DISTRESS_SIGNALS } from "../../src/marks/api";
 import { encodeVarint, encodeZigzag } from "./varint";
 
 export function encodeAnnotations({ revision, marks, zones, alarms }: Annotations): number[] {
@@ -42,11 +42,15 @@ function encodeZone({ id, revision, name, kind, vertices }: Zone): number[] {
   return [...header, encodeList(vertices.map(encodeVertex)), 0, 0, 0, 0, 0].flat();
 }
 
-/** An alarm without a zone is written as that of an ended track. */
+/** An alarm without a zone or a signal is written as that of an ended track. */
 function encodeAlarm(alarm: Alarm): number[] {
   return [
     encodeVarint(alarm.id),
-    alarm.zone === null ? 2 : [0, ...encodeVarint(alarm.zone)],
+    alarm.signal
+      ? [3, DISTRESS_SIGNALS.indexOf(alarm.signal), 1]
+      : alarm.zone === null
+        ? 2
+        : [0, ...encodeVarint(alarm.zone)],
     encodeVarint(Number(alarm.track)),
     encodeSigned(alarm.time),
     encodeSighting(alarm.sighting),

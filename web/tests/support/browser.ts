@@ -52,7 +52,7 @@ export async function waitUntil<T>(
 
 export async function openPage(
   url: string,
-  { hasWebGl = true, isTablet = false, hasMockClock = false } = {},
+  { hasWebGl = true, isTablet = false, hasMockClock = false, initScript = "" } = {},
 ): Promise<Page> {
   const viewport = isTablet ? { width: 768, height: 1024 } : { width: 1280, height: 640 };
   const page = await browser.newPage({ viewport, hasTouch: isTablet });
@@ -69,6 +69,7 @@ export async function openPage(
       };
     }`);
   }
+  if (initScript) await page.addInitScript(initScript);
   if (hasMockClock) await page.clock.install();
   await page.goto(url);
   return page;
