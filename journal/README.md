@@ -1,0 +1,104 @@
+# Journal
+
+One file for each design decision: the problem, every option with its numbers, and the wrong guesses. A file describes the code of its day; [docs/](../docs) describes the product. [bugs/](bugs) has the cause and the cost of each bug.
+
+## Fusion and identity
+
+- [The decision model of the association, and its floor](association-model.md)
+- [Who holds the evidence: tentative sources in place of claims and samples](association-protocol.md)
+- [Association in crowds: who repairs what](association-in-crowds.md)
+- [Reviews and anchors: identity in a crowd](reviews-and-anchors.md)
+- [Recognizing a target after a gap, and learning the tails](manoeuvres-and-gaps.md)
+- [Clutter, breaks and reboots](clutter-and-restarts.md)
+- [Where identity lives: labels at the radars, authority at the root](identity-and-labels.md)
+- [Transponders as further sensors](transponders.md)
+- [Sensor error models: compass, hull, slant range and error scale](sensor-models.md)
+- [Bias estimation: one rigid patch for each head](bias-estimation.md)
+- [A radar that is degrees or kilometres off](misalignment.md)
+
+## Speed of the merge
+
+- [The baseline](baseline.md)
+- [Speed of association without history](fusion-speed.md)
+- [`scale` with real processes](merge-thread.md)
+- [The root merge on all cores](merge-on-all-cores.md)
+- [Computing between the start of a cycle and its clients](computing-on-the-critical-path.md)
+- [When heads flush and the root closes a cycle](closing-a-cycle.md)
+- [The slowest cycles of `reference`](slowest-cycles.md)
+- [The event loop of a node](event-loop.md)
+- [The memory of a root](root-memory.md)
+- [Link-time optimization gave other results](link-time-optimization.md)
+- [What the bug fixes cost on `reference`](cost-of-the-fixes.md)
+
+## Radio and airtime
+
+- [Routes, liveness and the election of the sink](mesh-routing.md)
+- [The tail of delivery](mesh-delivery.md)
+- [Link tests, and copies by slack](mesh-slack.md)
+- [The link layer on a shared channel](link-airtime.md)
+- [Addresses on a real radio](radio-addresses.md)
+- [Report encoding: self-contained first, then residuals](report-encoding.md)
+- [Fewer bytes for reports and replies](airtime-of-reports.md)
+- [One rate control](rate-control.md)
+- [Reporting responsibility](reporting-responsibility.md)
+- [One budget for new sources](source-budget.md)
+- [The cold start on slow radios](cold-start.md)
+- [Overdue tracks](overdue-tracks.md)
+- [Late track lists](late-lists.md)
+
+## Clustering
+
+- [Regions, or whole radars with splitting](clustering-regions-or-splitting.md)
+- [Balancing inside zones, not along one curve](clustering-zones.md)
+- [How many heads, and on which radars](clustering-head-placement.md)
+- [What a dead head costs](clustering-faults.md)
+- [Balance across marginal links, and with groups that leave and join](clustering-marginal-links.md)
+- [What becomes of a report that does not reach its head](clustering-stuck-reports.md)
+
+## Root tier, partitions and time
+
+- [Restarts without a trusted disk](root-recovery.md)
+- [The identity of a history](history-identity.md)
+- [A failover within its cycle](failover.md)
+- [Failover, and replication over the radio](root-timers-and-radio.md)
+- [The disk beside the event loop](asynchronous-disk.md)
+- [The picture encoding and the archive](picture-encoding-and-archive.md)
+- [Partition roots and jammed leaders](partition-roots.md)
+- [Which picture a node serves when its scope changes](picture-selection.md)
+- [Wrong clocks](wrong-clocks.md)
+- [The time of nodes that the replicas have not confirmed](unconfirmed-time.md)
+- [The roster and operator edits](roster.md)
+
+## Clients and console
+
+- [Serving pictures](picture-stream.md)
+- [Many clients on one replica](many-clients.md)
+- [Client failover](client-failover.md)
+- [TLS beyond loopback](tls-by-default.md)
+- [The console](console.md)
+- [Wrong answers in the console](console-wrong-answers.md)
+- [Marks, zones and alarms](marks-and-zones.md)
+- [Distress alarms](distress-alarms.md)
+- [Pacing the output to a display](output-pacing.md)
+
+## Input
+
+- [Sensor and display formats](sensor-formats.md)
+- [Feed health, several senders, and what CAT062 says](feed-health-and-senders.md)
+- [A multicast interface that is replugged](multicast-replug.md)
+- [Fleet and replay files from spreadsheets](spreadsheet-input.md)
+
+## Test bed and structure
+
+- [The simulator](simulator.md)
+- [Emulating the radio without a hub](harness.md)
+- [The stand-in world](world-model.md)
+- [Sensors that behave as real ones do](field-sensors.md)
+- [Modelling one frequency](shared-channel-model.md)
+- [Where the promises needed a reading](checker-definitions.md)
+- [Testing freshness instead of believing it](freshness-test.md)
+- [Recording a run without disturbing it](recording-and-checker-cost.md)
+- [The fault search](fault-search.md)
+- [An independent feeder](independent-feeder.md)
+- [An independent check of the promises](independent-promise-check.md)
+- [Import cycles, and types that span many files](module-structure.md)
