@@ -40,5 +40,25 @@ would have deposed every leader in turn. The simulator has since measured the pr
 input over 1 ms, and prints the slowest. It reads the thread's clock at most once a millisecond
 otherwise, because that is a system call.
 
-Charging processor time to virtual time would show such stalls in the figures, but runs would no longer
-be reproducible.
+## Charging for computing
+
+With free computing, `scale` had at most a few violations, while real processes formed in cycle 11 to 13 with 7,000 to 310,000
+violations. So no change of the admission or of the root merge could be judged without a cluster.
+
+| option | verdict |
+|---|---|
+| Charge each job its measured processor time | Shows the collapse, but no run repeats, and the result follows the load of the host |
+| Record the measured times, and replay them | Repeats one run, and no longer does after any change |
+| **A linear function of counted work** | Repeats on any host. It must be fitted again after a change of speed |
+
+A job counts ten units (`WorkUnit`) around its tasks, so the fusion code has no probes. Each job of two runs of `scale`
+(seeds 7 and 8, 12 cycles, 10,784 jobs) ran on a thread of its own, whose processor time is the serial part. A seventh of the
+rest was added. The costs are a non-negative least-squares fit, weighted by the inverse of the time. The absolute errors of the
+jobs sum to 39% of their time. The build was the optimized dev profile, on a host with a load average of 40 on 32 cores: a labelled
+row costs 1.5 µs there, against 0.8 µs in a release build.
+
+| `scale`, seed 7, 13 cycles, the logic of 4375386 | formed in cycle | violations | p50 / p99, ms |
+|---|---|---|---|
+| factor 1 | 12 | 142,946 | 1,035 / 2,954 |
+
+Not charged: the early passes of the association, the heads, the codecs and the event loop. A crowd costs as much as open sea.

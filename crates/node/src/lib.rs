@@ -38,7 +38,7 @@ mod uplink;
 pub use annotations::Evaluation;
 pub use edits::EDIT_TIMEOUT;
 pub use io::*;
-pub use merge::Job;
+pub use merge::{Job, Work, WorkUnit};
 pub use message::unwrap_radar_report;
 pub use node::Node;
 pub use trackmesh_mesh::StoredTime;

@@ -13,6 +13,10 @@ pub struct Options {
     /// Runs the central reference associator in place of the nodes.
     pub is_central: bool,
     pub backbone_change: Option<BackboneChange>,
+    /// A job of the root merge takes this multiple of its modelled computing time. That shows an
+    /// overloaded root. It is 0 by default, because a small network computes for under 1 ms, and the
+    /// standby merges cost processor time. Set it from 10,000 targets on (journal/simulator.md).
+    pub compute_factor: f64,
 }
 
 /// A permanent change of the backbone's links. The nodes keep their configured rate, and the checker

@@ -138,7 +138,10 @@ impl Report {
         let worst_region = age.worst_region_p99.map(|p99| format!("worst region's p99 {p99} ms"));
         write_row(formatter, "track age", texts.into_iter().chain(worst_region))?;
         if self.mode == Mode::Simulated {
-            writeln!(formatter, "Simulated time does not charge for computing.")?;
+            writeln!(
+                formatter,
+                "Simulated time charges for computing only with --compute-factor."
+            )?;
         }
         writeln!(formatter, "{}", self.channel.get_description())?;
         writeln!(formatter, "track age p99: {} ms", times.p99)

@@ -32,6 +32,7 @@ mod track;
 mod tracks;
 mod transponders;
 mod witnesses;
+mod workload;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{

@@ -7,6 +7,7 @@ mod job;
 mod queue;
 mod scheduling;
 pub mod standby;
+mod work;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,10 +22,13 @@ use trackmesh_types::{
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
-pub use self::job::{Job, Requester};
 use self::{
     job::{Fuser, Task},
     queue::TaskQueue,
+};
+pub use self::{
+    job::{Job, Requester},
+    work::{Work, WorkUnit},
 };
 use crate::{
     arrivals::ArrivalTimes,

@@ -9,7 +9,7 @@ use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::{Boot, Instant, KeyRing, NetworkKey, NodeId, Role};
 use trackmesh_verify::recording::Entry;
 
-use super::{Host, HostEvent, Notification, environment::Environment};
+use super::{Host, HostEvent, Notification, environment::Environment, queue::EventQueue};
 
 const NETWORK_KEY: NetworkKey = NetworkKey([0x5A; 32]);
 const STALE_LIMIT: Duration = Duration::from_secs(600);
@@ -36,7 +36,7 @@ impl Host {
             declared_radars: Vec::new(),
         };
         let clocks = self.read_clocks(now);
-        self.node = Some(Box::new(match &mut self.disk {
+        let mut node = match &mut self.disk {
             None => {
                 let mut node = Node::new_radar(config, clocks);
                 node.restore_time(self.stored_time);
@@ -53,15 +53,15 @@ impl Host {
                     has_backbone: config.backbone.is_some(),
                 };
                 let replica = Replica::new(replica_config, Box::new(archive), clocks.monotonic);
-                let mut node = Node::new_root(config, replica, clocks);
-                // This turns on the standby merge, which changes no result on virtual time, but
-                // restores each picture on every follower.
-                if scenario.stress.is_some() {
-                    node.delegate_jobs();
-                }
-                node
+                Node::new_root(config, replica, clocks)
             }
-        }));
+        };
+        // This also turns on the standby merge, which restores each picture on every follower, and
+        // changes no result unless computing is charged.
+        if options.compute_factor > 0.0 || (is_root && scenario.stress.is_some()) {
+            node.delegate_jobs();
+        }
+        self.node = Some(Box::new(node));
         self.wake_time = now;
         self.log_entry(now, Entry::NodeStarted { node: id, boot: self.boot });
         Ok(())
@@ -71,6 +71,7 @@ impl Host {
         let Some(node) = self.node.take() else { return };
         self.stored_time = node.get_stored_time();
         self.backlog = None;
+        self.running_jobs = EventQueue::new();
         self.wake_time = Instant::NEVER;
         if let Some(disk) = &mut self.disk {
             let has_torn_writes = environment.scenario.stress.is_some_and(|s| s.has_torn_writes);

@@ -1,5 +1,6 @@
 //! One simulated machine: a node with its clocks, links, disk and pending events.
 
+mod compute_cost;
 mod disk;
 mod environment;
 mod lifecycle;
@@ -15,7 +16,7 @@ use std::{
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
-use trackmesh_node::{Input, Node, Output, StoredTime};
+use trackmesh_node::{Input, Job, Node, Output, StoredTime};
 use trackmesh_replication::JobKind;
 use trackmesh_scenario::{NodeSpec, Scenario};
 use trackmesh_types::{
@@ -83,6 +84,8 @@ pub(crate) struct Host {
     /// The processor time and the time of the slowest event, in and after the warm-up.
     pub slowest_events: [(Duration, Instant); 2],
     node: Option<Box<Node>>,
+    /// The jobs of the root merge, by the times at which they end.
+    running_jobs: EventQueue<Job>,
     load_meter: LoadMeter,
     boot: Boot,
     /// What a radar has stored for its next start.
@@ -109,6 +112,7 @@ impl Host {
             notifications: Vec::new(),
             slowest_events: Default::default(),
             node: None,
+            running_jobs: EventQueue::new(),
             load_meter: LoadMeter::default(),
             boot: 0,
             stored_time: StoredTime::default(),
@@ -242,6 +246,9 @@ impl Host {
                 self.notifications.extend(syncs.map(|entry| (now, Notification::Entry(entry))));
                 node.handle_input(clocks, Input::ReplicaJobFinished(job));
             }
+            while let Some(job) = self.running_jobs.pop_due(now) {
+                node.handle_input(clocks, Input::JobFinished(job));
+            }
             while let Some(output) = node.poll_output() {
                 match (output, &mut self.disk) {
                     (Output::ReplicaJob(job), Some(disk)) if job.get_kind() == JobKind::Disk => {
@@ -251,8 +258,10 @@ impl Host {
                         node.handle_input(clocks, Input::ReplicaJobFinished(job.run()))
                     }
                     (Output::Job(mut job), _) => {
-                        job.run();
-                        node.handle_input(clocks, Input::JobFinished(job));
+                        match compute_cost::run_job(&mut job, environment.options.compute_factor) {
+                            Duration::ZERO => node.handle_input(clocks, Input::JobFinished(job)),
+                            duration => self.running_jobs.push(now + duration, job),
+                        }
                     }
                     (Output::ReadArchivedChanges { after, picture }, disk) => {
                         let log = disk.as_ref().and_then(|d| d.read_change_log(after, &picture));
@@ -278,7 +287,8 @@ impl Host {
             "next_deadline never advances"
         );
         let departure = self.links.radio.get_next_departure(now).unwrap_or(Instant::NEVER);
-        self.wake_time = (now + wait).min(departure).min(get_job_end(&self.disk));
+        let job_end = get_job_end(&self.disk).min(self.running_jobs.get_next_time());
+        self.wake_time = (now + wait).min(departure).min(job_end);
     }
 
     fn read_clocks(&self, now: Instant) -> Now {

@@ -18,6 +18,7 @@ use super::{
 
 /// More threads cost processor time and gain no speed (`journal/simulator.md`).
 const MAX_DEFAULT_THREADS: usize = 8;
+const MAX_COMPUTE_FACTOR: f64 = 10_000.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,21 +29,33 @@ pub struct Arguments {
     /// Runs the central reference associator in place of the nodes, and judges only its pictures
     #[arg(long, conflicts_with = "clustering")]
     central: bool,
+    /// Charges the root merge this multiple of its modelled computing time: 1 for 7 cores of a server, 0 for none
+    #[arg(long, value_name = "FACTOR", default_value_t = 0.0, value_parser = parse_compute_factor, conflicts_with = "central")]
+    compute_factor: f64,
     /// The number of threads, which does not change the result [default: the cores, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 }
 
+fn parse_compute_factor(text: &str) -> Result<f64, String> {
+    let factor = text.parse().ok().filter(|factor| (0.0..=MAX_COMPUTE_FACTOR).contains(factor));
+    factor.ok_or_else(|| format!("expected a number from 0 to {MAX_COMPUTE_FACTOR}"))
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    let Arguments { scenario: name, run, central, threads } = arguments;
+    let Arguments { scenario: name, run, central, compute_factor, threads } = arguments;
     let scenario = run.apply_overrides(Scenario::load(&name)?);
     let run_directory = run.get_run_directory(&name);
     let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
     let thread_count = threads.map_or(default_thread_count, NonZeroUsize::get);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
 
-    let options =
-        Options { clustering: run.get_clustering(), is_central: central, ..Options::default() };
+    let options = Options {
+        clustering: run.get_clustering(),
+        is_central: central,
+        compute_factor,
+        ..Options::default()
+    };
     let report_progress = |cycle_count| {
         if stderr().is_terminal() {
             eprint!("cycle {cycle_count} of {}\r", scenario.duration_s);

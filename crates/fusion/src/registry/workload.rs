@@ -1,0 +1,28 @@
+//! The sizes that the computing time of the root merge depends on.
+
+use super::Registry;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    pub track_count: usize,
+    /// The tracks that are in no picture yet.
+    pub unpublished_count: usize,
+    /// The bound sources, and those of them that are tentative.
+    pub source_count: usize,
+    pub tentative_count: usize,
+    /// The sources that have been bound since the last picture.
+    pub new_source_count: usize,
+}
+
+impl Registry {
+    pub fn count_workload(&self) -> Workload {
+        let (radars, track_count) = (self.store.radars.values(), self.store.tracks.states.len());
+        Workload {
+            track_count,
+            unpublished_count: track_count.saturating_sub(self.count_tracks()),
+            source_count: radars.clone().map(|radar| radar.bindings.len()).sum(),
+            tentative_count: radars.map(|radar| radar.tentative.len()).sum(),
+            new_source_count: self.new_source_count,
+        }
+    }
+}

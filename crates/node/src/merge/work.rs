@@ -1,0 +1,74 @@
+//! Counts the work of a job, so that a simulator can charge for it without reading a clock.
+
+use std::collections::BTreeMap;
+
+use trackmesh_fusion::Registry;
+
+use super::job::Task;
+
+/// An item whose processing takes about constant time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WorkUnit {
+    /// Of a head's report: a row with a label, one without, and a new or tentative member.
+    LabelledRow,
+    UnlabelledRow,
+    NumberedMember,
+    /// A local track of a radar that makes a request.
+    RequestTrack,
+    /// At the close of a cycle: any track, an unpublished one, and a newly bound source.
+    ClosedTrack,
+    ClosedNewTrack,
+    ClosedNewSource,
+    /// In the work after a picture: any track, and a tentative source.
+    MaintainedTrack,
+    TentativeSource,
+    /// A source of a saved picture from which the merge starts.
+    RestoredSource,
+}
+
+/// The number of items of each kind that a job has processed.
+#[derive(Clone, Debug, Default)]
+pub struct Work(pub BTreeMap<WorkUnit, usize>);
+
+impl Work {
+    /// Call it before `task` runs on `registry`.
+    pub(super) fn count_task(&mut self, task: &Task, registry: &Registry) {
+        match task {
+            Task::Restore { saved, .. } => {
+                let source_counts = saved.tracks.iter().map(|track| track.sources.len());
+                self.add_items(WorkUnit::RestoredSource, source_counts.sum());
+            }
+            Task::Report { message, .. } => {
+                let rows = &message.report.tracks;
+                let new_row_count = rows.iter().filter(|row| row.label.is_none()).count();
+                self.add_items(WorkUnit::LabelledRow, rows.len() - new_row_count);
+                self.add_items(WorkUnit::UnlabelledRow, new_row_count);
+                let members = rows.iter().flat_map(|row| &row.members);
+                self.add_items(
+                    WorkUnit::NumberedMember,
+                    members.filter(|m| m.number.is_some()).count(),
+                );
+            }
+            Task::Sync { request, .. } => {
+                let track_count = request.sensor.map_or(0, |sensor| sensor.track_count as usize);
+                self.add_items(WorkUnit::RequestTrack, track_count);
+            }
+            Task::Close(_) => {
+                let workload = registry.count_workload();
+                self.add_items(WorkUnit::ClosedTrack, workload.track_count);
+                self.add_items(WorkUnit::ClosedNewTrack, workload.unpublished_count);
+                self.add_items(WorkUnit::ClosedNewSource, workload.new_source_count);
+            }
+            Task::Maintain(_) => {
+                let workload = registry.count_workload();
+                self.add_items(WorkUnit::MaintainedTrack, workload.track_count);
+                self.add_items(WorkUnit::TentativeSource, workload.tentative_count);
+            }
+            _ => {}
+        }
+    }
+
+    fn add_items(&mut self, unit: WorkUnit, item_count: usize) {
+        *self.0.entry(unit).or_default() += item_count;
+    }
+}
