@@ -2,7 +2,6 @@
 
 mod assembler;
 mod codec;
-mod receiver;
 
-pub use codec::{FeedError, encode_track_list};
-pub use receiver::ListReceiver;
+pub use assembler::ListAssembler;
+pub use codec::{FeedError, ListHeader, Part, decode_datagram, encode_track_list};

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 
 use anyhow::ensure;
 use serde::Deserialize;
-use trackmesh_formats::sensor::{NativeConfig, NmeaInput};
+use trackmesh_ingest::sensor::{NativeConfig, NmeaInput};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 

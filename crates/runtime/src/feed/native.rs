@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::Context;
-use trackmesh_formats::{
-    native_feed::ListReceiver,
+use trackmesh_ingest::{
+    native::ListReceiver,
     sensor::{NativeConfig, TrackClock},
 };
 use trackmesh_node::Input;

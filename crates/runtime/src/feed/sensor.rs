@@ -7,7 +7,7 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
-use trackmesh_formats::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
+use trackmesh_ingest::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
 use trackmesh_node::Input;
 use trackmesh_types::{Cycle, Instant, Now, UnixTime};
 

@@ -4,7 +4,8 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
-use trackmesh_formats::transponder::{TransponderDecoder, TransponderFormat};
+use trackmesh_formats::transponder::TransponderFormat;
+use trackmesh_ingest::transponder::TransponderDecoder;
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 

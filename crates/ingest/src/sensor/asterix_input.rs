@@ -11,7 +11,9 @@ use super::{
     state::{MAX_LEAD_S, Sensor},
     tracks::SenderTrack,
 };
-use crate::asterix::{self, Altitude, AltitudeKind, MAX_AGE_S, Record, ServiceStatus, SystemTrack};
+use trackmesh_formats::asterix::{
+    self, Altitude, AltitudeKind, MAX_AGE_S, Record, ServiceStatus, SystemTrack,
+};
 
 /// The largest height of a ship above the ellipsoid, from which the sea is up to 106 m away.
 const MAX_SHIP_ELLIPSOID_HEIGHT_M: f64 = 110.0;

@@ -1,7 +1,8 @@
 //! The native feed.
 
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
-use trackmesh_formats::native_feed::{FeedError, ListReceiver, encode_track_list};
+use trackmesh_formats::native_feed::{FeedError, encode_track_list};
+use trackmesh_ingest::native::ListReceiver;
 use trackmesh_types::*;
 
 fn build_list(time_s: i64, track_count: u16) -> TrackList {

@@ -14,7 +14,8 @@ use super::{
     senders::Senders,
     tracks::{SenderTrack, Timeouts, TrackTable, Update},
 };
-use crate::{nmea::Framer, profile::ProfileObserver};
+use crate::profile::ProfileObserver;
+use trackmesh_formats::nmea::Framer;
 
 const MISSED_SCAN_LIMIT: f64 = 3.0;
 /// Every track is updated within this many scans, unless the sensor has missed it.

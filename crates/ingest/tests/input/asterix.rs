@@ -1,7 +1,7 @@
 //! Tracks, altitudes, senders and health of a CAT062 feed.
 
 use serde_json::{Value, json};
-use trackmesh_formats::sensor::Sensor;
+use trackmesh_ingest::sensor::Sensor;
 use trackmesh_types::{Domain, DomainSet, FeedFault};
 
 use crate::support::*;

@@ -11,7 +11,9 @@ use super::{
     senders::{NmeaSender, SenderKey},
     state::Sensor,
 };
-use crate::nmea::{self, Line, Navigation, Sentence, Target, add_vectors, convert_polar};
+use trackmesh_formats::nmea::{
+    self, Line, Navigation, Sentence, Target, add_vectors, convert_polar,
+};
 
 /// The current changes slowly, so the last OSD serves for this long.
 const WATER_MOTION_TIMEOUT_S: f64 = 30.0;

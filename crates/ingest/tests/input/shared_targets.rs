@@ -1,6 +1,6 @@
 //! Which tracks are listed when several senders of one feed hold the same or nearby targets.
 
-use trackmesh_formats::sensor::Sensor;
+use trackmesh_ingest::sensor::Sensor;
 
 use crate::support::*;
 

@@ -2,7 +2,7 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::json;
-use trackmesh_formats::sensor::Sensor;
+use trackmesh_ingest::sensor::Sensor;
 
 use crate::support::*;
 

@@ -2,7 +2,7 @@
 
 use trackmesh_types::{FeedFault, TrackNumber};
 
-use crate::{asterix::AsterixError, nmea::NmeaError};
+use trackmesh_formats::{asterix::AsterixError, nmea::NmeaError};
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum SensorError {

@@ -6,7 +6,7 @@ use super::{
     config::SensorConfig,
     history::{History, NAVIGATION_TIMEOUT_S, Origin},
 };
-use crate::nmea::Navigation;
+use trackmesh_formats::nmea::Navigation;
 
 const POSITION_TOLERANCE_M: f64 = 50.0;
 /// The length of the largest ships.

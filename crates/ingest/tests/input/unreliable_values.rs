@@ -1,10 +1,8 @@
 //! Old, withdrawn, truncated and implausible values, and targets that two senders share.
 
 use serde_json::json;
-use trackmesh_formats::{
-    sensor::Sensor,
-    transponder::{TransponderDecoder, TransponderFormat},
-};
+use trackmesh_formats::transponder::TransponderFormat;
+use trackmesh_ingest::{sensor::Sensor, transponder::TransponderDecoder};
 use trackmesh_types::{Domain, FeedFault, SelfReport};
 
 use crate::{

@@ -5,10 +5,8 @@ use std::ops::RangeInclusive;
 use serde::Deserialize;
 use trackmesh_types::{Covariance, Domain, GeoPoint, LocalPlane};
 
-use crate::{
-    asterix::DataSource,
-    profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S},
-};
+use crate::profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S};
+use trackmesh_formats::asterix::DataSource;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]

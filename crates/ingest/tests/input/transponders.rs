@@ -5,10 +5,11 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use trackmesh_formats::transponder::{
-    MAX_LINES_PER_SECOND, TransponderDecoder, TransponderError,
+    MAX_LINES_PER_SECOND, TransponderError,
     TransponderFormat::{self, Ais, BaseStation},
     encode_self_report,
 };
+use trackmesh_ingest::transponder::TransponderDecoder;
 use trackmesh_types::*;
 
 use crate::support::*;

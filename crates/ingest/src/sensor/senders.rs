@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, net::IpAddr};
 
 use trackmesh_types::UnixTime;
 
-use crate::{
+use trackmesh_formats::{
     asterix::DataSource,
     nmea::{SenderNames, WaterMotion},
 };

@@ -7,14 +7,11 @@ use trackmesh_types::{
     continuity::Gate,
 };
 
-use super::{
-    assembler::ListAssembler,
-    codec::{FeedError, ListHeader, decode_datagram},
-};
 use crate::{
     profile::{MAX_SCAN_PERIOD_S, ProfileObserver},
     sensor::{NativeConfig, TrackClock},
 };
+use trackmesh_formats::native_feed::{FeedError, ListAssembler, ListHeader, decode_datagram};
 
 /// The format requires a sender to end a number before it reuses it, so only a jump that no error
 /// can explain overrides it.

@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use trackmesh_formats::sensor::{NmeaInput, Sensor, SensorError};
+use trackmesh_ingest::sensor::{NmeaInput, Sensor, SensorError};
 use trackmesh_types::{FeedFault, GeoPoint, LocalPlane, LocalTrack, UnixTime};
 
 /// 2027-01-16T00:00:00Z, so that tests cross midnight.

@@ -8,7 +8,7 @@ use super::{
     history::{NAVIGATION_TIMEOUT_S, Origin},
     senders::NmeaSender,
 };
-use crate::nmea::Navigation;
+use trackmesh_formats::nmea::Navigation;
 
 const MAX_FIX_COUNT: usize = 64;
 /// A receiver with time stamps in whole seconds sends identical sentences for less than this.

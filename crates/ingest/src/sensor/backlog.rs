@@ -10,7 +10,7 @@ use super::{
     senders::{NmeaSender, SenderKey},
     state::Sensor,
 };
-use crate::{
+use trackmesh_formats::{
     asterix::{self, Record},
     nmea::{self, Sentence},
 };
