@@ -236,6 +236,7 @@ mod tests {
     ) -> TrackList {
         let track = LocalTrack {
             number: 1,
+            generation: 0,
             time: UnixTime(0).add_seconds(seconds),
             domain: Domain::Air,
             position,
@@ -247,6 +248,7 @@ mod tests {
         };
         TrackList {
             time: track.time,
+            unobserved_numbers: Vec::new(),
             sensor_position: GeoPoint::default(),
             sensor_range_m: 1e4,
             profile: Default::default(),

@@ -151,7 +151,14 @@ impl ListReceiver {
             measures_altitude: config.measures_altitude.unwrap_or(profile.measures_altitude),
             ..profile
         };
-        TrackList { time, sensor_position, sensor_range_m, profile, tracks }
+        TrackList {
+            time,
+            sensor_position,
+            sensor_range_m,
+            profile,
+            tracks,
+            unobserved_numbers: Vec::new(),
+        }
     }
 
     fn estimate_profile(&self) -> SensorProfile {

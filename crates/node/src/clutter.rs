@@ -82,6 +82,7 @@ mod tests {
     fn filter_numbers(filter: &mut ClutterFilter, cycle: u16, births_per_cycle: u16) -> Vec<u16> {
         let create_track = |number| LocalTrack {
             number,
+            generation: 0,
             time: UnixTime(0),
             domain: Domain::Surface,
             position: GeoPoint::default(),
@@ -94,6 +95,7 @@ mod tests {
         let numbers = (cycle * births_per_cycle..(cycle + 4) * births_per_cycle).chain([0]);
         let mut list = TrackList {
             time: UnixTime(0),
+            unobserved_numbers: Vec::new(),
             sensor_position: GeoPoint::default(),
             sensor_range_m: 12e3,
             profile: SensorProfile::default(),

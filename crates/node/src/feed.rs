@@ -306,6 +306,7 @@ mod tests {
             let (now, time) = (to_now(arrival_ms), to_now(stamp_ms).wall);
             let create_track = |&number| LocalTrack {
                 number,
+                generation: 0,
                 time,
                 domain: Domain::Surface,
                 position: GeoPoint::default(),
@@ -317,6 +318,7 @@ mod tests {
             };
             let list = TrackList {
                 time,
+                unobserved_numbers: Vec::new(),
                 sensor_position: GeoPoint::default(),
                 sensor_range_m: 1e4,
                 profile: Default::default(),

@@ -303,7 +303,7 @@ impl Radar {
         let Some((last_cycle, last_list)) = &self.last_list else { return Vec::new() };
         let has_ended = |track: &&LocalTrack| self.labels.get_first_cycle(track.number).is_none();
         let tracks = last_list.tracks.iter().filter(has_ended).copied().collect();
-        let ended = TrackList { tracks, ..*last_list };
+        let ended = TrackList { tracks, unobserved_numbers: Vec::new(), ..*last_list };
         let last_report = self.create_report(context, *last_cycle, &ended);
         self.labels.keep_last_states(build_own_picture(&last_report, 0, &self.labels));
         let to_absence = |number| Absence::Ended { radar: context.id, number };

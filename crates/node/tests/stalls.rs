@@ -101,6 +101,7 @@ impl Driver {
         let time = to_now(self.time).wall;
         let create_track = |number| LocalTrack {
             number,
+            generation: 0,
             time,
             domain: Domain::Surface,
             position: GeoPoint {
@@ -117,6 +118,7 @@ impl Driver {
         let (sensor_position, sensor_range_m) = (self.sensor_position, 3e4);
         self.send_input(Input::TrackList(TrackList {
             time,
+            unobserved_numbers: Vec::new(),
             sensor_position,
             sensor_range_m,
             profile: self.profile,

@@ -173,6 +173,7 @@ impl Sensor {
         numbered.sort_unstable_by_key(|&(number, _)| number);
         let to_local_track = |(number, observation): (TrackNumber, &Observation)| LocalTrack {
             number,
+            generation: 0,
             time: cycle_start.add_seconds(observation.time_s - f64::from(self.step)),
             domain: if observation.is_air { Domain::Air } else { Domain::Surface },
             position: observation.position.to_geo_point(),
@@ -185,6 +186,7 @@ impl Sensor {
         let position_error_m = self.compute_alignment_error(self.step.into()).position_m;
         TrackList {
             time: cycle_start,
+            unobserved_numbers: Vec::new(),
             sensor_position: self.plane.unproject(position_error_m).to_geo_point(),
             sensor_range_m: self.config.sensor_range_km * 1e3,
             profile: self.get_profile(),

@@ -53,6 +53,7 @@ fn send_track_lists() {
     for id in RADAR_IDS {
         let track = LocalTrack {
             number: 100 * id,
+            generation: 0,
             time,
             domain: Domain::Surface,
             position: TARGET,
@@ -65,6 +66,7 @@ fn send_track_lists() {
         let sensor_position = GeoPoint { lat_deg: 63.0 + 0.01 * f64::from(id), lon_deg: 4.0 };
         let list = TrackList {
             time,
+            unobserved_numbers: Vec::new(),
             sensor_position,
             sensor_range_m: 12e3,
             profile: Default::default(),

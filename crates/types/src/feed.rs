@@ -145,6 +145,8 @@ pub struct Covariance {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LocalTrack {
     pub number: TrackNumber,
+    /// Changes whenever `number` names, or may name, another target than before.
+    pub generation: u16,
     /// The time of the last update, on the wall clock of the radar.
     pub time: UnixTime,
     pub domain: Domain,
@@ -166,4 +168,7 @@ pub struct TrackList {
     pub sensor_range_m: f64,
     pub profile: SensorProfile,
     pub tracks: Vec<LocalTrack>,
+    /// The sorted numbers that the sensor holds, although the node has had no observation of them
+    /// since its start. One that is also in `tracks` was observed at its `time` or earlier.
+    pub unobserved_numbers: Vec<TrackNumber>,
 }

@@ -193,6 +193,7 @@ fn decode_track(mut record: &[u8], list_time: UnixTime) -> Result<LocalTrack, Fe
     }
     Ok(LocalTrack {
         number,
+        generation: 0,
         time,
         domain: if flags & FLAG_AIR == 0 { Domain::Surface } else { Domain::Air },
         position,

@@ -97,6 +97,7 @@ impl Radar {
         let sensor_position = self.apply_bias(sector, [0.0; 2]);
         TrackList {
             time: cycle.start_time(),
+            unobserved_numbers: Vec::new(),
             sensor_position,
             sensor_range_m: 50e3,
             profile: SensorProfile { latency_s: self.lag_s, ..Default::default() },
@@ -135,6 +136,7 @@ impl Radar {
             [x + along_m * east - across_m * north, y + along_m * north + across_m * east];
         LocalTrack {
             number,
+            generation: 0,
             time: cycle.start_time().add_seconds(f64::from(self.true_bias.clock_s) - self.lag_s),
             domain: if target.altitude_m.is_some() { Domain::Air } else { Domain::Surface },
             position: self.apply_bias(sector, offset_m),

@@ -112,7 +112,14 @@ impl Sensor {
             self.own_ship.find_position(now).or(self.own_ship.get_last_position())?;
         let sensor_range_m = self.config.range_km * 1e3;
         let time = now.add_seconds(self.wall_offset_s);
-        Some(TrackList { time, sensor_position, sensor_range_m, profile, tracks })
+        Some(TrackList {
+            time,
+            sensor_position,
+            sensor_range_m,
+            profile,
+            tracks,
+            unobserved_numbers: Vec::new(),
+        })
     }
 
     /// Records that the input of the last `duration_s` was not read, which is no silence of the sensor.
@@ -204,6 +211,7 @@ impl Sensor {
         let errors = &self.config.errors;
         LocalTrack {
             number,
+            generation: 0,
             time,
             domain: self.config.get_track_domain(),
             position,

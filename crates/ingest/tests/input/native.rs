@@ -9,6 +9,7 @@ fn build_list(time_s: i64, track_count: u16) -> TrackList {
     let time = UnixTime(time_s * 1_000_000);
     let build_track = |number: u16| LocalTrack {
         number,
+        generation: 0,
         time: UnixTime(time.0 - i64::from(number)),
         domain: if number.is_multiple_of(2) { Domain::Air } else { Domain::Surface },
         position: GeoPoint { lat_deg: -63.25, lon_deg: 179.5 },
@@ -22,6 +23,7 @@ fn build_list(time_s: i64, track_count: u16) -> TrackList {
     let tracks = (0..track_count).map(build_track).collect();
     TrackList {
         time,
+        unobserved_numbers: Vec::new(),
         sensor_position,
         sensor_range_m: 12_000.0,
         profile: SensorProfile {

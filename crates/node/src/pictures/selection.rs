@@ -230,6 +230,7 @@ mod tests {
         let domains = DomainSet { surface: false, air: true };
         let list = TrackList {
             time: Cycle(10).start_time(),
+            unobserved_numbers: Vec::new(),
             sensor_position: GeoPoint::default(),
             sensor_range_m: 9e3,
             profile: SensorProfile { domains, has_barometric_altitude: true, ..Default::default() },
