@@ -2,7 +2,11 @@
 //!
 //! Nothing here opens a socket or reads a clock.
 
+mod chunk;
+pub mod clock;
 pub mod native;
 mod profile;
 pub mod sensor;
 pub mod transponder;
+
+pub use chunk::Chunk;

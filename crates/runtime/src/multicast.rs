@@ -4,8 +4,7 @@
 //! or adapter is unplugged and plugged in again.
 
 use std::{
-    io,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     os::fd::{AsRawFd, OwnedFd},
     time::Duration,
 };
@@ -21,15 +20,20 @@ use nix::{
 use socket2::{Domain, Socket, Type};
 use trackmesh_types::Instant;
 
+use crate::socket::bind_configured_socket;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// While it exists, every socket that is bound to the group receives it (`IP_MULTICAST_ALL`).
+/// While it exists, every socket that is bound to the group receives it (`IP_MULTICAST_ALL`), also
+/// from the interfaces on which other programs have joined. Its own socket receives only from
+/// its own interface.
 pub struct MulticastMembership {
     group: Ipv4Addr,
     interface: Ipv4Addr,
-    /// Holds only the membership. Replacing it frees the entry of a removed interface, of which
-    /// one socket may have 20.
-    member_socket: Option<Socket>,
+    /// `None` if `member_socket` holds only the membership.
+    port: Option<u16>,
+    /// Replacing it frees the entry of a removed interface, of which one socket may have 20.
+    member_socket: Option<UdpSocket>,
     /// Receives a netlink message for each change of the host's addresses.
     change_socket: OwnedFd,
     check_time: Instant,
@@ -38,14 +42,36 @@ pub struct MulticastMembership {
 impl MulticastMembership {
     /// Joins `group` on the interface that has the address `interface`, or on that of its route.
     pub fn join_group(group: Ipv4Addr, interface: Option<Ipv4Addr>) -> anyhow::Result<Self> {
+        Self::open(group, interface, None)
+    }
+
+    /// Like `join_group`, but `get_socket` also receives the datagrams for `port`.
+    pub fn receive_group(
+        group: Ipv4Addr,
+        interface: Option<Ipv4Addr>,
+        port: u16,
+    ) -> anyhow::Result<Self> {
+        Self::open(group, interface, Some(port))
+    }
+
+    /// Returns `None` while the interface is missing.
+    pub fn get_socket(&self) -> Option<&UdpSocket> {
+        self.member_socket.as_ref()
+    }
+
+    fn open(
+        group: Ipv4Addr,
+        interface: Option<Ipv4Addr>,
+        port: Option<u16>,
+    ) -> anyhow::Result<Self> {
         let changes = RTMGRP_IPV4_IFADDR | interface.map_or(RTMGRP_IPV4_ROUTE, |_| 0);
         let change_socket =
             subscribe_to_changes(changes as u32).context("cannot watch the network interfaces")?;
         let interface = interface.unwrap_or(Ipv4Addr::UNSPECIFIED);
-        let member_socket = open_member_socket(group, interface)
+        let member_socket = open_member_socket(group, interface, port)
             .with_context(|| format!("cannot join group {group} on interface {interface}"))?;
         let member_socket = Some(member_socket);
-        Ok(Self { group, interface, member_socket, change_socket, check_time: Instant(0) })
+        Ok(Self { group, interface, port, member_socket, change_socket, check_time: Instant(0) })
     }
 
     /// Joins again if the interfaces have changed, and returns whether it did. Call it at least
@@ -65,7 +91,7 @@ impl MulticastMembership {
         if self.member_socket.is_some() {
             return false;
         }
-        self.member_socket = open_member_socket(self.group, self.interface).ok();
+        self.member_socket = open_member_socket(self.group, self.interface, self.port).ok();
         self.member_socket.is_some()
     }
 }
@@ -77,8 +103,25 @@ fn subscribe_to_changes(netlink_groups: u32) -> nix::Result<OwnedFd> {
     Ok(descriptor)
 }
 
-fn open_member_socket(group: Ipv4Addr, interface: Ipv4Addr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+fn open_member_socket(
+    group: Ipv4Addr,
+    interface: Ipv4Addr,
+    port: Option<u16>,
+) -> anyhow::Result<UdpSocket> {
+    let socket = match port {
+        Some(port) => bind_input_socket(SocketAddr::from((group, port)), true)?,
+        None => Socket::new(Domain::IPV4, Type::DGRAM, None)?.into(),
+    };
     socket.join_multicast_v4(&group, &interface)?;
     Ok(socket)
+}
+
+/// Binds a socket that receives no group which it has not joined itself. With `is_shared`, other
+/// programs can bind `address` too.
+pub fn bind_input_socket(address: SocketAddr, is_shared: bool) -> anyhow::Result<UdpSocket> {
+    bind_configured_socket(address, |socket| {
+        socket.set_multicast_all_v4(false)?;
+        socket.set_reuse_address(is_shared)?;
+        socket.set_reuse_port(is_shared)
+    })
 }

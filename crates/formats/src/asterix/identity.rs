@@ -21,6 +21,7 @@ const UNRELIABLE_CODE_MASK: u16 = 0xC000;
 const CODE_MASK: u16 = 0o7777;
 /// STI of I062/245: a callsign that the target has not sent as such.
 const STI_NOT_DOWNLINKED: u8 = 0x40;
+const STI_INVALID: u8 = 0xC0;
 /// The status in the SP field of a track without a transponder.
 const NO_TRANSPONDER_STATUS: u8 = 0x7f;
 const CHARACTER_COUNT: usize = 8;
@@ -32,7 +33,9 @@ pub fn decode_description(fields: &Fields<'_>) -> Description {
     };
     let callsigns = [
         get_subfield(AIRCRAFT_DATA_380, AIRCRAFT_DATA, AIRCRAFT_IDENTIFICATION).map(decode_text),
-        fields.get_slice(IDENTIFICATION_245).map(|bytes| decode_text(&bytes[1..])),
+        (fields.get_slice(IDENTIFICATION_245))
+            .filter(|bytes| bytes[0] & STI_INVALID != STI_INVALID)
+            .map(|bytes| decode_text(&bytes[1..])),
         get_subfield(PLAN_390, PLAN, PLAN_CALLSIGN).map(|b| String::from_utf8_lossy(b).into()),
     ];
     let mut callsigns = callsigns.iter().flatten().map(|text| Description::clean_text(text));

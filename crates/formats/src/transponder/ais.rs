@@ -11,13 +11,17 @@ use ais::{
         unarmor,
     },
 };
-use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
+use trackmesh_types::{Description, Distress, Domain, Fix, TransponderId, UnixTime};
 
-use super::{error::TransponderError, position::convert_position};
+use super::{
+    error::TransponderError,
+    position::convert_position,
+    transmission::{DistressStatement, ReceiverStamp, Transmission},
+};
 use crate::nmea::{KNOT_MPS, Line, convert_polar, read_sender_names, split_line};
 
-/// The first characters of the payloads that are used: messages 1 to 3, 5, 9, 18, 19, 21 and 24.
-const USED_PAYLOAD_TYPES: &[u8] = b"12359BCEH";
+/// The first characters of the payloads that are used: messages 1 to 3, 5, 9, 14, 18, 19, 21 and 24.
+const USED_PAYLOAD_TYPES: &[u8] = b"12359>BCEH";
 const MAX_MMSI: u32 = 999_999_999;
 /// The craft of a parent ship have these, and state its MMSI in place of their dimensions.
 const AUXILIARY_MMSIS: std::ops::Range<u32> = 980_000_000..990_000_000;
@@ -27,6 +31,10 @@ const INOPERATIVE_TIME_STAMP: u8 = 63;
 const VOYAGE_DATA_SHIP_TYPE_BIT: usize = 232;
 const EXTENDED_REPORT_SHIP_TYPE_BIT: usize = 263;
 const PART_B_SHIP_TYPE_BIT: usize = 40;
+/// Set in message 9 if the altitude is barometric.
+const ALTITUDE_SENSOR_BIT: usize = 134;
+/// A smaller Unix time is that of a clock that has not been set.
+const MIN_UNIX_TIME_S: f64 = 1e9;
 const MAX_SEQUENCE_COUNT: usize = 64;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
@@ -49,6 +57,7 @@ struct Sequence {
     /// The source port and the tag block source, which tell the receivers of one host apart.
     receiver: (Option<u16>, String),
     start_time: UnixTime,
+    stamp: Option<ReceiverStamp>,
     next_number: u8,
     parser: AisParser,
 }
@@ -61,8 +70,8 @@ pub struct AisDecoder {
 
 impl AisDecoder {
     /// Returns `None` for other sentences and messages, and for all but the last of a sequence.
-    pub fn decode_line(&mut self, line: &Line) -> Result<Option<SelfReport>, TransponderError> {
-        let (_, body) = split_line(&line.bytes).ok_or(TransponderError::NotNmea)?;
+    pub fn decode_line(&mut self, line: &Line) -> Result<Option<Transmission>, TransponderError> {
+        let (tags, body) = split_line(&line.bytes).ok_or(TransponderError::NotNmea)?;
         if !matches!(body.get(2..5), Some(b"VDM" | b"VDO")) {
             return Ok(None);
         }
@@ -86,7 +95,9 @@ impl AisDecoder {
             .or_else(|| self.sequences.iter().rposition(is_continued))
             .filter(|_| *count > b'1');
         let sequence = index.map(|index| self.sequences.remove(index));
-        let mut parser = match sequence.filter(|sequence| sequence.next_number == *number) {
+        let sequence = sequence.filter(|sequence| sequence.next_number == *number);
+        let stamp = sequence.as_ref().and_then(|s| s.stamp).or_else(|| read_stamp(tags, body));
+        let mut parser = match sequence {
             Some(sequence) => sequence.parser,
             None if is_first && payload.first().is_some_and(|b| USED_PAYLOAD_TYPES.contains(b)) => {
                 AisParser::new()
@@ -96,16 +107,21 @@ impl AisDecoder {
         match parser.parse(&[b"!", body].concat(), true) {
             Ok(AisFragments::Complete(sentence)) => {
                 let bytes = unarmor(&sentence.data, 0).unwrap_or_default();
-                Ok(sentence
-                    .message
-                    .and_then(|message| convert_message(message, &bytes, line.arrival)))
+                Ok(sentence.message.and_then(|message| convert_message(message, &bytes, stamp)))
             }
             Ok(AisFragments::Incomplete(_)) => {
                 if self.sequences.len() >= MAX_SEQUENCE_COUNT {
                     self.sequences.remove(0);
                 }
                 let (start_time, next_number) = (line.arrival, number + 1);
-                self.sequences.push(Sequence { key, receiver, start_time, next_number, parser });
+                self.sequences.push(Sequence {
+                    key,
+                    receiver,
+                    start_time,
+                    stamp,
+                    next_number,
+                    parser,
+                });
                 Ok(None)
             }
             Err(error) => Err(TransponderError::Ais(error.to_string())),
@@ -113,8 +129,44 @@ impl AisDecoder {
     }
 }
 
+/// Reads the `c:` parameter of a tag block, or else the time that AIS networks append to the checksum.
+fn read_stamp(tags: &[u8], body: &[u8]) -> Option<ReceiverStamp> {
+    let mut parameters = tags.split(|byte| b"\\,*".contains(byte));
+    let text = parameters.find_map(|parameter| parameter.strip_prefix(b"c:")).or_else(|| {
+        let suffix = body.rsplit(|&byte| byte == b'*').next()?;
+        suffix.rsplit(|&byte| byte == b',').next()
+    })?;
+    let value: f64 = str::from_utf8(text).ok()?.parse().ok()?;
+    // Receivers count seconds, milliseconds or microseconds.
+    let is_time = |unit_s: &f64| (1.0..10.0).contains(&(value * unit_s / MIN_UNIX_TIME_S));
+    let unit_s = [1.0, 1e-3, 1e-6].into_iter().find(is_time)?;
+    let resolution_s = if text.contains(&b'.') { 0.0 } else { unit_s };
+    Some(ReceiverStamp::Utc { time: UnixTime(0).add_seconds(value * unit_s), resolution_s })
+}
+
+/// Reads the texts that ITU-R M.1371 prescribes for message 14, such as `SART ACTIVE` and `MOB TEST`.
+fn read_safety_text(id: TransponderId, text: &str) -> Option<DistressStatement> {
+    let words = text.split(|character: char| !character.is_ascii_alphabetic());
+    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+    match words[..] {
+        ["SART" | "MOB" | "EPIRB", "ACTIVE", ..] if id.is_distress_beacon() => {
+            Some(Distress::Active)
+        }
+        ["SART" | "MOB" | "EPIRB", "TEST", ..] if id.is_distress_beacon() => Some(Distress::Test),
+        // The free text of a ship can mention a beacon.
+        ["SART" | "MOB" | "EPIRB", "ACTIVE"] => Some(Distress::Active),
+        _ => None,
+    }
+    .map(DistressStatement::Declared)
+}
+
 /// `bytes` is the payload of `message`.
-fn convert_message(message: AisMessage, bytes: &[u8], time: UnixTime) -> Option<SelfReport> {
+fn convert_message(
+    message: AisMessage,
+    bytes: &[u8],
+    stamp: Option<ReceiverStamp>,
+) -> Option<Transmission> {
+    let mut distress = None;
     let (mut is_position_report, mut is_inoperative) = (false, false);
     // The position reports are distinct types with the same fields.
     macro_rules! read_fix {
@@ -130,8 +182,16 @@ fn convert_message(message: AisMessage, bytes: &[u8], time: UnixTime) -> Option<
         AisMessage::PositionReport(report) => {
             let is_still = matches!(report.navigation_status, Some(AtAnchor | Moored))
                 && report.speed_over_ground.is_none_or(|knots| knots <= CLASS_A_STILL_SPEED_KN);
-            let interval_s = match report.navigation_status {
-                Some(AisSartIsActive) => BEACON_INTERVAL_S,
+            let is_beacon = TransponderId::Mmsi(report.mmsi).is_distress_beacon();
+            // Status 15 is the default of a ship, and the test mode of a beacon.
+            let status = match report.navigation_status {
+                Some(AisSartIsActive) => Some(Distress::Active),
+                None => is_beacon.then_some(Distress::Test),
+                Some(_) => is_beacon.then_some(Distress::Active),
+            };
+            distress = status.map(DistressStatement::Status);
+            let interval_s = match status {
+                Some(_) => BEACON_INTERVAL_S,
                 _ if is_still => STILL_INTERVAL_S,
                 _ => CLASS_A_INTERVAL_S,
             };
@@ -156,7 +216,23 @@ fn convert_message(message: AisMessage, bytes: &[u8], time: UnixTime) -> Option<
         AisMessage::StandardAircraftPositionReport(report) => {
             let altitude_m = report.altitude.map(i32::from);
             let fix = read_fix!(report, CLASS_A_INTERVAL_S);
-            (report.mmsi, fix.map(|fix| Fix { domain: Domain::Air, altitude_m, ..fix }), none)
+            let is_barometric =
+                bytes.get(ALTITUDE_SENSOR_BIT / 8)? & 0x80 >> (ALTITUDE_SENSOR_BIT % 8) != 0;
+            let is_altitude_geometric = altitude_m.is_some() && !is_barometric;
+            (
+                report.mmsi,
+                fix.map(|fix| Fix {
+                    domain: Domain::Air,
+                    altitude_m,
+                    is_altitude_geometric,
+                    ..fix
+                }),
+                none,
+            )
+        }
+        AisMessage::SafetyRelatedBroadcastMessage(message) => {
+            distress = read_safety_text(TransponderId::Mmsi(message.mmsi), &message.text);
+            (message.mmsi, None, none)
         }
         AisMessage::AidToNavigationReport(report) if !report.virtual_aid => {
             is_inoperative = report.utc_second == INOPERATIVE_TIME_STAMP;
@@ -189,8 +265,8 @@ fn convert_message(message: AisMessage, bytes: &[u8], time: UnixTime) -> Option<
         _ => fix.filter(|_| !is_inoperative),
     };
     let is_usable = (1..=MAX_MMSI).contains(&mmsi)
-        && (is_position_report || fix.is_some() || !description.is_empty());
-    is_usable.then_some(SelfReport { id, time, fix, description })
+        && (is_position_report || fix.is_some() || distress.is_some() || !description.is_empty());
+    is_usable.then_some(Transmission { id, stamp, fix, velocity_dm_s: None, description, distress })
 }
 
 fn get_class_b_interval_s(speed_kn: Option<f32>) -> u8 {

@@ -1,8 +1,5 @@
 //! Why a message is rejected.
 
-/// Further lines in one second are dropped unread, so a flood cannot delay the node.
-pub const MAX_LINES_PER_SECOND: u32 = 10_000;
-
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransponderError {
     #[error("a line is neither an NMEA sentence nor AIS; check the format of the input")]
@@ -18,6 +15,4 @@ pub enum TransponderError {
          datagram, or use tcp://"
     )]
     TruncatedLine { index: usize },
-    #[error("over {MAX_LINES_PER_SECOND} lines arrive in a second, and the rest is dropped")]
-    Flood,
 }

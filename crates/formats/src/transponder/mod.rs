@@ -6,11 +6,13 @@ mod encoder;
 mod error;
 mod format;
 mod position;
+mod transmission;
 
 pub use self::{
     ais::AisDecoder,
-    base_station::BaseStationDecoder,
+    base_station::decode_base_station_line,
     encoder::encode_self_report,
-    error::{MAX_LINES_PER_SECOND, TransponderError},
+    error::TransponderError,
     format::TransponderFormat,
+    transmission::{DistressStatement, ReceiverStamp, Transmission},
 };

@@ -87,7 +87,12 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         Daemon::open(DaemonSetup { node, role: role_setup, api, key_file, is_reload_requested })?;
     for format in FORMATS.into_iter().filter(|_| plan.receivers.contains(&id)) {
         let input = Endpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
-        let config = TransponderConfig { format, input, multicast_interface: None };
+        let config = TransponderConfig {
+            format,
+            input,
+            multicast_interface: None,
+            clock: Default::default(),
+        };
         daemon.add_input(open_transponder_feed(&config)?);
     }
     if !is_root {

@@ -1,7 +1,9 @@
 //! The feeds, from bytes to track lists.
 
 mod asterix;
+mod distress;
 mod fuzz;
+mod late_reports;
 mod manual_speed;
 mod native;
 mod navigation;

@@ -1,6 +1,12 @@
 use serde_json::{Value, json};
+use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_ingest::sensor::{NmeaInput, Sensor, SensorError};
-use trackmesh_types::{FeedFault, GeoPoint, LocalPlane, LocalTrack, UnixTime};
+use trackmesh_ingest::{
+    Chunk,
+    clock::TimeBase,
+    transponder::{ReceiverError, TransponderInput},
+};
+use trackmesh_types::{FeedFault, GeoPoint, LocalPlane, LocalTrack, SelfReport, UnixTime};
 
 /// 2027-01-16T00:00:00Z, so that tests cross midnight.
 pub const MIDNIGHT: UnixTime = UnixTime(1_800_057_600_000_000);
@@ -96,4 +102,54 @@ pub fn assert_state(sensor: &mut Sensor, offset_m: [f64; 2], velocity_mps: [f64;
         assert!((track.velocity_mps[axis] - velocity_mps[axis]).abs() < 0.01, "{track:?}");
     }
     track
+}
+
+pub struct Receiver {
+    pub input: TransponderInput,
+    pub is_backlog: bool,
+}
+
+impl Receiver {
+    pub fn new(format: TransponderFormat, time_base: TimeBase) -> Self {
+        Self { input: TransponderInput::new(format, time_base), is_backlog: false }
+    }
+
+    pub fn add_text(
+        &mut self,
+        seconds: f64,
+        text: &str,
+    ) -> (Vec<SelfReport>, Option<ReceiverError>) {
+        let chunk = Chunk { address: None, bytes: text.as_bytes(), is_backlog: self.is_backlog };
+        let error = self.input.add_chunk(get_time(seconds), chunk).err();
+        (self.input.take_reports(), error)
+    }
+}
+
+/// Returns the sentence of an AIS message. Each of `fields` is a value and its width in bits.
+pub fn build_ais_sentence(fields: &[(i64, usize)]) -> String {
+    let bits = fields
+        .iter()
+        .flat_map(|&(value, width)| (0..width).rev().map(move |i| (value >> i & 1) as u8));
+    let to_character = |bits: &[u8]| {
+        let code = (0..6).fold(0, |code, index| code << 1 | bits.get(index).unwrap_or(&0));
+        char::from(code + if code < 40 { 48 } else { 56 })
+    };
+    let payload: String = Vec::from_iter(bits).chunks(6).map(to_character).collect();
+    String::from_utf8(build_line(&format!("AIVDM,1,1,,A,{payload},0"))).unwrap().replace('$', "!")
+        + "\r\n"
+}
+
+/// Returns message 1 of a target at rest, at `lat_deg` and 4° E.
+pub fn build_position_report(mmsi: i64, status: i64, lat_deg: i64) -> String {
+    let position = [(4 * 600_000, 28), (lat_deg * 600_000, 27)];
+    build_ais_sentence(
+        &[
+            [(1, 6), (0, 2)],
+            [(mmsi, 30), (status, 4)],
+            [(0, 8), (0, 11)],
+            position,
+            [(0, 27), (0, 25)],
+        ]
+        .concat(),
+    )
 }

@@ -5,11 +5,11 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use trackmesh_formats::transponder::{
-    MAX_LINES_PER_SECOND, TransponderError,
+    TransponderError,
     TransponderFormat::{self, Ais, BaseStation},
     encode_self_report,
 };
-use trackmesh_ingest::transponder::TransponderDecoder;
+use trackmesh_ingest::{clock::TimeBase, transponder::ReceiverError};
 use trackmesh_types::*;
 
 use crate::support::*;
@@ -26,10 +26,12 @@ fn decode_text(
     format: TransponderFormat,
     text: &str,
 ) -> (Vec<SelfReport>, Option<TransponderError>) {
-    let mut reports = Vec::new();
-    let result =
-        TransponderDecoder::new(format).decode_bytes(MIDNIGHT, None, text.as_bytes(), &mut reports);
-    (reports, result.err())
+    let (reports, error) = Receiver::new(format, TimeBase::Unknown).add_text(0.0, text);
+    let error = error.map(|error| match error {
+        ReceiverError::Format(error) => error,
+        error => panic!("{error}"),
+    });
+    (reports, error)
 }
 
 fn build_report(id: TransponderId, fix: Option<Fix>, description: Description) -> SelfReport {
@@ -71,7 +73,7 @@ fn public_sentences_give_a_position_and_a_description_also_when_interleaved() {
 
 #[test]
 fn a_tag_block_an_empty_payload_and_a_lost_sentence_cost_no_other_message() {
-    let tagged = format!("\\s:2573345,c:1696241893*00\\{POSITION}");
+    let tagged = format!("\\s:2573345,c:1800057600*00\\{POSITION}");
     let text = [STATIC_DATA[1], "!AIVDM,1,1,,B,,0*25", STATIC_DATA[0], &tagged].join("\n");
     assert_eq!(decode_text(Ais, &text), decode_text(Ais, POSITION));
     let (reports, error) =
@@ -133,16 +135,6 @@ fn the_wrong_format_and_an_invalid_field_name_their_cause() {
     );
 }
 
-#[test]
-fn lines_beyond_the_rate_limit_are_dropped_until_the_next_second() {
-    let (mut decoder, mut reports) = (TransponderDecoder::new(Ais), Vec::new());
-    let mut add_line =
-        |seconds| decoder.decode_bytes(get_time(seconds), None, POSITION.as_bytes(), &mut reports);
-    (0..MAX_LINES_PER_SECOND).for_each(|_| add_line(0.0).unwrap());
-    assert_eq!([add_line(0.5), add_line(1.0)], [Err(TransponderError::Flood), Ok(())]);
-    assert_eq!(reports.len(), MAX_LINES_PER_SECOND as usize + 1);
-}
-
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 20_000,
@@ -152,14 +144,15 @@ proptest! {
 
     #[test]
     fn no_message_panics_or_gives_an_invalid_position(
-        bodies in prop::collection::vec("AIVDM,[0-3],[0-3],[0-1]?,A,[12359BCEH][0-W`-w]{0,75},[0-6]", 1..4),
+        bodies in prop::collection::vec("AIVDM,[0-3],[0-3],[0-1]?,A,[12359>BCEH][0-W`-w]{0,75},[0-6]", 1..4),
         edits in prop::collection::vec((0..22usize, "[0-9A-F.~é-]{0,9}|NaN|inf"), 0..4),
     ) {
         let lines = bodies.iter().map(|body| String::from_utf8(build_line(body)).unwrap());
         let mut fields: Vec<_> = AIRCRAFT.split(',').map(String::from).collect();
         edits.into_iter().for_each(|(index, text)| fields[index] = text);
-        let mut reports = decode_text(Ais, &lines.collect::<Vec<_>>().join("\n")).0;
-        reports.extend(decode_text(BaseStation, &fields.join(",")).0);
+        let decode = |format, text: String| Receiver::new(format, TimeBase::Unknown).add_text(0.0, &text).0;
+        let mut reports = decode(Ais, lines.collect::<Vec<_>>().join("\n"));
+        reports.extend(decode(BaseStation, fields.join(",")));
         for SelfReport { fix, description, .. } in reports {
             prop_assert!(fix.is_none_or(|fix| GeoPoint::from(fix.position).is_valid()));
             prop_assert_eq!(Description::clean_text(&description.name), description.name);
@@ -240,22 +233,6 @@ fn every_ship_type_is_decoded() {
     }
 }
 
-/// The receiver writes one line a second, and its link carries one in 2 s.
-#[test]
-#[should_panic(expected = "is dated by its arrival")]
-fn a_line_that_queued_on_a_slow_link_is_not_fresh() {
-    let (mut decoder, mut reports) = (TransponderDecoder::new(BaseStation), Vec::new());
-    for seconds in 0..30 {
-        let line = AIRCRAFT.replace("00:00:00", &format!("00:00:{seconds:02}"));
-        let arrival_time = MIDNIGHT.add_seconds(f64::from(2 * seconds));
-        decoder.decode_bytes(arrival_time, None, line.as_bytes(), &mut reports).unwrap();
-    }
-    let newest = reports.last().unwrap();
-    let error_s = newest.time.seconds_since(MIDNIGHT) - 29.0;
-    let max_error_s = newest.fix.unwrap().compute_coasting_age_s();
-    assert!(error_s <= max_error_s, "a fix that is {error_s} s old is dated by its arrival");
-}
-
 #[test]
 fn the_position_of_an_inoperative_aid_to_navigation_is_no_fix() {
     // Message 21 with the time stamps 61 (manual input) and 63.
@@ -264,16 +241,4 @@ fn the_position_of_an_inoperative_aid_to_navigation_is_no_fix() {
         "!AIVDM,1,1,,A,E>jFJ0dQ00000000000000000000:C;PB1T8000000wP00,4*10",
     ];
     assert_eq!(lines.map(|line| decode_text(Ais, line).0[0].fix.is_some()), [true, false]);
-}
-
-/// The receiver writes 100 lines within 100 ms, and its link takes 3.5 s for them.
-#[test]
-fn a_long_burst_on_a_slow_link_loses_no_line() {
-    let (mut decoder, mut reports) = (TransponderDecoder::new(BaseStation), Vec::new());
-    for index in 0..100 {
-        let line = AIRCRAFT.replace("00:00:00.000", &format!("00:00:00.{index:03}"));
-        let arrival_time = MIDNIGHT.add_seconds(0.035 * f64::from(index));
-        decoder.decode_bytes(arrival_time, None, line.as_bytes(), &mut reports).unwrap();
-    }
-    assert_eq!(reports.len(), 100);
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use trackmesh_formats::transponder::TransponderFormat;
-use trackmesh_ingest::{sensor::Sensor, transponder::TransponderDecoder};
+use trackmesh_ingest::{Chunk, clock::TimeBase, sensor::Sensor, transponder::TransponderInput};
 use trackmesh_types::{Domain, FeedFault, SelfReport};
 
 use crate::{
@@ -500,12 +500,13 @@ fn an_estimated_or_manual_position_is_a_fix() {
 
 /// Each of `datagrams` has its source port.
 fn decode_datagrams(format: TransponderFormat, datagrams: &[(u16, &str)]) -> Vec<SelfReport> {
-    let (mut decoder, mut reports) = (TransponderDecoder::new(format), Vec::new());
+    let mut input = TransponderInput::new(format, TimeBase::Unknown);
     for &(port, text) in datagrams {
-        let sender = Some(([127, 0, 0, 1], port).into());
-        let _ = decoder.decode_bytes(MIDNIGHT, sender, text.as_bytes(), &mut reports);
+        let address = Some(([127, 0, 0, 1], port).into());
+        let _ =
+            input.add_chunk(MIDNIGHT, Chunk { address, bytes: text.as_bytes(), is_backlog: false });
     }
-    reports
+    input.take_reports()
 }
 
 #[test]
@@ -524,7 +525,7 @@ fn a_base_station_line_that_is_cut_gives_no_truncated_value() {
 #[test]
 fn an_ais_sentence_may_have_fields_after_its_checksum() {
     let expected = decode_datagrams(TransponderFormat::Ais, &[(1, POSITION)]);
-    for suffix in [",1696241893", ",r003669945,1696241893\r\n"] {
+    for suffix in [",1800057600", ",r003669945,1800057600\r\n"] {
         let text = format!("{POSITION}{suffix}");
         assert_eq!(decode_datagrams(TransponderFormat::Ais, &[(1, &text)]), expected);
     }

@@ -72,12 +72,29 @@ fn all_datagrams_from_a_pause_are_discarded() {
 fn an_ipv6_socket_gives_the_ipv4_address_of_a_sender() {
     let endpoint = Endpoint::Udp("[::ffff:127.0.0.1]:0".parse().unwrap());
     let mut input = port::Port::open(endpoint, None).unwrap();
-    let port::Port::Udp { socket, .. } = &input else { panic!("expected UDP") };
+    let port::Port::Udp(socket, _) = &input else { panic!("expected UDP") };
     let address = SocketAddr::from(([127, 0, 0, 1], socket.local_addr().unwrap().port()));
     let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
     sender.send_to(LINE, address).unwrap();
     wait_until_readable(input.get_descriptor().unwrap());
     let mut sources = Vec::new();
-    input.receive(Instant(0), |source, _| sources.push(source)).unwrap();
+    input.receive(Instant(0), false, |chunk| sources.push(chunk.address)).unwrap();
     assert_eq!(sources, [sender.local_addr().ok()]);
+}
+
+#[test]
+fn only_a_port_that_receives_broadcasts_is_shared() {
+    for (host, is_shared) in [("127.255.255.255", true), ("127.0.0.1", false)] {
+        let address = format!("{host}:0").parse().unwrap();
+        let plotter = crate::socket::bind_configured_socket(address, |s| s.set_reuse_address(true));
+        let endpoint = Endpoint::Udp(plotter.as_ref().unwrap().local_addr().unwrap());
+        assert_eq!(port::Port::open(endpoint, None).is_ok(), is_shared, "{host}");
+    }
+}
+
+#[test]
+fn a_multicast_input_receives_only_through_its_own_membership() {
+    let endpoint = Endpoint::Udp("239.255.77.1:0".parse().unwrap());
+    let input = port::Port::open(endpoint, Some([127, 0, 0, 1].into())).unwrap();
+    assert!(!SockRef::from(&input.get_descriptor().unwrap()).multicast_all_v4().unwrap());
 }

@@ -6,6 +6,7 @@ mod interface;
 mod native;
 mod port;
 mod sensor;
+mod stream;
 mod transponders;
 
 use std::net::SocketAddr;

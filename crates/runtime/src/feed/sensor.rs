@@ -100,30 +100,32 @@ impl SensorFeed {
             }
         };
         for (protocol, port) in &mut self.ports {
-            if is_backlog {
-                let mut nmea_chunks = Vec::new();
-                port.drain_backlog(now.monotonic, |address, bytes| match *protocol {
-                    Protocol::Asterix => self.sensor.add_asterix_backlog(now.wall, bytes),
-                    Protocol::Nmea(_) => nmea_chunks.push((address, bytes.to_vec())),
-                });
-                if let Protocol::Nmea(NmeaInput::Radar) = protocol {
-                    self.sensor.add_nmea_backlog(&nmea_chunks);
-                }
-            }
-            let result = port.receive(now.monotonic, |address, bytes| {
+            let mut nmea_chunks = Vec::new();
+            let result = port.receive(now.monotonic, is_backlog, |chunk| {
                 let result = match *protocol {
-                    Protocol::Asterix => self.sensor.add_asterix_datagram(now.wall, bytes),
+                    Protocol::Asterix if chunk.is_backlog => {
+                        return self.sensor.add_asterix_backlog(now.wall, chunk.bytes);
+                    }
+                    Protocol::Nmea(_) if chunk.is_backlog => {
+                        return nmea_chunks.push((chunk.address, chunk.bytes.to_vec()));
+                    }
+                    Protocol::Asterix => self.sensor.add_asterix_datagram(now.wall, chunk.bytes),
                     Protocol::Nmea(input) => {
-                        self.sensor.add_nmea_bytes(now.wall, input, address, bytes)
+                        self.sensor.add_nmea_bytes(now.wall, input, chunk.address, chunk.bytes)
                     }
                 };
                 result.unwrap_or_else(|error| log_error(&error));
             });
+            if matches!(protocol, Protocol::Nmea(NmeaInput::Radar))
+                && (is_backlog || !nmea_chunks.is_empty())
+            {
+                self.sensor.add_nmea_backlog(&nmea_chunks);
+            }
             // After a timeout, the next connection is already open.
-            let is_disconnected = result.is_err() || port.is_disconnected();
+            let is_disconnected = result.is_err() || port.is_interrupted(now.monotonic);
             result.unwrap_or_else(|error| log_error(&error));
             if let Protocol::Nmea(NmeaInput::Radar) = protocol {
-                if port.is_discarding(now.monotonic) {
+                if port.is_interrupted(now.monotonic) && port.get_descriptor().is_some() {
                     self.sensor.record_discarded_input();
                 } else if is_disconnected {
                     self.sensor.record_disconnection();
@@ -211,7 +213,7 @@ mod tests {
             SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), &toml::from_str(text).unwrap())
                 .unwrap();
         let send_target = |feed: &SensorFeed| {
-            let (_, Port::Udp { socket, .. }) = &feed.ports[0] else { panic!("expected UDP") };
+            let (_, Port::Udp(socket, _)) = &feed.ports[0] else { panic!("expected UDP") };
             let sentence = b"$RATTM,1,1,60,T,1,0,T,,,N,,T*43\r\n";
             let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
             sender.send_to(sentence, socket.local_addr().unwrap()).unwrap();

@@ -5,7 +5,7 @@ use std::{net::Ipv4Addr, time::Duration};
 use anyhow::Context;
 use serde::Deserialize;
 use trackmesh_formats::transponder::TransponderFormat;
-use trackmesh_ingest::transponder::TransponderDecoder;
+use trackmesh_ingest::{clock::TimeBase, transponder::TransponderInput};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 
@@ -14,8 +14,7 @@ use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// A poll without input opens a TCP connection again, and shows that the process was not paused.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// If a poll is later than this, the process was paused. The input that waits is then of unknown
-/// age, and is discarded, because a position is dated by its arrival.
+/// If a poll is later than this, the process was paused. The input that waits is then backlog.
 const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
 
 /// One `[[transponders]]` table.
@@ -26,23 +25,25 @@ pub struct TransponderConfig {
     pub input: Endpoint,
     /// The address of the interface on which to join a multicast `input`.
     pub multicast_interface: Option<Ipv4Addr>,
+    #[serde(default)]
+    pub clock: TimeBase,
 }
 
 struct TransponderFeed {
     input: Endpoint,
     port: Port,
-    decoder: TransponderDecoder,
+    decoder: TransponderInput,
     deadline: Instant,
     log_limit: LogLimit,
 }
 
 pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<dyn Feed>> {
-    let TransponderConfig { format, input, multicast_interface } = *config;
+    let TransponderConfig { format, input, multicast_interface, clock } = *config;
     let port = Port::open(input, multicast_interface);
     Ok(Box::new(TransponderFeed {
         input,
         port: port.with_context(|| format!("cannot open transponders.input {input}"))?,
-        decoder: TransponderDecoder::new(format),
+        decoder: TransponderInput::new(format, clock),
         deadline: Instant(0),
         log_limit: LogLimit::default(),
     }))
@@ -50,9 +51,8 @@ pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<d
 
 impl Feed for TransponderFeed {
     fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
-        if now.monotonic > self.deadline + MAX_POLL_DELAY {
-            self.port.drain_backlog(now.monotonic, |_, _| {});
-        }
+        let was_paused = now.monotonic > self.deadline + MAX_POLL_DELAY;
+        let time = self.decoder.clock.read_time(now);
         // An empty list tells the node that it has an input.
         let is_first_poll = self.deadline == Instant(0);
         self.deadline = now.monotonic + POLL_INTERVAL;
@@ -62,12 +62,14 @@ impl Feed for TransponderFeed {
                 tracing::warn!(%input, %error, error_count, "cannot use transponder input");
             }
         };
-        let mut reports = Vec::new();
-        let result = self.port.receive(now.monotonic, |sender, bytes| {
-            let result = self.decoder.decode_bytes(now.wall, sender, bytes, &mut reports);
-            result.unwrap_or_else(|error| log_error(&error));
+        let result = self.port.receive(now.monotonic, was_paused, |chunk| {
+            self.decoder.add_chunk(time, chunk).unwrap_or_else(|error| log_error(&error));
         });
         result.unwrap_or_else(|error| log_error(&error));
+        if !self.port.is_interrupted(now.monotonic) {
+            self.decoder.record_live_input(time);
+        }
+        let reports = self.decoder.take_reports();
         Vec::from_iter(
             (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports)),
         )
@@ -79,5 +81,9 @@ impl Feed for TransponderFeed {
 
     fn next_deadline(&self) -> Instant {
         self.deadline
+    }
+
+    fn set_clock_error(&mut self, error_s: f64) {
+        self.decoder.clock.error_s = error_s;
     }
 }

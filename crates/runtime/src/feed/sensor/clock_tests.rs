@@ -35,7 +35,7 @@ impl Driver {
     }
 
     fn send_sentence(&self, body: &str) {
-        let (_, port @ Port::Udp { socket, .. }) = &self.feed.ports[0] else { panic!("not UDP") };
+        let (_, port @ Port::Udp(socket, _)) = &self.feed.ports[0] else { panic!("not UDP") };
         let sentence = format!("${body}*{:02X}\r\n", body.bytes().fold(0, |sum, byte| sum ^ byte));
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         sender.send_to(sentence.as_bytes(), socket.local_addr().unwrap()).unwrap();

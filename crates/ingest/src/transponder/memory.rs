@@ -1,0 +1,116 @@
+//! Joins what an address states in separate messages: its position, its velocity and its distress.
+
+use std::collections::BTreeMap;
+
+use trackmesh_formats::transponder::{DistressStatement, Transmission};
+use trackmesh_types::{Distress, Fix, SelfReport, TransponderId, UnixTime};
+
+/// A velocity applies to the positions of this long after it.
+const VELOCITY_LIFETIME_S: f64 = 10.0;
+/// A beacon repeats its text every four minutes. An aircraft repeats its flag within seconds.
+const BEACON_TEXT_LIFETIME_S: f64 = 300.0;
+const EMERGENCY_FLAG_LIFETIME_S: f64 = 60.0;
+const PRUNE_INTERVAL_S: f64 = 10.0;
+/// Beyond this, only an address in distress gets an entry, up to twice as many.
+const MAX_ENTRY_COUNT: usize = 20_000;
+
+#[derive(Default)]
+struct Entry {
+    last_arrival: UnixTime,
+    velocity_dm_s: Option<(UnixTime, [i16; 2])>,
+    declaration: Option<(UnixTime, Distress)>,
+    newest_fix: Option<(UnixTime, Fix)>,
+}
+
+#[derive(Default)]
+pub struct AddressMemory {
+    entries: BTreeMap<TransponderId, Entry>,
+    prune_time: UnixTime,
+}
+
+fn get_declaration_lifetime_s(id: TransponderId) -> f64 {
+    match id {
+        TransponderId::Mmsi(_) => BEACON_TEXT_LIFETIME_S,
+        TransponderId::Icao(_) => EMERGENCY_FLAG_LIFETIME_S,
+    }
+}
+
+fn get_recent<T>(value: Option<(UnixTime, T)>, time: UnixTime, lifetime_s: f64) -> Option<T> {
+    value.filter(|value| time.seconds_since(value.0).abs() <= lifetime_s).map(|value| value.1)
+}
+
+impl AddressMemory {
+    /// Returns the report of a `transmission` of `time`, which arrives `now`. One that changes the
+    /// distress without stating a position repeats the newest fix, with the time of that fix.
+    pub fn build_report(
+        &mut self,
+        now: UnixTime,
+        time: UnixTime,
+        transmission: Transmission,
+    ) -> SelfReport {
+        let Transmission { id, fix, velocity_dm_s, description, distress, .. } = transmission;
+        let mut report = SelfReport { id, time, fix, description };
+        let mut unstored_entry = Entry::default();
+        let entry = self.find_entry(now, id, distress.is_some()).unwrap_or(&mut unstored_entry);
+        entry.velocity_dm_s =
+            velocity_dm_s.map(|velocity| (time, velocity)).or(entry.velocity_dm_s);
+        let is_newest = entry.declaration.is_none_or(|(declared, _)| declared <= time);
+        let mut status = None;
+        match distress {
+            Some(DistressStatement::Status(distress)) => status = Some(distress),
+            Some(DistressStatement::Declared(distress)) if is_newest => {
+                entry.declaration = Some((time, distress))
+            }
+            Some(DistressStatement::Revoked) if is_newest => entry.declaration = None,
+            _ => {}
+        }
+        let declared = get_recent(entry.declaration, time, get_declaration_lifetime_s(id));
+        // Of two statements that disagree, the one that calls for help counts.
+        let combine = |status| {
+            if declared == Some(Distress::Active) { declared } else { Option::or(status, declared) }
+        };
+        if let Some(fix) = &mut report.fix {
+            fix.distress = combine(status);
+            fix.velocity_dm_s =
+                fix.velocity_dm_s.or(get_recent(entry.velocity_dm_s, time, VELOCITY_LIFETIME_S));
+            if entry.newest_fix.is_none_or(|(newest_time, _)| newest_time <= time) {
+                entry.newest_fix = Some((time, *fix));
+            }
+        } else if let Some((fix_time, fix)) = &mut entry.newest_fix
+            && distress.is_some()
+        {
+            let is_revoked = distress == Some(DistressStatement::Revoked);
+            let distress = combine(status.or(fix.distress.filter(|_| !is_revoked)));
+            if std::mem::replace(&mut fix.distress, distress) != distress {
+                (report.time, report.fix) = (*fix_time, Some(*fix));
+            }
+        }
+        report
+    }
+
+    /// A ship states all of it in one message, and so has no entry unless it is in distress.
+    fn find_entry(
+        &mut self,
+        now: UnixTime,
+        id: TransponderId,
+        has_statement: bool,
+    ) -> Option<&mut Entry> {
+        if now.seconds_since(self.prune_time) > PRUNE_INTERVAL_S {
+            self.prune_time = now;
+            self.entries.retain(|&id, entry| {
+                now.seconds_since(entry.last_arrival) <= get_declaration_lifetime_s(id)
+            });
+        }
+        let max_count = match id {
+            _ if has_statement => 2 * MAX_ENTRY_COUNT,
+            TransponderId::Icao(_) => MAX_ENTRY_COUNT,
+            TransponderId::Mmsi(_) => 0,
+        };
+        let entry = match self.entries.len() < max_count {
+            true => self.entries.entry(id).or_default(),
+            false => self.entries.get_mut(&id)?,
+        };
+        entry.last_arrival = now;
+        Some(entry)
+    }
+}
