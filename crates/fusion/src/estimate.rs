@@ -1,6 +1,6 @@
 //! Linear algebra, distances and change of plane for `Estimate`.
 
-use trackmesh_types::{AxisMap, Covariance, Estimate, LocalPlane};
+use trackmesh_types::{AxisMap, Covariance, Domain, Estimate, LocalPlane};
 
 /// Linear algebra on 2×2 covariances.
 pub trait CovarianceExt: Sized {
@@ -201,6 +201,10 @@ impl Measurement {
     pub fn new(estimate: Estimate, radar_position_m: Option<[f64; 2]>) -> Self {
         Self { estimate, radar_position_m, implied_altitude: ImpliedAltitude::default() }
     }
+
+    pub fn assume_aircraft(&self) -> Self {
+        Self { estimate: Estimate { domain: Domain::Air, ..self.estimate }, ..*self }
+    }
 }
 
 impl From<Estimate> for Measurement {
@@ -261,7 +265,7 @@ impl PlaneTransform {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use trackmesh_types::{Domain, GeoPoint};
+    use trackmesh_types::GeoPoint;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use trackmesh_types::{Domain, LocalPlane, LocalTrack, TrackList, TrackNumber};
 
 use crate::{
     estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract, turn_clockwise},
-    model::motion::compute_max_acceleration_mps2,
+    model::{domain::assume_domain, motion::compute_max_acceleration_mps2},
     prefetch::prefetch_value,
 };
 
@@ -106,7 +106,8 @@ impl ManoeuvreMonitor {
                 is_listed: true,
             });
             motion.is_listed = true;
-            let is_slant_plot = track.domain == Domain::Air && track.altitude_m.is_none();
+            let is_slant_plot = track.altitude_m.is_none()
+                && assume_domain(track.domain, track.velocity_mps) == Domain::Air;
             let Some(step) = motion.add_update(track, noise_factor, min_step_s, is_slant_plot)
             else {
                 continue;

@@ -4,7 +4,10 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Domain, DomainSet, NodeId};
 
-use crate::estimate::{dot, subtract};
+use crate::{
+    estimate::{dot, subtract},
+    model::domain::get_domain_index,
+};
 
 /// No radar is taken to miss fewer targets, since a break or a lost report looks like a miss.
 const MIN_MISS_PROBABILITY: f64 = 0.02;
@@ -132,12 +135,16 @@ impl CoverageMap {
     /// that it does not cover, and must not cancel the miss of one that does.
     pub fn get_weight(&self, radar: NodeId, position_m: [f64; 2], domain: Domain) -> f64 {
         let radar = self.indexes.get(&radar).map(|&index| &self.radars[usize::from(index)]);
-        radar.filter(|r| r.covers(position_m, domain)).map_or(0.0, |r| r.weights[domain as usize])
+        radar
+            .filter(|r| r.covers(position_m, domain))
+            .map_or(0.0, |r| r.weights[get_domain_index(domain)])
     }
 
     /// Returns the sum of the weights of the radars that cover a target.
     pub fn sum_weights(&self, position_m: [f64; 2], domain: Domain) -> f64 {
-        self.list_radars(position_m, domain).map(|radar| radar.weights[domain as usize]).sum()
+        self.list_radars(position_m, domain)
+            .map(|radar| radar.weights[get_domain_index(domain)])
+            .sum()
     }
 }
 

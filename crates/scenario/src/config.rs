@@ -251,6 +251,8 @@ pub struct RadarGroup {
     pub heading_wander_s: f64,
     #[serde(default = "get_true")]
     pub measures_altitude: bool,
+    #[serde(default = "get_true")]
+    pub states_domain: bool,
     #[serde(default = "get_interval::<1, 3>")]
     pub track_break_s: [f64; 2],
     #[serde(default = "get_interval::<2, 8>")]

@@ -175,7 +175,13 @@ impl Sensor {
             number,
             generation: 0,
             time: cycle_start.add_seconds(observation.time_s - f64::from(self.step)),
-            domain: if observation.is_air { Domain::Air } else { Domain::Surface },
+            domain: match observation.is_air {
+                _ if observation.altitude_m.is_none() && !self.config.states_domain => {
+                    Domain::Unknown
+                }
+                true => Domain::Air,
+                false => Domain::Surface,
+            },
             position: observation.position.to_geo_point(),
             velocity_mps: observation.velocity_mps,
             altitude_m: observation.altitude_m,

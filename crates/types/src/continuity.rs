@@ -26,7 +26,7 @@ impl Gate {
     /// Returns whether an aircraft above `sensor` explains both updates. Without an altitude it is
     /// plotted at its slant range, so the plot changes sides while that range is continuous.
     pub fn is_overhead_pass(self, sensor: GeoPoint, updates: [&LocalTrack; 2]) -> bool {
-        let is_slant_plot = |t: &&LocalTrack| t.domain == Domain::Air && t.altitude_m.is_none();
+        let is_slant_plot = |t: &&LocalTrack| t.domain != Domain::Surface && t.altitude_m.is_none();
         let [previous_m, next_m] =
             updates.map(|track| sensor.to_ecef().distance_m(track.position.to_ecef()));
         updates.iter().all(is_slant_plot)

@@ -5,7 +5,7 @@
 //! rounds. An element that scores below zero everywhere forms a group of its own.
 
 use smallvec::SmallVec;
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, Domain};
 
 use super::{
     assignment::{Candidate, solve_assignment},
@@ -76,7 +76,8 @@ impl<K: Copy + PartialEq> Associator<K> {
         group: Option<usize>,
         evidence: Option<(Prior, History<K>)>,
     ) {
-        self.has_uncertain_domain |= element.is_domain_uncertain;
+        self.has_uncertain_domain |=
+            element.is_domain_uncertain && element.measurement.estimate.domain == Domain::Surface;
         let index = self.elements.len();
         let batch_key = element.radars.first().copied().filter(|_| !element.is_coasting);
         self.elements.push(element);

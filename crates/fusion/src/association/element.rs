@@ -93,7 +93,7 @@ pub struct Element {
     pub is_inside_coverage: bool,
     /// Its radars have ended its sources.
     pub has_ended: bool,
-    /// Its radars track no aircraft, and report a low one as a ship.
+    /// Its domain is unknown, or its radars track no aircraft and report a low one as a ship.
     pub is_domain_uncertain: bool,
     /// It has all sources of a track that has an ID.
     pub is_whole_track: bool,

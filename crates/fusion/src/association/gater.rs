@@ -9,6 +9,7 @@ use trackmesh_types::Domain;
 use crate::{
     estimate::{CovarianceExt, Measurement, dot, split_vector, subtract},
     model::{
+        domain::are_domains_compatible,
         score::{compute_rough_distance, compute_sharp_turn_error},
         slant::SlantPlot,
     },
@@ -49,9 +50,9 @@ impl Gate {
         aged.observation_age_s += validity_s;
         let (covariance, variance) = compute_sharp_turn_error(&aged);
         let noise_m = GATE_SIGMA_COUNT * estimate.position_covariance.trace().sqrt();
-        let hull_m = if estimate.domain == Domain::Surface { HULL_RADIUS_M } else { 0.0 };
+        let hull_m = if estimate.domain == Domain::Air { 0.0 } else { HULL_RADIUS_M };
         let displacement_m = validity_s * split_vector(estimate.velocity_mps).0
-            + SlantPlot::find(measurement).map_or(0.0, SlantPlot::compute_max_displacement_m);
+            + SlantPlot::compute_reach_m(measurement);
         Self {
             position_m: estimate.position_m,
             radius_m: noise_m.max(hull_m)
@@ -63,12 +64,6 @@ impl Gate {
             domain: estimate.domain,
             displacement_m,
         }
-    }
-
-    /// Returns the gate, and if it `crosses_domains` the same for the entries of the other domain.
-    fn list_domains(self, crosses_domains: bool) -> impl Iterator<Item = Self> {
-        let domain = if self.domain == Domain::Air { Domain::Surface } else { Domain::Air };
-        std::iter::once(self).chain(crosses_domains.then_some(Self { domain, ..self }))
     }
 
     /// Returns whether the gates overlap if their noise terms are multiplied by `share`.
@@ -103,7 +98,7 @@ struct Level {
 #[derive(Debug)]
 pub struct Gater<T> {
     /// By domain.
-    levels: [[Level; LEVEL_COUNT]; 2],
+    levels: [[Level; LEVEL_COUNT]; 3],
     /// Each entry with the index of the next one in its cell.
     entries: Vec<(Gate, T, u32)>,
 }
@@ -145,22 +140,31 @@ impl<T: Copy> Gater<T> {
         find_measurement: impl Fn(T) -> Option<M>,
     ) -> impl Iterator<Item = T> {
         let mut ranked = SmallVec::<[(f64, T); 32]>::new();
-        for gate in Gate::new(measurement, 0.0).list_domains(crosses_domains) {
-            self.visit_candidates(&gate, |value| {
-                if let Some(other) = find_measurement(value) {
-                    ranked.push((compute_rough_distance(measurement, other.borrow()), value));
-                }
-            });
-        }
+        let gate = Gate::new(measurement, 0.0);
+        let domain = if crosses_domains { Domain::Unknown } else { gate.domain };
+        self.visit_candidates(&Gate { domain, ..gate }, |value| {
+            if let Some(other) = find_measurement(value) {
+                ranked.push((compute_rough_distance(measurement, other.borrow()), value));
+            }
+        });
         if ranked.len() > count {
             ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
         }
         ranked.into_iter().take(count).map(|(_, value)| value)
     }
 
-    /// Calls `visit` with the value of each entry whose gate overlaps `gate`.
+    /// Calls `visit` with the value of each entry whose gate overlaps `gate`, and whose domain
+    /// does not contradict that of `gate`.
     pub fn visit_candidates(&self, gate: &Gate, mut visit: impl FnMut(T)) {
-        let levels = self.levels[gate.domain as usize].iter().enumerate();
+        for domain in [Domain::Surface, Domain::Air, Domain::Unknown] {
+            if are_domains_compatible(domain, gate.domain) {
+                self.visit_domain(domain, gate, &mut visit);
+            }
+        }
+    }
+
+    fn visit_domain(&self, domain: Domain, gate: &Gate, mut visit: impl FnMut(T)) {
+        let levels = self.levels[domain as usize].iter().enumerate();
         let levels = levels.filter(|(_, level)| !level.cells.is_empty());
         let densities = levels.clone().filter_map(|(index, level)| {
             let cell = level.cells.get(&find_cell(gate.position_m, index))?;

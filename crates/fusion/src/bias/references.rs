@@ -28,7 +28,7 @@ impl References {
             positions_m.zip(0..).map(|(p, index)| (find_strip(p[0]), p, index)).collect();
         entries.sort_by(|a, b| a.0.cmp(&b.0).then(a.1[1].total_cmp(&b.1[1])));
         let variances_m2 = [0, 1].map(|domain| {
-            let members = points.iter().filter(|point| point.estimate.domain as usize == domain);
+            let members = points.iter().filter(|point| point.get_domain_index() == domain);
             let mut values: Vec<_> = members.map(|point| point.variance_m2).collect();
             values.sort_unstable_by(f64::total_cmp);
             values.get(values.len() * 9 / 10).copied().unwrap_or(0.0)
@@ -38,7 +38,7 @@ impl References {
 
     /// Returns the distance up to which a reference can match `point`.
     pub fn compute_gate_radius_m(&self, point: &Point) -> f64 {
-        let variance_m2 = point.variance_m2 + self.variances_m2[point.estimate.domain as usize];
+        let variance_m2 = point.variance_m2 + self.variances_m2[point.get_domain_index()];
         (INLIER_GATE * variance_m2).sqrt()
     }
 

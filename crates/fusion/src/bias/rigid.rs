@@ -4,6 +4,7 @@ use trackmesh_types::{AxisMap, Estimate};
 
 use crate::{
     estimate::{CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract},
+    model::domain::{are_domains_compatible, get_domain_index, get_model_domain},
     model::slant::SlantPlot,
 };
 
@@ -36,7 +37,7 @@ impl Point {
         let estimate = measurement.estimate;
         let variance_m2 = estimate.position_covariance.trace()
             + 2.0 * estimate.shared_sigma_m.powi(2)
-            + SlantPlot::find(measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
+            + SlantPlot::compute_slant_variance(measurement);
         Self { estimate, variance_m2, speed_mps: split_vector(estimate.velocity_mps).0 }
     }
 
@@ -59,11 +60,15 @@ impl Point {
         self.measure_distance_m(other) > speed_mps * seconds + noise_m
     }
 
+    pub fn get_domain_index(&self) -> usize {
+        get_domain_index(get_model_domain(&self.estimate))
+    }
+
     /// Returns whether domain, speed and altitude allow `other` to be the same target.
     pub fn has_same_invariants(&self, other: &Self) -> bool {
         let (own, theirs) = (&self.estimate, &other.estimate);
         let altitude_gate = INLIER_GATE * (own.altitude_variance + theirs.altitude_variance);
-        own.domain == theirs.domain
+        are_domains_compatible(own.domain, theirs.domain)
             && (self.speed_mps - other.speed_mps).powi(2) < self.compute_velocity_gate(other)
             && own
                 .altitude_m

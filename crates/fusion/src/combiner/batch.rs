@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     BiasStatistics,
+    model::domain::get_model_domain,
     model::fuse::{Measurements, REASSOCIATION_GATE},
 };
 
@@ -160,7 +161,7 @@ impl Batch {
                     (measurements[position].estimate, vec![self.entries.to_member(index)]);
                 if group.entries.len() == 1
                     && is_confirmed(&0)
-                    && estimate.domain == Domain::Surface
+                    && get_model_domain(&estimate) == Domain::Surface
                 {
                     self.entries.get_hulls().add_hull_error(&mut estimate);
                 }

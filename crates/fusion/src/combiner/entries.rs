@@ -150,8 +150,9 @@ impl Entries {
         report.tracks.retain(|track| self.seen_keys.insert((radar, track.key)));
         for &track in report.tracks.iter().filter(|track| is_usable(track)) {
             let mut estimate = transform.transform_estimate(&variance.widen_track(&track));
-            estimate.has_slant_velocity =
-                has_slant_velocities && track.domain == Domain::Air && track.altitude_m.is_none();
+            estimate.has_slant_velocity = has_slant_velocities
+                && track.domain != Domain::Surface
+                && track.altitude_m.is_none();
             let measurement = Measurement::new(estimate, Some(position_m));
             self.entries.push(Entry { radar, track, measurement });
         }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Domain, Estimate};
 
 use super::{
+    domain::{derive_domain, get_model_domain},
     hull::{HullLikelihoods, HullShares, centre_members},
     slant::{SlantPlot, SquaredAltitude, infer_altitude},
 };
@@ -18,6 +19,8 @@ pub const REASSOCIATION_GATE: f64 = 22.0;
 /// An altitude that no radar measures is used if it gives the ground range to within this many times
 /// the error of a plot. Otherwise a plot is the better answer, since it is at least a measurement.
 const MAX_INFERRED_ERROR_RATIO: f64 = 1.2;
+/// Plots of unknown domain are fused as slant plots if their altitude differs from 0 by this much.
+const AIRCRAFT_CHI_SQUARE: f64 = 9.0;
 
 pub type Measurements = SmallVec<[Measurement; 8]>;
 
@@ -55,11 +58,23 @@ pub fn fuse_measurements(measurements: &[Measurement]) -> Fusion {
 /// Like `fuse_measurements`, in an area whose ships have the lengths of `hulls`, or none.
 fn fuse_with_hulls(measurements: &[Measurement], hulls: Option<&HullShares>) -> Fusion {
     let mut members = Measurements::from_slice(measurements);
-    let mut mean = compute_mean(&members);
+    complete_domains(&mut members);
     let (mut shared_variance, mut hull_likelihoods) = (0.0, None);
+    if members.len() > 1 && members[0].estimate.domain == Domain::Unknown {
+        let aircraft: Measurements = members.iter().map(Measurement::assume_aircraft).collect();
+        match compute_unproved_slant_variance(&members, &aircraft) {
+            Some(variance) => shared_variance = variance,
+            None => {
+                let mut fusion = fuse_with_hulls(&aircraft, hulls);
+                fusion.fused.estimate.domain = Domain::Unknown;
+                return fusion;
+            }
+        }
+    }
+    let mut mean = compute_mean(&members);
     if let [single] = *measurements {
         return Fusion { fused: single, members, mean, hull_likelihoods };
-    } else if let Some(plot) = find_best_plot(measurements) {
+    } else if let Some(plot) = find_best_plot(&members) {
         let (altitude, variance) = project_plots(&mut members, &mut mean);
         let Some(variance) = variance else {
             let fused = Measurement { implied_altitude: altitude.into(), ..plot };
@@ -67,15 +82,41 @@ fn fuse_with_hulls(measurements: &[Measurement], hulls: Option<&HullShares>) -> 
         };
         shared_variance = variance;
     } else if let Some(hulls) = hulls
-        && mean.domain == Domain::Surface
+        && get_model_domain(&mean) == Domain::Surface
         && members.iter().any(|member| member.radar_position_m.is_some())
     {
         let hull = centre_members(&mut members, &mean, hulls);
-        (shared_variance, hull_likelihoods) = (hull.variance / 2.0, Some(hull.likelihoods));
+        shared_variance += hull.variance / 2.0;
+        hull_likelihoods = Some(hull.likelihoods);
         mean = compute_mean(&members);
     }
     let fused = add_shared_error(&members, mean, shared_variance).into();
     Fusion { fused, members, mean, hull_likelihoods }
+}
+
+/// Returns `None` if the speed or the slant ranges of `unknown` show an aircraft. Otherwise returns
+/// the variance per axis that a low one would add. `aircraft` are the same with `Domain::Air`.
+fn compute_unproved_slant_variance(
+    unknown: &[Measurement],
+    aircraft: &[Measurement],
+) -> Option<f64> {
+    if unknown.iter().any(|member| get_model_domain(&member.estimate) == Domain::Air) {
+        return None;
+    }
+    let SquaredAltitude { mean_m2, variance } = infer_altitude(aircraft).0;
+    let squared_altitude_m2 = (mean_m2 * mean_m2 + variance).sqrt();
+    let plots = aircraft.iter().filter_map(SlantPlot::find);
+    let variances = plots.map(|plot| plot.compute_unknown_variance(squared_altitude_m2));
+    (mean_m2 * mean_m2 < AIRCRAFT_CHI_SQUARE * variance)
+        .then(|| variances.reduce(f64::min).unwrap_or(0.0) / 2.0)
+}
+
+/// Gives each of `measurements` whose domain is unknown the one that the others state.
+#[inline]
+pub fn complete_domains(measurements: &mut [Measurement]) {
+    let domain = derive_domain(measurements.iter().map(|m| m.estimate.domain));
+    let unknown = measurements.iter_mut().filter(|m| m.estimate.domain == Domain::Unknown);
+    unknown.for_each(|measurement| measurement.estimate.domain = domain);
 }
 
 /// Fuses the `measurements` that are within `gate` of the others, and returns the indexes of the
@@ -186,7 +227,7 @@ fn compute_mean(members: &[Measurement]) -> Estimate {
             altitude_sum += altitude_m / estimate.altitude_variance;
             mean.is_altitude_inferred &= estimate.is_altitude_inferred;
         }
-        mean.domain = if estimate.domain == Domain::Air { Domain::Air } else { mean.domain };
+        mean.domain = derive_domain([mean.domain, estimate.domain]);
         mean.observation_age_s = mean.observation_age_s.min(estimate.observation_age_s);
         mean.is_steady &= estimate.is_steady;
     }

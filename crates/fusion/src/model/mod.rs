@@ -1,5 +1,6 @@
 //! The models of targets and sensors, and the fusion and the score that follow from them.
 
+pub mod domain;
 pub mod fuse;
 pub mod gap;
 pub mod hull;

@@ -2,6 +2,7 @@
 
 use trackmesh_types::{Domain, Estimate};
 
+use super::domain::assume_domain;
 use crate::estimate::{CovarianceExt, add_scaled, split_vector};
 
 /// The standard deviation of the turn rate in a manoeuvre: a standard-rate turn.
@@ -69,7 +70,8 @@ pub fn add_acceleration_error(estimate: &mut Estimate, observed_mps2: f64, delay
 #[inline]
 pub fn compute_max_acceleration_mps2(domain: Domain, speed_mps: f64) -> f64 {
     const MAX_TURN_RATE_RAD_S: f64 = 0.3;
-    let at_rest_mps2 = if domain == Domain::Air { 30.0 } else { 5.0 };
+    let at_rest_mps2 =
+        if assume_domain(domain, [speed_mps, 0.0]) == Domain::Air { 30.0 } else { 5.0 };
     at_rest_mps2 + MAX_TURN_RATE_RAD_S * speed_mps
 }
 

@@ -8,14 +8,15 @@ use std::f64::consts::TAU;
 use trackmesh_types::{Covariance, Domain, Estimate};
 
 use super::{
-    fuse::REASSOCIATION_GATE,
+    domain::{get_domain_index, get_model_domain},
+    fuse::{REASSOCIATION_GATE, complete_domains},
     gap::compute_gap_density,
     hull::{LONG_HULL_SHARE, compute_hull_covariance},
     motion::{
         COURSE_CHANGE_SIGMA_RAD, compute_manoeuvre_error, compute_manoeuvre_probability,
         compute_speed_change_sigma_mps,
     },
-    slant::{SlantPlot, SquaredAltitude, infer_altitude},
+    slant::{SlantPlot, SquaredAltitude, UNKNOWN_AIRCRAFT_SHARE, infer_altitude},
 };
 use crate::estimate::{
     CovarianceExt, Measurement, compute_distance_squared, dot, split_vector, subtract,
@@ -42,6 +43,8 @@ const UNEXPLAINED_MANOEUVRE_SHARE: f64 = 0.1;
 const LEVER_SIGMA_SHARE: f64 = 0.5;
 /// The sigma of the change of speed in a turn, as a share of its change of velocity.
 const TURN_SPEED_SHARE: f64 = 0.25;
+/// Two sources of unknown domain that fit as a ship at a lower cost fit no better as an aircraft.
+const MIN_SLOW_AIRCRAFT_COST: f64 = 5.0;
 /// The width of the kernel that estimates the local density of targets, in sigmas of the noise.
 const KERNEL_SIGMA_COUNT: f64 = 6.0;
 
@@ -65,6 +68,16 @@ pub struct Fit {
 /// Returns a chi-square that ranks candidates before they are scored.
 #[inline]
 pub fn compute_rough_distance(a: &Measurement, b: &Measurement) -> f64 {
+    if a.estimate.domain != b.estimate.domain {
+        let mut pair = [*a, *b];
+        complete_domains(&mut pair);
+        return compute_ground_distance(&pair[0], &pair[1]);
+    }
+    compute_ground_distance(a, b)
+}
+
+#[inline]
+fn compute_ground_distance(a: &Measurement, b: &Measurement) -> f64 {
     let has_slant_plot = SlantPlot::find(a).or_else(|| SlantPlot::find(b)).is_some();
     if !has_slant_plot {
         return compute_distance_squared(&a.estimate, &b.estimate);
@@ -101,6 +114,30 @@ impl Shares {
 }
 
 pub fn compute_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
+    if a.estimate.domain != Domain::Unknown && b.estimate.domain != Domain::Unknown {
+        return compute_known_fit(a, b, shares);
+    }
+    // Each density is relative to the prior that `a` has before the comparison.
+    let compute_completed_fit = |[own, other]: [Measurement; 2], share: f64| {
+        let fit = compute_known_fit(&own, &other, shares);
+        let ratio = compute_velocity_prior(&own.estimate) / compute_velocity_prior(&a.estimate);
+        let (log_density, kernel_density) =
+            (fit.log_density + libm::log(share * ratio), share * ratio * fit.kernel_density);
+        Fit { log_density, kernel_density, ..fit }
+    };
+    let mut pair = [*a, *b];
+    complete_domains(&mut pair);
+    let fit = compute_completed_fit(pair, 1.0);
+    if pair[0].estimate.domain != Domain::Unknown || fit.cost < MIN_SLOW_AIRCRAFT_COST {
+        return fit;
+    }
+    // Two slow plots can be slant plots of one aircraft.
+    let air_fit =
+        compute_completed_fit([a, b].map(Measurement::assume_aircraft), UNKNOWN_AIRCRAFT_SHARE);
+    if air_fit.log_density > fit.log_density { air_fit } else { fit }
+}
+
+fn compute_known_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
     let fit = compute_stated_fit(a, b, shares);
     if !a.estimate.has_slant_velocity && !b.estimate.has_slant_velocity {
         return fit;
@@ -132,7 +169,7 @@ fn compute_stated_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
             * (usual_density + SHARP_TURN_SHARE * (sharp_density - usual_density) - density);
     }
     let mut hull_density = 0.0;
-    if a.domain == Domain::Surface && b.domain == Domain::Surface {
+    if [&a, &b].map(get_model_domain) == [Domain::Surface; 2] {
         // No hull is longer than a limit, so this term has no heavy tail.
         let without_outliers = Difference { outlier_share: 0.0, ..difference };
         hull_density =
@@ -210,7 +247,7 @@ fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64
 
 /// Returns the prior density of the velocity of `estimate`, a bivariate Cauchy distribution.
 pub fn compute_velocity_prior(estimate: &Estimate) -> f64 {
-    let scale = SPEED_SCALES_MPS[estimate.domain as usize].powi(2);
+    let scale = SPEED_SCALES_MPS[get_domain_index(get_model_domain(estimate))].powi(2);
     let base = 1.0 + dot(estimate.velocity_mps, estimate.velocity_mps) / scale;
     1.0 / (TAU * scale * base * base.sqrt())
 }

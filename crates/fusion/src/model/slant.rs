@@ -7,7 +7,7 @@ use std::f64::consts::FRAC_PI_2;
 
 use trackmesh_types::{Covariance, Domain, Estimate};
 
-use super::motion::CLIMB_RATE_SIGMA_MPS;
+use super::{domain::get_model_domain, motion::CLIMB_RATE_SIGMA_MPS};
 use crate::estimate::{
     CovarianceExt, ImpliedAltitude, Measurement, add_scaled, dot, split_vector, subtract,
     turn_clockwise,
@@ -16,6 +16,11 @@ use crate::estimate::{
 /// The altitude of an aircraft is taken to be uniform up to this, and never above the ceiling.
 const USUAL_MAX_ALTITUDE_M: f64 = 11_000.0;
 const CEILING_M: f64 = 14_000.0;
+/// The prior of an aircraft relative to a ship, for a slow source of unknown domain.
+pub const UNKNOWN_AIRCRAFT_SHARE: f64 = 0.3;
+/// The usual altitude and the ceiling of such an aircraft.
+const SLOW_ALTITUDE_M: f64 = 1000.0;
+const SLOW_CEILING_M: f64 = 3000.0;
 /// A surface radar holds an aircraft, as a ship, only below this.
 pub const MAX_CROSS_DOMAIN_ALTITUDE_M: f64 = 1500.0;
 /// How long a tracker trails the bend of the path of a plot.
@@ -79,7 +84,7 @@ impl SlantPlot {
     #[inline]
     pub fn find(measurement: &Measurement) -> Option<Self> {
         let Measurement { estimate, radar_position_m, .. } = measurement;
-        if estimate.domain != Domain::Air || estimate.altitude_m.is_some() {
+        if estimate.altitude_m.is_some() || get_model_domain(estimate) != Domain::Air {
             return None;
         }
         let observed_m =
@@ -89,13 +94,49 @@ impl SlantPlot {
         Some(Self { slant_range_m, line_of_sight, radar_position_m })
     }
 
+    /// Returns how far the target of `measurement` can be from it, if it is or may be a slant plot.
+    #[inline]
+    pub fn compute_reach_m(measurement: &Measurement) -> f64 {
+        if let Some(plot) = Self::find(measurement) {
+            return plot.compute_max_displacement_m();
+        }
+        Self::find_unknown(measurement)
+            .map_or(0.0, |plot| plot.compute_displacement_m(SLOW_CEILING_M * SLOW_CEILING_M))
+    }
+
+    /// Returns the mean square of the distance from `measurement` to its target that slant range adds.
+    pub fn compute_slant_variance(measurement: &Measurement) -> f64 {
+        let unknown_variance =
+            || Some(Self::find_unknown(measurement)?.compute_unknown_variance(f64::INFINITY));
+        let variance = Self::find(measurement).map(Self::compute_displacement_variance);
+        variance.or_else(unknown_variance).unwrap_or(0.0)
+    }
+
+    /// Like `compute_slant_variance`, for a slow plot of unknown domain whose altitude is at most
+    /// about the root of `squared_altitude_m2`.
+    pub fn compute_unknown_variance(self, squared_altitude_m2: f64) -> f64 {
+        let altitude_m2 = squared_altitude_m2.min(SLOW_ALTITUDE_M * SLOW_ALTITUDE_M);
+        UNKNOWN_AIRCRAFT_SHARE * self.compute_displacement_m(altitude_m2).powi(2)
+    }
+
+    /// Returns the slant plot that `measurement` would be, if its domain is unknown.
+    #[inline]
+    fn find_unknown(measurement: &Measurement) -> Option<Self> {
+        (measurement.estimate.domain == Domain::Unknown).then_some(())?;
+        Self::find(&measurement.assume_aircraft())
+    }
+
+    fn compute_displacement_m(self, squared_altitude_m2: f64) -> f64 {
+        self.slant_range_m - self.compute_ground_range_m(squared_altitude_m2)
+    }
+
     /// Returns how far the aircraft can be from its plot.
     pub fn compute_max_displacement_m(self) -> f64 {
-        self.slant_range_m - self.compute_ground_range_m(CEILING_M * CEILING_M)
+        self.compute_displacement_m(CEILING_M * CEILING_M)
     }
 
     /// Returns the mean square of the distance from the plot to the aircraft.
-    pub fn compute_displacement_variance(self) -> f64 {
+    fn compute_displacement_variance(self) -> f64 {
         let slant_m = self.slant_range_m.max(1.0);
         let sine = (USUAL_MAX_ALTITUDE_M / slant_m).min(1.0);
         let mean_cosine = ((1.0 - sine * sine).sqrt() + libm::asin(sine) / sine) / 2.0;

@@ -16,6 +16,7 @@ use crate::association::{
     choice::{Choice, MAX_DOUBT_CYCLES},
     row::Row,
 };
+use crate::model::domain::get_model_domain;
 
 /// A source that was confirmed with a smaller margin is tested again, after this many cycles and
 /// as many more as twice the age of its binding.
@@ -97,7 +98,8 @@ pub fn apply_decisions(
     for row in rows {
         let track = destinations[row.element];
         let is_ship =
-            problem.associator.elements[row.element].measurement.estimate.domain == Domain::Surface;
+            get_model_domain(&problem.associator.elements[row.element].measurement.estimate)
+                == Domain::Surface;
         if let Some((probability, weight)) = row.get_hull_sample()
             && is_ship
             && row.margin >= CONFIRMATION_MARGIN

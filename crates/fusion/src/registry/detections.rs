@@ -4,7 +4,10 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Estimate, NodeId, Source};
 
 use super::{alignment_state::Agreement, radar::RadarState};
-use crate::sensor::{CoverageMap, DetectionModel};
+use crate::{
+    model::domain::{get_domain_index, get_model_domain},
+    sensor::{CoverageMap, DetectionModel},
+};
 
 /// A track is a suspect while the radars that cover it and lack it weigh this share of those that
 /// hold it. The smaller of two duplicates has a share of at least 1.
@@ -39,9 +42,10 @@ impl DetectionCounts {
         sources: &[Source],
         estimate: &Estimate,
     ) -> Verdict {
-        let domain = estimate.domain as usize;
+        let model_domain = get_model_domain(estimate);
+        let domain = get_domain_index(model_domain);
         let (mut support, mut missing_support, mut missing_count) = (0.0, 0.0, 0);
-        for coverage in coverage.list_radars(estimate.position_m, estimate.domain) {
+        for coverage in coverage.list_radars(estimate.position_m, model_domain) {
             let counts = self.get_counts(radars, coverage.radar);
             let is_missed = sources.iter().all(|source| source.radar != coverage.radar);
             if sources.len() >= 3 - usize::from(is_missed) && counts.is_complete {

@@ -270,7 +270,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         converted.or_else(|| GeodeticState::compute(&store.atlas, estimate))?;
     let mut variance = estimate.position_covariance.trace()
         + COMMON_ERROR_M.powi(2)
-        + SlantPlot::find(&measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
+        + SlantPlot::compute_slant_variance(&measurement);
     if age_cycles > 0 {
         let seconds = estimate.observation_age_s;
         variance += compute_manoeuvre_probability(seconds)

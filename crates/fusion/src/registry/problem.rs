@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 use smallvec::{SmallVec, smallvec};
-use trackmesh_types::{Cycle, Estimate, Source};
+use trackmesh_types::{Cycle, Domain, Estimate, Source};
 
 use super::{
     radar::Binding,
@@ -20,6 +20,7 @@ use crate::{
     },
     estimate::{CovarianceExt, Measurement},
     model::{
+        domain::get_model_domain,
         fuse::{Measurements, REASSOCIATION_GATE, fuse_measurements},
         score::compute_rough_distance,
     },
@@ -222,7 +223,8 @@ impl Problem {
             sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
         let is_whole_track = track.id.is_some() && sources.len() == track.sources.len();
         let is_coasting = track.is_coasting(cycle);
-        let Estimate { position_m, domain, .. } = measurement.estimate;
+        let (position_m, domain) =
+            (measurement.estimate.position_m, get_model_domain(&measurement.estimate));
         let mut element = Element {
             boundary_data: match is_coasting {
                 true => Some(data.to_boundary_data()),
@@ -247,7 +249,8 @@ impl Problem {
             data_cycle: data.cycle,
             is_coasting,
             has_ended: track.has_ended,
-            is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
+            is_domain_uncertain: measurement.estimate.domain == Domain::Unknown
+                || (survey.has_uncertain_domain && sources.iter().any(lacks_air)),
             is_whole_track,
             transponder: (track.transponder)
                 .filter(|&(_, confirmed_cycle)| {

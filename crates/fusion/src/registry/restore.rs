@@ -16,7 +16,10 @@ use super::{
     store::Store,
     track::{Handle, MAX_LATE_CYCLES, TrackData, TrackState},
 };
-use crate::estimate::{CovarianceExt, add_scaled};
+use crate::{
+    estimate::{CovarianceExt, add_scaled},
+    model::domain::DomainEvidence,
+};
 
 /// A picture holds no velocity or altitude error, so a restored track assumes these.
 const RESTORED_VELOCITY_VARIANCE: f64 = 1.0;
@@ -188,6 +191,7 @@ fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> Tra
         has_ended: end_cycle.is_some(),
         end_cycle: end_cycle.unwrap_or_default(),
         data: Some(data),
+        domain_evidence: DomainEvidence::new(data.fused.estimate.domain, data.cycle),
         has_unlisted_data: is_stale,
         saved_observed_cycle: observed_cycle,
         fresh_since: if is_new { saved_cycle } else { Cycle(0) },

@@ -21,7 +21,10 @@ use crate::{
         group::MAX_BREAK_CYCLES,
     },
     estimate::{add_scaled, split_vector},
-    model::score::{MAX_MANOEUVRE_GAP_S, Shares, compute_fit},
+    model::{
+        domain::{get_domain_index, get_model_domain},
+        score::{MAX_MANOEUVRE_GAP_S, Shares, compute_fit},
+    },
     scene::{ClutterModel, ShareModel},
     sensor::{Coverage, CoverageMap},
 };
@@ -130,10 +133,11 @@ impl Survey {
             }
             findings.gates.into_iter().for_each(|(gate, h)| self.gater.insert_gate(gate, h));
             for (age_cycles, estimate) in findings.clutter {
-                self.clutter[estimate.domain as usize].count_clutter(age_cycles, &estimate);
+                self.clutter[get_domain_index(get_model_domain(&estimate))]
+                    .count_clutter(age_cycles, &estimate);
             }
             for (age_cycles, domain) in findings.targets {
-                self.clutter[domain as usize].count_target(age_cycles);
+                self.clutter[get_domain_index(domain)].count_target(age_cycles);
             }
             self.suspects.append(&mut findings.suspects);
             self.stale_tracks.append(&mut findings.stale_tracks);
@@ -187,7 +191,7 @@ impl Survey {
                 // The age of a restored or resumed track is unknown.
                 Some(true) if track.get_earliest_cycle() == Cycle(0) => {}
                 Some(true) => findings.clutter.push((age_cycles, estimate)),
-                Some(false) => findings.targets.push((age_cycles, estimate.domain)),
+                Some(false) => findings.targets.push((age_cycles, get_model_domain(&estimate))),
                 None => {}
             }
             if verdict.is_suspect {
@@ -222,7 +226,7 @@ impl Survey {
         [[0.0, 0.0], [1.0, 0.0], [0.0, 1.0], [-1.0, 0.0], [0.0, -1.0]].into_iter().all(
             |direction| {
                 let position_m = add_scaled(predicted.position_m, radius_m, direction);
-                self.coverage.list_radars(position_m, predicted.domain).next().is_some()
+                self.coverage.list_radars(position_m, get_model_domain(predicted)).next().is_some()
             },
         )
     }
@@ -246,7 +250,7 @@ impl Survey {
 
     /// Returns the sum of the detection weights of the radars of `sources` that cover `estimate`.
     pub fn sum_support(&self, sources: &[Source], estimate: &Estimate) -> f64 {
-        let Estimate { position_m, domain, .. } = *estimate;
+        let (position_m, domain) = (estimate.position_m, get_model_domain(estimate));
         sources.iter().map(|s| self.coverage.get_weight(s.radar, position_m, domain)).sum()
     }
 
@@ -260,8 +264,9 @@ impl Survey {
         cycle: Cycle,
     ) -> ClutterPrior {
         let [source_age, track_age] = first_cycles.map(|first| cycle.cycles_since(first));
-        let (domain, model) = (estimate.domain as usize, &self.clutter[estimate.domain as usize]);
-        let learned_density = compute_target_density(radar, estimate.domain)
+        let domain = get_domain_index(get_model_domain(estimate));
+        let model = &self.clutter[domain];
+        let learned_density = compute_target_density(radar, get_model_domain(estimate))
             * radar.detection[domain].get_clutter_share();
         let density = (learned_density + MIN_CLUTTER_DENSITY)
             * model.compute_velocity_ratio(estimate)
@@ -275,15 +280,16 @@ impl Survey {
 
     /// Returns the prior of an element that has a source of `radar`.
     pub fn compute_prior(&self, radar: &RadarState, estimate: &Estimate) -> Prior {
-        let miss_probability = radar.detection[estimate.domain as usize].get_miss_probability();
+        let domain = get_model_domain(estimate);
+        let miss_probability = radar.detection[get_domain_index(domain)].get_miss_probability();
         Prior {
-            target_density: compute_target_density(radar, estimate.domain),
+            target_density: compute_target_density(radar, domain),
             detection_odds: libm::log(
                 (1.0 - miss_probability).max(0.5) / miss_probability.min(0.5),
             ),
             radar_position_m: radar.position_m.unwrap_or(estimate.position_m),
             range_m: get_range_m(radar),
-            expected_support: self.coverage.sum_weights(estimate.position_m, estimate.domain),
+            expected_support: self.coverage.sum_weights(estimate.position_m, domain),
         }
     }
 }
@@ -294,7 +300,7 @@ fn get_range_m(radar: &RadarState) -> f64 {
 
 /// Returns the targets per m² in the coverage of `radar`.
 fn compute_target_density(radar: &RadarState, domain: Domain) -> f64 {
-    let track_count = f64::from(radar.detection[domain as usize].track_count);
+    let track_count = f64::from(radar.detection[get_domain_index(domain)].track_count);
     // The last survey has not counted the sources of a radar that has just started or returned.
     let surveyed_count: u32 = radar.detection.iter().map(|model| model.track_count).sum();
     let new_count = radar.count_tracks().saturating_sub(surveyed_count as usize);

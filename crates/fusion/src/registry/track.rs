@@ -15,6 +15,7 @@ use crate::{
     },
     estimate::{CovarianceExt, Measurement, split_vector, subtract},
     model::{
+        domain::DomainEvidence,
         fuse::{
             Fusion, Measurements, REASSOCIATION_GATE, fuse_consistent, fuse_measurements,
             project_plot,
@@ -151,6 +152,7 @@ pub struct TrackState {
     pub transponder: Option<(TransponderId, Cycle)>,
     /// The data of `fresh_since`, once `data` is newer.
     pub first_data: Option<Arc<BoundaryData>>,
+    pub domain_evidence: DomainEvidence,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
     pub earlier_altitude: Option<MeasuredAltitude>,
     /// What `data` is fused from.
@@ -336,6 +338,8 @@ impl TrackState {
             }
             data.fused = fusion.fused;
         }
+        let estimate = &mut data.fused.estimate;
+        estimate.domain = self.domain_evidence.add_estimate(estimate, data.cycle);
         let altitude = self.earlier_altitude.map(|altitude| altitude.predict_to(data.cycle));
         data.fused = altitude.and_then(|a| project_plot(&data.fused, a)).unwrap_or(data.fused);
         self.geodetic = GeodeticState::compute(atlas, &data.fused.estimate);

@@ -70,6 +70,7 @@ define_regression_tests! {
     departing_group: "balance/head_overloaded",
     read_confirmed_by_partition_root: "simulator",
     two_dead_heads: "exactly_once/track_too_old",
+    unknown_domains: "exactly_once/double",
     ends_during_pause: "exactly_once/double",
     lost_end_requests: "exactly_once/ghost",
     end_before_new_partition_root: "partial_label/id_changed",

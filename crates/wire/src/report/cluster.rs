@@ -161,7 +161,7 @@ fn list_variance_columns(
     [0..predicted_count, predicted_count..rows.len()].into_iter().flat_map(move |group| {
         (0..=ALTITUDE_CODE_INDEX).map(move |code_index| {
             let has_code = |&index: &usize| match code_index {
-                SLANT_CODE_INDEX => rows[index].domain == Domain::Air,
+                SLANT_CODE_INDEX => rows[index].domain != Domain::Surface,
                 ALTITUDE_CODE_INDEX => rows[index].altitude_m.is_some(),
                 _ => true,
             };
