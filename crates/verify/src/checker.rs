@@ -145,6 +145,11 @@ impl Checker<'_> {
         checkers.self_reports.observe_scene(&scene);
         if let Some(matched) = &matched {
             checkers.self_reports.check_ages(matched, &mut promises.no_silent_drop);
+            checkers.observation_ages.check_picture(
+                matched,
+                &checkers.self_reports,
+                &mut promises.no_silent_drop,
+            );
             checkers.self_reports.check_ghosts(matched, &mut promises.exactly_once);
             rayon::scope(|scope| {
                 scope.spawn(|_| {

@@ -152,7 +152,7 @@ impl EndChecker {
 }
 
 /// Follows the merges of `id` to a track of `picture`.
-fn find_survivor<'a>(
+pub fn find_survivor<'a>(
     picture: &'a Picture,
     ends: &BTreeMap<TrackId, EndReason>,
     id: TrackId,

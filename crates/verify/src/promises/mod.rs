@@ -13,6 +13,7 @@ mod freshness;
 pub mod kinematics;
 mod moved_ids;
 mod no_silent_drop;
+mod observation_ages;
 mod partition;
 pub mod saved_cycles;
 mod self_reports;

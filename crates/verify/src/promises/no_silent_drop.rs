@@ -1,4 +1,5 @@
-//! Every local track is listed once, and every age is true. See also `ends` and `freshness`.
+//! Every local track is listed once, and every age is true. See also `ends`, `freshness` and
+//! `observation_ages`.
 
 use rayon::prelude::*;
 use trackmesh_scenario::TargetId;
@@ -26,7 +27,6 @@ impl NoSilentDropChecker {
         check_sources(matched, tally);
         check_ended_sources(matched, tally);
         check_ages(matched, tally);
-        check_observation_ages(matched, tally);
         self.ends.check_picture(matched, tally);
         self.freshness.check_picture(matched, tally);
     }
@@ -86,31 +86,6 @@ fn check_ended_sources(matched: &MatchedPicture, tally: &mut Tally) {
     }
 }
 
-/// Checks that `observation_age_s` is at most 1 s below the age of the newest source.
-fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
-    let scene = matched.scene;
-    for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
-        let times_s = resolved.sources.iter().flatten().map(|record| record.observation_time_s);
-        let Some(newest_s) =
-            times_s.reduce(f32::max).filter(|_| !has_transponder_data(matched, track))
-        else {
-            continue;
-        };
-        let source_age_s = f64::from(scene.step) - f64::from(newest_s);
-        if source_age_s - f64::from(track.observation_age_s) > 1.0 {
-            let case = Case::new(ViolationKind::WrongObservationAge, scene.step, track.id.0);
-            tally.add_case(case, |case| {
-                let message = format!(
-                    "track {} claims observation_age_s {}, but its newest source was observed \
-                     {source_age_s:.2} s ago",
-                    track.id, track.observation_age_s
-                );
-                Example::in_scene(scene, case, message).with_track(matched, track)
-            });
-        }
-    }
-}
-
 /// `self_reports` tests the ages of a self-reported position.
 fn has_transponder_data(matched: &MatchedPicture, track: &Track) -> bool {
     matched.scene.history.scenario.has_transponders() && track.is_self_reported()
@@ -153,10 +128,9 @@ fn find_age_objection(
             return None;
         }
         // A fix is fresh for longer than radar data, so a newer radar observation can be more stale.
-        let fix_age_s = previous_track.observation_age_s + elapsed_cycles as u32;
+        let fix_age_s = u64::from(previous_track.observation_age_s) + elapsed_cycles;
         let replaces_older_fix = has_transponder_data(matched, previous_track)
-            && (track.age_cycles..=fix_age_s)
-                .contains(&matched.picture.find_observation_age_s(track));
+            && u64::from(track.age_cycles) <= fix_age_s;
         if u64::from(track.age_cycles) > coasting_age
             && previous_track.sources == track.sources
             && !replaces_older_fix
@@ -216,7 +190,9 @@ fn could_have_data(
         None => {
             let data_cycle = matched.picture.cycle - track.age_cycles.into();
             matched.previous.as_ref().is_none_or(|previous| previous.cycle < data_cycle)
-                && truth.sources.list_radars_with_data(target, data_step).any(could_deliver)
+                && (truth.sources.list_records(target)).any(|(source, record)| {
+                    record.has_data(data_step) && could_deliver(source.radar)
+                })
         }
     };
     track

@@ -65,6 +65,11 @@ impl PartitionChecker {
         });
         self.checkers.no_silent_drop.check_picture(&matched, partial_label);
         self.checkers.self_reports.check_ages(&matched, partial_label);
+        self.checkers.observation_ages.check_picture(
+            &matched,
+            &self.checkers.self_reports,
+            partial_label,
+        );
         self.checkers.not_watching.check_picture(&matched, true_picture);
         self.checkers.transponders.check_picture(&matched, true_picture);
     }

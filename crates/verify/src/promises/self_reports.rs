@@ -29,8 +29,8 @@ struct ReceptionRecord {
     receivers: SmallVec<[(NodeId, Step); 8]>,
     /// A receiver or a replica has not been established in some step since `received_step`.
     has_outage: bool,
-    /// The steps of the newest radar data and radar observation that its track has shown.
-    radar_steps: (Step, Step),
+    /// The step of the newest radar data that its track has shown.
+    radar_data_step: Step,
 }
 
 #[derive(Default)]
@@ -56,7 +56,7 @@ impl SelfReportChecker {
                 deliverable_step: first_step,
                 receivers: SmallVec::new(),
                 has_outage: true,
-                radar_steps: (step, step),
+                radar_data_step: step,
             });
         }
         let is_running = |&node: &NodeId| history.get_timeline(node).is_ever_running(step);
@@ -81,34 +81,30 @@ impl SelfReportChecker {
         }
     }
 
-    /// Checks that no self-reported track claims a newer fix, or newer data, than it can have.
+    /// Returns the step of the newest fix of `target` that can have reached the root merge.
+    pub fn find_deliverable_step(&self, target: TargetId) -> Option<Step> {
+        Some(self.records.get(&target)?.deliverable_step)
+    }
+
+    /// Checks that no self-reported track claims newer data than it can have.
     pub fn check_ages(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
         let step = matched.scene.step;
         for track in &matched.picture.tracks {
             let target = find_transponder_target(matched.scene.truth, track);
             let Some(record) = target.and_then(|id| self.records.get_mut(&id)) else { continue };
             let data_step = matched.get_update_step(track);
-            let observation_step = step.saturating_sub(track.observation_age_s);
-            let (radar_data_step, radar_observation_step) = record.radar_steps;
             if !track.is_self_reported() {
-                record.radar_steps =
-                    (radar_data_step.max(data_step), radar_observation_step.max(observation_step));
+                record.radar_data_step = record.radar_data_step.max(data_step);
                 continue;
             }
-            let newest_step = record.deliverable_step.max(radar_observation_step);
-            if observation_step > newest_step + ROUNDING_CYCLES {
-                let problem = format!(
-                    "claims observation_age_s {}, but its newest deliverable observation is of step {newest_step}",
-                    track.observation_age_s
-                );
-                add_case(matched, track, ViolationKind::WrongObservationAge, &problem, tally);
-            }
+            let fix_step = (step.saturating_sub(track.observation_age_s))
+                .min(record.deliverable_step + ROUNDING_CYCLES);
             let coasting_cycles = record.fix.compute_coasting_age_s().ceil() as Step;
-            if data_step > radar_data_step.max(observation_step + coasting_cycles + ROUNDING_CYCLES)
+            if data_step > record.radar_data_step.max(fix_step + coasting_cycles + ROUNDING_CYCLES)
             {
                 let problem = format!(
-                    "claims age {}, but its fix is {} s old, and stale after {coasting_cycles} s",
-                    track.age_cycles, track.observation_age_s
+                    "claims age {}, but its fix is of step {fix_step}, and stale after {coasting_cycles} s",
+                    track.age_cycles
                 );
                 add_case(matched, track, ViolationKind::WrongAge, &problem, tally);
             }
@@ -128,7 +124,7 @@ impl SelfReportChecker {
                 true => record.fix.compute_coasting_age_s() + STALE_LIMIT_CYCLES as f64,
                 false => record.fix.compute_timeout_s(),
             };
-            let last_step = record.received_step.max(record.radar_steps.0);
+            let last_step = record.received_step.max(record.radar_data_step);
             if matched.scene.step >= last_step + timeout_s.ceil() as Step + GHOST_CYCLES {
                 let problem = format!("has no source, and no observation after step {last_step}");
                 add_case(matched, track, ViolationKind::Ghost, &problem, tally);
@@ -138,7 +134,7 @@ impl SelfReportChecker {
 }
 
 /// Returns whether a frame of `node` can reach the root merge in time for the picture of `scene`.
-fn can_deliver(scene: &Scene, node: NodeId) -> bool {
+pub fn can_deliver(scene: &Scene, node: NodeId) -> bool {
     (scene.step.saturating_sub(1)..=scene.step + GRACE_CYCLES).any(|step| match scene.vantage {
         Vantage::Global => scene.connectivity.can_reach_root(node, step),
         Vantage::Partition(server) => scene.connectivity.can_reach_node(node, server, step),

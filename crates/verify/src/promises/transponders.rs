@@ -35,10 +35,6 @@ struct Record {
     /// The last steps in which it sent a fix, and in which an established node heard one.
     sent_step: Option<Step>,
     heard_step: Option<Step>,
-    /// The step of the newest radar observation that a picture has shown with this transponder.
-    observed_step: Step,
-    /// The true time of the newest observation of any source that its tracks have listed.
-    source_time_s: f32,
     /// The last node that heard its description, and when, while that node stays established.
     description_reception: Option<(NodeId, Step)>,
     problem: Option<Problem>,
@@ -111,18 +107,8 @@ impl TransponderChecker {
         for (index, track) in matched.picture.tracks.iter().enumerate() {
             let target = find_transponder_target(scene.truth, track);
             target.into_iter().for_each(|target| tracks.entry(target).or_default().push(index));
-            let mut record = target.and_then(|target| self.records.get_mut(&target));
-            if let Some(record) = record.as_mut().filter(|_| !track.is_self_reported()) {
-                record.observed_step =
-                    scene.step.saturating_sub(matched.picture.find_observation_age_s(track));
-                // The last data of a source can arrive with its end.
-                let previous = matched.previous.as_ref().and_then(|p| p.find_track(track.id));
-                let sources = previous.into_iter().chain([track]).flat_map(|t| t.sources.iter());
-                record.source_time_s = (sources.filter_map(|&s| scene.truth.sources.find(s)))
-                    .map(|source| source.observation_time_s)
-                    .fold(record.source_time_s, f32::max);
-            }
-            if let Some(problem) = find_untrue_statement(scene, track, target, record.as_deref()) {
+            let record = target.and_then(|target| self.records.get(&target));
+            if let Some(problem) = find_untrue_statement(scene, track, target, record) {
                 let case = Case::new(ViolationKind::UntrueTransponder, scene.step, track.id.0);
                 tally.add_case(case, |case| {
                     let message = format!("track {} {problem}", track.id);
@@ -281,19 +267,8 @@ fn find_untrue_statement(
     if track.is_transmitting() && silent_cycles > MAX_HEARD_CYCLES {
         return Some("is shown as transmitting long after its last fix");
     }
-    let age_s = f64::from(track.observation_age_s);
-    // A stale track can go on from the last observation of the radars that have lost it.
-    let has_radar_age = track.is_stale()
-        && record.is_some_and(|record| {
-            record.observed_step + track.observation_age_s == scene.step
-                && record.observed_step as f32 <= record.source_time_s + 1.0
-        });
-    if track.is_self_reported()
-        && !has_radar_age
-        && age_s + LATENCY_TOLERANCE_S < f64::from(silent_cycles)
-    {
-        return Some("claims a fix that is newer than the last one sent");
-    }
+    // A radar observation can be newer than the fix that gives the position.
+    let age_s = f64::from(track.observation_age_s.max(silent_cycles.saturating_sub(1)));
     // The turn of a target that has since slowed down exceeds what its present limit explains.
     let is_tested = identity.is_self_reported() && !track.is_stale();
     let truth = scene.truth.get_frame().find(target).filter(|_| is_tested)?;

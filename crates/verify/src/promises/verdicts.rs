@@ -3,7 +3,8 @@
 use serde::Serialize;
 
 use super::{
-    coverage, exactly_once, no_silent_drop, self_reports, stable_ids, tally::Tally, transponders,
+    coverage, exactly_once, no_silent_drop, observation_ages, self_reports, stable_ids,
+    tally::Tally, transponders,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -57,6 +58,7 @@ pub struct TrackCheckers {
     pub exactly_once: exactly_once::ExactlyOnceChecker,
     pub stable_ids: stable_ids::StableIdChecker,
     pub no_silent_drop: no_silent_drop::NoSilentDropChecker,
+    pub observation_ages: observation_ages::ObservationAgeChecker,
     pub not_watching: coverage::NotWatchingChecker,
     pub transponders: transponders::TransponderChecker,
     pub self_reports: self_reports::SelfReportChecker,

@@ -137,18 +137,15 @@ impl SourceTable {
         Some(boots.iter().rfind(|entry| entry.0 == boot)?.1)
     }
 
-    /// Returns the radar of each source of `target` that was data of `step`. It scans all records.
-    pub fn list_radars_with_data(
-        &self,
-        target: TargetId,
-        step: Step,
-    ) -> impl Iterator<Item = NodeId> {
-        let has_data = move |radar: &RadarSources| {
-            let mut records = radar.records.values().chain(radar.replaced_records.values());
-            records.any(|record| record.target == target && record.has_data(step))
-        };
-        let radars = self.radars.iter().zip(self.first_radar..);
-        radars.filter(move |(radar, _)| has_data(radar)).map(|(_, id)| NodeId(id))
+    /// Returns every source that is or was `target`. It scans all records.
+    pub fn list_records(&self, target: TargetId) -> impl Iterator<Item = (Source, SourceRecord)> {
+        self.radars.iter().zip(self.first_radar..).flat_map(move |(sources, id)| {
+            (sources.records.iter().chain(&sources.replaced_records))
+                .filter(move |(_, record)| record.target == target)
+                .map(move |(&(boot, number), &record)| {
+                    (Source { radar: NodeId(id), boot, number }, record)
+                })
+        })
     }
 
     /// Returns the sources in the last list that `boot` of `radar` got.

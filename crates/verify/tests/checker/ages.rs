@@ -91,3 +91,44 @@ fn a_picture_after_a_gap_may_have_the_age_of_an_ended_source_that_it_does_not_li
         assert_eq!(kinds.contains_key(&WrongAge), is_violation, "age_cycles {age_cycles}");
     }
 }
+
+/// Returns the steps with a wrong `observation_age_s`, if radar 5 dies in step 20 and `RADAR` in step
+/// 30, and the tracks claim an observation of `observed_step` from step 40.
+fn list_wrong_observation_steps(is_radar_listed: bool, observed_step: u32) -> Vec<u32> {
+    let text = describe_lone_radar("track_break_rate = 0").replace("count = 1", "count = 2");
+    let mut run = Run::new(&text);
+    run.events.push((20.5, Entry::NodeDied { node: NodeId(5), is_crash: false }));
+    run.events.push((30.5, Entry::NodeDied { node: RADAR, is_crash: false }));
+    run.pictures.truncate(42);
+    for (picture, step) in run.pictures.iter_mut().zip(0..).skip(31) {
+        for track in &mut picture.tracks {
+            let is_listed = |source: &Source| is_radar_listed || source.radar != RADAR;
+            track.sources = track.sources.iter().copied().filter(is_listed).collect();
+            track.age_cycles = step - 30;
+            track.observation_age_s = step - if step < 40 { 30 } else { observed_step };
+        }
+    }
+    let mut kinds = run.verify().promises.no_silent_drop.kinds;
+    kinds.remove(&WrongObservationAge).unwrap_or_default().by_step.into_keys().collect()
+}
+
+#[test]
+fn an_observation_counts_after_its_source_has_left_the_track() {
+    for is_radar_listed in [true, false] {
+        assert_eq!(list_wrong_observation_steps(is_radar_listed, 30), [0; 0]);
+        assert_eq!(list_wrong_observation_steps(is_radar_listed, 32), [40, 41]);
+    }
+}
+
+#[test]
+fn an_observation_that_a_listed_source_has_not_delivered_does_not_count() {
+    let mut run = Run::new(&describe_lone_radar("track_break_rate = 0"));
+    let id = run.pictures[0].tracks[0].id;
+    let mut age_cycles = 0;
+    run.edit_track(id, 20..23, |track| {
+        age_cycles += 1;
+        track.age_cycles = age_cycles;
+    });
+    let kinds = run.verify().promises.no_silent_drop.kinds;
+    assert!(kinds[&WrongObservationAge].by_step.keys().eq(&[21, 22]));
+}

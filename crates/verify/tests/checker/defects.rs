@@ -96,7 +96,8 @@ fn a_due_track_may_be_three_cycles_old() {
         let mut run = Run::new(BUSY_SECTOR);
         let mut ages = 1..;
         run.edit_track(run.find_steady_id(0), steps, |track| {
-            track.age_cycles = ages.next().unwrap()
+            track.age_cycles = ages.next().unwrap();
+            track.observation_age_s = track.age_cycles;
         });
         assert_violations(&run.verify(), expected);
     }

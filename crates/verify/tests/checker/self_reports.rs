@@ -3,9 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use trackmesh_scenario::World;
-use trackmesh_types::{
-    EndReason, Identity, NodeId, Track, TrackEvent, Transponder, TransponderStatus,
-};
+use trackmesh_types::{EndReason, Identity, NodeId, Track, Transponder, TransponderStatus};
 use trackmesh_verify::{ViolationKind::*, recording::FaultAction};
 
 use crate::{
@@ -91,7 +89,10 @@ fn a_self_reported_track_cannot_understate_its_age() {
 fn a_self_reported_track_cannot_claim_a_fix_that_no_node_received() {
     let (mut run, _) = create_distant_run(60);
     run.scenario.transponders.range_km = 10.0;
-    assert_violations(&run.verify(), &[("no_silent_drop", WrongObservationAge)]);
+    assert_violations(
+        &run.verify(),
+        &[("no_silent_drop", WrongAge), ("no_silent_drop", WrongObservationAge)],
+    );
 }
 
 const FALSE_POSITION_KEYS: &str = "area_km = [2, 3, 3, 4], false_position_share = 1";
@@ -119,29 +120,33 @@ fn a_false_position_excuses_no_merge_with_another_target() {
 }
 
 #[test]
-fn a_saved_last_observation_excuses_only_an_age_that_a_source_had() {
-    for (observed_step, is_violation) in [(29, false), (45, true)] {
-        let mut run = create_run("area_km = [2, 3, 3, 4], end_s = 30");
-        let (id, identity) =
-            (run.pictures[20].tracks[0].id, create_identity(&World::new(&run.scenario)));
-        let radar_track = run.pictures[29].find_track(id).unwrap().clone();
-        for (step, status) in
-            [(50, TransponderStatus::Confirmed), (51, TransponderStatus::Unverified)]
-        {
-            let mut identity = identity.clone().unwrap();
+fn a_transponder_excuses_only_an_observation_age_that_a_fix_or_a_source_had() {
+    use TransponderStatus::{Confirmed, Silent, Unverified};
+    // The target vanishes in step 30, so its last radar observation is of step 29.
+    let mut run = create_run("area_km = [2, 3, 3, 4], end_s = 30");
+    let (radar_track, identity) =
+        (run.pictures[29].tracks[0].clone(), create_identity(&World::new(&run.scenario)));
+    run.pictures.truncate(52);
+    for picture in &mut run.pictures[30..] {
+        picture.tracks.retain(|track| track.id != radar_track.id);
+        picture.tracks.insert(0, radar_track.clone());
+        picture.ended.clear();
+    }
+    for status in [Confirmed, Unverified, Silent] {
+        for (observed_step, is_violation) in [(29, false), (32, true)] {
+            let (mut run, mut identity) = (run.clone(), identity.clone().unwrap());
             Arc::make_mut(&mut identity).transponder.as_mut().unwrap().status = status;
-            let age_s = (step - if step == 50 { 29 } else { observed_step }) as u32;
-            run.pictures[step].tracks.push(Track {
-                id: UNUSED_ID,
-                age_cycles: age_s,
-                observation_age_s: age_s,
-                identity: Some(identity),
-                ..radar_track.clone()
-            });
+            for step in 30..52 {
+                let track = &mut run.pictures[step as usize].tracks[0];
+                (track.age_cycles, track.observation_age_s) = (step - 29, step - 29);
+                track.identity = Some(identity.clone());
+            }
+            let track = &mut run.pictures[51].tracks[0];
+            (track.age_cycles, track.observation_age_s) = (51 - observed_step, 51 - observed_step);
+            track.sources =
+                track.sources.iter().copied().filter(|_| status != Unverified).collect();
+            let kinds = run.verify().promises.no_silent_drop.kinds;
+            assert_eq!(kinds.contains_key(&WrongObservationAge), is_violation, "{status:?}");
         }
-        let record = TrackEvent { track: UNUSED_ID, cycle: to_cycle(observed_step), value: () };
-        run.pictures[50].control_state.last_observations.insert_record(record);
-        let kinds = run.verify().promises.true_picture.kinds;
-        assert_eq!(kinds.contains_key(&UntrueTransponder), is_violation);
     }
 }

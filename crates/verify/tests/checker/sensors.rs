@@ -143,7 +143,10 @@ fn an_overload_is_excused_but_stays_in_the_figures() {
         let mut run = Run::new(&describe_ships(4));
         run.scenario = Scenario { excused_s, ..run.scenario };
         let mut ages = 1..;
-        run.edit_track(TrackId(1), 12..18, |track| track.age_cycles = ages.next().unwrap());
+        run.edit_track(TrackId(1), 12..18, |track| {
+            track.age_cycles = ages.next().unwrap();
+            track.observation_age_s = track.age_cycles;
+        });
         run.edit_track(TrackId(2), 17..18, |track| shift_track(track, 1000.0));
         set_feed_ok(&mut run.pictures[12..18], false);
         run.verify()

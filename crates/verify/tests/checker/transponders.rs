@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_scenario::World;
 use trackmesh_types::{Identity, Track, TrackId, Transponder, TransponderStatus};
-use trackmesh_verify::{
-    ViolationKind::{self, *},
-    recording::Entry,
-};
+use trackmesh_verify::ViolationKind::{self, *};
 
 use crate::ideal::*;
 
@@ -97,24 +94,4 @@ fn the_age_of_a_track_can_jump_only_to_radar_data_that_is_no_older_than_its_fix(
         let kinds = run.verify().promises.no_silent_drop.kinds;
         assert_eq!(kinds.contains_key(&WrongAge), is_violation);
     }
-}
-
-#[test]
-fn a_silent_transponder_excuses_no_observation_age_below_that_of_the_sources() {
-    let (mut run, [id, _]) = create_run();
-    let sources = run.pictures[20].find_track(id).unwrap().sources.clone();
-    let node = sources[0].radar;
-    run.events.push((20.5, Entry::NodeDied { node, is_crash: false }));
-    for step in 21..STEP_COUNT {
-        run.edit_track(id, step..step + 1, |track| {
-            let age_s = (step as u32).saturating_sub(30);
-            (track.age_cycles, track.observation_age_s) = (age_s, age_s + 5);
-            track.sources = sources[..1].into();
-            let statuses = [TransponderStatus::Unverified, TransponderStatus::Silent];
-            set_status(track, statuses[usize::from(step >= 60)]);
-        });
-    }
-    let kinds = run.verify().promises.no_silent_drop.kinds;
-    let steps = kinds[&WrongObservationAge].by_step.keys().copied().filter(|&step| step >= 50);
-    assert!(steps.eq(60..STEP_COUNT as u32));
 }
