@@ -159,7 +159,7 @@ fn a_collapsed_network_exceeds_the_budget_of_a_working_one() {
         let measure_seed = |seed| {
             let directory = tempfile::tempdir().unwrap();
             let result = check_seed(Some(&scenario), seed, Options::default(), directory.path());
-            Measurement::from_result(&result.unwrap()).unwrap()
+            Measurement::from_result(&result.unwrap(), Options::default())
         };
         (1..=10).map(measure_seed).collect()
     };

@@ -28,7 +28,6 @@ pub use figures::{
 pub use options::VerifyOptions;
 pub use promises::{
     Case, Example, KindTally, Promises, Tally, TargetEvidence, TrackEvidence, ViolationKind,
-    is_ambiguous_allowance_exceeded,
 };
 pub use report::{CrashReport, CycleReport, FaultReport, Report};
 pub use tables::{Table, write_table};

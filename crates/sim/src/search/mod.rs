@@ -1,6 +1,7 @@
 //! Simulates and checks one scenario for each seed, several at once.
 
 pub mod budget;
+pub mod comparison;
 mod extend;
 mod generate;
 pub mod measurement;

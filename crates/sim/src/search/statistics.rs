@@ -1,4 +1,6 @@
-//! Exact one-sided tests on counts of seeds.
+//! Exact tests on counts of seeds.
+
+use std::f64::consts::LN_2;
 
 /// `count` of `total` seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,13 @@ pub fn compute_excess_p_value(strata: &[(Proportion, Proportion)]) -> f64 {
         masses = convolution;
     }
     masses[strata.iter().map(|(_, sample)| sample.count).sum::<usize>()..].iter().sum()
+}
+
+/// Returns the two-sided p-value for "both `counts` are equally likely to be the higher one".
+pub fn compute_sign_p_value(counts: [usize; 2]) -> f64 {
+    let total = counts[0] + counts[1];
+    let compute_mass = |count| (compute_log_binomial(total, count) - total as f64 * LN_2).exp();
+    (2.0 * (0..=counts[0].min(counts[1])).map(compute_mass).sum::<f64>()).min(1.0)
 }
 
 #[cfg(test)]

@@ -93,7 +93,7 @@ impl Case {
         let (seed, directory) = (self.first_seed + seed_index as u64, tempfile::tempdir()?);
         let result =
             check_seed(self.scenario.as_ref(), seed, Options::default(), directory.path())?;
-        Measurement::from_result(&result)
+        Ok(Measurement::from_result(&result, Options::default()))
     }
 
     /// Replaces the table of limits, which is the last in the file.

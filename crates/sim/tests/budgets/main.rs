@@ -106,11 +106,19 @@ fn run_planned_seeds(trials: &mut [Trial]) -> anyhow::Result<usize> {
     Ok(jobs.len())
 }
 
+/// The filter may be a list that is separated by commas.
+fn is_selected(harness: &libtest_mimic::Arguments, name: &str) -> bool {
+    harness.filter.as_deref().unwrap_or_default().split(',').any(|filter| {
+        let harness = libtest_mimic::Arguments { filter: Some(filter.into()), ..harness.clone() };
+        !harness.is_filtered_out(&libtest_mimic::Trial::test(name, || Ok(())))
+    })
+}
+
 fn main() -> anyhow::Result<ExitCode> {
     let BudgetArguments { lower, seeds, harness } = BudgetArguments::parse();
     let mut trials = Vec::new();
     for case in load_cases()? {
-        if harness.is_filtered_out(&libtest_mimic::Trial::test(&case.name, || Ok(()))) {
+        if !is_selected(&harness, &case.name) {
             continue;
         }
         if harness.list {

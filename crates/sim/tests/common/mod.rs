@@ -35,7 +35,7 @@ pub fn assert_within_search_budget(run_directory: &Path) {
     let report = verify_run(&[run_directory], &VerifyOptions::default()).unwrap();
     let result = RunResult { failures: list_broken_promises(&report), report: Some(report) };
     assert_safety(&result.failures);
-    let measurement = Measurement::from_result(&result).unwrap();
+    let measurement = Measurement::from_result(&result, Options::default());
     // Repeated faults may leave no ten stable cycles.
     for failure in result.failures.iter().filter(|failure| failure.kind != "balance/unchecked") {
         assert!(budget.limits.contains_key(&failure.kind), "{failure:?}");

@@ -26,6 +26,6 @@ mod verdicts;
 pub use case::{Case, ViolationKind};
 pub use example::{Example, TargetEvidence, TrackEvidence, format_source};
 pub use partition::PartitionChecker;
-pub use tally::{KindTally, Tally, is_ambiguous_allowance_exceeded};
+pub use tally::{KindTally, Tally};
 pub use transponder_truth::find_transponder_target;
 pub use verdicts::{Promises, TrackCheckers};

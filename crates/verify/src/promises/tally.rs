@@ -16,7 +16,7 @@ const AMBIGUOUS_ALLOWANCE_CHECKS: u64 = 10_000;
 /// One cycle supplies at most this fraction of the examples of a kind.
 const EXAMPLE_SPREAD: usize = 5;
 
-pub fn is_ambiguous_allowance_exceeded(ambiguous_count: u64, check_count: u64) -> bool {
+fn is_ambiguous_allowance_exceeded(ambiguous_count: u64, check_count: u64) -> bool {
     ambiguous_count * AMBIGUOUS_ALLOWANCE_CHECKS > check_count * AMBIGUOUS_ALLOWANCE
 }
 

@@ -1,5 +1,7 @@
 //! `trackmesh search`.
 
+mod comparison;
+
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf};
 
 use trackmesh_scenario::Scenario;
@@ -39,6 +41,9 @@ pub struct Arguments {
     /// Runs the central reference associator in place of the nodes
     #[arg(long, requires = "scenario", conflicts_with = "clustering")]
     central: bool,
+    /// Another trackmesh program to run on the same seeds. Exits 1 only if this one is worse
+    #[arg(long, value_name = "PROGRAM")]
+    against: Option<PathBuf>,
     /// The directory for the recordings of failing seeds [default: a new one in runs/]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -79,6 +84,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         max_recording_count: arguments.max_recordings.unwrap_or(usize::MAX),
     };
     let seeds = seed..seed.saturating_add(count);
+    if let Some(other_binary) = &arguments.against {
+        return comparison::compare_builds(&search, other_binary, seeds);
+    }
     let count = seeds.end - seeds.start;
     let mut totals = Totals::default();
     search.run_seeds(seeds, |seed, result| {
