@@ -12,8 +12,8 @@ use bytes::Bytes;
 use trackmesh_formats::text::{PICTURE_SUFFIX, TextFormat};
 use trackmesh_types::{Area, Changes, Cycle, Picture, Track};
 use trackmesh_wire::{
-    SubsetEncoder, compute_picture_checksum, encode_picture, read_picture_header,
-    stream::StreamHeader,
+    SubsetEncoder, compute_picture_checksum, count_client_bytes, encode_picture,
+    read_picture_header, stream::StreamHeader,
 };
 
 use crate::{
@@ -130,16 +130,17 @@ impl Encodings {
         Self { tiled, meter: meter.clone(), own_changes, text_parts, binary_parts }
     }
 
-    /// Adopts an output of `encode_picture`, unless it is of another picture, or is a delta against
+    /// Adopts a log entry without its root state, unless it is of another picture, or is a delta against
     /// another cycle than that of `previous`, a whole picture of the same scope and history.
     pub fn insert_encoding(&self, encoding: Bytes, previous: Option<&TiledPicture>) {
         let picture = &self.tiled.picture;
         if let Ok(header) = read_picture_header(&encoding)
+            && let Ok(length) = count_client_bytes(&encoding)
             && (header.cycle, header.scope) == (picture.cycle, picture.scope)
         {
             let base = previous.filter(|base| Some(base.picture.cycle) == header.base_cycle);
             if base.is_some() || header.base_cycle.is_none() {
-                self.get_binary_parts(base).whole_picture.get_or_init(|| encoding);
+                self.get_binary_parts(base).whole_picture.get_or_init(|| encoding.slice(..length));
             }
         }
     }

@@ -1,26 +1,23 @@
 //! A radar's copy of the IDs of its local tracks.
 
-use std::{collections::VecDeque, ops::Range};
-
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, LoadLevel, Picture, RadarReport, ReportedTrack, Scope, Track, TrackId, TrackKey,
-    TrackNumber,
+    Boot, Cycle, LoadLevel, LogSequence, Picture, RadarReport, ReportedTrack, Scope, SourceEnd,
+    SourceState, Track, TrackId, TrackKey, TrackNumber,
 };
 
+use crate::source_log::{ListedSource, SourceLog};
 use crate::sync::{
-    Assignment, EndedSource, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState,
-    SyncRequest, UploadedLabel, compute_label_digest,
+    Assignment, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState, SyncRequest,
+    UploadedLabel, compute_label_digest,
 };
 
-/// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
-const MAX_END_COUNT: usize = 16_384;
+/// The label of an ended source is kept for this many lists, for the replies that are under way.
+const ENDED_LABEL_LIST_COUNT: u32 = 8;
 /// A track must be listed in the picture after this many cycles and one more.
 const MAX_UNBOUND_CYCLES: u64 = 2;
 /// A new root merge has data of nearly every track after this many cycles.
 const JOINING_CYCLES: u64 = 3;
-/// A root merge may start from a saved picture that is this much older than the last global reply.
-pub(crate) const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 /// An ended track can resume for this long, and a request carries at most this many of them.
 const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
@@ -30,11 +27,8 @@ const MAX_AUDIT_BATCH_LENGTH: usize = 500;
 #[derive(Debug, Default)]
 struct Entry {
     label: Option<TrackId>,
-    /// The last cycle whose list held the track.
-    listed: Cycle,
+    birth: LogSequence,
     first_cycle: Cycle,
-    /// The lists that have held it, missed ones included. They do not jump with the clocks.
-    list_count: u32,
     /// The last report had no data of the track.
     was_coasting: bool,
     is_tentative: bool,
@@ -49,26 +43,15 @@ struct Entry {
 }
 
 #[derive(Debug)]
-struct End {
-    number: TrackNumber,
+struct EndedLabel {
+    end: SourceEnd,
+    birth: LogSequence,
     label: Option<TrackId>,
-    /// The first cycle of the track, or 0 if that is not known.
-    first_cycle: Cycle,
-    cycle: Cycle,
-    /// Every request from this one on has carried the end.
-    first_sequence: Option<u32>,
-    /// The root merge has acknowledged it since the last `restart_pages`.
-    is_delivered: bool,
-    /// No request carried it in `cycle`, and its number has not been reused since.
-    is_delayed: bool,
-    /// The version of the first reply that confirmed it. The end is repeated until a newer picture
-    /// is saved, because the root's unsaved state is lost in a failover.
-    confirmed: Option<Cycle>,
 }
 
-impl End {
-    fn is_in_request(&self, sequence: u32) -> bool {
-        self.first_sequence.is_some_and(|first_sequence| first_sequence <= sequence)
+impl EndedLabel {
+    fn was_live_at(&self, sequence: LogSequence) -> bool {
+        (self.birth..self.end.sequence).contains(&sequence)
     }
 }
 
@@ -90,21 +73,15 @@ pub struct LabelTable {
     /// Of the root merge that gets the next report.
     pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
-    ends: Vec<End>,
-    /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
-    /// Here `confirmed` is the cycle of the first reply from the global scope.
-    past_ends: VecDeque<End>,
+    log: SourceLog,
+    ended_labels: Vec<EndedLabel>,
     last_states: Vec<(Cycle, Track)>,
     list_cycle: Cycle,
-    /// Of the last request, which the root merge takes to hold every end up to that cycle.
-    request_cycle: Cycle,
     /// The value of `list_cycle` at the last update.
     update_cycle: Cycle,
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
     scope_cycle: Cycle,
-    /// The cycle of the last request to another scope than `scope`.
-    joining_cycle: Cycle,
     cursor: Option<LabelCursor>,
     /// The cursor after the last update from the global scope.
     global_cursor: Option<LabelCursor>,
@@ -122,55 +99,63 @@ pub struct LabelTable {
 }
 
 impl LabelTable {
-    /// Takes the track numbers of the list of `cycle`.
-    pub fn update_numbers(&mut self, cycle: Cycle, numbers: impl Iterator<Item = TrackNumber>) {
+    /// Takes the sources in the list of `cycle`, and returns the ends that it shows.
+    pub fn record_list(
+        &mut self,
+        cycle: Cycle,
+        sources: impl Iterator<Item: Into<ListedSource>>,
+    ) -> Vec<SourceEnd> {
         self.list_cycle = cycle;
         self.last_states.retain(|&(last_cycle, _)| last_cycle + LAST_STATE_CYCLES >= cycle);
-        for number in numbers {
-            let create_entry = || Entry { first_cycle: cycle, ..Entry::default() };
-            let entry = self.entries.entry(number).or_insert_with(create_entry);
-            (entry.listed, entry.list_count) = (cycle, entry.list_count.saturating_add(1));
+        let last_sequence = self.log.get_time().sequence;
+        self.ended_labels.retain(|e| e.end.sequence + ENDED_LABEL_LIST_COUNT > last_sequence);
+        let sources: Vec<ListedSource> = sources.map(Into::into).collect();
+        let ends = self.log.record_list(cycle, &sources);
+        for &end in &ends {
+            let entry = self.entries.remove(&end.number);
+            let ended = entry.map(|Entry { birth, label, .. }| EndedLabel { end, birth, label });
+            self.ended_labels.extend(ended);
         }
-        let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
-        for (number, entry) in &ended {
-            // After a pause, the track may have ended long before this list. But a new root merge would
-            // take an end up to `request_cycle` for that of an earlier track with this number.
-            let last_cycle = entry.listed.max(self.request_cycle.min(cycle));
-            self.add_end(*number, entry.label, entry.first_cycle..last_cycle + 1);
+        let birth = self.log.get_time().sequence;
+        for source in sources.iter().filter(|s| s.state != SourceState::Unlocated) {
+            let create_entry = || Entry { birth, first_cycle: cycle, ..Entry::default() };
+            self.entries.entry(source.number).or_insert_with(create_entry);
         }
-        self.repeat_delayed_ends();
+        ends
     }
 
-    /// A saved picture counts an omitted request as received, so a new root merge may take a delayed
-    /// end for that of an earlier track. A reuse of its number adds an end in the cycle before.
-    fn repeat_delayed_ends(&mut self) {
-        for end in &mut self.ends {
-            end.is_delayed |= self.request_cycle < end.cycle && end.cycle + 1 == self.list_cycle;
-        }
-        let mut repeated_ends = Vec::new();
-        for end in self.past_ends.iter_mut().chain(&mut self.ends).filter(|end| end.is_delayed) {
-            let Some(entry) = self.entries.get(&end.number) else { continue };
-            end.is_delayed = false;
-            let cycles = end.first_cycle..entry.first_cycle - 1;
-            repeated_ends.extend((end.cycle < cycles.end).then_some((end.number, cycles)));
-        }
-        repeated_ends.into_iter().for_each(|(number, cycles)| self.add_end(number, None, cycles));
-    }
-
-    /// Counts lists that this node has not processed, as in a pause. Call it before `update_numbers`.
+    /// Counts lists that this node has not processed, as in a pause. Call it before `record_list`.
     pub fn record_missed_lists(&mut self, list_count: u32) {
-        self.entries
-            .values_mut()
-            .for_each(|e| e.list_count = e.list_count.saturating_add(list_count));
+        self.log.record_missed_lists(list_count);
     }
 
-    /// Takes the last own picture of the tracks that `update_numbers` has just ended.
+    /// Forgets all that a root merge has stated, as for a root tier whose IDs are unrelated.
+    pub fn forget_labels(&mut self) {
+        let Self { level, mut entries, mut log, list_cycle, next_sequence, .. } =
+            std::mem::take(self);
+        log.forget_receipts();
+        for entry in entries.values_mut() {
+            *entry =
+                Entry { birth: entry.birth, first_cycle: entry.first_cycle, ..Entry::default() };
+        }
+        let min_sequence = next_sequence;
+        *self = Self {
+            level,
+            entries,
+            log,
+            list_cycle,
+            next_sequence,
+            min_sequence,
+            ..Self::default()
+        };
+    }
+
+    /// Takes the last own picture of the tracks that `record_list` has just ended.
     pub fn keep_last_states(&mut self, picture: Picture) {
         let capacity = MAX_LAST_STATE_COUNT - self.last_states.len();
         for track in picture.tracks.into_iter().take(capacity) {
-            let end = self.ends.iter().rev().find(|end| end.number == track.sources[0].number);
-            let state =
-                end.and_then(|end| Some((picture.cycle, Track { id: end.label?, ..track })));
+            let ended = self.ended_labels.iter().rfind(|e| e.end.number == track.sources[0].number);
+            let state = ended.and_then(|e| Some((picture.cycle, Track { id: e.label?, ..track })));
             self.last_states.extend(state);
         }
     }
@@ -199,7 +184,8 @@ impl LabelTable {
             let needs_report = is_coasting && is_joining;
             match entry.label {
                 None => {
-                    track.ages.held_cycles = report.cycle.cycles_since(entry.first_cycle) as u32
+                    track.ages.birth = entry.birth;
+                    track.ages.held_cycles = self.log.get_time().sequence - entry.birth;
                 }
                 // Another root merge has other sources under an ID that a partition has passed on.
                 Some(label)
@@ -262,11 +248,9 @@ impl LabelTable {
         sensor: Option<SensorState>,
         sink_scope: Scope,
     ) -> SyncRequest {
-        self.request_cycle = cycle;
-        self.ends.drain(..self.ends.len().saturating_sub(MAX_END_COUNT));
-        self.past_ends.drain(..self.past_ends.len().saturating_sub(MAX_END_COUNT));
         if self.request_scope.replace(sink_scope) != Some(sink_scope) {
-            self.restart_pages();
+            self.log.restart_pages();
+            self.last_uploaded_number = None;
             self.page_size = PageSize::default();
         } else if self.min_sequence != self.next_sequence {
             self.page_size.record_loss();
@@ -275,9 +259,11 @@ impl LabelTable {
         if self.scope != Some(sink_scope) {
             // The responsible radars may be in another partition.
             self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
-            (self.assignment_cycle, self.joining_cycle) = (Cycle(0), cycle);
+            self.assignment_cycle = Cycle(0);
         }
-        let (ended, has_more_ends) = self.select_ends(cycle, needs_upload);
+        let max_event_count = self.page_size.get_max_event_count();
+        let log_page = self.log.create_page(sink_scope, max_event_count, !needs_upload);
+        let has_more_events = log_page.next_number.is_some();
         // Most root merges start from a saved picture, and all labels of a sector are a megabyte.
         let cursor = if needs_upload {
             self.global_cursor.filter(|_| !self.has_mismatch)
@@ -286,17 +272,15 @@ impl LabelTable {
         };
         let uploaded = (self.entries.iter())
             .filter(|(_, entry)| cursor.is_none() || entry.is_from_partition)
-            .filter(|&(&number, _)| !has_more_ends && Some(number) > self.last_uploaded_number)
-            .filter_map(|(&number, entry)| {
-                let held_cycles = entry.list_count - 1;
-                Some(UploadedLabel { number, label: entry.label?, held_cycles })
-            });
+            .filter(|&(&number, _)| !has_more_events && Some(number) > self.last_uploaded_number)
+            .filter_map(|(&number, entry)| Some(UploadedLabel { number, label: entry.label? }));
         let mut upload: Option<Vec<_>> = needs_upload.then(|| uploaded.collect());
-        let mut has_next_page = has_more_ends;
+        let mut has_next_page = has_more_events;
         if let Some(labels) = &mut upload {
             labels.sort_unstable_by_key(|label| label.number);
-            has_next_page |= labels.len() > self.page_size.get_max_upload_count();
-            labels.truncate(self.page_size.get_max_upload_count());
+            let max_count = self.page_size.get_max_upload_count(log_page.count_events());
+            has_next_page |= labels.len() > max_count;
+            labels.truncate(max_count);
         }
         let is_joining = sink_scope != Scope::Global
             && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
@@ -309,7 +293,7 @@ impl LabelTable {
             scope: self.scope,
             cursor,
             assignment_cycle: self.assignment_cycle,
-            ended,
+            log_page,
             page_size: self.page_size,
             has_next_page,
             has_overdue_track: (self.entries.values()).any(|e| {
@@ -320,38 +304,6 @@ impl LabelTable {
         }
     }
 
-    /// Returns the ends for the next request, and whether undelivered ones remain. Delivered ends
-    /// are repeated in the room that those leave.
-    fn select_ends(&mut self, cycle: Cycle, needs_upload: bool) -> (Vec<EndedSource>, bool) {
-        let past_ends = self.past_ends.iter_mut().filter(|_| needs_upload);
-        let ends: Vec<_> = past_ends.chain(&mut self.ends).collect();
-        let max_count = self.page_size.get_max_end_count();
-        let undelivered_count = ends.iter().filter(|end| !end.is_delivered).count();
-        let mut capacities = [max_count, max_count.saturating_sub(undelivered_count)];
-        let mut selected = Vec::new();
-        for end in ends {
-            let capacity = &mut capacities[usize::from(end.is_delivered)];
-            if *capacity == 0 {
-                end.first_sequence = None;
-                continue;
-            }
-            *capacity -= 1;
-            end.first_sequence.get_or_insert(self.next_sequence);
-            let cycles_ago = cycle.cycles_since(end.cycle) as u32;
-            selected.push(EndedSource { number: end.number, cycles_ago });
-        }
-        (selected, undelivered_count > max_count)
-    }
-
-    /// Makes the next request the first page, for a root merge that may have had none.
-    fn restart_pages(&mut self) {
-        self.last_uploaded_number = None;
-        for end in self.past_ends.iter_mut().chain(&mut self.ends) {
-            end.is_delivered = false;
-        }
-        self.past_ends.iter_mut().for_each(|end| end.first_sequence = None);
-    }
-
     /// Applies a reply. Returns whether the radar should send another request at once.
     pub fn apply_update(&mut self, update: &LabelUpdate) -> bool {
         if !(self.min_sequence..self.next_sequence).contains(&update.sequence) {
@@ -359,27 +311,28 @@ impl LabelTable {
         }
         self.min_sequence = self.next_sequence;
         self.page_size.record_reply();
+        let is_awaited_scope = self.request_scope == Some(update.scope);
+        if is_awaited_scope {
+            self.log.record_receipt(update.log_receipt, update.scope);
+        }
         if update.needs_all_labels {
-            self.restart_pages();
+            self.last_uploaded_number = None;
             return !std::mem::replace(&mut self.has_mismatch, true);
         }
-        if self.request_scope == Some(update.scope) {
-            for end in self.past_ends.iter_mut().chain(&mut self.ends) {
-                end.is_delivered |= end.is_in_request(update.sequence);
-            }
+        if is_awaited_scope {
             self.last_uploaded_number = (update.page_receipt)
                 .and_then(|receipt| receipt.last_uploaded_number.max(self.last_uploaded_number));
         }
         if update.page_receipt.is_some() {
             return true;
         }
-        self.confirm_ends(update);
+        let sequence = update.log_receipt.sequence;
         self.update_cycle = self.list_cycle;
         if self.scope.replace(update.scope) != Some(update.scope) {
             self.scope_cycle = self.list_cycle;
         }
         for &(number, label) in &update.changes {
-            self.set_label(number, label, update.scope);
+            self.set_label(number, label, update.scope, sequence);
         }
         for (number, entry) in &mut self.entries {
             entry.is_tentative = update.tentative_numbers.binary_search(number).is_ok();
@@ -396,13 +349,11 @@ impl LabelTable {
             self.global_cursor = self.cursor;
             self.entries.values_mut().for_each(|entry| entry.is_from_partition = false);
         }
-        let unconfirmed_ends = self.ends.iter().filter(|end| end.confirmed.is_none());
-        let ended_labels = unconfirmed_ends.filter_map(|end| Some((end.number, end.label?)));
-        let digest = compute_label_digest(self.iterate_labels().chain(ended_labels));
+        let digest = compute_label_digest(self.iterate_labels(sequence));
         let had_mismatch = self.has_mismatch;
         self.has_mismatch = update.digest.is_some_and(|expected| expected != digest);
         if self.has_mismatch {
-            self.restart_pages();
+            self.last_uploaded_number = None;
         }
         update.continuation.is_some() || (self.has_mismatch && !had_mismatch)
     }
@@ -414,7 +365,7 @@ impl LabelTable {
 
     /// Returns whether a track has ended that a saved picture may still list.
     pub fn has_unsaved_ends(&self) -> bool {
-        !self.ends.is_empty()
+        self.log.has_unsaved_ends()
     }
 
     fn apply_assignment(&mut self, update: &Assignment) {
@@ -430,8 +381,15 @@ impl LabelTable {
         }
     }
 
-    fn iterate_labels(&self) -> impl Iterator<Item = (TrackNumber, TrackId)> {
-        self.entries.iter().filter_map(|(&number, entry)| Some((number, entry.label?)))
+    /// Returns the labels of the sources in the list with `sequence`.
+    fn iterate_labels(
+        &self,
+        sequence: LogSequence,
+    ) -> impl Iterator<Item = (TrackNumber, TrackId)> {
+        let live = self.entries.iter().filter(move |(_, entry)| entry.birth <= sequence);
+        let ended = self.ended_labels.iter().filter(move |ended| ended.was_live_at(sequence));
+        (live.filter_map(|(&number, entry)| Some((number, entry.label?))))
+            .chain(ended.filter_map(|ended| Some((ended.end.number, ended.label?))))
     }
 
     /// Marks `numbers`, and the tracks that are overdue for a label although pictures up to
@@ -461,55 +419,22 @@ impl LabelTable {
         }
     }
 
-    fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycles: Range<Cycle>) {
-        let Range { start: first_cycle, end: cycle } = cycles;
-        self.ends.push(End {
-            number,
-            label,
-            first_cycle,
-            cycle,
-            first_sequence: None,
-            is_delivered: false,
-            is_delayed: false,
-            confirmed: None,
-        });
-    }
-
-    fn confirm_ends(&mut self, update: &LabelUpdate) {
-        let saved_ends = self.ends.extract_if(.., |end| {
-            let is_in_request = end.is_in_request(update.sequence);
-            if is_in_request || end.is_delivered {
-                end.confirmed.get_or_insert(update.version);
-            }
-            is_in_request && end.confirmed.is_some_and(|version| update.version > version)
-        });
-        self.past_ends.extend(saved_ends.map(|end| End { confirmed: None, ..end }));
-        if update.scope == Scope::Global {
-            // After an outage of the root, the first reply has the version of a picture before it.
-            let cycle = update.version.max(self.list_cycle);
-            self.past_ends.retain_mut(|end| {
-                *end.confirmed.get_or_insert(cycle) + SAVED_PICTURE_LAG_CYCLES > update.version
-            });
-        } else {
-            // Another root merge can know a track that began in this partition only from a recent picture.
-            self.past_ends.retain(|end| {
-                end.first_cycle <= self.joining_cycle
-                    || end.cycle + SAVED_PICTURE_LAG_CYCLES > update.version
-            });
-        }
-    }
-
-    fn set_label(&mut self, number: TrackNumber, label: TrackId, scope: Scope) {
+    /// Labels the source that had `number` in the list with `sequence`.
+    fn set_label(
+        &mut self,
+        number: TrackNumber,
+        label: TrackId,
+        scope: Scope,
+        sequence: LogSequence,
+    ) {
         let label = (label != REVOKED_LABEL).then_some(label);
-        // If the root does not know of an end yet, the label belongs to the ended track.
-        let mut ends = self.ends.iter_mut().rev().take_while(|end| end.confirmed.is_none());
-        if let Some(end) = ends.find(|end| end.number == number) {
-            end.label = label;
-        } else if let Some(entry) = self.entries.get_mut(&number) {
+        if let Some(entry) = self.entries.get_mut(&number).filter(|entry| entry.birth <= sequence) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
             entry.is_redundant = false;
-        } else if label.is_some() {
-            self.add_end(number, label, Cycle(0)..self.list_cycle);
+        } else if let Some(ended) = (self.ended_labels.iter_mut())
+            .find(|ended| ended.end.number == number && ended.was_live_at(sequence))
+        {
+            ended.label = label;
         }
     }
 }

@@ -16,6 +16,7 @@ mod prepare;
 mod registry;
 mod scene;
 mod sensor;
+mod source_log;
 mod sync;
 mod transponder;
 
@@ -30,5 +31,6 @@ pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
-pub use sync::{EndedSource, ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
+pub use source_log::ListedSource;
+pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

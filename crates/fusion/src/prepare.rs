@@ -41,7 +41,8 @@ pub fn prepare_report(
         let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady } =
             manoeuvres.describe_track(track.number);
         let coasting_s = cycle_start.seconds_since(track.time) - coasting_age_s;
-        let ages = SourceAges { held_cycles: 0, coasting_cycles: coasting_s.ceil() as u32 };
+        let ages =
+            SourceAges { coasting_cycles: coasting_s.ceil() as u32, ..SourceAges::default() };
         let corrected = correction.correct_track(track)?;
         // A turn goes on between two scans.
         let seconds = corrected.prediction_s.min(list.profile.scan_period_s);

@@ -1,14 +1,15 @@
-//! The exchange in which a radar reports its ended tracks and learns its labels.
+//! The exchange in which a radar sends its source log and learns its labels.
 //!
 //! The radar drives it with one request a cycle. Any request or reply may be lost or repeated. If
 //! the two tables still differ, their digests do, and the radar uploads its table.
 //!
-//! Ends, uploads and label changes travel in pages, and each reply to a page prompts the next request.
+//! A track number in either message names the source that had it in the last list of the request.
+//! The log, uploads and label changes travel in pages, and each reply to a page prompts the next request.
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, RadarHealth, RadarReport,
-    Scope, Track, TrackId, TrackNumber,
+    Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, LogPage, LogReceipt,
+    RadarHealth, RadarReport, Scope, Track, TrackId, TrackNumber,
 };
 
 use crate::estimate::{CovarianceExt, split_vector};
@@ -54,12 +55,13 @@ impl PageSize {
         self.0 = (self.0 + 1).min(Self::MAX_UNIT_COUNT);
     }
 
-    pub(crate) fn get_max_end_count(self) -> usize {
+    pub(crate) fn get_max_event_count(self) -> usize {
         (800 * self.get_unit_count()).min(4000)
     }
 
-    pub(crate) fn get_max_upload_count(self) -> usize {
-        120 * self.get_unit_count()
+    /// Returns how many uploaded labels fit beside `event_count` events of the source log.
+    pub(crate) fn get_max_upload_count(self, event_count: usize) -> usize {
+        (800 * self.get_unit_count()).saturating_sub(event_count) * 120 / 800
     }
 
     pub(crate) fn get_max_change_count(self) -> usize {
@@ -71,18 +73,10 @@ impl PageSize {
     }
 }
 
-/// The root merge has recorded a page of ends and uploaded labels.
+/// The root merge has recorded a page of events and uploaded labels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageReceipt {
     pub last_uploaded_number: Option<TrackNumber>,
-}
-
-/// A local track that the list of some cycle lacked for the first time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EndedSource {
-    pub number: TrackNumber,
-    /// Counts back from the cycle of the request.
-    pub cycles_ago: u32,
 }
 
 /// A local track with a label that the root merge may not know.
@@ -90,8 +84,6 @@ pub struct EndedSource {
 pub struct UploadedLabel {
     pub number: TrackNumber,
     pub label: TrackId,
-    /// The track began at least this long before the cycle of the request.
-    pub held_cycles: u32,
 }
 
 /// What a radar reports about its sensor.
@@ -189,11 +181,11 @@ pub struct SyncRequest {
     pub cursor: Option<LabelCursor>,
     /// The cycle of the last `Assignment` from `scope`, or 0.
     pub assignment_cycle: Cycle,
-    /// Oldest first. The sender packs these separately.
+    /// The sender packs it separately.
     #[serde(skip)]
-    pub ended: Vec<EndedSource>,
+    pub log_page: LogPage,
     pub page_size: PageSize,
-    /// Further ends or labels follow, so the reply only acknowledges this page.
+    /// Further events or labels follow, so the reply only acknowledges this page.
     pub has_next_page: bool,
     /// A track has no label yet, and the next picture is the last that may leave it out.
     pub has_overdue_track: bool,
@@ -212,6 +204,9 @@ pub struct LabelUpdate {
     pub scope: Scope,
     /// The newest picture whose IDs may be disclosed.
     pub version: Cycle,
+    /// The sender packs it separately.
+    #[serde(skip)]
+    pub log_receipt: LogReceipt,
     /// The sender packs these separately.
     #[serde(skip)]
     pub changes: Vec<(TrackNumber, TrackId)>,
@@ -221,7 +216,7 @@ pub struct LabelUpdate {
     pub assignment: Option<Assignment>,
     /// No other radar confirms very many of its sources.
     pub is_uncorroborated: bool,
-    /// Set if the request had `has_next_page`. The reply then changes no label.
+    /// Set if the request had `has_next_page`, or its log page left a gap. The reply then changes no label.
     pub page_receipt: Option<PageReceipt>,
     /// Set if more changes follow the last one in `changes`.
     pub continuation: Option<LabelCursor>,

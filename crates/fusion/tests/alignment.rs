@@ -240,7 +240,7 @@ fn a_correction_outlasts_failovers_while_its_radar_restarts() {
         let mut sector = create_corrected_sector(error);
         let fail_over = |sector: &mut Sector| {
             let picture = sector.run_cycles(2);
-            sector.registry = Registry::new(Scope::Global, Some((&picture, None)), 600);
+            sector.registry = Registry::new(Scope::Global, Some(&picture), 600);
         };
         sector.radars[0].is_silent = true;
         fail_over(&mut sector);

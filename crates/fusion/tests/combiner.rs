@@ -148,6 +148,7 @@ fn draw_report(rng: &mut Pcg64, cycle: Cycle, radar: u16) -> RadarReport {
             is_steady: rng.random(),
             ages: SourceAges {
                 held_cycles: rng.random_range(0..9),
+                birth: rng.random_range(0..9),
                 coasting_cycles: rng.random_range(0..12) / 10,
             },
             range_sigma_m: draw_number(rng, 40.0),
@@ -180,7 +181,7 @@ fn arbitrary_reports_never_give_a_source_to_two_tracks() {
             }
             let picture = registry.build_picture(cycle);
             for (radar, table) in (0..).zip(&mut tables) {
-                table.update_numbers(cycle, (0..30).filter(|_| rng.random_bool(0.9)));
+                table.record_list(cycle, (0..30).filter(|_| rng.random_bool(0.9)));
                 let request = table.create_request(cycle, 1, None, Scope::Global);
                 registry
                     .handle_sync(NodeId(radar), &request, cycle)

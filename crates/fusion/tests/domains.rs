@@ -95,6 +95,6 @@ fn an_aircraft_keeps_its_domain_across_a_failover_without_the_radar_that_stated_
     sector.run_cycles(10);
     sector.radars[2].hidden_targets.insert(0);
     let saved = sector.run_cycles(15);
-    sector.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
     assert_eq!(list_domains(&mut sector, 5), [Domain::Air; 5]);
 }

@@ -27,8 +27,7 @@ fn build_pictures() -> Vec<Picture> {
     let mut pictures: Vec<_> = (0..3).map(|_| sector.run_cycle()).collect();
     sector.radars[0].hidden_targets.clear();
     pictures.push(sector.run_cycle());
-    let saved = (&pictures[3], Some(&pictures[2]));
-    let mut restored = Registry::new(Scope::Global, Some(saved), 600);
+    let mut restored = Registry::new(Scope::Global, Some(&pictures[3]), 600);
     pictures.push(restored.build_picture(pictures[3].cycle + 1));
     pictures
 }

@@ -119,8 +119,8 @@ fn a_new_leader_does_not_merge_clutter_with_a_boat_that_its_radar_misses() {
             sector.radars[0].hidden_targets = (0..=last_hidden_target).collect();
             sector.run_cycles(5);
         }
-        let (earlier, saved) = (sector.run_cycle(), sector.run_cycle());
-        sector.registry = Registry::new(Scope::Global, Some((&saved, Some(&earlier))), 600);
+        let saved = sector.run_cycles(2);
+        sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
         assert_eq!(saved.tracks.len(), sector.targets.len(), "seed {seed}");
         assert_eq!(sector.run_cycles(3).tracks.len(), saved.tracks.len(), "seed {seed}");
     }

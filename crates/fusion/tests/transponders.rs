@@ -157,7 +157,7 @@ impl Harbour {
     }
 
     fn restart_root_merge(&mut self) {
-        self.sector.registry = Registry::new(Scope::Global, Some((&self.picture, None)), 600);
+        self.sector.registry = Registry::new(Scope::Global, Some(&self.picture), 600);
     }
 
     fn count_sent_descriptions(&self) -> usize {

@@ -56,7 +56,7 @@ fn the_wrong_position_of_the_first_radar_displaces_no_track_of_the_others() {
         let is_shifted =
             |track: &&Track| (GeoPoint::from(track.position).lon_deg - error_deg).abs() < 0.1;
         assert_eq!(picture.tracks.iter().filter(is_shifted).count(), 12, "error_deg={error_deg}");
-        sector.registry = Registry::new(Scope::Global, Some((&picture, None)), 600);
+        sector.registry = Registry::new(Scope::Global, Some(&picture), 600);
         for cycle_index in 0..16 {
             if cycle_index == 3 {
                 sector.radars[0].filter = Box::new(|_| {});

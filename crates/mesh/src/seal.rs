@@ -6,7 +6,7 @@ use trackmesh_types::{Interface, KeyRing, NetworkKey, NodeId};
 
 use crate::time::Micros;
 
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 const BROADCAST_FLAG: u8 = 1;
 const BACKBONE_FLAG: u8 = 2;
 const SHORT_FLAG: u8 = 4;

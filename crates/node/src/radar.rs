@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
-    ErrorProfile, LabelTable, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState, SensorState,
-    build_own_picture, correct_alignment, get_bias_prior, prepare_report, reset_alignment_bias,
+    ErrorProfile, LabelTable, ListedSource, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState,
+    SensorState, build_own_picture, correct_alignment, get_bias_prior, prepare_report,
+    reset_alignment_bias,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, FeedFault, GeoPoint, Instant,
     LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Shedding,
-    TrackList, UnixTime,
+    SourceState, TrackList, UnixTime,
 };
 
 use crate::{
@@ -146,7 +148,7 @@ impl Radar {
             correct_alignment(&mut list, alignment);
         }
         context.mesh.set_position(list.sensor_position);
-        let mut absent_tracks = self.update_labels(context, cycle, &list);
+        let mut absent_tracks = self.update_labels(context, cycle, &list, cycle_start);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
         report.is_realigned = self
@@ -291,6 +293,7 @@ impl Radar {
         context: &Context,
         cycle: Cycle,
         list: &TrackList,
+        cycle_start: UnixTime,
     ) -> Vec<(Absence, Ecef)> {
         let now = context.now.monotonic;
         let elapsed = now - std::mem::replace(&mut self.last_list_time, now);
@@ -299,14 +302,16 @@ impl Radar {
             // The cycles that a clock step passes over have no lists.
             self.labels.record_missed_lists(gap_cycles.min(elapsed.as_secs()) as u32);
         }
-        self.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
+        let ends = self.labels.record_list(cycle, list_sources(list, cycle_start));
+        let ends: FxHashMap<_, _> = ends.into_iter().map(|end| (end.number, end)).collect();
         let Some((last_cycle, last_list)) = &self.last_list else { return Vec::new() };
-        let has_ended = |track: &&LocalTrack| self.labels.get_first_cycle(track.number).is_none();
+        let has_ended = |track: &&LocalTrack| ends.contains_key(&track.number);
         let tracks = last_list.tracks.iter().filter(has_ended).copied().collect();
         let ended = TrackList { tracks, unobserved_numbers: Vec::new(), ..*last_list };
         let last_report = self.create_report(context, *last_cycle, &ended);
         self.labels.keep_last_states(build_own_picture(&last_report, 0, &self.labels));
-        let to_absence = |number| Absence::Ended { radar: context.id, number };
+        let to_absence =
+            |number| Absence::Ended { radar: context.id, boot: self.boot, end: ends[&number] };
         ended.tracks.iter().map(|t| (to_absence(t.number), t.position.to_ecef())).collect()
     }
 
@@ -460,4 +465,23 @@ impl Radar {
             self.send_sync_request(context);
         }
     }
+}
+
+/// Returns the sources in `list`, with their states at `cycle_start`.
+fn list_sources(list: &TrackList, cycle_start: UnixTime) -> impl Iterator<Item = ListedSource> {
+    let coasting_age_s = list.profile.compute_coasting_age_s();
+    let located = list.tracks.iter().map(move |track| {
+        let state = if list.unobserved_numbers.binary_search(&track.number).is_ok() {
+            SourceState::Undated
+        } else if cycle_start.seconds_since(track.time) > coasting_age_s {
+            SourceState::Coasting
+        } else {
+            SourceState::Current
+        };
+        ListedSource { number: track.number, generation: track.generation, state }
+    });
+    let create_unlocated =
+        |&number| ListedSource { number, generation: 0, state: SourceState::Unlocated };
+    // Of two sources with one number, the log keeps the first.
+    located.chain(list.unobserved_numbers.iter().map(create_unlocated))
 }

@@ -217,7 +217,7 @@ impl Sink {
         self.drain_replica(context, pictures);
         self.update_merge(context, pictures);
         self.downlink.handle_timeout(context);
-        let Some(merge) = &mut self.merge else { return self.update_standby(context, pictures) };
+        let Some(merge) = &mut self.merge else { return self.update_standby(context) };
         send_detours(context, merge);
         while let Some(mut job) = self.merge.as_mut().and_then(|merge| merge.start_job(context)) {
             if self.has_worker {
@@ -228,11 +228,11 @@ impl Sink {
         }
     }
 
-    fn update_standby(&mut self, context: &mut Context, pictures: &Pictures) {
+    fn update_standby(&mut self, context: &mut Context) {
         if context.is_due(self.standby.next_deadline())
             && let Some(saved) = self.replica.as_ref().and_then(Replica::get_newest_saved)
         {
-            let merge = self.create_merge(context, pictures, Scope::Global, Some(saved.clone()));
+            let merge = self.create_merge(context, Scope::Global, Some(saved.clone()));
             let job = self.standby.start_restoration(context, saved, merge);
             context.outputs.extend(job.map(Output::Job));
         }
@@ -241,13 +241,11 @@ impl Sink {
     fn create_merge(
         &mut self,
         context: &Context,
-        pictures: &Pictures,
         scope: Scope,
         saved: Option<Arc<Picture>>,
     ) -> Merge {
-        let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
         self.merge_count += 1;
-        Merge::new(context, self.merge_count, scope, saved, earlier, self.stale_limit)
+        Merge::new(context, self.merge_count, scope, saved, self.stale_limit)
     }
 
     /// Sends the replies of `job`, and saves or serves its picture.
@@ -393,8 +391,7 @@ impl Sink {
                 Scope::Partial { .. } => pictures.select_partition_base(saved, context.get_cycle()),
             };
             let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
-            let merge =
-                resumed.unwrap_or_else(|| self.create_merge(context, pictures, scope, saved));
+            let merge = resumed.unwrap_or_else(|| self.create_merge(context, scope, saved));
             let is_global = scope == Scope::Global;
             self.merge = Some(if is_global { self.standby.take_over(merge) } else { merge });
             // These pass through the node's backlog, because merging them at once would stall a

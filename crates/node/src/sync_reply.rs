@@ -6,6 +6,7 @@ use trackmesh_types::{BiasEstimate, NetworkTotals};
 use trackmesh_wire::{
     DecodeError, decode_label_changes, decode_track_numbers, encode_label_changes,
     encode_track_numbers,
+    messages::source_log::{decode_log_receipt, encode_log_receipt},
 };
 
 use crate::rate_control::SinkLoad;
@@ -17,6 +18,7 @@ const MIN_BATCH_RADAR_COUNT: u32 = 50;
 pub struct SyncReply {
     /// Without its lists.
     labels: LabelUpdate,
+    log_receipt: Vec<u8>,
     /// The label changes of responsible sources, and those of redundant ones.
     packed_changes: [Vec<u8>; 2],
     /// The tentative sources, the other redundant ones, and the recalled ones.
@@ -42,6 +44,7 @@ impl SyncReply {
             &assignment.recalled_numbers,
         ];
         Self {
+            log_receipt: encode_log_receipt(labels.log_receipt),
             packed_changes: [changes, redundant_changes].map(|list| encode_label_changes(&list)),
             packed_numbers: numbers.map(|list| encode_track_numbers(list)),
             labels,
@@ -76,6 +79,7 @@ impl SyncReply {
             update.redundant_numbers.sort_unstable();
         }
         labels.changes = [changes?, redundant_changes].concat();
+        labels.log_receipt = decode_log_receipt(&self.log_receipt)?;
         labels.tentative_numbers = tentative?;
         Ok(labels)
     }

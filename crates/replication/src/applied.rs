@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trackmesh_types::Picture;
-use trackmesh_wire::{DecodeError, decode_picture, encode_picture};
+use trackmesh_wire::{DecodeError, decode_picture, encode_log_entry};
 
 use crate::{Checkpoint, EncodedPicture, GroupState, LogPosition};
 
@@ -39,5 +39,5 @@ impl AppliedState {
 }
 
 pub fn encode_with_cycle(picture: &Picture, base: Option<&Picture>) -> EncodedPicture {
-    EncodedPicture { cycle: picture.cycle, bytes: encode_picture(picture, base).into() }
+    EncodedPicture { cycle: picture.cycle, bytes: encode_log_entry(picture, base).into() }
 }

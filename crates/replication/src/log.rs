@@ -82,7 +82,7 @@ impl Membership {
     }
 }
 
-/// The output of `trackmesh_wire::encode_picture`.
+/// The output of `trackmesh_wire::encode_log_entry`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedPicture {
     pub cycle: Cycle,

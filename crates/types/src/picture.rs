@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Annotations, BoundingBox, ControlState, Cycle, EndReason, EndedTrack, EpochId, RadarCoverage,
-    RadarRecord, Scope, Track, TrackId, UnixTime,
+    RadarRecord, RootState, Scope, Track, TrackId, UnixTime,
 };
 
 /// What the root tier remembers of radars beyond `Picture::radars`. Both lists are sorted by ID.
@@ -15,7 +15,7 @@ pub struct Roster {
     pub records: Vec<RadarRecord>,
 }
 
-/// The result of one cycle. A global picture is also the whole replicated state of the root tier.
+/// The result of one cycle. With its `root_state`, a global picture is the replicated state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Picture {
     pub cycle: Cycle,
@@ -50,6 +50,9 @@ pub struct Picture {
     pub annotations: Annotations,
     #[serde(default)]
     pub control_state: ControlState,
+    /// Only `encode_log_entry` carries it, and no checksum or digest covers it.
+    #[serde(skip)]
+    pub root_state: RootState,
     /// The smallest ID that this scope has not issued.
     pub next_track_id: TrackId,
 }
@@ -76,6 +79,7 @@ impl Picture {
             roster: Roster::default(),
             annotations: Annotations::default(),
             control_state: ControlState::default(),
+            root_state: RootState::default(),
             next_track_id: TrackId(1),
         }
     }
@@ -133,6 +137,7 @@ impl Picture {
             roster: self.roster.clone(),
             annotations: self.annotations.clone(),
             control_state: ControlState::default(),
+            root_state: RootState::default(),
             ..*self
         }
     }

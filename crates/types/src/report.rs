@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Boot, Covariance, Cycle, Domain, FixedPoint, NodeId, TrackId, TrackNumber};
+use crate::{
+    Boot, Covariance, Cycle, Domain, FixedPoint, LogSequence, NodeId, SourceEnd, TrackId,
+    TrackNumber,
+};
 
 /// How a report names a local track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +48,8 @@ pub struct Reporter {
 pub struct SourceAges {
     /// Since the first list that held the track. Stated only for an unlabelled track.
     pub held_cycles: u32,
+    /// Of that list. With the track number, it is the serial number. 0 for a labelled track.
+    pub birth: LogSequence,
     /// Since the last cycle in which the track was not coasting.
     pub coasting_cycles: u32,
 }
@@ -177,10 +182,10 @@ pub struct ClusterReport {
 }
 
 /// Tells the root what will not arrive in the cycle of a report, so that it need not wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Absence {
-    /// The list of this cycle is the first that lacks the track.
-    Ended { radar: NodeId, number: TrackNumber },
+    /// An event of the source log, ahead of the request. The list of this cycle is the first without the track.
+    Ended { radar: NodeId, boot: Boot, end: SourceEnd },
     /// The source of this label has begun to coast.
     Coasting(TrackId),
     /// This radar omits its label request of the cycle, and its last one still describes it.

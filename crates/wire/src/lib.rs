@@ -2,6 +2,7 @@
 
 pub mod bits;
 mod error;
+pub mod messages;
 mod picture;
 mod report;
 pub mod stream;

@@ -150,7 +150,7 @@ fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
     let mut rng = Pcg64::seed_from_u64(2);
     for max_bytes_per_track in [7.0, 2.5, 2.5, 2.5, 2.5, 2.5] {
         let absences = vec![
-            Absence::Ended { radar: SENDER, number: 7 },
+            Absence::Ended { radar: SENDER, boot: 3, end: SourceEnd { number: 7, sequence: 900 } },
             Absence::Coasting(TrackId::first_partial(NodeId(3), CYCLE)),
             Absence::Request(SENDER),
             Absence::Waiting([-300, 12]),

@@ -153,8 +153,6 @@ struct Move {
     inputs: SmallVec<[Input; 1]>,
     cycle: Cycle,
     altitude: Option<MeasuredAltitude>,
-    /// `inputs` may hold data of other sources.
-    has_unlisted_data: bool,
 }
 
 fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
@@ -179,8 +177,6 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     };
     let mut inputs: SmallVec<[Input; 1]> = track.inputs.iter().copied().filter(is_own).collect();
     track.inputs.retain(|input| !is_own(input));
-    let has_unlisted_data = inputs.is_empty()
-        || (track.has_unlisted_data && inputs.iter().any(|input| input.source.is_none()));
     if inputs.is_empty() {
         // A restored track has no inputs.
         inputs.extend(track.data.map(|data| Input { source: None, measurement: data.fused }));
@@ -188,7 +184,7 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     track.remove_sources(&origin.sources);
     store.mark_changed(origin.track);
     let sources = origin.sources.clone();
-    Move { destination, sources, inputs, cycle, altitude, has_unlisted_data }
+    Move { destination, sources, inputs, cycle, altitude }
 }
 
 fn attach_element(store: &mut Store, change: &Move) {
@@ -205,9 +201,6 @@ fn attach_element(store: &mut Store, change: &Move) {
         .inputs
         .iter()
         .for_each(|&input| store.add_input(change.destination, change.cycle, input));
-    let track = &mut store.tracks[change.destination];
-    track.has_unlisted_data |=
-        change.has_unlisted_data && track.data.is_some_and(|data| data.cycle == change.cycle);
 }
 
 /// Confirms the source of `row` or keeps its evidence, and reopens the sources that block it.

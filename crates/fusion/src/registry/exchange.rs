@@ -1,29 +1,32 @@
-//! The root's side of the exchange in which a radar reports its ends and learns its labels.
+//! The root's side of the exchange in which a radar sends its source log and learns its labels.
 
-use rustc_hash::FxHashSet;
-use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
+use std::cmp::Ordering;
+
+use trackmesh_types::{
+    Cycle, EndReason, GeoPoint, LogPage, LogTime, NodeId, Scope, Source, TrackId, TrackNumber,
+};
 
 use super::{
     radar::{Binding, RadarState, locate_sensor},
     restore::restore_last_state,
     store::Store,
 };
-use crate::labels::SAVED_PICTURE_LAG_CYCLES;
 use crate::sync::{
     LabelCursor, LabelUpdate, PageReceipt, REVOKED_LABEL, SyncRequest, UploadedLabel,
     compute_label_digest,
 };
 
 const MAX_TENTATIVE_COUNT: usize = 4000;
-/// The root merge takes in no report that is older.
-const MAX_REPORT_AGE_CYCLES: u64 = 2;
+/// A root merge may start from a saved picture that is this much older than the last global reply.
+const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 /// More sources that no other radar confirms are about the load of a head.
 const MAX_UNCONFIRMED_COUNT: usize = 1500;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
 
-/// Records the state, the ends and the uploaded labels of `radar`, unless `request` is obsolete.
-pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -> Option<()> {
+/// Records the state, the log page and the uploaded labels of `radar`, unless `request` is obsolete.
+/// Returns whether the log is then up to date. Otherwise the upload is left for a later request.
+pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -> Option<bool> {
     if request.scope != Some(store.scope) && request.upload.is_none() {
         return None;
     }
@@ -45,11 +48,14 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
         || page < state.last_page
+        || request.log_page.time.sequence < state.log.newest_time.sequence
     {
         return None;
     }
-    let earlier_bound = state.get_observation_bound();
-    if request.has_next_page {
+    let logged_cycle = state.log.newest_time.cycle;
+    let is_log_current = state.log.apply_page(&request.log_page)
+        && state.log.sequence == request.log_page.time.sequence;
+    if request.has_next_page || !is_log_current {
         state.last_page = page;
     } else {
         if !state.is_active(request.cycle) {
@@ -57,13 +63,11 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         }
         (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
         state.has_all_labels |= is_full_upload(request);
-        state.uncounted_numbers.retain(|number| state.bindings[number].first_cycle > request.cycle);
     }
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
     // The digest would show the missing labels only after a cycle without a changed binding.
     state.has_all_labels &= !(state.is_inherited && is_base_outdated && request.cursor.is_some());
-    state.has_outdated_bindings |= state.is_inherited && is_base_outdated;
     state.is_inherited = false;
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
@@ -71,44 +75,65 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
             state.alignment.record_position(position, request.cycle);
         }
     }
-    let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
-    let earlier_ends = std::mem::take(&mut state.recent_ends).into_iter();
-    let earlier_ends = earlier_ends.filter(|&(_, end)| end + MAX_REPORT_AGE_CYCLES > request.cycle);
-    state.recent_ends = earlier_ends.chain(ends.clone()).collect();
-    for (number, end_cycle) in ends {
-        let source = Source { radar, boot: request.boot, number };
-        if store.find_binding(source).is_some_and(|binding| binding.is_ended_by(end_cycle)) {
-            store.end_synced_source(source, end_cycle, request.cycle, earlier_bound);
+    update_bindings(store, radar, &request.log_page, [logged_cycle, request.cycle]);
+    for &UploadedLabel { number, label } in request.upload.iter().flatten() {
+        let live = store.radars[&radar].log.find_source(number).filter(|_| is_log_current);
+        if let Some(birth) = live.map(|live| request.log_page.time.rewind_to(live.birth)) {
+            adopt_label(
+                store,
+                (Source { radar, boot: request.boot, number }, birth),
+                label,
+                request,
+            );
         }
     }
-    for &UploadedLabel { number, label, held_cycles } in request.upload.iter().flatten() {
-        let source = Source { radar, boot: request.boot, number };
-        adopt_label(store, (source, request.cycle - held_cycles.into()), label, request);
-    }
-    if is_full_upload(request) && !request.has_next_page {
-        end_outdated_sources(store, radar, request);
-    }
     request.last_states.iter().for_each(|(cycle, track)| restore_last_state(store, *cycle, track));
-    Some(())
+    Some(is_log_current)
 }
 
-/// Ends the restored sources that the full upload lacks, of which `request` is the last page. The
-/// reply would otherwise give their labels to unlabelled sources that have reused their numbers.
-fn end_outdated_sources(store: &mut Store, radar: NodeId, request: &SyncRequest) {
-    let Some(state) = store.radars.get_mut(&radar) else { return };
-    if !std::mem::take(&mut state.has_outdated_bindings) {
-        return;
+/// Ends the bound sources of `radar` that `page` shows to have ended, and dates the others.
+/// `page` arrives in `cycle`, and the one before it was of `logged_cycle`.
+fn update_bindings(
+    store: &mut Store,
+    radar: NodeId,
+    page: &LogPage,
+    [logged_cycle, cycle]: [Cycle; 2],
+) {
+    let boot = store.radars[&radar].boot;
+    for end in &page.ends {
+        let source = Source { radar, boot, number: end.number };
+        let end = page.time.rewind_to(end.sequence);
+        if store.find_binding(source).is_some_and(|binding| binding.is_ended_by(end)) {
+            store.end_source(source, end.cycle, cycle);
+        }
     }
-    let page_numbers = request.upload.iter().flatten().map(|entry| entry.number);
-    let uploaded: FxHashSet<_> =
-        state.uploaded_labels.keys().copied().chain(page_numbers).collect();
-    let is_restored = |b: &Binding| b.is_restored || b.bound_cycle <= store.base_cycle;
-    let ended_sources: Vec<_> = (state.bindings.iter())
-        .filter(|(number, binding)| is_restored(binding) && !uploaded.contains(number))
-        .map(|(&number, _)| Source { radar, boot: request.boot, number })
-        .collect();
-    for source in ended_sources {
-        store.end_source(source, store.base_cycle + 1, request.cycle);
+    let Some(RadarState { log, bindings, uncounted_numbers, .. }) = store.radars.get_mut(&radar)
+    else {
+        return;
+    };
+    let mut ends = Vec::new();
+    for (&number, binding) in bindings.iter_mut().filter(|&(&number, _)| page.covers_number(number))
+    {
+        // The page lists the end of every source that is older than its base.
+        if binding.birth.is_some_and(|birth| birth <= page.base_sequence) {
+            continue;
+        }
+        let birth = log.find_source(number).map(|live| page.time.rewind_to(live.birth));
+        let has_ended = match birth.map(|birth| (birth, binding.compare_birth(birth))) {
+            Some((birth, Ordering::Equal)) => {
+                (binding.birth, binding.first_cycle) = (Some(birth.sequence), birth.cycle);
+                false
+            }
+            Some((_, Ordering::Less)) => true,
+            _ => binding.birth.map_or(page.base_sequence == 0, |birth| birth <= page.time.sequence),
+        };
+        ends.extend(has_ended.then_some((number, logged_cycle.max(binding.first_cycle) + 1)));
+    }
+    uncounted_numbers
+        .retain(|number| bindings[number].birth.is_some_and(|birth| birth > log.sequence));
+    ends.sort_unstable();
+    for (number, end_cycle) in ends {
+        store.end_source(Source { radar, boot, number }, end_cycle.min(cycle), cycle);
     }
 }
 
@@ -120,17 +145,15 @@ fn is_full_upload(request: &SyncRequest) -> bool {
 /// than the picture from which it has started.
 fn adopt_label(
     store: &mut Store,
-    (source, first_cycle): (Source, Cycle),
+    (source, birth): (Source, LogTime),
     label: TrackId,
     request: &SyncRequest,
 ) {
-    let is_reused = |binding: &Binding| {
-        binding.is_older_than(first_cycle)
-            && store.tracks.resolve_label(label) != Some(binding.track)
-    };
-    if store.find_binding(source).is_some_and(is_reused) {
-        // The radar has reported the end to another root merge, and no longer repeats it.
-        store.end_reported_source(source, first_cycle, request.cycle);
+    // A report can have ended the source since the request.
+    if store.radars[&source.radar].log.has_ended(source.number, birth.sequence)
+        || store.find_binding(source).is_some_and(|binding| binding.compare_birth(birth).is_ne())
+    {
+        return;
     }
     let old_track = store.find_binding(source).map(|binding| binding.track);
     // The labels that the radar has from the global scope arrive only after a digest has differed.
@@ -145,22 +168,20 @@ fn adopt_label(
     }
     let track = store.tracks.adopt_label(label, request.cycle);
     if let Some(displaced) = store.tracks[track].find_live_source(source.radar) {
-        // The global scope gets every end. If `displaced` is alive, `label` means another target in
-        // the partition that gave it, and `create_update` revokes it.
-        let has_ended = store.radars[&source.radar].recent_ends.contains_key(&displaced.number)
-            && store.find_binding(displaced).is_some_and(|binding| binding.is_restored);
-        if store.scope == Scope::Global && !has_ended {
+        // `displaced` is alive, so `label` means another target in the partition that gave it. In the
+        // global scope, `create_update` revokes it.
+        if store.scope == Scope::Global {
             return;
         }
-        // The radar has one source for each label, so the other one has ended or has moved.
-        store.end_source(displaced, first_cycle, request.cycle);
+        // The radar has one source for each label, so the other one has moved.
+        store.end_source(displaced, birth.cycle, request.cycle);
     }
     store.end_source(source, request.cycle, request.cycle);
     if let Some(old_track) = old_track {
         // `source` only moves. Its vacancy would count as a second source that it has overlapped.
         store.tracks[old_track].vacancies.retain(|vacancy| vacancy.radar != source.radar);
     }
-    store.bind_sources(track, &[(source, first_cycle)]);
+    store.bind_sources(track, &[(source, birth)]);
     if let Some(old_track) = old_track.filter(|&old| store.tracks[old].has_ended) {
         match store.tracks[old_track].is_published {
             true => store.tracks.merge_track(old_track, track, request.cycle),
@@ -180,18 +201,21 @@ fn adopt_label(
 pub fn create_update(
     state: &mut RadarState,
     request: &SyncRequest,
+    is_log_current: bool,
     scope: Scope,
     version: Cycle,
 ) -> LabelUpdate {
+    let upload = request.upload.iter().flatten().filter(|_| is_log_current);
     let mut uploaded = std::mem::take(&mut state.uploaded_labels);
     match &request.upload {
-        Some(labels) => uploaded.extend(labels.iter().map(|entry| (entry.number, entry.label))),
+        Some(_) => uploaded.extend(upload.clone().map(|entry| (entry.number, entry.label))),
         None => uploaded.clear(),
     }
     let update = LabelUpdate {
         sequence: request.sequence,
         scope,
         version,
+        log_receipt: state.log.create_receipt(version),
         changes: Vec::new(),
         tentative_numbers: Vec::new(),
         assignment: None,
@@ -203,14 +227,18 @@ pub fn create_update(
         direct_numbers: None,
         alignment: state.alignment.commanded,
     };
-    if request.has_next_page {
+    if request.has_next_page || !is_log_current {
         state.uploaded_labels = uploaded;
-        let last_uploaded_number = request.upload.iter().flatten().map(|entry| entry.number).max();
+        let last_uploaded_number = upload.map(|entry| entry.number).max();
         return LabelUpdate { page_receipt: Some(PageReceipt { last_uploaded_number }), ..update };
     }
+    // The reply cannot name a source that is newer than the request.
+    let is_logged = |binding: &Binding| binding.birth <= Some(state.log.sequence);
+    let unlogged = state.bindings.values().filter(|b| b.label.is_some() && !is_logged(b));
+    let version = unlogged.map(|binding| binding.changed - 1).fold(version, Ord::min);
     let requested = state.tentative.iter().filter(|(_, tentative)| tentative.is_requested);
     let mut tentative_numbers: Vec<TrackNumber> = requested.map(|(&number, _)| number).collect();
-    let (mut changes, mut is_complete) = (Vec::new(), true);
+    let (mut changes, mut is_complete) = (Vec::new(), !state.log.has_early_ends());
     for (&number, binding) in &state.bindings {
         let Some(label) = binding.label else { continue };
         let position = LabelCursor { changed: binding.changed, number };
@@ -233,6 +261,7 @@ pub fn create_update(
     tentative_numbers.truncate(MAX_TENTATIVE_COUNT);
     let labels = state.bindings.iter().filter_map(|(&number, b)| Some((number, b.label?)));
     LabelUpdate {
+        version,
         continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
         changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
         tentative_numbers,

@@ -1,8 +1,11 @@
 //! Takes in the reports of the heads. A new source starts a track that has no ID yet.
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Absence, ClusterReport, ClusterTrack, Cycle, LocalPlane, Member, Reporter, Source, TrackId,
+    Absence, ClusterReport, ClusterTrack, Cycle, LocalPlane, LogTime, Member, Reporter, Source,
+    TrackId,
 };
 
 use super::{
@@ -93,9 +96,7 @@ fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
 pub fn add_absences(store: &mut Store, absences: &[Absence], cycle: Cycle) {
     for batch in absences.chunks(BATCH_LENGTH) {
         let ended_sources = batch.iter().filter_map(|absence| match *absence {
-            Absence::Ended { radar, number } => {
-                Some(Source { radar, boot: store.radars.get(&radar)?.boot, number })
-            }
+            Absence::Ended { radar, boot, end } => Some(Source { radar, boot, number: end.number }),
             _ => None,
         });
         prefetch_bindings(store, ended_sources.clone());
@@ -112,12 +113,13 @@ fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> 
         Absence::Request(radar) => {
             return store.radars.get_mut(&radar).map(|state| state.record_omitted_request(cycle));
         }
-        Absence::Ended { radar, number } => {
-            let state = store.radars.get_mut(&radar)?;
-            state.recent_ends.insert(number, cycle);
-            let source = Source { radar, boot: state.boot, number };
-            let track = store.find_binding(source).filter(|b| b.is_ended_by(cycle))?.track;
-            store.end_reported_source(source, cycle, cycle);
+        Absence::Ended { radar, boot, end } => {
+            let state = store.radars.get_mut(&radar).filter(|state| state.boot == boot)?;
+            state.log.record_early_end(end);
+            let source = Source { radar, boot, number: end.number };
+            let end = LogTime { sequence: end.sequence, cycle };
+            let track = store.find_binding(source).filter(|b| b.is_ended_by(end))?.track;
+            store.end_reported_source(source, end, cycle);
             let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
             (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
         }
@@ -141,15 +143,11 @@ impl Row {
         }
     }
 
-    /// Returns the source that `member` names by number, unless it has ended since the report.
+    /// Returns the source that `member` names by number, unless its boot has ended.
     fn find_source(&self, store: &mut Store, member: &Member) -> Option<Source> {
         let (radar, boot) = (member.reporter.radar, member.reporter.boot);
-        let state = store.observe_boot(radar, boot, self.report_cycle)?;
-        let number = member.number?;
-        let age_s = self.measurement.estimate.observation_age_s.round() as u64;
-        state.record_observation(self.cycle - age_s);
-        let has_ended = state.recent_ends.get(&number).is_some_and(|&end| end > self.report_cycle);
-        (!has_ended).then_some(Source { radar, boot, number })
+        store.observe_boot(radar, boot, self.report_cycle)?;
+        Some(Source { radar, boot, number: member.number? })
     }
 
     fn add_labelled_source(
@@ -191,30 +189,30 @@ impl Row {
 
     /// Returns how many of `members` were not bound yet.
     fn add_new_sources(&self, store: &mut Store, members: &[Member]) -> usize {
-        let mut new_sources = SmallVec::<[(Source, Cycle); 16]>::new();
+        let mut new_sources = SmallVec::<[(Source, LogTime); 16]>::new();
         let mut tracks = SmallVec::<[Handle; 2]>::new();
         let mut last_source = None;
         for member in members {
             let Some(source) = self.find_source(store, member) else { continue };
-            let first_cycle = self.report_cycle - member.ages.held_cycles.into();
-            if store.find_binding(source).is_some_and(|binding| binding.is_older_than(first_cycle))
-            {
-                // The radar has used the number again, so the source that had it has ended.
-                store.end_reported_source(source, first_cycle, self.report_cycle);
+            let cycle = self.report_cycle - member.ages.held_cycles.into();
+            let birth = LogTime { sequence: member.ages.birth, cycle };
+            if store.radars[&source.radar].log.has_ended(source.number, birth.sequence) {
+                continue;
             }
-            // A restored binding may be that of an earlier source, which ended in `first_cycle - 1` or
-            // before. The data is dropped until a request has stated the ends up to that cycle.
-            let may_have_ended = |binding: &Binding| {
-                binding.is_ended_by(first_cycle - 1)
-                    && store.radars[&source.radar].sync_cycle + 1 < first_cycle
-            };
+            match store.find_binding(source).map(|binding| binding.compare_birth(birth)) {
+                // The radar has used the number again, so the source that had it has ended.
+                Some(Ordering::Less) => store.end_reported_source(source, birth, self.report_cycle),
+                Some(Ordering::Greater) => continue,
+                _ => {}
+            }
             match store.find_binding(source) {
-                Some(binding) if may_have_ended(binding) => continue,
+                // Only the source log tells whether the restored source has ended.
+                Some(Binding { birth: None, .. }) => continue,
                 Some(binding) if tracks.contains(&binding.track) => {}
                 Some(binding) => tracks.push(binding.track),
                 None if store.radars[&source.radar].alignment.is_suspended() => {}
                 None if new_sources.iter().any(|(other, _)| other.radar == source.radar) => {}
-                None => new_sources.push((source, first_cycle)),
+                None => new_sources.push((source, birth)),
             }
             last_source = Some(source);
         }
@@ -228,10 +226,6 @@ impl Row {
         let source = last_source.filter(|_| members.len() == 1);
         for track in tracks {
             self.add_input(store, track, source);
-            let state = &mut store.tracks[track];
-            let is_listed =
-                |member: &Member| state.find_live_source(member.reporter.radar).is_some();
-            state.has_unlisted_data |= !members.iter().all(is_listed);
         }
         new_sources.len()
     }

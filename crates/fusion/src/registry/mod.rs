@@ -16,6 +16,7 @@ mod expiry;
 mod identity;
 mod ingest;
 mod jumps;
+mod log_prefix;
 mod overdue;
 mod passes;
 mod picture;
@@ -26,6 +27,7 @@ mod regions;
 mod repairs;
 mod responsibility;
 mod restore;
+mod saved_state;
 mod store;
 mod survey;
 mod track;
@@ -89,22 +91,17 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// Starts a registry of `scope`, from the tracks of `saved` if there is one. The second picture
-    /// in `saved` is the one before the first, if it is at hand.
-    pub fn new(
-        scope: Scope,
-        saved: Option<(&Picture, Option<&Picture>)>,
-        stale_limit_cycles: u64,
-    ) -> Self {
+    /// Starts a registry of `scope`, from the tracks and the root state of `saved` if there is one.
+    pub fn new(scope: Scope, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
         let (last_picture_cycle, next_id) = match (scope, saved) {
             (Scope::Partial { root, since }, _) => (None, TrackId::first_partial(root, since)),
-            (Scope::Global, Some((picture, _))) => (Some(picture.cycle), picture.next_track_id),
+            (Scope::Global, Some(picture)) => (Some(picture.cycle), picture.next_track_id),
             (Scope::Global, None) => (None, TrackId(1)),
         };
-        let open_cycle = saved.map_or(Cycle(0), |(picture, _)| picture.cycle + 1);
+        let open_cycle = saved.map_or(Cycle(0), |picture| picture.cycle + 1);
         let mut store = Store::new(scope, open_cycle, next_id);
-        if let Some((picture, earlier)) = saved {
-            restore::restore_picture(&mut store, picture, earlier);
+        if let Some(picture) = saved {
+            restore::restore_picture(&mut store, picture);
             alignment::restore_alignments(&mut store, picture);
         }
         let mut registry = Self {
@@ -114,7 +111,7 @@ impl Registry {
             early_passes: EarlyPasses::default(),
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
-            transponders: Transponders::new(scope, saved.map(|s| s.0), stale_limit_cycles),
+            transponders: Transponders::new(scope, saved, stale_limit_cycles),
             expiry_clock: ExpiryClock::new(stale_limit_cycles),
             max_tentative_count: usize::MAX,
             root_position: None,
@@ -218,6 +215,7 @@ impl Registry {
             &mut picture,
             first_new_id,
         );
+        saved_state::save_state(&mut self.store, &mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
         self.last_picture_cycle = Some(cycle);
@@ -270,10 +268,11 @@ impl Registry {
         if let Some(cycle) = self.last_picture_cycle.filter(|&cycle| cycle > self.requested_cycle) {
             self.request_tentative_sources(cycle);
         }
-        exchange::record_request(&mut self.store, radar, request)?;
+        let is_log_current = exchange::record_request(&mut self.store, radar, request)?;
         let state = self.store.radars.get_mut(&radar)?;
-        let mut update = exchange::create_update(state, request, self.store.scope, version);
-        if request.has_next_page {
+        let mut update =
+            exchange::create_update(state, request, is_log_current, self.store.scope, version);
+        if update.page_receipt.is_some() {
             return Some(update);
         }
         let relabelled: FxHashSet<_> = update.changes.iter().map(|&(number, _)| number).collect();

@@ -4,16 +4,14 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{
-    Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackEvent, TrackId,
-};
+use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
     overdue::is_still_overdue,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,
-    track::{EndedSource, GeodeticState, Handle, Input, TrackState},
+    track::{GeodeticState, Handle, Input, TrackState},
 };
 use crate::{
     association::choice::MAX_DOUBT_CYCLES,
@@ -39,8 +37,6 @@ const MAX_INHERITED_AGE_CYCLES: u64 = 4;
 const COMMON_ERROR_M: f64 = 5.0;
 /// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
 const ALTITUDE_HOLD_CYCLES: u64 = 10;
-/// If `observation_age_s` exceeds the age of the data by more than this, the picture saves both.
-const MAX_AGE_EXCESS_S: u64 = 3;
 /// The tracks of one parallel task.
 const CHUNK_TRACK_COUNT: usize = 1024;
 
@@ -95,9 +91,6 @@ pub fn build_picture(
                     store.tracks[handle].origin = None;
                 }
                 picture.ending.extend(end_cycle.map(|end_cycle| (id, end_cycle)));
-                if let Some(record) = find_newer_observation(store, handle, &track) {
-                    picture.control_state.last_observations.insert_record(record);
-                }
                 picture.tracks.push(track);
                 store.tracks.set_awaited(handle, is_awaited);
                 store.tracks.published.push((id, handle));
@@ -215,9 +208,9 @@ fn find_end_reason(
         // A root merge that has skipped cycles may have missed the restart too.
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
             && track.sources.iter().all(could_report_restart);
-        // A request can prove that a source was observed long after its last data that has arrived.
-        let observed_cycles = track.ended_sources.iter().map(|ended| ended.observed_cycle);
-        let alive_cycle = observed_cycles.fold(data_cycle, Ord::max);
+        // A source can have been observed long after its last data that has arrived.
+        let alive_cycles = track.ended_sources.iter().map(|ended| ended.end_cycle - 1);
+        let alive_cycle = alive_cycles.fold(data_cycle, Ord::max);
         let cycle_count = match was_heard {
             // The restart of a source that ended so long ago is in the first report of its radar.
             _ if cycle.cycles_since(alive_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,
@@ -287,59 +280,12 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         altitude_m: altitude_m.map(|altitude_m| altitude_m.round() as i32),
         accuracy_m: (variance.sqrt().round() as u32).max(1),
         age_cycles: age_cycles as u32,
-        observation_age_s: (estimate.observation_age_s.round() as u32)
-            .max(age_cycles as u32)
-            .max(bound_observation_age_s(store, track, &sources).unwrap_or(0)),
+        observation_age_s: (estimate.observation_age_s.round() as u32).max(age_cycles as u32),
         sources,
         origin: track.origin,
         possibly: Box::default(),
         identity: None,
     })
-}
-
-/// Returns the last observation of a stale `track`, if `bound_observation_age_s` has hidden it.
-fn find_newer_observation(store: &Store, handle: Handle, track: &Track) -> Option<TrackEvent<()>> {
-    let data = track.is_stale().then(|| store.tracks[handle].data)??;
-    let cycle = data.cycle - data.fused.estimate.observation_age_s.round() as u64;
-    let max_age_s = store.open_cycle.cycles_since(cycle) + MAX_AGE_EXCESS_S;
-    (u64::from(track.observation_age_s) > max_age_s).then_some(TrackEvent {
-        track: track.id,
-        cycle,
-        value: (),
-    })
-}
-
-/// If the data of `track` may be that of a source that it no longer lists, returns the largest age
-/// that the newest observation of those that it lists can have.
-fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source]) -> Option<u32> {
-    let data_cycle = track.data?.cycle;
-    let has_seen_data =
-        |ended: &EndedSource| listed.contains(&ended.source) && ended.end_cycle > data_cycle;
-    let is_complete = !track.has_forgotten_sources
-        && track.ended_sources.len() > 1
-        && track.ended_sources.iter().all(has_seen_data);
-    // A reboot ends a source within a cycle, before or after its data has arrived.
-    let has_just_lost_source =
-        data_cycle == store.open_cycle && !track.has_ended && !track.ended_sources.is_empty();
-    let omits_source = has_just_lost_source || listed.len() != track.sources.len();
-    if is_complete || !(track.has_unlisted_data || omits_source) {
-        return None;
-    }
-    let ages_s = listed.iter().filter_map(|source| {
-        if let Some(input) = track.inputs.iter().find(|input| input.source == Some(*source)) {
-            let age_s = input.measurement.estimate.observation_age_s.round() as u64;
-            return Some((age_s + store.open_cycle.cycles_since(data_cycle)) as u32);
-        }
-        let radar = store.radars.get(&source.radar)?;
-        let end = track.ended_sources.iter().find(|ended| ended.source == *source);
-        let oldest_cycle =
-            radar.sync_cycle - radar.sensor.map_or(0, |s| s.max_observation_age_s.into());
-        let observed_cycle = end.map_or(oldest_cycle, |ended| ended.observed_cycle);
-        Some(store.open_cycle.cycles_since(observed_cycle) as u32)
-    });
-    // A picture does not save the bounds of the radars and of the ended sources.
-    let saved_age_s = track.saved_observed_cycle.map(|c| store.open_cycle.cycles_since(c) as u32);
-    ages_s.min().max(saved_age_s)
 }
 
 /// Returns the newest measured altitude, for as long as a source of `track` can still hold it.

@@ -1,11 +1,14 @@
 //! What the root merge knows of one radar: its sources with their bindings, and its sensor.
 
+use std::cmp::Ordering;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
+    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth, TrackId,
+    TrackNumber,
 };
 
-use super::{alignment_state::AlignmentState, track::Handle};
+use super::{alignment_state::AlignmentState, log_prefix::LogPrefix, track::Handle};
 use crate::{
     association::history::History,
     sensor::DetectionModel,
@@ -21,14 +24,15 @@ const MAX_REPLY_CYCLES: u64 = 4;
 /// A radar is not watching while the picture lacks more of its tracks than both of these.
 const MAX_UNLISTED_COUNT: usize = 2;
 const MAX_UNLISTED_SHARE: f64 = 0.08;
-/// A saved picture can list a source that began this long after the last request of its radar.
-pub const RESTORED_START_CYCLES: u64 = 3;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Binding {
     pub track: Handle,
-    /// The first cycle of the source, or a later one if the radar has not stated it.
+    /// Of the source, whose serial number it completes. `None` if the binding is from a picture
+    /// without root state, until the radar has stated the birth.
+    pub birth: Option<LogSequence>,
+    /// The first cycle of the source. Without `birth`, the last cycle in which its radar was heard.
     pub first_cycle: Cycle,
     /// Since when the source is bound to `track`.
     pub bound_cycle: Cycle,
@@ -37,39 +41,44 @@ pub struct Binding {
     pub changed: Cycle,
     /// Its radar may still use an earlier label.
     pub is_relabelled: bool,
-    /// It comes from a saved picture, and `first_cycle` is the last request of its radar before that.
-    pub is_restored: bool,
-    /// A picture holds no first cycle. A source from one can have begun this long after `first_cycle`.
-    pub start_margin_cycles: u8,
-    /// Such a source can have had its last list this long before `first_cycle`.
-    pub end_margin_cycles: u8,
     /// Other sources are responsible for the track. It last changed after `assigned_cycle`.
     pub is_redundant: bool,
     pub assigned_cycle: Cycle,
 }
 
 impl Binding {
+    /// Returns the binding of a source that was born at `birth`, as of `cycle`.
+    pub fn new(track: Handle, birth: LogTime, label: Option<TrackId>, cycle: Cycle) -> Self {
+        Self {
+            track,
+            birth: Some(birth.sequence),
+            first_cycle: birth.cycle,
+            bound_cycle: cycle,
+            label,
+            changed: cycle,
+            is_relabelled: false,
+            is_redundant: false,
+            assigned_cycle: Cycle(0),
+        }
+    }
+
     /// Returns the earliest cycle in which the source can have begun.
     pub fn get_earliest_cycle(&self) -> Cycle {
-        if self.is_restored { Cycle(0) } else { self.first_cycle }
+        self.birth.map_or(Cycle(0), |_| self.first_cycle)
     }
 
-    /// Returns whether a source with its track number that began in `first_cycle` is a later one.
-    pub fn is_older_than(&self, first_cycle: Cycle) -> bool {
-        self.first_cycle + self.start_margin_cycles.into() < first_cycle
+    /// Orders its source and the one with the same track number that was born at `birth`.
+    pub fn compare_birth(&self, birth: LogTime) -> Ordering {
+        match self.birth {
+            Some(sequence) => sequence.cmp(&birth.sequence),
+            None => self.first_cycle.cmp(&birth.cycle).min(Ordering::Equal),
+        }
     }
 
-    /// Returns whether an end of its track number in `end_cycle` is not that of an earlier source.
-    pub fn is_ended_by(&self, end_cycle: Cycle) -> bool {
-        self.first_cycle < end_cycle + self.end_margin_cycles.into()
+    /// Returns whether an end of its track number at `end` can be that of its source.
+    pub fn is_ended_by(&self, end: LogTime) -> bool {
+        self.birth < Some(end.sequence)
     }
-}
-
-/// No source in the list of a request of `cycle` had an observation age over `max_age_s`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ObservationBound {
-    pub cycle: Cycle,
-    pub max_age_s: u64,
 }
 
 /// A source whose binding is not confirmed.
@@ -85,13 +94,14 @@ pub struct Tentative {
 #[derive(Debug, Default)]
 pub struct RadarState {
     pub boot: Boot,
+    pub log: LogPrefix,
     pub bindings: FxHashMap<TrackNumber, Binding>,
     pub tentative: FxHashMap<TrackNumber, Tentative>,
-    /// The bound sources that began after `sync_cycle`, so that the stated track count lacks them.
+    /// The bound sources that were born after the prefix in `log`. The stated track count lacks them.
     pub uncounted_numbers: FxHashSet<TrackNumber>,
     /// The newest cycle of a request or a report of this boot.
     pub heard_cycle: Cycle,
-    /// The cycle and the sequence number of the newest request. Every end up to it is known.
+    /// The cycle and the sequence number of the newest request that has brought `log` up to date.
     pub sync_cycle: Cycle,
     pub sync_sequence: u32,
     /// The newest request with `has_next_page`, and the labels of an upload that is still incomplete.
@@ -105,8 +115,6 @@ pub struct RadarState {
     pub first_binding_cycle: Option<Cycle>,
     /// It is in a partition only by the saved picture, and has not been heard there.
     pub is_inherited: bool,
-    /// It may no longer repeat the ends since the saved picture, and has yet to upload all labels.
-    pub has_outdated_bindings: bool,
     /// The bindings started from a saved picture or from an upload of all labels.
     pub has_all_labels: bool,
     pub sensor: Option<SensorState>,
@@ -114,8 +122,6 @@ pub struct RadarState {
     pub position_m: Option<[f64; 2]>,
     /// By domain.
     pub detection: [DetectionModel; 2],
-    /// The cycle of each end in the newest requests, which voids reports that arrive late.
-    pub recent_ends: FxHashMap<TrackNumber, Cycle>,
     /// The cycle in which each source was last dropped for the age of its observation.
     pub expiry_cycles: FxHashMap<TrackNumber, Cycle>,
     /// The sources whose tracks were stale in the last picture.
@@ -131,7 +137,8 @@ impl RadarState {
         Self { boot, heard_cycle, ..Self::default() }
     }
 
-    pub fn restore(coverage: &RadarCoverage, cycle: Cycle, max_observation_age_s: u32) -> Self {
+    /// Returns what the picture of `cycle` shows of a radar.
+    pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
         let RadarCoverage { range_m, domains, feed_ok, feed_fault, .. } = *coverage;
         let health = RadarHealth { feed_ok, feed_fault, ..RadarHealth::default() };
         let sensor = (coverage.position).map(|position| SensorState {
@@ -143,7 +150,7 @@ impl RadarState {
             is_starting: false,
             unscanned_percent: 0,
             alignment: None,
-            max_observation_age_s,
+            max_observation_age_s: 0,
             reporting: None,
             health,
         });
@@ -197,32 +204,20 @@ impl RadarState {
         }
     }
 
-    /// Takes a bound source that a report ends in `end_cycle` out of the stated track count,
+    /// Takes a bound source that a report ends at `end` out of the stated track count,
     /// where it would count as unbound until the next request.
-    pub fn discount_ended_source(&mut self, number: TrackNumber, end_cycle: Cycle) {
-        let is_counted = self.sync_cycle < end_cycle && !self.uncounted_numbers.contains(&number);
+    pub fn discount_ended_source(&mut self, number: TrackNumber, end: LogTime) {
+        let is_counted = self.log.newest_time.sequence < end.sequence
+            && !self.uncounted_numbers.contains(&number);
         if let Some(sensor) = self.sensor.as_mut().filter(|_| is_counted) {
             sensor.track_count = sensor.track_count.saturating_sub(1);
-        }
-    }
-
-    pub fn get_observation_bound(&self) -> ObservationBound {
-        let max_age_s = self.sensor.map_or(0, |sensor| sensor.max_observation_age_s.into());
-        ObservationBound { cycle: self.sync_cycle, max_age_s }
-    }
-
-    /// Extends the stated `max_observation_age_s` to a source that the last request did not cover.
-    pub fn record_observation(&mut self, observed_cycle: Cycle) {
-        let age_s = self.sync_cycle.cycles_since(observed_cycle) as u32;
-        if let Some(sensor) = &mut self.sensor {
-            sensor.max_observation_age_s = sensor.max_observation_age_s.max(age_s);
         }
     }
 
     /// A radar reports an expired source again for as long as it lists it, which renews its entry.
     pub fn prune_expired_sources(&mut self, cycle: Cycle) {
         self.expiry_cycles.retain(|number, expiry_cycle| {
-            cycle <= *expiry_cycle + MAX_OMITTED_CYCLES && !self.recent_ends.contains_key(number)
+            cycle <= *expiry_cycle + MAX_OMITTED_CYCLES && self.log.find_source(*number).is_some()
         });
     }
 
@@ -294,8 +289,7 @@ mod tests {
     fn a_restored_radar_that_was_not_watching_counts_as_newly_heard() {
         let watching = RadarCoverage::create_watching(NodeId(1), FixedPoint::default(), 10_000);
         let cycles = [0, 1].map(|age_cycles| {
-            RadarState::restore(&RadarCoverage { age_cycles, ..watching }, Cycle(100), 0)
-                .synced_since
+            RadarState::restore(&RadarCoverage { age_cycles, ..watching }, Cycle(100)).synced_since
         });
         assert_eq!(cycles, [Cycle(0), Cycle(100)]);
     }
@@ -304,21 +298,9 @@ mod tests {
     fn sources_that_began_after_the_last_request_do_not_offset_unpublished_ones() {
         let (id, cycle) = (NodeId(1), Cycle(100));
         let coverage = RadarCoverage::create_watching(id, FixedPoint::default(), 10_000);
-        let mut radar = RadarState::restore(&coverage, cycle, 0);
+        let mut radar = RadarState::restore(&coverage, cycle);
         radar.sensor.as_mut().unwrap().track_count = 27;
-        let binding = Binding {
-            track: Handle::default(),
-            first_cycle: cycle,
-            bound_cycle: cycle,
-            label: None,
-            changed: cycle,
-            is_relabelled: false,
-            is_restored: false,
-            start_margin_cycles: 0,
-            end_margin_cycles: 0,
-            is_redundant: false,
-            assigned_cycle: cycle,
-        };
+        let binding = Binding::new(Handle::default(), LogTime { sequence: 1, cycle }, None, cycle);
         radar.bindings.extend((0..28).map(|number| (number, binding)));
         let ages = [2, 3].map(|count| radar.to_coverage(id, cycle, count).unwrap().age_cycles);
         assert_eq!(ages, [0, 1]);

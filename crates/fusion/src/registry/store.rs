@@ -1,11 +1,12 @@
 //! The tracks and the radars together, and the operations that keep their bindings consistent.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Boot, Cycle, NodeId, Scope, Source, TrackId};
+use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, TrackId};
 
 use super::{
     atlas::Atlas,
-    radar::{Binding, ObservationBound, RadarState, Tentative},
+    log_prefix::LogPrefix,
+    radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
 };
@@ -83,33 +84,21 @@ impl Store {
         self.get_radar_mut(source).tentative.remove(&source.number);
     }
 
-    /// Binds unbound `sources`, each with its first cycle, to a track that lacks their radars.
-    pub fn bind_sources(&mut self, track: Handle, sources: &[(Source, Cycle)]) {
+    /// Binds unbound `sources`, each with its birth, to a track that lacks their radars.
+    pub fn bind_sources(&mut self, track: Handle, sources: &[(Source, LogTime)]) {
         let (label, cycle) = (self.tracks[track].id, self.open_cycle);
-        for &(source, first_cycle) in sources {
+        for &(source, birth) in sources {
             tracing::trace!(%cycle, scope = %self.scope, ?source, ?track, ?label, "binding");
-            let binding = Binding {
-                track,
-                first_cycle,
-                bound_cycle: cycle,
-                label,
-                changed: cycle,
-                is_relabelled: false,
-                is_restored: false,
-                start_margin_cycles: 0,
-                end_margin_cycles: 0,
-                is_redundant: false,
-                assigned_cycle: Cycle(0),
-            };
             let radar = self.get_radar_mut(source);
-            radar.bindings.insert(source.number, binding);
+            radar.bindings.insert(source.number, Binding::new(track, birth, label, cycle));
             radar.first_binding_cycle.get_or_insert(cycle);
             radar
                 .uncounted_numbers
-                .extend((radar.sync_cycle < first_cycle).then_some(source.number));
+                .extend((radar.log.sequence < birth.sequence).then_some(source.number));
         }
         let sources: smallvec::SmallVec<[Source; 16]> = sources.iter().map(|s| s.0).collect();
         self.tracks[track].add_sources(&sources);
+        self.tracks[track].label_cycle = cycle;
     }
 
     /// Points the bindings of `sources`, which their old track no longer lists, to `track`.
@@ -124,11 +113,13 @@ impl Store {
             }
         }
         self.tracks[track].add_sources(sources);
+        self.tracks[track].label_cycle = cycle;
     }
 
     /// Gives the sources of `track` its ID as their label.
     pub fn label_sources(&mut self, track: Handle, id: TrackId) {
         let cycle = self.open_cycle;
+        self.tracks[track].label_cycle = cycle;
         for source in self.tracks[track].get_live_sources() {
             let radar = self.radars.get_mut(&source.radar);
             let binding = radar.and_then(|radar| radar.bindings.get_mut(&source.number));
@@ -148,38 +139,20 @@ impl Store {
 
     /// Ends `source`, which the list of `end_cycle` lacked, as the root has learned in `cycle`.
     pub fn end_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
-        let observed_cycle = self.bound_observation_cycle(source.radar, end_cycle - 1);
-        self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
+        self.add_end(EndedSource { source, end_cycle, is_reusable: true }, cycle);
     }
 
-    /// Like `end_source`, for an end in a request. The list of that request lacks `source`, which may
-    /// have coasted or outlasted its feed, so its last observation is bounded by the `earlier` request.
-    pub fn end_synced_source(
-        &mut self,
-        source: Source,
-        end_cycle: Cycle,
-        cycle: Cycle,
-        earlier: ObservationBound,
-    ) {
-        let first_cycle = self.find_binding(source).map_or(Cycle(0), |binding| binding.first_cycle);
-        let observed_cycle = (self.bound_observation_cycle(source.radar, end_cycle - 1))
-            .min(earlier.cycle.max(first_cycle) - earlier.max_age_s);
-        self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
-    }
-
-    /// Like `end_source`, on the evidence of a report. That may concern a later source with the same
-    /// number, so `source` is known to have been alive only until the last request of its radar.
-    pub fn end_reported_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
-        let Some(radar) = self.radars.get_mut(&source.radar) else { return };
-        radar.discount_ended_source(source.number, end_cycle);
-        let alive_cycle = radar.sync_cycle.min(end_cycle - 1);
-        // The first request after a pause precedes the list that shows the ends in that pause.
-        let alive_cycle = if alive_cycle < radar.synced_since { Cycle(0) } else { alive_cycle };
-        let omitted_cycle = radar.omitted_cycle;
+    /// Like `end_source`, ahead of the source log. The first list without `source` was no later than
+    /// `end`, and `source` is known to have been alive only until the last request of its radar.
+    pub fn end_reported_source(&mut self, source: Source, end: LogTime, cycle: Cycle) {
+        let (Some(radar), end_cycle) = (self.radars.get_mut(&source.radar), end.cycle) else {
+            return;
+        };
+        radar.discount_ended_source(source.number, end);
+        let (logged_cycle, omitted_cycle) = (radar.log.newest_time.cycle, radar.omitted_cycle);
         let Some(&Binding { track, first_cycle, .. }) = self.find_binding(source) else { return };
-        let alive_cycle = alive_cycle.max(first_cycle);
-        let observed_cycle = self.bound_observation_cycle(source.radar, alive_cycle);
-        self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
+        let alive_cycle = logged_cycle.min(end_cycle - 1).max(first_cycle);
+        self.end_source(source, end_cycle, cycle);
         // `source` can have ended, and its track restarted, at any time in a gap of the requests.
         if alive_cycle.max(omitted_cycle) + MAX_END_DELAY_CYCLES < end_cycle {
             let mut vacancies = self.tracks[track].vacancies.iter_mut();
@@ -255,11 +228,6 @@ impl Store {
         }
     }
 
-    /// Returns the earliest last observation of a source that `radar` listed in `cycle`.
-    fn bound_observation_cycle(&self, radar: NodeId, cycle: Cycle) -> Cycle {
-        cycle - self.radars.get(&radar).map_or(0, |radar| radar.get_observation_bound().max_age_s)
-    }
-
     /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
     pub fn observe_boot(
         &mut self,
@@ -276,16 +244,14 @@ impl Store {
             let sources: Vec<_> = state.bindings.keys().map(to_source).collect();
             // The old boot may have reported once more after it was last heard.
             let end_cycle = cycle.min(state.heard_cycle + 1) + 1;
-            let sync_cycle = state.sync_cycle;
-            let observed_cycle = self.bound_observation_cycle(radar, sync_cycle);
             for source in sources {
-                let ended = EndedSource { source, end_cycle, observed_cycle, is_reusable: false };
+                let ended = EndedSource { source, end_cycle, is_reusable: false };
                 self.add_end(ended, cycle);
             }
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence, state.synced_since) = (boot, 0, cycle);
             state.first_binding_cycle = None;
-            state.recent_ends.clear();
+            state.log = LogPrefix::default();
             state.alignment.record_boot(boot);
             state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);
         }

@@ -113,8 +113,6 @@ pub struct EndedSource {
     pub source: Source,
     /// The first cycle without it.
     pub end_cycle: Cycle,
-    /// Its last observation was no earlier than this.
-    pub observed_cycle: Cycle,
     /// Its boot still runs, and can give its number to another target.
     pub is_reusable: bool,
 }
@@ -138,12 +136,8 @@ pub struct TrackState {
     pub end_cycle: Cycle,
     /// The sources that have ended since the cycle of `data`, and may be part of it.
     pub ended_sources: SmallVec<[EndedSource; 1]>,
-    /// `ended_sources` lacks some of those sources.
-    pub has_forgotten_sources: bool,
-    /// `data` may be that of a source which `sources` lacks.
-    pub has_unlisted_data: bool,
-    /// The cycle that `observation_age_s` named in the picture from which `data` is restored.
-    pub saved_observed_cycle: Option<Cycle>,
+    /// The last cycle in which a source was bound to it, or got its ID as the label.
+    pub label_cycle: Cycle,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
     /// The fix of the transponder that last steered `data`.
@@ -225,12 +219,10 @@ impl TrackState {
         sources.extend_from_slice(added);
         sources.sort_unstable();
         debug_assert!(sources.windows(2).all(|pair| pair[0].radar != pair[1].radar));
-        self.has_unlisted_data |= self.has_ended;
         (self.sources, self.has_ended) = (sources[..].into(), false);
     }
 
     pub fn remove_sources(&mut self, removed: &[Source]) {
-        self.has_unlisted_data = true;
         self.sources = self.sources.iter().filter(|s| !removed.contains(s)).copied().collect();
     }
 
@@ -241,9 +233,6 @@ impl TrackState {
         if is_last || self.data.is_some_and(|data| data.cycle < end_cycle) {
             self.ended_sources.retain(|other| other.source.radar != source.radar);
             self.ended_sources.push(ended);
-        } else {
-            // The root only estimates the last cycle of a boot, so `data` may still be this source's.
-            self.has_forgotten_sources |= !ended.is_reusable;
         }
         if is_last {
             self.ended_sources.sort_unstable_by_key(|ended| ended.source);
@@ -256,7 +245,6 @@ impl TrackState {
 
     /// Drops some ended sources, whose radars may have gone on to other targets.
     pub fn forget_ended_sources(&mut self, is_forgotten: impl Fn(&EndedSource) -> bool) {
-        self.has_forgotten_sources |= self.ended_sources.iter().any(&is_forgotten);
         self.ended_sources.retain(|ended| !is_forgotten(ended));
     }
 
@@ -295,16 +283,9 @@ impl TrackState {
             }
             self.inputs.clear();
             self.ended_sources.retain(|ended| cycle < ended.end_cycle);
-            // The last data of a source can arrive after its end.
-            self.has_unlisted_data =
-                self.ended_sources.iter().any(|ended| !self.sources.contains(&ended.source));
-            (self.has_forgotten_sources, self.saved_observed_cycle) = (false, None);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
-        // The radars that use a label of another scope may not all have uploaded it yet.
-        let is_adopted = !self.is_published && (self.id.is_some() || !self.aliases.is_empty());
-        self.has_unlisted_data |= is_adopted && input.source.is_none();
         self.inputs.push(input);
         self.geodetic = None;
         true

@@ -4,7 +4,7 @@ use super::*;
 
 fn run_failover(sector: &mut Sector, stale_limit_cycles: u64) {
     let picture = sector.run_cycle();
-    sector.registry = Registry::new(Scope::Global, Some((&picture, None)), stale_limit_cycles);
+    sector.registry = Registry::new(Scope::Global, Some(&picture), stale_limit_cycles);
     sector.solver = Default::default();
 }
 

@@ -48,7 +48,7 @@ fn the_tracks_of_silent_radars_expire_although_every_picture_follows_a_gap() {
 fn a_track_whose_sources_are_all_outside_the_partition_expires() {
     let mut network = Network::new(2, 3);
     let saved = network.run_cycles(15);
-    network.registry = Registry::new(PARTITION, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(PARTITION, Some(&saved), STALE_LIMIT_CYCLES);
     set_cut_off(&mut network, true);
     assert_eq!(collect_end_reasons(&mut network, STALE_LIMIT_CYCLES, 1), []);
     assert_eq!(collect_end_reasons(&mut network, 1, 1), [EndReason::Expired; 3]);

@@ -3,6 +3,7 @@
 mod busy_channel;
 mod expiry;
 mod network;
+mod observation_ages;
 mod outages;
 mod paging;
 mod partitions;

@@ -28,8 +28,6 @@ pub struct Radar {
     /// The targets are aircraft, whose altitude the radar measures if `altitude_m` is set.
     pub has_air_targets: bool,
     pub altitude_m: Option<f64>,
-    /// The observation age of a coasting track that is in its list, and in no report.
-    pub unreported_age_s: u32,
 }
 
 pub struct Network {
@@ -37,7 +35,7 @@ pub struct Network {
     pub radars: Vec<Radar>,
     pub registry: Registry,
     pub loss: f64,
-    /// A longer request or reply is lost. An end counts 1 byte, a change 3 and an uploaded label 10.
+    /// A longer request or reply is lost. An event counts 1 byte, a change 3 and an uploaded label 10.
     pub max_message_bytes: usize,
     pub reporting: Option<ReportingState>,
     /// The local tracks that the last cycle sent to the head.
@@ -78,7 +76,7 @@ impl Network {
         let mut combiner = Combiner::default();
         self.reported_count = 0;
         for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.has_no_list) {
-            radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
+            radar.labels.record_list(cycle, radar.number_by_target.values().copied());
             if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
                 let mut report = create_report(NodeId(index as u16), radar, cycle);
                 let direct = radar.labels.label_report(&mut report).direct;
@@ -121,14 +119,15 @@ impl Network {
                 domains: DomainSet::ALL,
                 is_starting: false,
                 unscanned_percent: 0,
-                max_observation_age_s: radar.observation_age_s.max(radar.unreported_age_s),
+                max_observation_age_s: radar.observation_age_s,
                 track_count: radar.number_by_target.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
             });
             loop {
                 let request = radar.labels.create_request(cycle, radar.boot, sensor, scope);
-                let byte_count = request.ended.len() + 10 * request.upload.iter().flatten().count();
+                let byte_count =
+                    request.log_page.count_events() + 10 * request.upload.iter().flatten().count();
                 let is_delivered =
                     !self.rng.random_bool(self.loss) && byte_count <= self.max_message_bytes;
                 let update = is_delivered
@@ -190,6 +189,13 @@ pub fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         is_realigned: false,
         tracks: tracks.collect(),
     }
+}
+
+/// Returns the report that `radar` sends to its head, for the last list that it has recorded.
+pub fn create_labelled_report(id: NodeId, radar: &mut Radar, cycle: Cycle) -> RadarReport {
+    let mut report = create_report(id, radar, cycle);
+    radar.labels.label_report(&mut report);
+    report
 }
 
 pub fn list_ids(picture: &Picture) -> Vec<TrackId> {

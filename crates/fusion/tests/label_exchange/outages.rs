@@ -21,7 +21,7 @@ fn a_number_that_is_reused_after_an_outage_does_not_double_its_earlier_target() 
     run_outage(&mut network, 20);
     network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(60, 60));
     network.radars[0].number_by_target.insert(60, 0);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     let picture = network.run_cycles(4);
     assert_eq!(picture.tracks.len(), 51);
     assert_eq!(list_ids(&picture)[..50], list_ids(&saved));
@@ -37,7 +37,7 @@ fn restore_mixed_sources() -> (Network, Picture) {
     for radar in &mut network.radars[..2] {
         radar.number_by_target = [(0, 1), (1, 0)].into();
     }
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     network.exchange_labels();
     (network, saved)
 }
@@ -110,7 +110,7 @@ fn is_id_passed_on(radar_count: usize, break_cycle_count: usize, is_restore: boo
     run_gap(&mut network, break_cycle_count);
     network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(3, 70));
     run_gap(&mut network, 175 - break_cycle_count);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     let picture = network.run_cycles(12);
     network.assert_consistent(&picture);
     assert_eq!((picture.tracks.len(), &list_ids(&picture)[..2]), (3, &list_ids(&saved)[..2]));
@@ -142,7 +142,7 @@ fn a_target_that_ended_before_a_reboot_passes_no_id_in_an_outage() {
     let number_by_target = [(0, 0), (1, 1), (3, 70)].into();
     network.radars[0] = Radar { boot: 1, number_by_target, ..Radar::default() };
     run_outage(&mut network, 30);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     assert_ne!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the later target has the ID");
 }
 
@@ -160,6 +160,6 @@ fn a_manoeuvring_target_with_two_handovers_in_an_outage_keeps_its_id() {
         network.radars[radar_index - 1].number_by_target.retain(|&target, _| target < 2);
     }
     run_outage(&mut network, 40);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     assert_eq!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the IDs after the outage");
 }

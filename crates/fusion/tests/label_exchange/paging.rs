@@ -32,7 +32,7 @@ fn many_ends_cross_a_slow_link_although_the_leader_changes() {
         let (mut network, saved) = create_slow_network(loss);
         network.radars[0].number_by_target.retain(|&target, _| target < 10);
         network.run_cycles(failover_cycle);
-        network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+        network.registry = Registry::new(Scope::Global, Some(&saved), 600);
         assert_eq!(run_until_consistent(&mut network).tracks.len(), 10);
         assert!(!network.radars[0].labels.has_unsaved_ends());
     }

@@ -7,7 +7,7 @@ use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids
 
 fn start_partition(network: &mut Network, base: Option<&Picture>) {
     let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
-    network.registry = Registry::new(scope, base.map(|base| (base, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(scope, base, STALE_LIMIT_CYCLES);
 }
 
 #[test]
@@ -84,10 +84,10 @@ fn a_radar_rejoins_without_the_ends_of_tracks_that_only_its_partition_knew() {
         network.run_cycles(if step < 100 { 1 } else { 15 });
     }
     let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
-    let mut numbers: Vec<_> = request.ended.iter().map(|end| end.number).collect();
+    let mut numbers: Vec<_> = request.log_page.ends.iter().map(|end| end.number).collect();
     numbers.sort_unstable();
     assert_eq!(numbers, Vec::from_iter(0..10));
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     let picture = network.run_cycles(4);
     network.assert_consistent(&picture);
 }
@@ -101,7 +101,7 @@ fn a_second_partition_keeps_the_ids_that_replaced_those_of_the_first() {
     network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(7, 70));
     let partial = network.run_cycles(6);
     assert!(partial.tracks[3].id.is_partial());
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     let expected_ids = list_ids(&network.run_cycles(15));
     start_partition(&mut network, Some(&partial));
     network.exchange_labels();
@@ -172,10 +172,10 @@ fn the_last_state_of_an_ended_source_does_not_prevent_a_resumption() {
     let (radar, cycle) = (&mut network.radars[0], network.cycle);
     let last_report = create_report(NodeId(0), radar, cycle);
     radar.number_by_target.clear();
-    radar.labels.update_numbers(cycle + 1, std::iter::empty());
+    radar.labels.record_list(cycle + 1, std::iter::empty::<TrackNumber>());
     radar.labels.keep_last_states(build_own_picture(&last_report, 0, &radar.labels));
     network.run_cycles(4);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     // A request to another partition root carries the last state, and reaches the global scope
     // before any report. The data of the partial label then has a gap of 4 cycles.
     let other_scope = Scope::Partial { root: NodeId(1), since: network.cycle };
@@ -232,7 +232,7 @@ fn a_source_that_only_an_upload_has_bound_gives_its_track_an_altitude() {
     network.run_cycles(3);
     network.radars[1].number_by_target.insert(0, 0);
     network.run_cycles(5);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     network.exchange_labels();
     network.radars[1].is_cut_off = true;
     let track = &network.run_cycle().tracks[0];
@@ -252,7 +252,7 @@ fn a_recent_picture_gives_no_id_to_a_number_that_a_long_absent_radar_has_reused(
     network.radars[0].is_cut_off = false;
     // The last picture of a partition that has not heard the radar since `saved`.
     let scope = Scope::Partial { root: NodeId(9), since: saved.cycle };
-    let mut registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    let mut registry = Registry::new(scope, Some(&saved), STALE_LIMIT_CYCLES);
     let mut base = saved.clone();
     while base.cycle + 1 < network.cycle {
         base = registry.build_picture(base.cycle + 1);

@@ -1,10 +1,10 @@
 //! IDs through lost messages, failovers and partitions.
 
 use rand::Rng;
-use trackmesh_fusion::{Combiner, Registry, SyncRequest};
+use trackmesh_fusion::{Combiner, Registry};
 use trackmesh_types::*;
 
-use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
+use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_labelled_report, list_ids};
 
 #[test]
 fn a_table_larger_than_one_update_arrives_in_one_cycle() {
@@ -25,8 +25,7 @@ fn ids_survive_loss_track_breaks_and_failovers() {
         let picture = network.run_cycle();
         network.radars[index].number_by_target.insert(target, 100 + round);
         if round % 17 == 0 {
-            network.registry =
-                Registry::new(Scope::Global, Some((&picture, None)), STALE_LIMIT_CYCLES);
+            network.registry = Registry::new(Scope::Global, Some(&picture), STALE_LIMIT_CYCLES);
         }
     }
     network.loss = 0.0;
@@ -77,7 +76,7 @@ fn a_partition_keeps_global_ids_and_the_root_replaces_its_own() {
     assert!(partial.tracks[5].id.is_partial());
     network.assert_consistent(&partial);
 
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     let healed = network.run_cycles(2);
     assert_eq!(list_ids(&healed)[..5], list_ids(&saved));
     assert_eq!(healed.tracks[5].origin, Some(TrackOrigin::Replaces(partial.tracks[5].id)));
@@ -89,7 +88,7 @@ fn a_partition_root_publishes_inherited_tracks_before_the_first_request() {
     let mut network = Network::new(2, 5);
     let saved = network.run_cycles(3);
     let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
-    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(scope, Some(&saved), STALE_LIMIT_CYCLES);
     assert_eq!(list_ids(&network.run_cycle()), list_ids(&saved));
 }
 
@@ -99,7 +98,7 @@ fn a_failover_does_not_delay_the_loss_of_a_track() {
     let ids = list_ids(&network.run_cycles(3));
     network.radars[0].number_by_target.remove(&0);
     let saved = network.run_cycles(5);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     network.radars[0].is_cut_off = true;
     assert_eq!(network.run_cycle().ended, [EndedTrack { id: ids[0], reason: EndReason::Lost }]);
 }
@@ -119,8 +118,8 @@ fn healing_uploads_only_the_ends_and_labels_of_the_partition() {
     let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
     let uploaded = request.upload.iter().flatten().map(|entry| (entry.number, entry.label));
     assert_eq!(uploaded.collect::<Vec<_>>(), [(400, saved.tracks[4].id)]);
-    assert!(request.ended.iter().map(|end| end.number).eq([4]));
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    assert!(request.log_page.ends.iter().map(|end| end.number).eq([4]));
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     let healed = network.run_cycles(2);
     assert_eq!(list_ids(&healed), list_ids(&saved));
     network.assert_consistent(&healed);
@@ -129,13 +128,12 @@ fn healing_uploads_only_the_ends_and_labels_of_the_partition() {
 #[test]
 fn a_new_leader_sends_only_the_labels_of_the_last_saved_picture() {
     let mut network = Network::new(1, 50);
-    let earlier = network.run_cycles(3);
-    let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
+    network.run_cycles(3);
     network.radars[0].number_by_target.insert(60, 60);
+    network.radars[0].loses_requests = true;
     let saved = network.run_cycle();
-    let mut registry =
-        Registry::new(Scope::Global, Some((&saved, Some(&earlier))), STALE_LIMIT_CYCLES);
-    let request = SyncRequest { cycle: saved.cycle, ..request };
+    let mut registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
     let update = registry.handle_sync(NodeId(0), &request, saved.cycle).unwrap();
     assert_eq!(update.changes, [(60, saved.tracks[50].id)]);
 }
@@ -160,7 +158,7 @@ fn the_tracks_of_a_retired_radar_keep_their_ages_through_a_failover() {
     network.radars[0].is_cut_off = true;
     let mut saved = network.run_cycles(5);
     saved.roster.retired = std::mem::take(&mut saved.radars).into_iter().collect();
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     let track = &network.run_cycle().tracks[0];
     assert!((6..=7).contains(&track.observation_age_s), "{track:?}");
 }
@@ -170,9 +168,9 @@ fn a_new_leader_awaits_the_stale_tracks_of_radars_that_return_from_a_partition()
     let mut network = Network::new(1, 3);
     let saved = network.run_cycles(3);
     let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
-    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(scope, Some(&saved), STALE_LIMIT_CYCLES);
     network.run_cycles(6);
-    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     network.exchange_labels();
     assert!(network.close_cycle().tracks.iter().all(Track::is_stale));
     assert_eq!(network.registry.get_progress().missing_count, 3);
@@ -184,9 +182,9 @@ fn sources_that_have_yet_to_be_associated_are_no_samples_of_clutter() {
     network.exchange_labels();
     let cycle = network.cycle + 1;
     for (index, radar) in network.radars.iter_mut().enumerate() {
-        radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
+        radar.labels.record_list(cycle, radar.number_by_target.values().copied());
         let mut combiner = Combiner::default();
-        combiner.add_report(&mut create_report(NodeId(index as u16), radar, cycle));
+        combiner.add_report(&mut create_labelled_report(NodeId(index as u16), radar, cycle));
         network.registry.add_report(&combiner.flush(cycle).unwrap());
     }
     assert_eq!(network.registry.build_picture(cycle).tracks.len(), 3);
@@ -194,14 +192,14 @@ fn sources_that_have_yet_to_be_associated_are_no_samples_of_clutter() {
     assert_eq!(statuses.iter().map(|s| s.unconfirmed_share).collect::<Vec<_>>(), [0.0; 4]);
 }
 
-/// Fails over from a picture with a new duplicate, whose two radars have had no request since a
-/// pause. Returns the number of sources in the fourth picture of the new leader.
-fn count_sources_after_failover_with_duplicate(has_earlier_picture: bool) -> usize {
+/// The saved picture has a new duplicate, whose two radars have had no request since a pause.
+#[test]
+fn a_new_leader_lists_each_source_of_a_new_duplicate_once() {
     let mut network = Network::new(3, 0);
     network.radars[2].number_by_target.insert(0, 0);
     network.run_cycles(3);
     network.radars[..2].iter_mut().for_each(|radar| radar.is_cut_off = true);
-    let earlier = network.run_cycles(20);
+    network.run_cycles(20);
     for radar in &mut network.radars[..2] {
         radar.number_by_target.insert(0, 0);
         (radar.is_cut_off, radar.loses_requests) = (false, true);
@@ -211,19 +209,8 @@ fn count_sources_after_failover_with_duplicate(has_earlier_picture: bool) -> usi
     let id = saved.next_track_id;
     saved.tracks.push(Track { id, sources: sources[..2].into(), ..saved.tracks[0].clone() });
     (saved.tracks[0].sources, saved.next_track_id) = (sources[2..].into(), TrackId(id.0 + 1));
-    let earlier = has_earlier_picture.then_some(&earlier);
-    network.registry = Registry::new(Scope::Global, Some((&saved, earlier)), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
     network.radars.iter_mut().for_each(|radar| radar.loses_requests = false);
-    network.run_cycles(4).tracks.iter().map(|track| track.sources.len()).sum()
-}
-
-#[test]
-fn a_new_leader_with_the_earlier_picture_lists_each_source_once() {
-    assert_eq!(count_sources_after_failover_with_duplicate(true), 3);
-}
-
-#[test]
-#[should_panic(expected = "a source is listed twice")]
-fn a_new_leader_without_the_earlier_picture_lists_each_source_once() {
-    assert!(count_sources_after_failover_with_duplicate(false) <= 3, "a source is listed twice");
+    let source_counts = network.run_cycles(4).tracks.into_iter().map(|track| track.sources.len());
+    assert_eq!(source_counts.sum::<usize>(), 3);
 }

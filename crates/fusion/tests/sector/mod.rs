@@ -272,7 +272,7 @@ impl Sector {
         if radar.is_silent {
             return list;
         }
-        radar.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
+        radar.labels.record_list(cycle, list.tracks.iter().map(|track| track.number));
         let (id, boot) = (NodeId(index as u16), radar.boot);
         for (&target, &(number, _)) in &radar.tracks {
             self.target_by_source.insert(Source { radar: id, boot, number }, target);

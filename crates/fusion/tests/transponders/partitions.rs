@@ -10,7 +10,7 @@ impl Harbour {
     }
 
     fn change_scope(&mut self, scope: Scope, base: Option<&Picture>) {
-        self.sector.registry = Registry::new(scope, base.map(|base| (base, None)), 600);
+        self.sector.registry = Registry::new(scope, base, 600);
         self.picture = Picture::create_empty(self.sector.cycle, scope);
     }
 

@@ -35,11 +35,8 @@ pub struct Requester {
 }
 
 pub enum Task {
-    /// Starts from a saved picture. `earlier` is the one before it.
-    Restore {
-        saved: Arc<Picture>,
-        earlier: Option<Arc<Picture>>,
-    },
+    /// Starts from a saved picture.
+    Restore(Arc<Picture>),
     Report {
         message: ClusterMessage,
         arrival_cycle: Cycle,
@@ -156,7 +153,7 @@ impl Fuser {
 
     fn run_task(&mut self, task: Task, released_cycle: Cycle) -> Option<Outcome> {
         match task {
-            Task::Restore { saved, earlier } => self.restore_picture(&saved, earlier.as_deref()),
+            Task::Restore(saved) => self.restore_picture(&saved),
             Task::Report { message, arrival_cycle } => self.add_report(&message, arrival_cycle),
             Task::Sync { requester, request } => {
                 let reply = self.create_reply(requester.radar, &request, released_cycle)?;
@@ -181,9 +178,8 @@ impl Fuser {
         None
     }
 
-    fn restore_picture(&mut self, saved: &Picture, earlier: Option<&Picture>) {
-        self.registry =
-            Registry::new(self.scope, Some((saved, earlier)), self.stale_limit.as_secs());
+    fn restore_picture(&mut self, saved: &Picture) {
+        self.registry = Registry::new(self.scope, Some(saved), self.stale_limit.as_secs());
         self.registry.set_radio_rate(self.radio_rate_bit_s);
         self.registry.set_root_position(self.root_position);
     }
@@ -202,7 +198,7 @@ impl Fuser {
         released_cycle: Cycle,
     ) -> Option<SyncReply> {
         let labels = self.registry.handle_sync(radar, request, released_cycle)?;
-        tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
+        tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), event_count = request.log_page.count_events(), change_count = labels.changes.len(), "sync");
         let has_changed = self.solver.has_changed_since(radar, request.assignment_cycle);
         let bias = self.solver.get_estimate(radar).filter(|_| has_changed);
         Some(SyncReply::new(labels, bias))

@@ -107,7 +107,6 @@ impl Merge {
         id: u64,
         scope: Scope,
         saved: Option<Arc<Picture>>,
-        earlier: Option<Arc<Picture>>,
         stale_limit: Duration,
     ) -> Self {
         let saved_cycle = saved.as_ref().map_or(Cycle(0), |picture| picture.cycle);
@@ -131,7 +130,7 @@ impl Merge {
             progress: Progress::default(),
             track_count: saved.as_ref().map_or(0, |picture| picture.tracks.len()),
             last_radars: Vec::new(),
-            restoration: saved.map(|saved| Task::Restore { saved, earlier }),
+            restoration: saved.map(Task::Restore),
             queue: TaskQueue::default(),
             started: context.now.monotonic,
             urgent_cycle: is_urgent.then_some(cycle),

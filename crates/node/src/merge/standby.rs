@@ -73,7 +73,7 @@ impl Standby {
     pub fn take_over(&mut self, mut merge: Merge) -> Merge {
         self.deadline = Instant::NEVER;
         merge.inherited_arrival_time = self.arrival_times.get_typical_time();
-        let Some(Task::Restore { saved, .. }) = &merge.restoration else { return merge };
+        let Some(Task::Restore(saved)) = &merge.restoration else { return merge };
         let Some((_, standby)) = self.merge.take_if(|(picture, _)| Arc::ptr_eq(picture, saved))
         else {
             self.pass_fuser(&mut merge);

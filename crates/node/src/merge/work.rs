@@ -34,7 +34,7 @@ impl Work {
     /// Call it before `task` runs on `registry`.
     pub(super) fn count_task(&mut self, task: &Task, registry: &Registry) {
         match task {
-            Task::Restore { saved, .. } => {
+            Task::Restore(saved) => {
                 let source_counts = saved.tracks.iter().map(|track| track.sources.len());
                 self.add_items(WorkUnit::RestoredSource, source_counts.sum());
             }

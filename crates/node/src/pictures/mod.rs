@@ -158,11 +158,6 @@ impl Pictures {
         self.server.remove_oldest_picture();
     }
 
-    /// Returns the saved picture before `picture`, if this node has served it recently.
-    pub fn find_previous_picture(&self, picture: &Picture) -> Option<Arc<Picture>> {
-        self.server.find_global_picture(picture.previous_cycle?).cloned()
-    }
-
     /// Returns the picture from which a partition root on this node starts in `cycle`: the newest of
     /// `saved`, the last one that it has pulled and the last one that it has built.
     pub fn select_partition_base(

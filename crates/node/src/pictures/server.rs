@@ -38,8 +38,6 @@ pub struct Server {
     radio_rate_bit_s: f64,
     /// Pictures of an earlier scope stay as bases, since a keyframe is ten times a delta.
     recent: VecDeque<Arc<Picture>>,
-    /// A new leader restores from the last two global pictures, which a partition displaces from `recent`.
-    last_global_pictures: [Option<Arc<Picture>>; 2],
     requests: BTreeMap<NodeId, Request>,
     /// The last picture sent to each node, with an expiry. A long transfer outlasts `recent`.
     sent_pictures: BTreeMap<NodeId, (Arc<Picture>, Instant)>,
@@ -49,23 +47,12 @@ pub struct Server {
 
 impl Server {
     pub fn new(radio_rate_bit_s: f64) -> Self {
-        let (recent, last_global_pictures, requests, sent_pictures) = Default::default();
-        Self {
-            radio_rate_bit_s,
-            recent,
-            last_global_pictures,
-            requests,
-            sent_pictures,
-            unarchived_after: Cycle(0),
-        }
+        let (recent, requests, sent_pictures) = Default::default();
+        Self { radio_rate_bit_s, recent, requests, sent_pictures, unarchived_after: Cycle(0) }
     }
 
     pub fn add_picture(&mut self, picture: Arc<Picture>) {
         self.remove_oldest_picture();
-        if picture.scope == Scope::Global {
-            self.last_global_pictures =
-                [self.last_global_pictures[1].take(), Some(picture.clone())];
-        }
         self.recent.push_back(picture);
     }
 
@@ -78,17 +65,11 @@ impl Server {
 
     pub fn remove_global_pictures(&mut self) {
         self.recent.retain(|picture| picture.scope != Scope::Global);
-        self.last_global_pictures = Default::default();
         self.unarchived_after = Cycle(0);
     }
 
     pub fn get_newest_picture(&self) -> Option<&Arc<Picture>> {
         self.recent.back()
-    }
-
-    pub fn find_global_picture(&self, cycle: Cycle) -> Option<&Arc<Picture>> {
-        let mut pictures = self.recent.iter().chain(self.last_global_pictures.iter().flatten());
-        pictures.find(|picture| (picture.scope, picture.cycle) == (Scope::Global, cycle))
     }
 
     /// Replaces the request of `origin`. A repeat is ignored while its reply may be under way.
@@ -255,20 +236,6 @@ mod tests {
     fn build_picture(cycle: u64) -> Picture {
         let previous_cycle = Some(Cycle(cycle - 1));
         Picture { previous_cycle, ..Picture::create_empty(Cycle(cycle), Scope::Global) }
-    }
-
-    #[test]
-    fn the_last_two_global_pictures_outlast_a_partition_but_not_their_history() {
-        let mut server = Server::new(1e6);
-        let scope = Scope::Partial { root: NodeId(1), since: Cycle(4) };
-        (1..4).for_each(|cycle| server.add_picture(build_picture(cycle).into()));
-        for cycle in 4..20 {
-            server.add_picture(Picture { scope, ..build_picture(cycle) }.into());
-        }
-        let is_found = |cycle| server.find_global_picture(Cycle(cycle)).is_some();
-        assert_eq!([1, 2, 3, 19].map(is_found), [false, true, true, false]);
-        server.remove_global_pictures();
-        assert!(server.find_global_picture(Cycle(2)).is_none());
     }
 
     #[test]

@@ -30,7 +30,7 @@ impl CentralRadar {
         let list = sensor.build_track_list(self.boot, cycle.start_time());
         let mut numbers: Vec<_> = list.tracks.iter().map(|track| track.number).collect();
         numbers.sort_unstable();
-        self.labels.update_numbers(cycle, numbers.iter().copied());
+        self.labels.record_list(cycle, numbers.iter().copied());
         let state = Some(describe_sensor(&list, cycle));
         loop {
             let request = self.labels.create_request(cycle, self.boot, state, Scope::Global);

@@ -31,6 +31,7 @@ impl PictureDigest {
             roster,
             annotations,
             control_state,
+            root_state: _,
             next_track_id,
         } = picture;
         (cycle, scope, previous_cycle, tracks.len()).hash(&mut hasher);

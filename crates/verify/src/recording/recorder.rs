@@ -104,6 +104,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         roster,
         annotations,
         control_state,
+        root_state: _,
         next_track_id,
     } = first;
     let mut chunks =

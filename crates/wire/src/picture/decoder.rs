@@ -3,7 +3,7 @@
 use std::{hint::black_box, mem, sync::Arc};
 
 use rayon::prelude::*;
-use trackmesh_types::{Annotations, ControlState, Picture, Roster, Track, TrackId};
+use trackmesh_types::{Annotations, ControlState, Picture, RootState, Roster, Track, TrackId};
 
 use super::{
     alignment::{IdEdit, Provenance},
@@ -122,6 +122,7 @@ struct Decoder<'a> {
     base_roster: Roster,
     base_annotations: Annotations,
     base_control_state: ControlState,
+    base_root_state: RootState,
     elapsed_cycles: u32,
     decoded_count: usize,
     track_count: usize,
@@ -169,6 +170,7 @@ impl<'a> Decoder<'a> {
             roster: Roster::default(),
             annotations: Annotations::default(),
             control_state: ControlState::default(),
+            root_state: RootState::default(),
             next_track_id,
         };
         let (block, track_count) = (Block::default(), track_edit.count_items());
@@ -179,6 +181,7 @@ impl<'a> Decoder<'a> {
             base_roster: base.map(|base| base.roster.clone()).unwrap_or_default(),
             base_annotations: base.map(|base| base.annotations.clone()).unwrap_or_default(),
             base_control_state: base.map(|base| base.control_state.clone()).unwrap_or_default(),
+            base_root_state: base.map(|base| base.root_state.clone()).unwrap_or_default(),
             elapsed_cycles,
             decoded_count: 0,
             track_count,
@@ -221,6 +224,7 @@ impl<'a> Decoder<'a> {
             &self.base_roster,
             &self.base_annotations,
             &self.base_control_state,
+            &self.base_root_state,
             self.elapsed_cycles,
         )?;
         Ok(picture)

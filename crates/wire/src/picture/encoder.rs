@@ -1,15 +1,17 @@
 //! Encodes a picture, by itself or against a base.
 
 use rayon::prelude::*;
-use trackmesh_types::{Picture, Track, TrackId};
+use trackmesh_types::{Picture, RootState, Track, TrackId};
 
 use super::{
     alignment::Provenance,
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
     optional, radars,
-    sections::{Version, append_section},
+    root_state::write_root_state,
+    sections::{Sections, Version, append_section},
 };
+use crate::{DecodeError, bits::BitReader};
 
 /// A smaller picture is done before other threads have woken.
 pub const MIN_PARALLEL_TRACK_COUNT: usize = 10_000;
@@ -17,7 +19,7 @@ const TRACKS_PER_PART: usize = 8 * TRACKS_PER_BLOCK;
 
 /// Encodes `picture` as a delta against `base`, or as a keyframe if there is none.
 ///
-/// Any picture is a valid base, and the nearer it is, the shorter the result.
+/// The result lacks the root state. Any picture is a valid base, and the nearer it is, the shorter the result.
 pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
     let (base_tracks, base_radars) =
         base.map_or((&[][..], &[][..]), |base| (&base.tracks, &base.radars));
@@ -52,6 +54,34 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
     }
     optional::append_optional_sections(&mut bytes, picture, base, elapsed_cycles);
     bytes
+}
+
+/// Returns the output of `encode_picture`, followed by the root state if `picture` has one.
+pub fn encode_log_entry(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
+    let (mut bytes, empty_state) = (encode_picture(picture, base), RootState::default());
+    if !picture.root_state.is_empty() {
+        let base = base.map_or(&empty_state, |base| &base.root_state);
+        append_section(&mut bytes, |writer| write_root_state(writer, &picture.root_state, base));
+    }
+    bytes
+}
+
+/// Returns the length of the prefix of the log entry `bytes` that precedes the root state.
+pub fn count_client_bytes(bytes: &[u8]) -> Result<usize, DecodeError> {
+    let mut sections = Sections::new(bytes)?;
+    if sections.version == Version::One {
+        return Ok(bytes.len());
+    }
+    let outline = Outline::read(&mut BitReader::new(sections.take_section()?), sections.version)?;
+    // The radars precede the blocks.
+    for _ in 0..=outline.track_edit.count_items().div_ceil(TRACKS_PER_BLOCK) {
+        sections.take_section()?;
+    }
+    for _ in 0..sections.take_byte()? {
+        sections.take_byte()?;
+        sections.take_section()?;
+    }
+    Ok(bytes.len() - sections.count_remaining_bytes())
 }
 
 fn append_blocks<'a>(

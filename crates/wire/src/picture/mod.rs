@@ -16,6 +16,7 @@ mod header;
 mod identity;
 mod optional;
 mod radars;
+mod root_state;
 mod roster;
 #[cfg(any(test, feature = "samples"))]
 mod sample;
@@ -32,7 +33,7 @@ pub use self::{
     checksum::compute_picture_checksum,
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
-    encoder::{MIN_PARALLEL_TRACK_COUNT, encode_picture},
+    encoder::{MIN_PARALLEL_TRACK_COUNT, count_client_bytes, encode_log_entry, encode_picture},
     header::PictureHeader,
     subset::SubsetEncoder,
 };

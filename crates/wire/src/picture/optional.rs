@@ -2,11 +2,12 @@
 //!
 //! To add one, take the next tag, and list it in `docs/archive-format.md`.
 
-use trackmesh_types::{Annotations, ControlState, Cycle, Picture, Roster, TrackId};
+use trackmesh_types::{Annotations, ControlState, Cycle, Picture, RootState, Roster, TrackId};
 
 use super::{
     alignment::read_list_length,
     annotations::{read_annotations, read_control_state, write_annotations, write_control_state},
+    root_state::read_root_state,
     roster::{read_roster, write_roster},
     sections::{Sections, Version, append_section},
 };
@@ -65,6 +66,7 @@ pub fn read_optional_sections(
     base_roster: &Roster,
     base_annotations: &Annotations,
     base_control_state: &ControlState,
+    base_root_state: &RootState,
     elapsed_cycles: u32,
 ) -> Result<(), DecodeError> {
     // Version 1 has neither a count nor tags, and at most the section of the ending tracks.
@@ -84,6 +86,10 @@ pub fn read_optional_sections(
             }
             _ => {}
         }
+    }
+    if is_tagged && !sections.is_empty() {
+        let reader = &mut BitReader::new(sections.take_section()?);
+        picture.root_state = read_root_state(reader, base_root_state, picture.cycle)?;
     }
     if !sections.is_empty() {
         return Err(DecodeError::InvalidField("section count"));

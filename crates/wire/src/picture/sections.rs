@@ -46,6 +46,10 @@ impl<'a> Sections<'a> {
         self.bytes.is_empty()
     }
 
+    pub fn count_remaining_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn take_byte(&mut self) -> Result<u8, DecodeError> {
         self.bytes.split_off_first().copied().ok_or(DecodeError::Truncated)
     }

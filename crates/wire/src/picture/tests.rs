@@ -183,6 +183,7 @@ prop_compose! {
                 generate_sample_annotations(&previous, cycle)
             }),
             control_state,
+            root_state: Default::default(),
             next_track_id,
         }
     }

@@ -1,6 +1,7 @@
 //! The encodings of the fields that radar and cluster reports share.
 
-use trackmesh_types::{Absence, NodeId, SourceAges, TrackId};
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Absence, NodeId, SourceAges, SourceEnd, TrackId};
 
 use super::{
     base::Base,
@@ -37,21 +38,20 @@ pub(super) fn read_labels(reader: &mut BitReader) -> Result<Vec<TrackId>, Decode
 
 /// `absences` must be sorted.
 pub(super) fn write_absences(writer: &mut BitWriter, absences: &[Absence]) {
-    let (mut radars, mut numbers, mut labels) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut ends, mut labels) = (Vec::new(), Vec::new());
     let (mut omitting_radars, mut samples) = (Vec::new(), Vec::new());
     for &absence in absences {
         match absence {
-            Absence::Ended { radar, number } => {
-                radars.push(u64::from(radar.0));
-                numbers.push(i64::from(number));
-            }
+            Absence::Ended { radar, boot, end } => ends.push((u64::from(radar.0), boot, end)),
             Absence::Coasting(label) => labels.push(label),
             Absence::Waiting(point) => samples.push(point),
             Absence::Request(radar) => omitting_radars.push(u64::from(radar.0)),
         }
     }
-    column::write_sorted(writer, radars.into_iter());
-    write_column(writer, Distribution::Uniform, numbers.into_iter());
+    column::write_sorted(writer, ends.iter().map(|&(radar, ..)| radar));
+    write_column(writer, Distribution::Uniform, ends.iter().map(|(.., end)| end.number.into()));
+    write_grouped(writer, ends.iter().map(|&(radar, boot, _)| (radar, boot)));
+    write_grouped(writer, ends.iter().map(|&(radar, _, end)| (radar, end.sequence)));
     write_labels(writer, labels.into_iter());
     column::write_sorted(writer, omitting_radars.into_iter());
     column::write_sorted(writer, samples.iter().map(|point| point[0].abs_diff(i16::MIN).into()));
@@ -61,9 +61,11 @@ pub(super) fn write_absences(writer: &mut BitWriter, absences: &[Absence]) {
 pub(super) fn read_absences(reader: &mut BitReader) -> Result<Vec<Absence>, DecodeError> {
     let radars = column::read_sorted(reader)?;
     let numbers = read_column(reader, Distribution::Uniform, radars.len())?;
-    let ends = (radars.into_iter().zip(numbers)).map(|(radar, number)| Absence::Ended {
-        radar: NodeId(radar as u16),
-        number: number as u16,
+    let (boots, sequences) = (read_grouped(reader, &radars)?, read_grouped(reader, &radars)?);
+    let ends = (0..radars.len()).map(|row| Absence::Ended {
+        radar: NodeId(radars[row] as u16),
+        boot: boots[row],
+        end: SourceEnd { number: numbers[row] as u16, sequence: sequences[row] },
     });
     let coasting = read_labels(reader)?.into_iter().map(Absence::Coasting);
     let requests = (column::read_sorted(reader)?.into_iter())
@@ -75,20 +77,63 @@ pub(super) fn read_absences(reader: &mut BitReader) -> Result<Vec<Absence>, Deco
     Ok(ends.chain(coasting).chain(requests).chain(samples).collect())
 }
 
-pub(super) fn write_ages(writer: &mut BitWriter, ages: impl Iterator<Item = SourceAges> + Clone) {
-    write_column(writer, Distribution::Geometric, ages.clone().map(|ages| ages.held_cycles.into()));
-    write_column(writer, Distribution::Geometric, ages.map(|ages| ages.coasting_cycles.into()));
+/// Writes values that are mostly equal within a group: the first of each group, then the offsets.
+fn write_grouped(writer: &mut BitWriter, rows: impl Iterator<Item = (u64, u32)>) {
+    let (mut first_values, mut bases, mut offsets) = (FxHashMap::default(), Vec::new(), Vec::new());
+    for (group, value) in rows {
+        match first_values.get(&group) {
+            Some(&base) => offsets.push(i64::from(value) - i64::from(base)),
+            None => {
+                first_values.insert(group, value);
+                bases.push(value.into());
+            }
+        }
+    }
+    write_column(writer, Distribution::Peaked, bases.into_iter());
+    write_column(writer, Distribution::Peaked, offsets.into_iter());
+}
+
+fn read_grouped(reader: &mut BitReader, groups: &[u64]) -> Result<Vec<u32>, DecodeError> {
+    let mut first_values: FxHashMap<_, _> = groups.iter().map(|&group| (group, None)).collect();
+    let mut bases = read_column(reader, Distribution::Peaked, first_values.len())?.into_iter();
+    let offset_count = groups.len() - first_values.len();
+    let mut offsets = read_column(reader, Distribution::Peaked, offset_count)?.into_iter();
+    let read_value = |&group: &u64| match first_values.entry(group).or_default() {
+        Some(base) => offsets.next().unwrap_or(0).wrapping_add(*base) as u32,
+        base => *base.insert(bases.next().unwrap_or(0)) as u32,
+    };
+    Ok(groups.iter().map(read_value).collect())
+}
+
+/// Each row has a number for its reporter. A birth is stated as the sequence number of the reported
+/// list, which all rows of one reporter share.
+pub(super) fn write_ages(
+    writer: &mut BitWriter,
+    rows: impl Iterator<Item = (u64, SourceAges)> + Clone,
+) {
+    let ages = || rows.clone().map(|(_, ages)| ages);
+    write_column(writer, Distribution::Geometric, ages().map(|ages| ages.coasting_cycles.into()));
+    let encode_held =
+        |ages: SourceAges| i64::from(ages.birth > 0) * (1 + i64::from(ages.held_cycles));
+    write_column(writer, Distribution::Geometric, ages().map(encode_held));
+    let born = rows.clone().filter(|(_, ages)| ages.birth > 0);
+    write_grouped(writer, born.map(|(group, a)| (group, a.birth.wrapping_add(a.held_cycles))));
 }
 
 pub(super) fn read_ages(
     reader: &mut BitReader,
-    row_count: usize,
+    reporters: &[u64],
 ) -> Result<Vec<SourceAges>, DecodeError> {
-    let held = read_column(reader, Distribution::Geometric, row_count)?;
-    let coasting = read_column(reader, Distribution::Geometric, row_count)?;
-    let to_ages = |(held, coasting)| SourceAges {
-        held_cycles: held as u32,
-        coasting_cycles: coasting as u32,
+    let coasting = read_column(reader, Distribution::Geometric, reporters.len())?;
+    let held = read_column(reader, Distribution::Geometric, reporters.len())?;
+    let born = reporters.iter().zip(&held).filter(|&(_, &code)| code > 0);
+    let groups: Vec<u64> = born.map(|(&group, _)| group).collect();
+    let mut sequences = read_grouped(reader, &groups)?.into_iter();
+    let to_ages = |(code, coasting): (i64, i64)| {
+        let (held_cycles, coasting_cycles) = ((code.max(1) - 1) as u32, coasting as u32);
+        let sequence = (code > 0).then(|| sequences.next()).flatten();
+        let birth = sequence.map_or(0, |sequence| sequence.wrapping_sub(held_cycles));
+        SourceAges { held_cycles, birth, coasting_cycles }
     };
     Ok(held.into_iter().zip(coasting).map(to_ages).collect())
 }

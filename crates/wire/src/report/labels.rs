@@ -47,30 +47,6 @@ pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeErro
     Ok(changes)
 }
 
-/// Encodes up to 4,096 track numbers, each with the age of its end in cycles, without their order.
-/// None take no bytes.
-pub fn encode_track_ends(mut ends: Vec<(TrackNumber, u32)>) -> Vec<u8> {
-    if ends.is_empty() {
-        return Vec::new();
-    }
-    ends.sort_unstable();
-    let mut writer = BitWriter::default();
-    write_sorted(&mut writer, ends.iter().map(|&(number, _)| number.into()));
-    write_column(&mut writer, Distribution::Geometric, ends.iter().map(|&(_, age)| age.into()));
-    writer.finish()
-}
-
-pub fn decode_track_ends(bytes: &[u8]) -> Result<Vec<(TrackNumber, u32)>, DecodeError> {
-    if bytes.is_empty() {
-        return Ok(Vec::new());
-    }
-    let reader = &mut BitReader::new(bytes);
-    let numbers = read_sorted(reader)?;
-    let ages = read_column(reader, Distribution::Geometric, numbers.len())?;
-    let ends = numbers.into_iter().zip(ages);
-    Ok(ends.map(|(number, age)| (number as TrackNumber, age as u32)).collect())
-}
-
 /// Encodes distinct sorted `numbers`. None take no bytes.
 pub fn encode_track_numbers(numbers: &[TrackNumber]) -> Vec<u8> {
     let mut writer = BitWriter::default();
@@ -106,16 +82,6 @@ mod tests {
         for count in [0, 1, 4096, 4097, 65_536] {
             let expected: Vec<_> = (0..=TrackNumber::MAX).take(count).collect();
             assert_eq!(decode_track_numbers(&encode_track_numbers(&expected)), Ok(expected));
-        }
-    }
-
-    #[test]
-    fn ends_round_trip_in_under_a_byte_each() {
-        for count in [0, 4096] {
-            let expected: Vec<_> = (0..count).map(|i| (i / 2 * 9, u32::from(i % 8))).collect();
-            let bytes = encode_track_ends(expected.iter().rev().copied().collect());
-            assert!(bytes.len() <= expected.len());
-            assert_eq!(decode_track_ends(&bytes), Ok(expected));
         }
     }
 

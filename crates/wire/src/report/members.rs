@@ -51,7 +51,7 @@ pub fn write_members(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTra
     write_column(writer, Distribution::Peaked, widths.iter().map(|&width| width.into()));
     let flags = members().map(|member| member.number.is_none().into());
     write_column(writer, Distribution::Geometric, flags);
-    write_ages(writer, members().map(|member| member.ages));
+    write_ages(writer, indices.iter().zip(members()).map(|(&index, m)| (index as u64, m.ages)));
     for (member, &index) in members().zip(&indices) {
         if let Some(number) = member.number {
             writer.write_bits(number.into(), widths[index]);
@@ -76,17 +76,20 @@ pub fn read_members(
     let gaps = read_column(reader, Distribution::Geometric, total_count)?;
     let widths = read_column(reader, Distribution::Peaked, radars.len())?;
     let flags = read_column(reader, Distribution::Geometric, total_count)?;
-    let ages = read_ages(reader, total_count)?;
     if gaps.iter().any(|&gap| gap as u64 >= radars.len() as u64) {
         return Err(DecodeError::InvalidField("reporter index"));
     }
     if widths.iter().any(|&width| width as u64 > TrackNumber::BITS.into()) {
         return Err(DecodeError::InvalidField("track number width"));
     }
-    let mut rows = gaps.into_iter().zip(flags).zip(ages);
-    let mut index = 0;
-    let mut read_member = |((gap, flag), ages): ((i64, i64), _)| {
-        index = (index + gap as usize + 1) % radars.len();
+    let advance_index = |index: &mut u64, &gap: &i64| {
+        *index = (*index + gap as u64 + 1) % radars.len() as u64;
+        Some(*index)
+    };
+    let indices: Vec<u64> = gaps.iter().scan(0, advance_index).collect();
+    let ages = read_ages(reader, &indices)?;
+    let mut rows = indices.into_iter().map(|index| index as usize).zip(flags).zip(ages);
+    let mut read_member = |((index, flag), ages): ((usize, i64), _)| {
         let radar = NodeId(radars[index] as u16);
         let reporter = Reporter {
             radar,

@@ -10,7 +10,7 @@ mod base;
 mod channel;
 mod cluster;
 mod codec;
-mod column;
+pub(crate) mod column;
 mod fields;
 mod header;
 mod kinematics;
@@ -24,7 +24,7 @@ pub use cluster::{CLUSTER_REPORT_TAG, ClusterMessage};
 pub use codec::Report;
 pub use header::{MessageId, read_message_id, read_replaced_id, read_track_count};
 pub use labels::{
-    LabelChange, decode_label_changes, decode_track_ends, decode_track_numbers,
-    encode_label_changes, encode_track_ends, encode_track_numbers,
+    LabelChange, decode_label_changes, decode_track_numbers, encode_label_changes,
+    encode_track_numbers,
 };
 pub use radar::{RADAR_REPORT_TAG, RadarMessage};

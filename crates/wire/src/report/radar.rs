@@ -232,7 +232,7 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: 
         .iter()
         .map(|track| encode_magnitude(track.acceleration_mps2, ACCELERATION_UNIT_MPS2));
     write_column(writer, Distribution::Geometric, accelerations);
-    write_ages(writer, tracks.iter().map(|track| track.ages));
+    write_ages(writer, tracks.iter().map(|track| (0, track.ages)));
     let model = CrossRangeModel::fit(tracks);
     writer.write_bits(model.floor_code as u64, 12);
     writer.write_bits(model.slope_code as u64, 12);
@@ -254,7 +254,7 @@ fn read_tracks(
     read_values(reader, &mut rows, predictions.len(), |_| [1.0; 2])?;
     let durations = read_column(reader, Distribution::Uniform, keys.len())?;
     let accelerations = read_column(reader, Distribution::Geometric, keys.len())?;
-    let ages = read_ages(reader, keys.len())?;
+    let ages = read_ages(reader, &vec![0; keys.len()])?;
     let mut read_code = || reader.read_bits(12).map(|bits| (bits as i64) << 52 >> 52);
     let model = CrossRangeModel { floor_code: read_code()?, slope_code: read_code()? };
     let cross_range_ratios = Sigma::read_column(reader, keys.len())?;

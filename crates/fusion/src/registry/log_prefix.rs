@@ -1,0 +1,108 @@
+//! The prefix of one radar's source log that the root merge has applied.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{
+    Cycle, LiveSource, LogPage, LogReceipt, LogSequence, LogTime, SourceEnd, TrackNumber,
+    find_live_source,
+};
+
+#[derive(Debug, Default)]
+pub struct LogPrefix {
+    /// Its length. For every track number, `sources` is as new as this list or newer.
+    pub sequence: LogSequence,
+    /// Sorted by number. Successive pictures share the list until it changes.
+    pub sources: Arc<[LiveSource]>,
+    /// Of the newest page.
+    pub newest_time: LogTime,
+    /// While pages are under way: the first number that they have not covered, and the oldest of
+    /// their sequence numbers.
+    partial: Option<(TrackNumber, LogSequence)>,
+    /// The ends after `sequence` that reports have stated.
+    early_ends: FxHashMap<TrackNumber, LogSequence>,
+    /// The cycles of the last two pictures, newest first, each with the `sequence` in it.
+    pictures: [(Cycle, LogSequence); 2],
+}
+
+impl LogPrefix {
+    /// Returns the prefix of length `sequence` that a saved picture holds.
+    pub fn restore(
+        sequence: LogSequence,
+        sources: Arc<[LiveSource]>,
+        newest_time: LogTime,
+    ) -> Self {
+        let pictures = [(Cycle(0), sequence); 2];
+        Self { sequence, sources, newest_time, pictures, ..Self::default() }
+    }
+
+    pub fn find_source(&self, number: TrackNumber) -> Option<&LiveSource> {
+        find_live_source(&self.sources, number)
+    }
+
+    /// Returns whether the source with `number` and `birth` is known to have ended.
+    pub fn has_ended(&self, number: TrackNumber, birth: LogSequence) -> bool {
+        let live_birth = self.find_source(number).map(|source| source.birth);
+        ((1..=self.sequence).contains(&birth) && live_birth != Some(birth))
+            || live_birth > Some(birth)
+            || self.early_ends.get(&number).is_some_and(|&end| end > birth)
+    }
+
+    pub fn has_early_ends(&self) -> bool {
+        !self.early_ends.is_empty()
+    }
+
+    pub fn record_early_end(&mut self, SourceEnd { number, sequence }: SourceEnd) {
+        if sequence > self.sequence {
+            let newest = self.early_ends.entry(number).or_default();
+            *newest = sequence.max(*newest);
+        }
+    }
+
+    /// Applies the events of `page`, which is no older than `newest_time`. Returns whether the page
+    /// continues the prefix. Otherwise its events are true too, but earlier ones are missing.
+    pub fn apply_page(&mut self, page: &LogPage) -> bool {
+        self.newest_time = page.time;
+        let is_kept = |source: &&LiveSource| {
+            let later_ends = page
+                .ends
+                .partition_point(|end| (end.number, end.sequence) <= (source.number, source.birth));
+            !page.covers_number(source.number)
+                || (source.birth <= page.base_sequence
+                    && page.ends.get(later_ends).is_none_or(|end| end.number != source.number)
+                    && find_live_source(&page.sources, source.number).is_none())
+        };
+        let mut sources: Vec<_> =
+            self.sources.iter().filter(is_kept).chain(&page.sources).copied().collect();
+        sources.sort_by_key(|source| source.number);
+        if *self.sources != sources {
+            self.sources = sources.into();
+        }
+        let (next_number, oldest_sequence) =
+            self.partial.filter(|_| page.first_number > 0).unwrap_or((0, page.time.sequence));
+        if page.base_sequence > self.sequence || page.first_number > next_number {
+            return false;
+        }
+        self.partial = page.next_number.map(|number| (number, oldest_sequence));
+        if self.partial.is_none() {
+            self.sequence = oldest_sequence;
+            self.early_ends.retain(|_, end| *end > oldest_sequence);
+        }
+        true
+    }
+
+    /// Call it when the picture of `cycle` takes this prefix.
+    pub fn record_picture(&mut self, cycle: Cycle) {
+        self.pictures = [(cycle, self.sequence), self.pictures[0]];
+    }
+
+    /// Returns the receipt, given that the pictures up to `saved_cycle` are saved.
+    pub fn create_receipt(&self, saved_cycle: Cycle) -> LogReceipt {
+        let saved = self.pictures.iter().find(|&&(cycle, _)| cycle <= saved_cycle);
+        LogReceipt {
+            sequence: self.sequence,
+            saved_sequence: saved.map_or(0, |&(_, sequence)| sequence),
+            next_number: self.partial.map_or(0, |(number, _)| number),
+        }
+    }
+}

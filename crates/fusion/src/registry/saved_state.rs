@@ -1,0 +1,270 @@
+//! The records that the registry saves in the `RootState` of each picture.
+//!
+//! A field that would change in every cycle is saved relative to one that changes equally.
+
+use rayon::prelude::*;
+use trackmesh_types::{
+    Covariance, Cycle, LogTime, NodeId, Picture, RootState, Source, StateRecord, StateTableId,
+    TrackId,
+};
+
+use super::{
+    atlas::Atlas,
+    log_prefix::LogPrefix,
+    radar::RadarState,
+    store::Store,
+    track::{Handle, TrackData, TrackState},
+};
+use crate::{
+    association::{element::Vacancy, group::MAX_BREAK_CYCLES},
+    estimate::CovarianceExt,
+};
+
+/// For this long after a change of its labels, a track has a record in `RecentTracks`. A radar with
+/// older labels gets all of them again from a new root merge.
+pub const RECENT_LABEL_CYCLES: u64 = 4;
+/// So it has after the start of its data, for as long as the association counts it as young.
+const RECENT_START_CYCLES: u64 = 16;
+const VACANCY_FIELD_COUNT: usize = 5;
+const AGE_UNIT_S: f64 = 0.25;
+/// Of the velocity sigma. The other errors are in metres.
+const VELOCITY_UNIT_MPS: f64 = 0.02;
+/// The tracks of one parallel task.
+const CHUNK_TRACK_COUNT: usize = 2048;
+
+/// Sets the root state of `picture`, which `store` has just built.
+pub fn save_state(store: &mut Store, picture: &mut Picture) {
+    let (cycle, state) = (picture.cycle, &mut picture.root_state);
+    state.cycle = cycle;
+    for (&id, radar) in &mut store.radars {
+        radar.log.record_picture(cycle);
+        state.live_sources.insert(id, radar.log.sources.clone());
+    }
+    let mut radars: Vec<_> = store.radars.iter().collect();
+    radars.sort_unstable_by_key(|&(&id, _)| id);
+    let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
+    state.set_table(StateTableId::Radars, records.collect());
+    let unlogged_sources = radars.iter().flat_map(|&(&id, radar)| {
+        radar.uncounted_numbers.iter().filter_map(move |&number| {
+            let binding = radar.bindings.get(&number).filter(|binding| binding.label.is_some())?;
+            let birth = i64::from(binding.birth?);
+            Some((compute_source_key(id, number), [birth, binding.first_cycle.0 as i64 - birth]))
+        })
+    });
+    state.set_table(StateTableId::UnloggedSources, unlogged_sources.collect());
+    let encode_track = |&(id, handle): &(TrackId, Handle)| {
+        let track = store.tracks.states.get(handle)?;
+        let data = track.data.filter(|data| data.cycle < cycle);
+        let records = (
+            encode_recent_track(track, cycle),
+            data.and_then(|data| encode_stale_data(&store.atlas, &data)),
+            encode_vacancies(track, cycle),
+        );
+        (records != (None, None, None)).then_some((id.0, records))
+    };
+    let tracks = store.tracks.published.par_iter().with_min_len(CHUNK_TRACK_COUNT);
+    let tracks: Vec<_> = tracks.filter_map(encode_track).collect();
+    let records = tracks.iter().filter_map(|(id, records)| Some((*id, records.0?)));
+    state.set_table(StateTableId::RecentTracks, records.collect());
+    let records = tracks.iter().filter_map(|(id, records)| Some((*id, records.1?)));
+    state.set_table(StateTableId::StaleTracks, records.collect());
+    let records = tracks.into_iter().filter_map(|(id, records)| Some((id, records.2?)));
+    state.set_table(StateTableId::Vacancies, records.collect());
+}
+
+fn compute_source_key(radar: NodeId, number: u16) -> u64 {
+    u64::from(radar.0) << 16 | u64::from(number)
+}
+
+fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 13] {
+    let LogTime { sequence, cycle: list_cycle } = radar.log.newest_time;
+    let count_cycles = |earlier: Cycle| cycle.0 as i64 - earlier.0 as i64;
+    let sensor_fields = radar.sensor.map_or([0; 4], |sensor| {
+        let counts = [sensor.track_count, sensor.max_observation_age_s].map(i64::from);
+        [counts[0], counts[1], sensor.is_starting.into(), sensor.unscanned_percent.into()]
+    });
+    let [track_count, max_observation_age_s, is_starting, unscanned_percent] = sensor_fields;
+    [
+        radar.boot.into(),
+        count_cycles(list_cycle),
+        list_cycle.0 as i64 - i64::from(sequence),
+        (sequence - radar.log.sequence).into(),
+        count_cycles(radar.sync_cycle),
+        radar.omitted_cycle.cycles_since(radar.sync_cycle) as i64,
+        count_cycles(radar.heard_cycle.min(cycle - 1)),
+        radar.synced_since.0 as i64,
+        radar.first_binding_cycle.map_or(0, |cycle| cycle.0 as i64),
+        track_count,
+        max_observation_age_s,
+        is_starting,
+        unscanned_percent,
+    ]
+}
+
+fn encode_recent_track(track: &TrackState, cycle: Cycle) -> Option<[i64; 4]> {
+    let is_recent = track.label_cycle + RECENT_LABEL_CYCLES > cycle
+        || track.fresh_since + RECENT_START_CYCLES > cycle;
+    let cycles = [track.label_cycle, track.known_since, track.fresh_since, track.absent_since];
+    is_recent
+        .then(|| cycles.map(|other| encode_cycle(other, track.label_cycle)))
+        .map(|[_, known, fresh, absent]| [track.label_cycle.0 as i64, known, fresh, absent])
+}
+
+/// Encodes `cycle` by its distance from `reference`, and `Cycle(0)`, which means none, as 0.
+fn encode_cycle(cycle: Cycle, reference: Cycle) -> i64 {
+    let distance = reference.0 as i64 - cycle.0 as i64;
+    if cycle == Cycle(0) { 0 } else { distance + i64::from(distance >= 0) }
+}
+
+/// The picture shows only the prediction of `data`, and not even that under a transponder's fix.
+fn encode_stale_data(atlas: &Atlas, data: &TrackData) -> Option<[i64; 7]> {
+    let estimate = &data.fused.estimate;
+    let chart = atlas.get_chart(estimate.position_m)?;
+    let axis_map = chart.plane.map_axes_at(chart.unproject(estimate.position_m)).invert();
+    let Covariance { xx, xy, yy } = estimate.position_covariance.map_axes(&axis_map);
+    Some([
+        data.cycle.0 as i64,
+        (estimate.observation_age_s / AGE_UNIT_S).round() as i64,
+        xx.sqrt().ceil() as i64,
+        yy.sqrt().ceil() as i64,
+        (100.0 * xy / (xx * yy).sqrt()) as i64,
+        (estimate.velocity_variance.sqrt() / VELOCITY_UNIT_MPS).ceil() as i64,
+        estimate.altitude_m.map_or(0, |_| estimate.altitude_variance.sqrt().ceil() as i64),
+    ])
+}
+
+/// A track that has no current data keeps its vacancies, since the restarts may not have arrived.
+fn encode_vacancies(track: &TrackState, cycle: Cycle) -> Option<Vec<i64>> {
+    let is_stale = track.data.is_some_and(|data| data.cycle < cycle);
+    let last_end =
+        track.latest_source_end.filter(|&end| is_stale || end + MAX_BREAK_CYCLES > cycle)?;
+    let encode_vacancy = |vacancy: &Vacancy| -> [i64; VACANCY_FIELD_COUNT] {
+        let cycles = [vacancy.first_cycle, vacancy.end_cycle, vacancy.earliest_end_cycle];
+        let [first, end, earliest_end] = cycles.map(|cycle| encode_cycle(cycle, last_end));
+        [vacancy.radar.0.into(), first, end, earliest_end, vacancy.is_reboot.into()]
+    };
+    let vacancies = track.vacancies.iter().flat_map(encode_vacancy);
+    Some(std::iter::once(last_end.0 as i64).chain(vacancies).collect())
+}
+
+/// Reads the root state of a picture, which is empty if a client or a release has saved it.
+#[derive(Clone, Copy)]
+pub struct SavedState<'a> {
+    state: &'a RootState,
+    cycle: Cycle,
+}
+
+impl<'a> SavedState<'a> {
+    pub fn new(picture: &'a Picture) -> Self {
+        Self { state: &picture.root_state, cycle: picture.cycle }
+    }
+
+    /// Converts a saved cycle, by the clock step since the state was saved.
+    fn decode_absolute(self, field: i64) -> Cycle {
+        let shift = self.cycle.0 as i64 - self.state.cycle.0 as i64;
+        if field == 0 { Cycle(0) } else { Cycle(field as u64).add_signed(shift) }
+    }
+
+    pub fn list_radars(self) -> impl Iterator<Item = (NodeId, StateRecord<'a>)> {
+        let records = self.state.get_table(StateTableId::Radars).iter();
+        records.map(|record| (NodeId(record.key as u16), record))
+    }
+
+    pub fn restore_radar(self, record: StateRecord, radar: &mut RadarState) {
+        let [boot, list_age, list_offset, unlogged_count, sync_age, omitted_count, heard_age] =
+            record.to_array();
+        let rewind_cycle = |age: i64| self.cycle.add_signed(-age);
+        let sequence = (self.state.cycle.0 as i64 - list_age - list_offset) as u32;
+        let sources = self.state.live_sources.get(&NodeId(record.key as u16)).cloned();
+        radar.boot = boot as u32;
+        radar.log = LogPrefix::restore(
+            sequence.saturating_sub(unlogged_count as u32),
+            sources.unwrap_or_default(),
+            LogTime { sequence, cycle: rewind_cycle(list_age) },
+        );
+        (radar.sync_cycle, radar.heard_cycle) = (rewind_cycle(sync_age), rewind_cycle(heard_age));
+        radar.omitted_cycle = rewind_cycle(sync_age - omitted_count);
+        radar.synced_since = self.decode_absolute(record.get(7));
+        radar.first_binding_cycle = Some(self.decode_absolute(record.get(8))).filter(|c| c.0 > 0);
+        if let Some(sensor) = &mut radar.sensor {
+            (sensor.track_count, sensor.max_observation_age_s) =
+                (record.get(9) as u32, record.get(10) as u32);
+            (sensor.is_starting, sensor.unscanned_percent) =
+                (record.get(11) != 0, record.get(12) as u8);
+        }
+    }
+
+    /// Returns the birth of the live `source` in the picture. `log` is that of its radar.
+    pub fn find_birth(self, source: Source, log: &LogPrefix) -> Option<LogTime> {
+        let key = compute_source_key(source.radar, source.number);
+        match self.state.get_table(StateTableId::UnloggedSources).find_record(key) {
+            Some(record) => {
+                let [birth, offset] = record.to_array();
+                Some(LogTime {
+                    sequence: birth as u32,
+                    cycle: self.decode_absolute(birth + offset),
+                })
+            }
+            None => Some(log.newest_time.rewind_to(log.find_source(source.number)?.birth)),
+        }
+    }
+
+    /// Returns the last cycle in which a label of the track `id` can have changed.
+    pub fn get_label_cycle(self, id: TrackId) -> Cycle {
+        match self.state.get_table(StateTableId::RecentTracks).find_record(id.0) {
+            Some(record) => self.decode_absolute(record.get(0)),
+            None if self.state.is_empty() => self.cycle,
+            None => self.cycle - RECENT_LABEL_CYCLES,
+        }
+    }
+
+    /// Restores the history and the vacancies of the track `id`.
+    pub fn restore_track(self, id: TrackId, track: &mut TrackState) {
+        track.label_cycle = self.get_label_cycle(id);
+        if let Some(record) = self.state.get_table(StateTableId::RecentTracks).find_record(id.0) {
+            [track.known_since, track.fresh_since, track.absent_since] =
+                [1, 2, 3].map(|index| decode_cycle(record.get(index), track.label_cycle));
+        }
+        if let Some(record) = self.state.get_table(StateTableId::Vacancies).find_record(id.0) {
+            let last_end = self.decode_absolute(record.get(0));
+            let fields = record.fields.get(1..).unwrap_or_default();
+            let vacancies = fields.as_chunks::<VACANCY_FIELD_COUNT>().0.iter();
+            let vacancies = vacancies.map(|&[radar, first, end, earliest_end, flag]| Vacancy {
+                radar: NodeId(radar as u16),
+                first_cycle: decode_cycle(first, last_end),
+                end_cycle: decode_cycle(end, last_end),
+                earliest_end_cycle: decode_cycle(earliest_end, last_end),
+                is_reboot: flag != 0,
+            });
+            (track.vacancies, track.latest_source_end) = (vacancies.collect(), Some(last_end));
+        }
+    }
+
+    /// Returns the cycle and the errors of the radar data of the track `id`, if that is stale.
+    pub fn find_stale_data(self, id: TrackId) -> Option<DataQuality> {
+        let record = self.state.get_table(StateTableId::StaleTracks).find_record(id.0)?;
+        let [_, age, east_m, north_m, percent, velocity, altitude_m] =
+            record.to_array().map(|field| field as f64);
+        let xy = percent.clamp(-99.0, 99.0) / 100.0 * east_m * north_m;
+        Some(DataQuality {
+            cycle: self.decode_absolute(record.get(0)),
+            observation_age_s: age * AGE_UNIT_S,
+            position_covariance: Covariance { xx: east_m.powi(2), xy, yy: north_m.powi(2) },
+            velocity_variance: (velocity * VELOCITY_UNIT_MPS).powi(2),
+            altitude_variance: altitude_m.powi(2),
+        })
+    }
+}
+
+fn decode_cycle(field: i64, reference: Cycle) -> Cycle {
+    if field == 0 { Cycle(0) } else { reference.add_signed(i64::from(field > 0) - field) }
+}
+
+/// The time and the errors of a track's radar data, as in its `Estimate`, along true east and north.
+pub struct DataQuality {
+    pub cycle: Cycle,
+    pub observation_age_s: f64,
+    pub position_covariance: Covariance,
+    pub velocity_variance: f64,
+    pub altitude_variance: f64,
+}

@@ -1,0 +1,114 @@
+//! The state that a root merge saves for its successor. The replicas hold it; no client gets it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use crate::{Cycle, LiveSource, NodeId};
+
+/// The stable codes of the tables. The module that saves a table defines its keys and fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum StateTableId {
+    Radars = 1,
+    UnloggedSources = 2,
+    RecentTracks = 3,
+    StaleTracks = 4,
+    Vacancies = 5,
+}
+
+/// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RootState {
+    /// Of the picture that it was saved with. A clock step can give that picture a later cycle.
+    pub cycle: Cycle,
+    /// The result of the applied prefix of each source log, sorted by track number.
+    pub live_sources: BTreeMap<NodeId, Arc<[LiveSource]>>,
+    /// By `StateTableId`. No table is empty.
+    pub tables: BTreeMap<u8, Arc<StateTable>>,
+}
+
+impl RootState {
+    pub fn is_empty(&self) -> bool {
+        self.live_sources.is_empty() && self.tables.is_empty()
+    }
+
+    pub fn get_table(&self, id: StateTableId) -> &StateTable {
+        static EMPTY_TABLE: StateTable = StateTable::new();
+        self.tables.get(&(id as u8)).map_or(&EMPTY_TABLE, |table| table)
+    }
+
+    pub fn set_table(&mut self, id: StateTableId, table: StateTable) {
+        match table.keys.is_empty() {
+            true => self.tables.remove(&(id as u8)),
+            false => self.tables.insert(id as u8, table.into()),
+        };
+    }
+}
+
+/// Records of integer fields, sorted by key. A log entry holds only the fields that have changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StateTable {
+    keys: Vec<u64>,
+    /// The end of each record in `fields`.
+    end_offsets: Vec<usize>,
+    fields: Vec<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StateRecord<'a> {
+    pub key: u64,
+    pub fields: &'a [i64],
+}
+
+impl StateRecord<'_> {
+    /// Returns 0 for a field that the record lacks, so a later version can append fields.
+    pub fn get(&self, index: usize) -> i64 {
+        self.fields.get(index).copied().unwrap_or(0)
+    }
+
+    /// Returns the first `N` fields, as `get` does.
+    pub fn to_array<const N: usize>(self) -> [i64; N] {
+        std::array::from_fn(|index| self.get(index))
+    }
+}
+
+impl StateTable {
+    pub const fn new() -> Self {
+        Self { keys: Vec::new(), end_offsets: Vec::new(), fields: Vec::new() }
+    }
+
+    pub fn get_keys(&self) -> &[u64] {
+        &self.keys
+    }
+
+    pub fn get_record(&self, index: usize) -> StateRecord<'_> {
+        let start = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
+        StateRecord { key: self.keys[index], fields: &self.fields[start..self.end_offsets[index]] }
+    }
+
+    pub fn find_record(&self, key: u64) -> Option<StateRecord<'_>> {
+        Some(self.get_record(self.keys.binary_search(&key).ok()?))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = StateRecord<'_>> + Clone {
+        (0..self.keys.len()).map(|index| self.get_record(index))
+    }
+}
+
+/// Accepts any order. Of several records with one key, the first is kept.
+impl<F: IntoIterator<Item = i64>> FromIterator<(u64, F)> for StateTable {
+    fn from_iter<I: IntoIterator<Item = (u64, F)>>(records: I) -> Self {
+        let mut table = Self::new();
+        for (key, fields) in records {
+            table.keys.push(key);
+            table.fields.extend(fields);
+            table.end_offsets.push(table.fields.len());
+        }
+        if table.keys.is_sorted_by(|left, right| left < right) {
+            return table;
+        }
+        let mut records: Vec<_> = table.iter().map(|r| (r.key, r.fields.to_vec())).collect();
+        records.sort_by_key(|&(key, _)| key);
+        records.dedup_by_key(|&mut (key, _)| key);
+        records.into_iter().collect::<Self>()
+    }
+}

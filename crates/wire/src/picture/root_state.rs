@@ -1,0 +1,299 @@
+//! The root state, which follows the picture in a log entry, as a delta against that of the base.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use trackmesh_types::{Cycle, LiveSource, NodeId, RootState, SourceState, StateRecord, StateTable};
+
+use super::{
+    alignment::{IdEdit, MAX_LIST_LENGTH, Provenance},
+    column::{decode_residual, encode_residual, read_column, write_column},
+};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+/// Bounds the memory that a short input can demand: the records and fields of all changed tables.
+const MAX_VALUE_COUNT: usize = 16 * MAX_LIST_LENGTH;
+
+pub fn write_root_state(writer: &mut BitWriter, state: &RootState, base: &RootState) {
+    let get_radar_key = |radar: NodeId| radar.0.into();
+    write_tables(writer, &state.live_sources, &base.live_sources, get_radar_key, convert_sources);
+    write_tables(writer, &state.tables, &base.tables, u64::from, Arc::clone);
+}
+
+pub fn read_root_state(
+    reader: &mut BitReader,
+    base: &RootState,
+    cycle: Cycle,
+) -> Result<RootState, DecodeError> {
+    let mut reader = TableReader { reader, remaining_count: MAX_VALUE_COUNT };
+    let to_radar = |key| NodeId(key as u16);
+    let live_sources =
+        reader.read_tables(&base.live_sources, to_radar, convert_sources, parse_sources)?;
+    let tables = reader.read_tables(&base.tables, |key| key as u8, Arc::clone, Arc::new)?;
+    Ok(RootState { cycle, live_sources, tables })
+}
+
+fn convert_sources(sources: &Arc<[LiveSource]>) -> Arc<StateTable> {
+    let convert_source =
+        |source: &LiveSource| (source.number.into(), [source.birth.into(), source.state as i64]);
+    Arc::new(sources.iter().map(convert_source).collect())
+}
+
+fn parse_sources(table: StateTable) -> Arc<[LiveSource]> {
+    let parse_source = |record: StateRecord| LiveSource {
+        number: record.key as u16,
+        birth: record.get(0) as u32,
+        state: SourceState::from_code(record.get(1)),
+    };
+    table.iter().map(parse_source).collect()
+}
+
+/// Writes the edit of the keys, and for each table a flag and its delta if it has changed.
+fn write_tables<K: Copy, T: Eq + ?Sized>(
+    writer: &mut BitWriter,
+    tables: &BTreeMap<K, Arc<T>>,
+    base: &BTreeMap<K, Arc<T>>,
+    get_key: impl Fn(K) -> u64,
+    convert_table: impl Fn(&Arc<T>) -> Arc<StateTable>,
+) {
+    let [tables, base] = [tables, base].map(Vec::from_iter);
+    let edit = IdEdit::compute(&base, &tables, |&(&key, _)| get_key(key));
+    edit.write(writer);
+    for (&(_, table), provenance) in tables.iter().zip(edit.trace_items()) {
+        let base = find_base_index(provenance).map(|index| base[index].1);
+        let has_changed = !base.is_some_and(|base| Arc::ptr_eq(base, table) || base == table);
+        writer.write_bool(has_changed);
+        if has_changed {
+            let base = base.map(&convert_table).unwrap_or_default();
+            write_table(writer, &convert_table(table), &base);
+        }
+    }
+}
+
+fn find_base_index(provenance: Provenance) -> Option<usize> {
+    match provenance {
+        Provenance::Kept(index) => Some(index),
+        Provenance::Inserted(_) => None,
+    }
+}
+
+/// Predicts one column: a value by the same field of the base record, and otherwise by the last such
+/// value. The first of those is predicted by the maximum in the base, since most fields are times.
+struct Predictor {
+    index: usize,
+    last_value: i64,
+}
+
+impl Predictor {
+    fn new(base: &StateTable, index: usize) -> Self {
+        Self { index, last_value: base.iter().map(|record| record.get(index)).max().unwrap_or(0) }
+    }
+
+    /// Passes the prediction to `get_value`, and returns its result.
+    fn predict_value(&mut self, base: &[i64], get_value: impl FnOnce(i64) -> i64) -> i64 {
+        if let Some(&prediction) = base.get(self.index) {
+            return get_value(prediction);
+        }
+        self.last_value = get_value(self.last_value);
+        self.last_value
+    }
+}
+
+/// Returns the fields of the base record of each row, and the field count of a row without one.
+fn list_base_fields<'a>(edit: &IdEdit, base: &'a StateTable) -> (Vec<&'a [i64]>, usize) {
+    let get_fields = |index| base.get_record(index).fields;
+    let rows = edit.trace_items().map(|item| find_base_index(item).map_or(&[][..], get_fields));
+    (rows.collect(), base.iter().next().map_or(0, |record| record.fields.len()))
+}
+
+fn predict_field_count(base_fields: &[i64], usual_count: usize) -> i64 {
+    (if base_fields.is_empty() { usual_count } else { base_fields.len() }) as i64
+}
+
+/// Writes the edit of the keys, a column of field counts, and a column for each field index.
+fn write_table(writer: &mut BitWriter, table: &StateTable, base: &StateTable) {
+    let edit = IdEdit::compute(base.get_keys(), table.get_keys(), |&key| key);
+    edit.write(writer);
+    let (base_rows, base_count) = list_base_fields(&edit, base);
+    let usual_count = table.iter().next().map_or(0, |record| record.fields.len());
+    writer.write_signed(usual_count as i64 - base_count as i64);
+    let mut rows: Vec<_> = table.iter().map(|record| record.fields).zip(base_rows).collect();
+    let encode_count = |&(fields, base): &(&[i64], _)| {
+        encode_residual(fields.len() as i64, predict_field_count(base, usual_count))
+    };
+    let mut residuals: Vec<u64> = rows.iter().map(encode_count).collect();
+    for index in 0.. {
+        write_column(writer, &residuals);
+        rows.retain(|(fields, _)| index < fields.len());
+        if rows.is_empty() {
+            break;
+        }
+        residuals.clear();
+        let mut predictor = Predictor::new(base, index);
+        for (fields, base) in &rows {
+            predictor.predict_value(base, |prediction| {
+                residuals.push(encode_residual(fields[index], prediction));
+                fields[index]
+            });
+        }
+    }
+}
+
+struct TableReader<'a, 'b> {
+    reader: &'a mut BitReader<'b>,
+    remaining_count: usize,
+}
+
+impl TableReader<'_, '_> {
+    fn reserve_values(&mut self, count: usize) -> Result<(), DecodeError> {
+        let remaining_count = self.remaining_count.checked_sub(count);
+        self.remaining_count = remaining_count.ok_or(DecodeError::InvalidField("state size"))?;
+        Ok(())
+    }
+
+    fn read_edit(&mut self, base_length: usize) -> Result<IdEdit, DecodeError> {
+        let edit = IdEdit::read(self.reader)?;
+        if edit.base_length != base_length {
+            return Err(DecodeError::InvalidField("base state length"));
+        }
+        self.reserve_values(edit.count_items())?;
+        Ok(edit)
+    }
+
+    fn read_tables<K: Copy + Ord, T: ?Sized>(
+        &mut self,
+        base: &BTreeMap<K, Arc<T>>,
+        parse_key: impl Fn(u64) -> K,
+        convert_table: impl Fn(&Arc<T>) -> Arc<StateTable>,
+        parse_table: impl Fn(StateTable) -> Arc<T>,
+    ) -> Result<BTreeMap<K, Arc<T>>, DecodeError> {
+        let (edit, base) = (self.read_edit(base.len())?, Vec::from_iter(base));
+        let read_item = |provenance| {
+            let (key, base) = match provenance {
+                Provenance::Kept(index) => (*base[index].0, Some(base[index].1)),
+                Provenance::Inserted(index) => (parse_key(edit.inserted_ids[index]), None),
+            };
+            if let (false, Some(base)) = (self.reader.read_bool()?, base) {
+                return Ok((key, base.clone()));
+            }
+            Ok((key, parse_table(self.read_table(&base.map(&convert_table).unwrap_or_default())?)))
+        };
+        edit.trace_items().map(read_item).collect()
+    }
+
+    fn read_table(&mut self, base: &StateTable) -> Result<StateTable, DecodeError> {
+        let edit = self.read_edit(base.get_keys().len())?;
+        let (base_rows, base_count) = list_base_fields(&edit, base);
+        let usual_count = self.reader.read_signed()?.wrapping_add(base_count as i64) as usize;
+        let mut residuals = Vec::new();
+        read_column(self.reader, base_rows.len(), &mut residuals)?;
+        let (mut ranges, mut field_count) = (Vec::with_capacity(base_rows.len()), 0);
+        for (&residual, base) in residuals.iter().zip(&base_rows) {
+            let count = decode_residual(residual, predict_field_count(base, usual_count)) as usize;
+            self.reserve_values(count)?;
+            ranges.push(field_count..field_count + count);
+            field_count += count;
+        }
+        let mut fields = vec![0; field_count];
+        let mut rows: Vec<_> = ranges.iter().zip(base_rows).collect();
+        for index in 0.. {
+            rows.retain(|(range, _)| index < range.len());
+            if rows.is_empty() {
+                break;
+            }
+            self.reserve_values(base.get_keys().len())?;
+            read_column(self.reader, rows.len(), &mut residuals)?;
+            let mut predictor = Predictor::new(base, index);
+            for (&(range, base), &residual) in rows.iter().zip(&residuals) {
+                fields[range.start + index] =
+                    predictor.predict_value(base, |value| decode_residual(residual, value));
+            }
+        }
+        let keys = edit.trace_items().map(|provenance| match provenance {
+            Provenance::Kept(index) => base.get_keys()[index],
+            Provenance::Inserted(index) => edit.inserted_ids[index],
+        });
+        Ok(keys.zip(ranges).map(|(key, range)| (key, fields[range].iter().copied())).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::*, prelude::*, test_runner::RngSeed};
+    use trackmesh_types::{Picture, Scope, StateTableId};
+
+    use super::*;
+    use crate::{count_client_bytes, decode_picture, encode_log_entry, encode_picture};
+
+    const CYCLE: Cycle = Cycle(1_800_000_000);
+
+    prop_compose! {
+        fn any_state()(
+            radars in btree_map(0..4u16, btree_map(0..9u16, (any::<u32>(), 0..4i64), 0..9), 0..4),
+            records in vec(
+                (prop_oneof![0..6u64, any::<u64>()], vec(prop_oneof![0..3i64, any::<i64>()], 0..5)),
+                0..8,
+            ),
+        ) -> RootState {
+            let mut state = RootState { cycle: CYCLE, ..RootState::default() };
+            for (radar, sources) in radars {
+                let sources = sources.into_iter().map(|(number, (birth, code))| {
+                    LiveSource { number, birth, state: SourceState::from_code(code) }
+                });
+                state.live_sources.insert(NodeId(radar), sources.collect());
+            }
+            state.set_table(StateTableId::Radars, records.into_iter().collect());
+            if state.is_empty() { RootState::default() } else { state }
+        }
+    }
+
+    fn create_picture(root_state: RootState) -> Picture {
+        Picture { root_state, ..Picture::create_empty(CYCLE, Scope::Global) }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn a_log_entry_round_trips_and_its_prefix_is_the_picture_of_a_client(
+            state in any_state(),
+            base in prop::option::of(any_state()),
+        ) {
+            let (picture, base) = (create_picture(state), base.map(create_picture));
+            let entry = encode_log_entry(&picture, base.as_ref());
+            prop_assert_eq!(decode_picture(&entry, base.as_ref()), Ok(picture.clone()));
+            let client_bytes = &entry[..count_client_bytes(&entry).unwrap()];
+            prop_assert_eq!(client_bytes, encode_picture(&picture, base.as_ref()));
+            prop_assert!(decode_picture(client_bytes, base.as_ref()).unwrap().root_state.is_empty());
+        }
+
+        #[test]
+        fn a_corrupt_state_causes_no_panic(
+            state in any_state(),
+            base in any_state(),
+            edits in vec(any::<(prop::sample::Index, u8)>(), 1..4),
+        ) {
+            let mut writer = BitWriter::default();
+            write_root_state(&mut writer, &state, &base);
+            let mut bytes = writer.finish();
+            edits.into_iter().for_each(|(index, byte)| *index.get_mut(&mut bytes) = byte);
+            _ = read_root_state(&mut BitReader::new(&bytes), &base, CYCLE);
+        }
+    }
+
+    #[test]
+    fn the_bytes_of_a_state_are_stable() {
+        let source = LiveSource { number: 7, birth: 300, state: SourceState::Coasting };
+        let mut state = RootState { cycle: CYCLE, ..RootState::default() };
+        state.live_sources.insert(NodeId(17), [source].into());
+        state.set_table(StateTableId::Radars, [(17, [2, -1])].into_iter().collect());
+        let mut writer = BitWriter::default();
+        write_root_state(&mut writer, &state, &RootState::default());
+        assert_eq!(
+            writer.finish(),
+            [27, 140, 27, 71, 172, 196, 178, 208, 237, 13, 6, 226, 33, 7, 3]
+        );
+    }
+}
