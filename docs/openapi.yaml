@@ -13,9 +13,10 @@ paths:
       operationId: getPicture
       summary: The newest picture
       description: >-
-        With `after`, waits up to 30 s for a newer picture. Without it, a global answer is never
+        With `cursor` or `after`, waits up to 30 s for a newer picture. Otherwise a global answer is never
         older than one that any client already had.
       parameters:
+        - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/after_scope"
         - $ref: "#/components/parameters/bbox"
@@ -29,6 +30,7 @@ paths:
       operationId: streamPictures
       summary: Every picture as it comes. A slow client skips cycles
       parameters:
+        - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/after_scope"
         - $ref: "#/components/parameters/bbox"
@@ -38,7 +40,7 @@ paths:
           schema: { type: string, enum: [binary, json, geojson], default: binary }
         - name: base
           in: query
-          description: Equals `after`. The client holds that global picture, so a delta may follow.
+          description: Equals `after`, or the cycle of `cursor`. The client holds that global picture, so a delta may follow.
           schema: { $ref: "#/components/schemas/Cycle" }
         - $ref: "#/components/parameters/base_checksum"
       responses:
@@ -57,6 +59,8 @@ paths:
     get:
       operationId: getSavedRange
       summary: The oldest and the newest saved cycle. Roots only
+      parameters:
+        - $ref: "#/components/parameters/epoch"
       responses:
         "200":
           description: Both are null before the first cycle is saved
@@ -74,6 +78,7 @@ paths:
       operationId: getTimeline
       summary: The saved times, their gaps and their cycles. Roots only
       parameters:
+        - $ref: "#/components/parameters/epoch"
         - name: local
           in: query
           description: Lists this replica's cycles without asking the majority for newer ones.
@@ -116,6 +121,7 @@ paths:
       operationId: getTimeLookup
       summary: The cycle that shows a time. Roots only
       parameters:
+        - $ref: "#/components/parameters/epoch"
         - { name: time, in: path, required: true, schema: { $ref: "#/components/schemas/Time" } }
       responses:
         "200":
@@ -124,18 +130,22 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [time, cycle, previous_time, next_time]
+                required: [time, cycle, previous_time, next_time, confirmed]
                 properties:
                   time: { $ref: "#/components/schemas/Time" }
                   cycle: { type: [integer, "null"] }
                   previous_time: { type: [integer, "null"] }
                   next_time: { type: [integer, "null"] }
+                  confirmed:
+                    type: boolean
+                    description: If false, the majority may have saved a later cycle for this time.
         default: { $ref: "#/components/responses/Error" }
   /v1/pictures/{cycle}:
     get:
       operationId: getSavedPicture
       summary: One saved cycle. Roots only
       parameters:
+        - $ref: "#/components/parameters/epoch"
         - { name: cycle, in: path, required: true, schema: { $ref: "#/components/schemas/Cycle" } }
         - $ref: "#/components/parameters/bbox"
         - $ref: "#/components/parameters/format"
@@ -153,6 +163,7 @@ paths:
       summary: The history of one track, followed through merges. Roots only
       parameters:
         - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/TrackId" } }
+        - $ref: "#/components/parameters/epoch"
         - name: from
           in: query
           description: By default one hour before `to`. At most 86,400 saved cycles before it.
@@ -331,10 +342,22 @@ components:
         The cycle of the client's newest global picture, a hyphen, and a random 64-bit number.
         Requests with one value take effect at most once together, on whichever roots they arrive.
       schema: { type: string, pattern: "^[0-9]+-[0-9]+$" }
+    cursor:
+      name: cursor
+      in: query
+      description: >-
+        The `cursor` of the client's last picture. It excludes `after` and `after_scope`. The answer
+        is 409 if the node's epoch is another one, and has not nearly reached that cycle.
+      schema: { type: string }
+    epoch:
+      name: epoch
+      in: query
+      description: An epoch that the replica holds. By default it is the one in which it saves.
+      schema: { type: string, pattern: "^[0-9a-fA-F]{16}$" }
     after:
       name: after
       in: query
-      description: The last cycle that the client has.
+      description: The last cycle that the client has. Gives a reset wherever its scope is in doubt.
       schema: { $ref: "#/components/schemas/Cycle" }
     base_checksum:
       name: base_checksum
@@ -397,7 +420,7 @@ components:
       description: A number, or p<node>-<sequence> if a partition issued it.
     Picture:
       type: object
-      required: [cycle, time, scope, reset, tracks, ended, radars]
+      required: [cycle, time, time_confirmed, scope, epoch, reset, cursor, tracks, ended, radars]
       properties:
         cycle: { $ref: "#/components/schemas/Cycle" }
         time: { $ref: "#/components/schemas/Time" }
@@ -407,6 +430,7 @@ components:
         epoch_conflict: { const: true, description: Another epoch is saving pictures too. }
         time_confirmed: { type: boolean, description: "If false, time is that of an unconfirmed clock." }
         reset: { type: boolean, description: This picture replaces what the client had. }
+        cursor: { type: string, description: Opaque. Resumes after this picture on any node. }
         tracks: { type: array, items: { $ref: "#/components/schemas/Track" } }
         ended: { type: array, items: { $ref: "#/components/schemas/TrackEnd" } }
         radars: { type: array, items: { $ref: "#/components/schemas/Radar" } }

@@ -36,6 +36,7 @@ class TrackEnd(TypedDict):
 
 class Picture(TypedDict):
     cycle: int
+    cursor: str
     scope: Literal["global", "partial"]
     reset: bool
     tracks: list[Track]
@@ -61,16 +62,16 @@ def follow_pictures(base_urls: Sequence[str], token: str | None) -> Iterator[Pic
     # A proxy from the environment would get the token of a loopback URL in clear.
     proxies = {scheme: url for scheme, url in getproxies().items() if scheme == "https"}
     opener = build_opener(ProxyHandler(proxies))
-    after = ""
+    resume = ""
     for base_url in itertools.cycle(url.rstrip("/") for url in base_urls):
         try:
             while True:
-                request = Request(f"{base_url}/v1/picture?scope=global{after}")
+                request = Request(f"{base_url}/v1/picture?scope=global{resume}")
                 if token:
                     request.add_unredirected_header("Authorization", f"Bearer {token}")
                 with opener.open(request, timeout=TIMEOUT_S) as response:
                     picture: Picture = json.load(response)
-                after = f"&after={picture['cycle']}"
+                resume = f"&cursor={picture['cursor']}"
                 yield picture
         except (OSError, HTTPException) as error:
             print(f"{base_url}: {error}", file=sys.stderr)

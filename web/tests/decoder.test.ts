@@ -37,11 +37,11 @@ for (const chunkLength of [3, 5000, stream.length]) {
       frames.push(...decoder.decodeChunk(stream.subarray(start, start + chunkLength)));
     }
     assert.ok(samples.length > 10 && frames.length === samples.length);
-    frames.forEach(({ picture, encoded }, index) => {
+    frames.forEach(({ picture, encoded, cursor }, index) => {
       const { revision, marks, zones, alarms } = samples[index].annotations;
       const annotations = { revision, marks, zones, alarms };
       const expected = { unlocated_radars: [], annotations, ...samples[index].picture };
-      assert.deepEqual(parseJson(JSON.stringify(picture)), expected);
+      assert.deepEqual(parseJson(JSON.stringify({ ...picture, cursor })), expected);
       assert.equal(encoded.scopeName, samples[index].scope_name);
     });
     assert.ok(frames.some(({ picture }) => picture.radars.some((r) => r.feed_fault_code === 5)));

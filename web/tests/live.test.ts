@@ -49,9 +49,9 @@ function startNodes(context: TestContext, servePicture: PictureSource) {
       const picture = servePicture(url.origin, Math.floor(nowMs / 1000));
       if (!picture) continue;
       const isSelected =
-        picture.cycle > Number(url.searchParams.get("after")) &&
+        picture.cycle > Number(url.searchParams.get("cursor")) &&
         (picture.scope === "global" || url.searchParams.get("scope") === "any");
-      if (isSelected) url.searchParams.set("after", String(picture.cycle));
+      if (isSelected) url.searchParams.set("cursor", String(picture.cycle));
       controller.enqueue(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }
   });
@@ -96,6 +96,15 @@ void test("the feed continues on a network whose cycles start lower", async (t) 
   );
   await advanceTime(15_000);
   assert.equal(deliveries.at(-1)?.cycle, 15);
+});
+
+void test("the feed follows its node into a new epoch without a gap", async (t) => {
+  const { advanceTime, deliveries } = startFeed(t, (_, time) =>
+    buildPicture(time, time < 5 ? {} : { epoch: "00000000000000cd" }),
+  );
+  await advanceTime(10_000);
+  const times = deliveries.filter(({ epoch }) => epoch.endsWith("cd")).map(({ time }) => time);
+  assert.deepEqual(times, [5, 6, 7, 8, 9, 10]);
 });
 
 void test("partial pictures of several nodes do not alternate", async (t) => {

@@ -23,7 +23,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         if let Some(Picture { annotations, .. }) = base.as_ref().filter(|_| index != 9) {
             picture.annotations = generate_sample_annotations(annotations, cycle);
         }
-        let changes = Changes::from_picture(&picture);
+        let cursor = Some(Cursor::from_first_picture(PictureId::from_picture(&picture)));
+        let changes = Changes { cursor, ..Changes::from_picture(&picture) };
         let mut text = Vec::new();
         trackmesh_formats::json::write_picture(&mut text, &picture, &changes)?;
         let header =

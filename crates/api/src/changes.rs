@@ -4,8 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use trackmesh_types::{
-    ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, PartialHistory, Picture, Publication,
-    REJOIN_CYCLE_COUNT, Scope,
+    ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, PartialHistory, Picture, Publication, Scope,
 };
 
 use crate::{
@@ -33,7 +32,9 @@ pub async fn collect_changes(
         && let Some(history) = hub.history.as_ref().filter(|_| picture.scope == Scope::Global)
     {
         let log = read_change_log(hub, history, picture, after, CLIENT_ARCHIVE_TIMEOUT).await?;
-        changes = log.collect_changes(after, picture);
+        changes = log
+            .collect_changes(after, picture)
+            .filter(|_| !log.may_be_abandoned(Scope::Global, after));
     }
     Ok(changes.unwrap_or_else(|| Changes::from_reset(picture)))
 }
@@ -70,13 +71,16 @@ async fn read_change_log(
             let mut read_from = |first_cycle| {
                 history.visit_pictures(first_cycle..=last_cycle, &mut |it| log.record_picture(&it))
             };
-            // The pictures up to `after` only show whether a partition may have served that cycle.
-            let result = read_from(after - REJOIN_CYCLE_COUNT).or_else(|_| read_from(after + 1));
+            // The picture of `after` only shows its epoch.
+            let result = read_from(after).or_else(|_| read_from(after + 1));
             Ok((log, result.is_ok()))
         };
         let (mut log, is_read) = hub.run_slow_job(read).await?;
         log.record_picture(picture);
-        if (is_final && (is_read || is_unrecoverable)) || log.has_changes(after, picture) {
+        if (is_final && (is_read || is_unrecoverable))
+            || log.has_changes(after, picture)
+            || log.may_be_abandoned(Scope::Global, after)
+        {
             return Ok(log);
         }
         sleep(ARCHIVE_RETRY_INTERVAL).await;

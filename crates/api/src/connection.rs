@@ -38,7 +38,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connection of a request, as an extension of it.
 #[derive(Clone)]
 pub struct Connection {
-    pub peer: IpAddr,
     demotion: Arc<Notify>,
     low_priority_runtime: Handle,
 }
@@ -60,8 +59,8 @@ pub async fn accept_connections(
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
-        let (socket, peer) = match listener.accept().await {
-            Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => (socket, peer.ip()),
+        let socket = match listener.accept().await {
+            Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => socket,
             Ok((_, peer)) => {
                 tracing::debug!(%peer, "closed an API connection that bypasses api.tls_proxy");
                 continue;
@@ -79,7 +78,7 @@ pub async fn accept_connections(
         }
         let (tls, router) = (tls.clone(), router.clone());
         let low_priority_runtime = low_priority_runtime.clone();
-        let connection = Connection { peer, demotion: Arc::default(), low_priority_runtime };
+        let connection = Connection { demotion: Arc::default(), low_priority_runtime };
         tokio::spawn(async move {
             if let Err(error) = serve_socket(socket, connection, tls, router).await {
                 tracing::debug!(%error, "an API connection failed");

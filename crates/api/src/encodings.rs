@@ -193,7 +193,8 @@ impl Encodings {
             self.meter
                 .charge_buffer(encoder.encode_subset(self.tiled.select_subset(view.area), base))
         };
-        let header = StreamHeader::Picture { base: base_cycle, changes: view.changes };
+        let changes = Changes { cursor: Some(view.changes.get_cursor(picture)), ..view.changes };
+        let header = StreamHeader::Picture { base: base_cycle, changes };
         let prefix = self.meter.charge_buffer(header.encode_prefix(body.len()));
         Answer::from_buffers(&self.meter, vec![prefix, body])
     }
@@ -234,14 +235,19 @@ impl Encodings {
         let mut segments = vec![header, (RADAR_BUFFER, 0..parts.radars.len() as u32)];
         let first_track_segment = segments.len();
         let has_own_origins = view.changes.origins == self.get_own_changes().origins;
+        // Each GeoJSON feature repeats the cycle, so a renumbered answer shares no track.
+        let cycle = view.changes.get_cursor(picture).cycle;
+        let renumbered = (format == TextFormat::GeoJson && cycle != picture.cycle)
+            .then(|| Picture { cycle, ..picture.filter_tracks(|_| false) });
         let mut buffer_indexes = vec![None; parts.tiles.len()];
         for track_index in tiles.select_tracks(view.area) {
             let track = &picture.tracks[track_index as usize];
             // A client that skipped cycles also learns the origins in those.
-            let origin = (!has_own_origins).then(|| view.changes.find_origin(track.id));
-            if let Some(origin) = origin.filter(|&origin| origin != track.origin) {
+            let origin =
+                if has_own_origins { track.origin } else { view.changes.find_origin(track.id) };
+            if origin != track.origin || renumbered.is_some() {
                 segments.push(append_private(&|text| {
-                    format.append_track(text, picture, track, origin)
+                    format.append_track(text, renumbered.as_ref().unwrap_or(picture), track, origin)
                 }));
                 continue;
             }

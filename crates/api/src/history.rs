@@ -13,7 +13,7 @@ use trackmesh_formats::{
     json::{EndJson, IdText, TrackJson},
 };
 use trackmesh_types::{
-    Changes, Cycle, EndedTrack, Picture, Scope, Timeline, Track, TrackId, UnixTime,
+    Changes, Cycle, EndedTrack, EpochId, Picture, Scope, Timeline, Track, TrackId, UnixTime,
 };
 use trackmesh_wire::{
     encode_picture,
@@ -31,6 +31,16 @@ pub trait History: Send + Sync {
     /// Increases when the pictures are replaced by those of another history.
     fn get_generation(&self) -> u64 {
         0
+    }
+
+    /// Returns the read-only history of `epoch`, if this replica holds one beside its own.
+    fn open_epoch(&self, _epoch: EpochId) -> io::Result<Option<Arc<dyn History>>> {
+        Ok(None)
+    }
+
+    /// Returns the epoch in which this replica saves.
+    fn get_epoch(&self) -> EpochId {
+        EpochId::RELEASED
     }
 
     /// With `spans_gaps`, missing cycles count as saved. Otherwise they are an error.

@@ -23,7 +23,6 @@ use crate::{
     backlog::{Backlog, lock_mutex},
     encodings::TiledPicture,
     error::ApiError,
-    scopes::ScopeHistory,
     snapshot::Snapshot,
 };
 
@@ -52,7 +51,6 @@ pub enum Priority {
 pub struct Hub {
     pub config: ApiConfig,
     pub history: Option<Arc<dyn History>>,
-    pub scopes: Mutex<ScopeHistory>,
     /// Held while changes are read from the archive for the node.
     pub restore_mutex: tokio::sync::Mutex<()>,
     request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
@@ -92,7 +90,6 @@ impl Hub {
         Self {
             config,
             history,
-            scopes: Mutex::default(),
             restore_mutex: Default::default(),
             request_sender,
             newest: Mutex::default(),
@@ -109,9 +106,9 @@ impl Hub {
 
     pub fn publish_snapshot(&self, snapshot: Snapshot) {
         let (picture, area) = (&snapshot.picture, snapshot.area);
-        lock_mutex(&self.scopes).record_picture(picture);
         let mut recent = lock_mutex(&self.recent_pictures);
         if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
+            recent.retain(|tiled| tiled.picture.epoch == picture.epoch);
             recent.push_front(snapshot.encodings.tiled.clone());
         }
         let evicted = (recent.len() > RECENT_PICTURE_COUNT).then(|| recent.pop_back());

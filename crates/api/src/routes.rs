@@ -12,22 +12,25 @@ use axum::{
 };
 use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_types::{Cycle, NodeStatus, Scope};
+use trackmesh_types::{Cursor, Cycle, NodeStatus, Scope};
 
 use crate::{
     access, annotations,
-    backlog::lock_mutex,
     connection::Connection,
     console,
     encodings::{Format, View},
     error::ApiError,
     hub::{Hub, Priority},
     message::{NoParameters, Parameters, build_answer_response, build_response, parse_area},
-    metrics, saved,
-    stream::{Cursor, Selection, build_heartbeat_body},
+    metrics,
+    position::Position,
+    saved,
+    stream::{PictureStream, Selection, build_heartbeat_body},
 };
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client that is at most this far ahead of an epoch waits for it.
+const MAX_EPOCH_LEAD_CYCLES: u64 = 5;
 
 pub fn build_router(hub: Arc<Hub>) -> Router {
     Router::new()
@@ -66,6 +69,7 @@ enum ScopeFilter {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LiveQuery {
+    cursor: Option<String>,
     after: Option<u64>,
     after_scope: Option<String>,
     bbox: Option<String>,
@@ -78,18 +82,54 @@ struct LiveQuery {
 
 impl LiveQuery {
     fn to_selection(&self, default_format: Format) -> Result<Selection, ApiError> {
-        let is_global_only = self.scope == ScopeFilter::Global;
-        let after_scope = (self.after_scope.as_deref().map(str::parse).transpose())
-            .map_err(|error| ApiError::from_bad_request(format!("after_scope {error}")))?;
-        let implied_scope = (is_global_only || self.base.is_some()).then_some(Scope::Global);
         Ok(Selection {
             format: self.format.unwrap_or(default_format),
             area: parse_area(self.bbox.as_deref())?,
-            after: self.after.map(Cycle),
-            after_scope: after_scope.or(implied_scope),
-            is_global_only,
+            position: self.parse_position()?,
+            is_global_only: self.scope == ScopeFilter::Global,
         })
     }
+
+    fn parse_position(&self) -> Result<Position, ApiError> {
+        let stated_scope = (self.after_scope.as_deref().map(str::parse).transpose())
+            .map_err(|error| ApiError::from_bad_request(format!("after_scope {error}")))?;
+        let is_global = self.scope == ScopeFilter::Global || self.base.is_some();
+        let scope = stated_scope.or(is_global.then_some(Scope::Global));
+        match (&self.cursor, self.after) {
+            (None, None) => Ok(Position::Start),
+            (None, Some(after)) => Ok(Position::After { cycle: Cycle(after), scope }),
+            (Some(text), None) if stated_scope.is_none() => {
+                Ok(Position::Cursor(text.parse().map_err(ApiError::from_bad_request)?))
+            }
+            (Some(_), _) => {
+                Err(ApiError::from_bad_request("cursor excludes after and after_scope"))
+            }
+        }
+    }
+}
+
+/// Fails if the client has had later cycles from another epoch, which would leave it without a
+/// picture and without a reason.
+fn check_epoch_order(hub: &Hub, position: Position) -> Result<(), ApiError> {
+    let (Position::Cursor(Cursor { epoch, cycle, .. }), Some(newest)) =
+        (position, hub.get_newest())
+    else {
+        return Ok(());
+    };
+    let id = newest.get_id();
+    let current_cycle = id.cycle + newest.get_age().as_secs();
+    if id.scope != Scope::Global
+        || id.epoch == epoch
+        || cycle <= current_cycle + MAX_EPOCH_LEAD_CYCLES
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "the cursor has cycle {cycle} of epoch {epoch}, and epoch {} is only at cycle {}; restart \
+         the client, or run `root recover --min-cycle {cycle}`",
+        id.epoch, id.cycle
+    );
+    Err(ApiError::new(StatusCode::CONFLICT, message))
 }
 
 async fn get_picture(
@@ -102,25 +142,25 @@ async fn get_picture(
         connection.lower_priority().await;
     }
     let Selection { format, area, .. } = selection;
-    let Some(after) = selection.after else {
+    check_epoch_order(&hub, selection.position)?;
+    let Some(after) = selection.position.get_client_cycle() else {
         let snapshot = hub.read_newest(area).await?;
         if selection.is_global_only && snapshot.picture.scope != Scope::Global {
             return Err(ApiError::from_unavailable("this node has only a partial picture"));
         }
-        lock_mutex(&hub.scopes).record_delivery((connection.peer, format), snapshot.picture.cycle);
         let changes = snapshot.encodings.get_own_changes().clone();
         let view = View { format, area, changes, base: None };
         let answer = snapshot.encodings.prepare_answer(view).await?;
         return Ok(build_answer_response(&hub, format, answer));
     };
-    let mut cursor = Cursor::new(hub.clone(), connection, selection, None);
+    let mut pictures = PictureStream::new(hub.clone(), selection, None);
     // A replica gets every saved picture unasked. A radar holds only the last one that it pulled.
     if hub.history.is_some() {
-        cursor.accept_any_age();
+        pictures.accept_any_age();
     }
     let deadline = Instant::now() + LONG_POLL_TIMEOUT;
     while Instant::now() < deadline {
-        if let Some((answer, _)) = cursor.wait_for_picture().await? {
+        if let Some((answer, _)) = pictures.wait_for_picture().await? {
             return Ok(build_answer_response(&hub, format, answer));
         }
     }
@@ -136,14 +176,17 @@ async fn get_stream(
 ) -> Result<Response, ApiError> {
     let query = query?;
     let selection = query.to_selection(Format::Binary)?;
-    if query.base.is_some() && query.base != query.after {
-        return Err(ApiError::from_bad_request("base must equal after"));
+    if query.base.is_some() && query.base.map(Cycle) != selection.position.get_client_cycle() {
+        return Err(ApiError::from_bad_request(
+            "base must equal after, or the cycle of the cursor",
+        ));
     }
+    check_epoch_order(&hub, selection.position)?;
     if selection.get_priority() != Priority::High {
         connection.lower_priority().await;
     }
     let base = query.base.map(Cycle).zip(query.base_checksum);
-    let body = Cursor::new(hub, connection, selection, base).into_body();
+    let body = PictureStream::new(hub, selection, base).into_body();
     Ok(match selection.format {
         Format::Binary => build_response(Format::Binary, body),
         _ => ([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response(),

@@ -4,7 +4,6 @@ use std::{
     io,
     ops::{Range, RangeInclusive},
     sync::Arc,
-    time::Duration,
 };
 
 use axum::{
@@ -13,34 +12,26 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use tokio::time::Instant;
-use trackmesh_types::{
-    Area, Cycle, PartialHistory, Picture, ReplicaState, ReplicaStatus, Scope, Timeline, TrackId,
-};
+use trackmesh_types::{Area, Cycle, Picture, TrackId};
 
 use crate::{
-    History, HistorySummary,
     backlog::Answer,
     connection::Connection,
     encodings::{Encodings, Format, TiledPicture, View},
     error::ApiError,
-    hub::{Hub, run_job},
-    message::{
-        CHECKSUM_HEADER, NoParameters, Parameters, build_answer_response, build_job_response,
-        parse_area,
-    },
+    hub::Hub,
+    message::{CHECKSUM_HEADER, Parameters, build_answer_response, build_job_response, parse_area},
+    saved_epoch::{SavedEpoch, create_refill_error},
     timeline::{TimeLookup, TimelineJson},
 };
 
-/// A replica can learn that a picture is saved before its own archive has it.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
-const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEFAULT_TRACK_CYCLES: u64 = 3600;
 const MAX_TRACK_CYCLES: u64 = 86_400;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SavedQuery {
+    epoch: Option<String>,
     base: Option<u64>,
     base_checksum: Option<u32>,
     bbox: Option<String>,
@@ -50,84 +41,23 @@ pub struct SavedQuery {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TrackQuery {
+    epoch: Option<String>,
     from: Option<u64>,
     to: Option<u64>,
     format: Option<Format>,
 }
 
-fn get_history(hub: &Hub) -> Result<Arc<dyn History>, ApiError> {
-    let history = hub.history.clone();
-    history.ok_or_else(|| ApiError::from_not_found("only a root replica keeps saved cycles"))
-}
-
-struct SavedRange {
-    summary: HistorySummary,
-    /// No replica has the missing cycles, so none could give a more complete answer.
-    is_unrecoverable: bool,
-}
-
-fn create_refill_error() -> ApiError {
-    ApiError::from_unavailable("this replica is still filling in its history")
-}
-
-/// Fails if the archive holds an abandoned or disputed history.
-async fn fetch_replica_status(hub: &Hub) -> Result<Option<ReplicaStatus>, ApiError> {
-    match hub.fetch_status().await?.replica {
-        Some(ReplicaStatus { partial_history: Some(PartialHistory::Abandoned), .. }) => {
-            Err(ApiError::from_unavailable("the history of this replica was abandoned"))
-        }
-        Some(ReplicaStatus { partial_history: Some(PartialHistory::Disputed), .. }) => Err(
-            ApiError::from_unavailable("the replicas hold two histories, and need `root recover`"),
-        ),
-        replica => Ok(replica),
-    }
-}
-
-/// Fails unless the archive knows its gaps, because absent data otherwise proves nothing.
-async fn read_saved_range(hub: &Hub) -> Result<SavedRange, ApiError> {
-    let history = get_history(hub)?;
-    // A voter has neither state from the commit of an entry until its own sync of it.
-    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
-    let replica = loop {
-        let replica = fetch_replica_status(hub).await?.ok_or_else(create_refill_error)?;
-        if replica.history_complete || replica.partial_history.is_some() {
-            break replica;
-        } else if replica.state == ReplicaState::Recovering || Instant::now() >= deadline {
-            return Err(create_refill_error());
-        }
-        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
-    };
-    let is_unrecoverable = replica.partial_history == Some(PartialHistory::Unrecoverable);
-    run_job(move || Ok(SavedRange { summary: history.read_summary(), is_unrecoverable })).await
-}
-
-/// Returns the saved cycles of this replica, once they reach the last saved one up to `cycle`.
-/// A replica that lags or is cut off would otherwise take the newest ones for absent.
-async fn read_range_up_to(hub: &Hub, cycle: Cycle) -> Result<SavedRange, ApiError> {
-    let has_cycle = |range: &SavedRange, cycle| {
-        range.summary.cycles.as_ref().is_some_and(|cycles| *cycles.end() >= cycle)
-    };
-    let range = read_saved_range(hub).await?;
-    if has_cycle(&range, cycle) {
-        return Ok(range);
-    }
-    let newest = hub.read_newest(None).await?;
-    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
-    while newest.picture.scope == Scope::Global && Instant::now() < deadline {
-        let range = read_saved_range(hub).await?;
-        if has_cycle(&range, cycle.min(newest.picture.cycle)) {
-            return Ok(range);
-        }
-        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
-    }
-    Err(ApiError::from_unavailable("this replica may lack the newest saved cycles"))
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EpochQuery {
+    epoch: Option<String>,
 }
 
 pub async fn get_saved_range(
     State(hub): State<Arc<Hub>>,
-    _: NoParameters,
+    query: Parameters<EpochQuery>,
 ) -> Result<Response, ApiError> {
-    let range = read_saved_range(&hub).await?;
+    let range = SavedEpoch::open(&hub, query?.epoch.as_deref()).await?.read_range().await?;
     if range.summary.is_start_missing() && !range.is_unrecoverable {
         return Err(create_refill_error());
     }
@@ -135,15 +65,10 @@ pub async fn get_saved_range(
     Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
 }
 
-async fn read_timeline(hub: &Hub, exact_cycles: Range<Cycle>) -> Result<Timeline, ApiError> {
-    let spans_gaps = read_saved_range(hub).await?.is_unrecoverable;
-    let history = get_history(hub)?;
-    run_job(move || history.read_timeline(spans_gaps, exact_cycles)).await
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TimelineQuery {
+    epoch: Option<String>,
     #[serde(default)]
     local: bool,
     #[serde(default)]
@@ -155,33 +80,34 @@ pub async fn get_timeline(
     query: Parameters<TimelineQuery>,
 ) -> Result<Json<TimelineJson>, ApiError> {
     let query = query?;
+    let saved = SavedEpoch::open(&hub, query.epoch.as_deref()).await?;
     if !query.local {
-        read_range_up_to(&hub, Cycle(u64::MAX)).await?;
+        saved.read_range_up_to(Cycle(u64::MAX)).await?;
     }
     let exact_end = Cycle(if query.approximate { 0 } else { u64::MAX });
-    Ok(Json(read_timeline(&hub, Cycle(0)..exact_end).await?.into()))
+    Ok(Json(saved.read_timeline(Cycle(0)..exact_end).await?.into()))
 }
 
 pub async fn get_time_lookup(
     State(hub): State<Arc<Hub>>,
     time: Result<Path<i64>, PathRejection>,
-    _: NoParameters,
+    query: Parameters<EpochQuery>,
 ) -> Result<Json<TimeLookup>, ApiError> {
     let time = time?.0;
-    let mut timeline = read_timeline(&hub, Range::default()).await?;
+    let saved = SavedEpoch::open(&hub, query?.epoch.as_deref()).await?;
+    let mut timeline = saved.read_timeline(Range::default()).await?;
     // A replica that lags or is cut off lacks the newest cycles. After the correction of clocks that
     // were ahead, those also show times before its newest picture.
     if timeline.spans.last().is_none_or(|span| span.get_last_time() < time)
         || TimeLookup::new(&timeline, time).cycle.is_none()
     {
-        read_range_up_to(&hub, Cycle(u64::MAX)).await?;
-        timeline = read_timeline(&hub, Range::default()).await?;
+        saved.read_range_up_to(Cycle(u64::MAX)).await?;
+        timeline = saved.read_timeline(Range::default()).await?;
     }
     if let Some(cycle) = TimeLookup::new(&timeline, time).cycle {
-        timeline = read_timeline(&hub, cycle..cycle + 1).await?;
+        timeline = saved.read_timeline(cycle..cycle + 1).await?;
     }
-    let (lookup, summary) =
-        (TimeLookup::new(&timeline, time), read_saved_range(&hub).await?.summary);
+    let (lookup, summary) = (TimeLookup::new(&timeline, time), saved.read_range().await?.summary);
     let is_missing = match lookup.cycle {
         Some(cycle) => summary.missing_cycles.iter().any(|cycles| cycles.contains(&cycle)),
         None => lookup.previous_time.is_none() && summary.is_start_missing(),
@@ -191,7 +117,7 @@ pub async fn get_time_lookup(
             "this replica lacks its history at time {time}"
         )));
     }
-    Ok(Json(lookup))
+    Ok(Json(TimeLookup { confirmed: saved.is_up_to_date(), ..lookup }))
 }
 
 pub async fn get_saved_picture(
@@ -204,33 +130,34 @@ pub async fn get_saved_picture(
     let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
     let base = query.base.filter(|_| format == Format::Binary).map(Cycle).zip(query.base_checksum);
     connection.lower_priority().await;
-    let encode = || encode_saved_picture(&hub, cycle, base, format, area);
-    let (answer, checksum) = require_cycle(&hub, cycle, encode).await?;
+    let saved = SavedEpoch::open(&hub, query.epoch.as_deref()).await?;
+    let encode = || encode_saved_picture(&saved, cycle, base, format, area);
+    let (answer, checksum) = require_cycle(&saved, cycle, encode).await?;
     let headers = checksum.map(|checksum| [(CHECKSUM_HEADER, checksum)]);
     Ok((headers, build_answer_response(&hub, format, answer)).into_response())
 }
 
 /// Returns the saved picture of `cycle`.
 pub async fn read_saved_picture(hub: &Arc<Hub>, cycle: Cycle) -> Result<Arc<Picture>, ApiError> {
-    let history = get_history(hub)?;
+    let saved = SavedEpoch::open(hub, None).await?;
     let load = || {
-        let history = history.clone();
-        hub.build_saved_answer(move |hub| load_picture(hub, &*history, cycle))
+        let saved = saved.clone();
+        hub.build_saved_answer(move |_| load_picture(&saved, cycle))
     };
-    Ok(require_cycle(hub, cycle, load).await?.picture.clone())
+    Ok(require_cycle(&saved, cycle, load).await?.picture.clone())
 }
 
 /// `read` returns `None` if this replica lacks `cycle`.
 async fn require_cycle<T, F: Future<Output = Result<Option<T>, ApiError>>>(
-    hub: &Hub,
+    saved: &SavedEpoch,
     cycle: Cycle,
     read: impl Fn() -> F,
 ) -> Result<T, ApiError> {
-    fetch_replica_status(hub).await?;
+    saved.fetch_replica_status().await?;
     let mut result = read().await?;
     if result.is_none() {
         // The archive may have gained the cycle since the first attempt.
-        read_range_up_to(hub, cycle).await?;
+        saved.read_range_up_to(cycle).await?;
         result = read().await?;
     }
     result
@@ -240,20 +167,20 @@ async fn require_cycle<T, F: Future<Output = Result<Option<T>, ApiError>>>(
 /// Returns `None` if this replica lacks `cycle`, and a keyframe unless it has a picture with the
 /// cycle and the checksum of `base`. A binary answer comes with its own checksum.
 async fn encode_saved_picture(
-    hub: &Arc<Hub>,
+    saved: &SavedEpoch,
     cycle: Cycle,
     base: Option<(Cycle, u32)>,
     format: Format,
     area: Area,
 ) -> Result<Option<(Answer, Option<u32>)>, ApiError> {
-    let history = get_history(hub)?;
+    let (hub, saved) = (&saved.hub, saved.clone());
     let build = move |hub: &Hub| {
         // In a replay the archive has just read `base`, and continues from there.
         let base = base.and_then(|(base_cycle, checksum)| {
-            let base = load_picture(hub, &*history, base_cycle).ok()?;
+            let base = load_picture(&saved, base_cycle).ok()?;
             base.filter(|base| base.compute_checksum(area) == checksum)
         });
-        let Some(tiled) = load_picture(hub, &*history, cycle)? else { return Ok(None) };
+        let Some(tiled) = load_picture(&saved, cycle)? else { return Ok(None) };
         let checksum = (format == Format::Binary).then(|| tiled.compute_checksum(area));
         let encodings = (hub.get_newest().map(|newest| newest.encodings.clone()))
             .filter(|newest| Arc::ptr_eq(&newest.tiled, &tiled))
@@ -264,12 +191,11 @@ async fn encode_saved_picture(
     hub.build_saved_answer(build).await
 }
 
-fn load_picture(
-    hub: &Hub,
-    history: &dyn History,
-    cycle: Cycle,
-) -> io::Result<Option<Arc<TiledPicture>>> {
-    let mut tiled = hub.find_recent_picture(cycle);
+fn load_picture(saved: &SavedEpoch, cycle: Cycle) -> io::Result<Option<Arc<TiledPicture>>> {
+    let SavedEpoch { hub, history, is_current } = saved;
+    // A replica that has left an epoch can have pulled the recent pictures of another.
+    let mut tiled = (hub.find_recent_picture(cycle))
+        .filter(|recent| *is_current && recent.picture.epoch == history.get_epoch());
     if tiled.is_none() {
         let mut keep = |saved| tiled = Some(TiledPicture::new(&hub.backlog.meter, saved));
         history.visit_pictures(cycle..=cycle, &mut keep)?;
@@ -283,13 +209,14 @@ pub async fn get_track_history(
     query: Parameters<TrackQuery>,
 ) -> Result<Response, ApiError> {
     let (id, query) = (id?.parse::<TrackId>().map_err(ApiError::from_bad_request)?, query?);
-    let history = get_history(&hub)?;
+    let saved = SavedEpoch::open(&hub, query.epoch.as_deref()).await?;
+    let history = saved.history.clone();
     if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
         return Err(ApiError::from_bad_request("from must not be greater than to"));
     }
     let range = match query.to.or(query.from) {
-        Some(cycle) => read_range_up_to(&hub, Cycle(cycle)).await?,
-        None => read_saved_range(&hub).await?,
+        Some(cycle) => saved.read_range_up_to(Cycle(cycle)).await?,
+        None => saved.read_range().await?,
     };
     let is_start_missing = range.summary.is_start_missing();
     let (first, last) = range.summary.cycles.map(RangeInclusive::into_inner).unwrap_or_default();

@@ -3,7 +3,7 @@
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use boot_time::Instant;
-use trackmesh_types::Publication;
+use trackmesh_types::{PictureId, Publication};
 use trackmesh_wire::stream::Announcement;
 
 use crate::{
@@ -33,12 +33,16 @@ impl Snapshot {
         Self { publication, encodings: encodings.into(), published_at: Instant::now() }
     }
 
+    pub fn get_id(&self) -> PictureId {
+        PictureId::from_picture(&self.picture)
+    }
+
     pub fn get_age(&self) -> Duration {
         self.published_at.elapsed()
     }
 
     pub fn to_announcement(&self) -> Announcement {
         let age_ms = self.get_age().as_millis().try_into().unwrap_or(u32::MAX);
-        Announcement { cycle: self.picture.cycle, scope: self.picture.scope, age_ms }
+        Announcement { id: self.get_id(), age_ms }
     }
 }

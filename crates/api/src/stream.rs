@@ -1,6 +1,10 @@
 //! Follows the pictures of the node for one client.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -9,16 +13,16 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-use trackmesh_types::{Area, Changes, Cycle, Scope, covers_area};
+use trackmesh_types::{Area, Changes, Cursor, Cycle, Scope, covers_area};
 use trackmesh_wire::stream::{MAX_LIVE_AGE, StreamFrame, StreamHeader};
 
 use crate::{
-    backlog::{Answer, Slot, lock_mutex},
+    backlog::{Answer, Slot},
     changes::collect_changes,
-    connection::Connection,
     encodings::{Format, TiledPicture, View},
     error::ApiError,
     hub::{Hub, Priority, Subscription},
+    position::{Position, Relation},
     snapshot::Snapshot,
 };
 
@@ -29,9 +33,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(600);
 pub struct Selection {
     pub format: Format,
     pub area: Area,
-    pub after: Option<Cycle>,
-    /// The scope of the picture that `after` names, if it is known.
-    pub after_scope: Option<Scope>,
+    pub position: Position,
     pub is_global_only: bool,
 }
 
@@ -45,10 +47,9 @@ impl Selection {
     }
 }
 
-/// The position of one client in the sequence of pictures.
-pub struct Cursor {
+/// Selects and encodes the pictures of one client.
+pub struct PictureStream {
     hub: Arc<Hub>,
-    connection: Connection,
     selection: Selection,
     subscription: Subscription,
     pictures: watch::Receiver<()>,
@@ -56,19 +57,17 @@ pub struct Cursor {
     max_age: Duration,
     /// The picture that the client holds differs from that of this node for the same cycle.
     has_base_mismatch: bool,
-    /// Without `after`, this read has to complete before the first global picture is sent.
+    /// The newest picture at the time of a request with `after`. If that picture is renumbered,
+    /// nothing shows whether the client has it, so the client waits for the next one.
+    initial_snapshot: Weak<Snapshot>,
+    /// For a client without a picture, this read has to complete before the first global picture is sent.
     confirmation: Option<BoxFuture<'static, ()>>,
 }
 
-impl Cursor {
-    /// Starts after `selection.after`. `base` is the cycle and the checksum of a global picture that
+impl PictureStream {
+    /// Starts after `selection.position`. `base` is the cycle and the checksum of a global picture that
     /// the client holds.
-    pub fn new(
-        hub: Arc<Hub>,
-        connection: Connection,
-        selection: Selection,
-        base: Option<(Cycle, u32)>,
-    ) -> Self {
+    pub fn new(hub: Arc<Hub>, selection: Selection, base: Option<(Cycle, u32)>) -> Self {
         let slot = hub.backlog.create_slot();
         let (base_cycle, checksum) = base.unzip();
         let mut base = base_cycle.and_then(|cycle| hub.find_recent_picture(cycle));
@@ -76,15 +75,17 @@ impl Cursor {
             base.take_if(|base| Some(base.compute_checksum(selection.area)) != checksum).is_some();
         slot.start_answer(None, base);
         Self {
-            confirmation: (selection.after.is_none())
+            confirmation: matches!(selection.position, Position::Start)
                 .then(|| Box::pin(confirm_newest_picture(hub.clone(), selection.area)) as _),
-            connection,
             selection,
             subscription: Subscription::new(hub.clone(), selection.area),
             pictures: hub.watch_pictures(selection.get_priority()),
             slot,
             max_age: MAX_LIVE_AGE,
             has_base_mismatch,
+            initial_snapshot: (hub.get_newest())
+                .filter(|_| matches!(selection.position, Position::After { .. }))
+                .map_or_else(Weak::new, |newest| Arc::downgrade(&newest)),
             hub,
         }
     }
@@ -98,15 +99,15 @@ impl Cursor {
     pub async fn wait_for_picture(
         &mut self,
     ) -> Result<Option<(Answer, Arc<TiledPicture>)>, ApiError> {
-        self.subscription.renew(self.selection.after);
+        self.subscription.renew(self.selection.position.get_sequence());
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
             self.pictures.mark_unchanged();
             let newest = self.hub.get_newest();
-            let selected = newest.filter(|snapshot| self.is_selected(snapshot));
+            let selected = newest.and_then(|newest| Some((self.select_picture(&newest)?, newest)));
             let changed = timeout_at(deadline, self.pictures.changed());
             let result = match (selected, &mut self.confirmation) {
-                (Some(snapshot), Some(confirmation)) if snapshot.picture.scope == Scope::Global => {
+                (Some((cursor, _)), Some(confirmation)) if cursor.scope == Scope::Global => {
                     tokio::select! {
                         () = confirmation => {
                             self.confirmation = None;
@@ -115,9 +116,9 @@ impl Cursor {
                         result = changed => result,
                     }
                 }
-                (Some(snapshot), _) => {
+                (Some((cursor, snapshot)), _) => {
                     drop(changed);
-                    let answer = self.advance_to(&snapshot).await?;
+                    let answer = self.advance_to(&snapshot, cursor).await?;
                     return Ok(Some((answer, snapshot.encodings.tiled.clone())));
                 }
                 (None, _) => changed.await,
@@ -128,49 +129,43 @@ impl Cursor {
         }
     }
 
-    fn is_selected(&self, snapshot: &Snapshot) -> bool {
-        Some(snapshot.picture.cycle) > self.selection.after
-            && (snapshot.picture.scope == Scope::Global || !self.selection.is_global_only)
-            && covers_area(snapshot.area, self.selection.area)
-            && snapshot.get_age() <= self.max_age
-            && (self.selection.after).is_none_or(|after| {
-                !snapshot.needs_pull(after) || self.is_scope_change(after, snapshot)
-            })
-    }
-
-    /// Returns whether the client's picture of cycle `after` may have another scope than `snapshot`.
-    fn is_scope_change(&self, after: Cycle, snapshot: &Snapshot) -> bool {
-        match self.selection.after_scope {
-            Some(scope) => scope != snapshot.picture.scope,
-            None => {
-                lock_mutex(&self.hub.scopes).has_served_other_scope(snapshot.picture.scope, after)
-            }
-        }
-    }
-
-    async fn advance_to(&mut self, snapshot: &Snapshot) -> Result<Answer, ApiError> {
-        let Selection { format, area, after, after_scope, .. } = self.selection;
-        let picture = &snapshot.picture;
-        let mut changes = match after {
-            None => snapshot.encodings.get_own_changes().clone(),
-            Some(after) if self.is_scope_change(after, snapshot) => Changes::from_reset(picture),
-            Some(after) => collect_changes(&self.hub, snapshot, after).await?,
+    /// Returns the cursor after `snapshot`, if the client gets that picture.
+    fn select_picture(&self, snapshot: &Arc<Snapshot>) -> Option<Cursor> {
+        let (Selection { position, area, is_global_only, .. }, id) =
+            (self.selection, snapshot.get_id());
+        let is_ready = match position.relate_to(id, &snapshot.change_log) {
+            Relation::Continuous(after) | Relation::Ambiguous(after) => !snapshot.needs_pull(after),
+            Relation::Unrelated | Relation::First => true,
         };
-        {
-            let (client, mut scopes) =
-                ((self.connection.peer, format), lock_mutex(&self.hub.scopes));
-            // Such a reset keeps every end since `after`, in case the scope has not changed.
-            changes.reset |= after.filter(|_| after_scope.is_none()).is_some_and(|after| {
-                scopes.may_come_from_other_scope(client, after, picture.scope, &changes)
-            });
-            scopes.record_delivery(client, picture.cycle);
-        }
-        changes.reset |= std::mem::take(&mut self.has_base_mismatch)
-            || after
-                .is_some_and(|after| snapshot.change_log.may_be_abandoned(picture.scope, after));
-        let base = self.slot.take_base().filter(|base| base.picture.scope == picture.scope);
-        (self.selection.after, self.confirmation) = (Some(picture.cycle), None);
-        self.selection.after_scope = Some(picture.scope);
+        let is_selected = is_ready
+            && (id.scope == Scope::Global || !is_global_only)
+            && covers_area(snapshot.area, area)
+            && snapshot.get_age() <= self.max_age
+            && !(id.is_renumbered() && self.initial_snapshot.as_ptr() == Arc::as_ptr(snapshot));
+        position.compute_next(id).filter(|_| is_selected)
+    }
+
+    async fn advance_to(
+        &mut self,
+        snapshot: &Snapshot,
+        cursor: Cursor,
+    ) -> Result<Answer, ApiError> {
+        let (Selection { format, area, position, .. }, picture) =
+            (self.selection, &snapshot.picture);
+        let mut changes = match position.relate_to(snapshot.get_id(), &snapshot.change_log) {
+            Relation::First => snapshot.encodings.get_own_changes().clone(),
+            Relation::Unrelated => Changes::from_reset(picture),
+            Relation::Continuous(after) => collect_changes(&self.hub, snapshot, after).await?,
+            Relation::Ambiguous(after) => {
+                Changes { reset: true, ..collect_changes(&self.hub, snapshot, after).await? }
+            }
+        };
+        changes.reset |= std::mem::take(&mut self.has_base_mismatch);
+        changes.cursor = Some(cursor);
+        let base = (self.slot.take_base()).filter(|base| {
+            (base.picture.epoch, base.picture.scope) == (picture.epoch, picture.scope)
+        });
+        (self.selection.position, self.confirmation) = (Position::Cursor(cursor), None);
         // From now on, every picture that is selected was published while the client was waiting.
         self.accept_any_age();
         Ok(snapshot.encodings.prepare_answer(View { format, area, changes, base }).await?)
@@ -195,8 +190,8 @@ impl Cursor {
     /// Returns an endless body. It is polled only when the client has taken the previous chunk, so
     /// a slow client skips to the newest picture.
     pub fn into_body(self) -> Body {
-        Body::from_stream(stream::unfold(self, |mut cursor| async {
-            Some((cursor.wait_for_chunk().await?, cursor))
+        Body::from_stream(stream::unfold(self, |mut pictures| async {
+            Some((pictures.wait_for_chunk().await?, pictures))
         }))
     }
 }

@@ -35,10 +35,12 @@ impl From<Timeline> for TimelineJson {
 
 #[derive(Serialize)]
 pub struct TimeLookup {
-    time: i64,
+    pub time: i64,
     pub cycle: Option<Cycle>,
     pub previous_time: Option<i64>,
-    next_time: Option<i64>,
+    pub next_time: Option<i64>,
+    /// No later picture of the majority can show `time` instead.
+    pub confirmed: bool,
 }
 
 impl TimeLookup {
@@ -53,6 +55,7 @@ impl TimeLookup {
             cycle: crop_spans(time, time).next().map(|span| span.first_cycle),
             previous_time: previous_span.map(|span| span.get_last_time()),
             next_time: next_span.map(|span| span.first_time),
+            confirmed: false,
         }
     }
 }

@@ -8,7 +8,7 @@ use tokio::{
     task::{self, JoinHandle},
     time::sleep,
 };
-use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope, TrackId};
+use trackmesh_types::{BoundingBox, Changes, Cursor, Instant, Picture, PictureId, Scope, TrackId};
 use trackmesh_wire::{compute_picture_checksum, stream::Announcement};
 
 use crate::{
@@ -34,8 +34,8 @@ struct Stream {
     route: Route,
     task: JoinHandle<()>,
     decoder: FrameDecoder,
-    /// The cycle to which the node relates the changes of the next picture.
-    after: Option<Cycle>,
+    /// The picture to which the node relates the changes of the next one.
+    cursor: Option<Cursor>,
 }
 
 impl Drop for Stream {
@@ -55,9 +55,7 @@ struct Driver {
     stream: Option<Stream>,
     /// The last decoded picture. No other copy is kept, so the next can be decoded in its memory.
     last_picture: Option<Arc<Picture>>,
-    /// The last picture that the application got.
-    last_offered: Option<(Cycle, Scope)>,
-    /// The IDs of `last_offered`, if that picture is whole and a stream has been opened since.
+    /// The IDs of the last accepted picture, if that picture is whole and a stream has been opened since.
     resumed_ids: Vec<TrackId>,
 }
 
@@ -79,7 +77,6 @@ pub async fn follow_pictures(
         started_at: boot_time::Instant::now(),
         stream: None,
         last_picture: None,
-        last_offered: None,
         resumed_ids: Vec::new(),
     };
     loop {
@@ -134,11 +131,11 @@ impl Driver {
         stream.decoder.push_bytes(bytes);
         while let Some(message) = stream.decoder.decode_message(&mut self.last_picture)? {
             if let Message::Picture(picture, changes) = message {
-                let after = stream.after.replace(picture.cycle);
+                let next = changes.get_cursor(&picture);
+                let previous = stream.cursor.replace(next);
                 // `changes` follow a picture that was not accepted. A new stream has the right ones.
-                if self
-                    .last_offered
-                    .is_some_and(|(cycle, scope)| scope == picture.scope && Some(cycle) != after)
+                if (self.failover.get_cursor())
+                    .is_some_and(|last| !last.needs_reset(next) && Some(last) != previous)
                 {
                     return Ok(());
                 }
@@ -151,26 +148,36 @@ impl Driver {
     }
 
     /// Passes `picture` to the application if it is acceptable.
-    fn offer_picture(&mut self, route: Route, picture: Arc<Picture>, changes: Changes) {
+    fn offer_picture(&mut self, route: Route, mut picture: Arc<Picture>, mut changes: Changes) {
         let decoded_at = std::time::Instant::now();
-        if !self.failover.accept_picture(self.read_clock(), picture.cycle, picture.scope) {
+        let (last, next) = (self.failover.get_cursor(), changes.get_cursor(&picture));
+        let id = PictureId::from_picture(&picture);
+        if !self.failover.accept_picture(self.read_clock(), id, next.cycle) {
             return;
         }
-        let previous = self.last_offered.replace((picture.cycle, picture.scope));
-        let is_same_scope = previous.is_none_or(|(_, scope)| scope == picture.scope);
-        let mut changes = if is_same_scope { changes } else { Changes::from_reset(&picture) };
+        if last.is_some_and(|last| last.needs_reset(next)) {
+            changes = Changes { cursor: Some(next), ..Changes::from_reset(&picture) };
+        }
+        if picture.cycle != next.cycle {
+            Arc::make_mut(&mut picture).cycle = next.cycle;
+        }
         // Only a replica that still has the base in memory can tell that it is of another history.
         changes.reset |= changes.has_vanished_track(self.resumed_ids.drain(..), &picture);
         let endpoint_index = route.endpoint_index;
         self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
     }
 
+    /// Returns the last decoded picture, if the application got it.
+    fn get_accepted_picture(&self) -> Option<&Picture> {
+        let cursor = self.failover.get_cursor()?;
+        (self.last_picture.as_deref())
+            .filter(|picture| Cursor::new(PictureId::from_picture(picture), cursor.cycle) == cursor)
+    }
+
     fn apply_route(&mut self) {
         let route = self.failover.update_route(self.read_clock());
         if route != self.stream.as_ref().map(|stream| stream.route) {
-            if let Some(picture) = self.last_picture.as_ref().filter(|picture| {
-                self.area.is_none() && self.last_offered == Some((picture.cycle, picture.scope))
-            }) {
+            if let Some(picture) = self.get_accepted_picture().filter(|_| self.area.is_none()) {
                 self.resumed_ids = picture.tracks.iter().map(|track| track.id).collect();
             }
             self.stream = route.map(|route| self.open_stream(route));
@@ -190,14 +197,10 @@ impl Driver {
     }
 
     fn open_stream(&self, route: Route) -> Stream {
-        let after = self.failover.get_last_cycle();
-        let base = (self.last_picture.as_ref()).filter(|picture| {
-            picture.scope == Scope::Global
-                && self.last_offered == Some((picture.cycle, picture.scope))
-        });
+        let cursor = self.failover.get_cursor();
+        let base = self.get_accepted_picture().filter(|picture| picture.scope == Scope::Global);
         let parameters = [
-            ("after", after.map(|cycle| cycle.to_string())),
-            ("after_scope", self.last_offered.map(|(_, scope)| scope.to_string())),
+            ("cursor", cursor.map(|cursor| cursor.to_string())),
             ("base", base.map(|picture| picture.cycle.to_string())),
             ("base_checksum", base.map(|picture| compute_picture_checksum(picture).to_string())),
             ("bbox", self.area.map(|area| area.to_string())),
@@ -217,7 +220,7 @@ impl Driver {
             .await;
             let _ = events.send(Event::Chunk { task_id, result: Err(error) }).await;
         });
-        Stream { route, task, decoder: FrameDecoder::default(), after }
+        Stream { route, task, decoder: FrameDecoder::default(), cursor }
     }
 }
 

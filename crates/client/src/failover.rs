@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use trackmesh_types::{Cycle, Instant, Scope};
+use trackmesh_types::{Cursor, Cycle, Instant, PictureId, Scope};
 use trackmesh_wire::stream::{Announcement, MAX_LIVE_AGE};
 
 /// How long the current node may lag behind the first node that announces a global picture.
@@ -27,9 +27,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The client returns to a preferred node after it announced this many pictures on time in a row.
 const RETURN_CYCLE_COUNT: u32 = 5;
-/// A partial picture further ahead than this comes from a wrong clock. Accepting it would block
-/// the global pictures, because cycles must increase.
-const MAX_PARTIAL_LEAD_CYCLES: u64 = 4;
 
 /// The stream that the client should have open. Whenever it changes, the client reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +38,7 @@ pub struct Route {
 
 #[derive(Clone, Copy, Debug)]
 struct KnownPicture {
-    cycle: Cycle,
-    scope: Scope,
+    id: PictureId,
     /// When the node got it.
     time: Instant,
 }
@@ -66,8 +62,7 @@ pub struct Failover {
     route: Option<Route>,
     /// The newest global picture that any node has had, with the time that the first one got it.
     newest_global: Option<KnownPicture>,
-    last_cycle: Option<Cycle>,
-    last_scope: Option<Scope>,
+    cursor: Option<Cursor>,
     accepted_at: Instant,
     progress_at: Instant,
     /// The routes that were abandoned since the last accepted picture.
@@ -83,8 +78,7 @@ impl Failover {
             started_at: now,
             route: None,
             newest_global: None,
-            last_cycle: None,
-            last_scope: None,
+            cursor: None,
             accepted_at: now,
             progress_at: now,
             failure_count: 0,
@@ -92,9 +86,9 @@ impl Failover {
         }
     }
 
-    /// Returns the cycle of the last accepted picture.
-    pub fn get_last_cycle(&self) -> Option<Cycle> {
-        self.last_cycle
+    /// Returns the cursor of the last accepted picture.
+    pub fn get_cursor(&self) -> Option<Cursor> {
+        self.cursor
     }
 
     /// A node sends a heartbeat for each new picture, and at least every 600 ms.
@@ -102,16 +96,16 @@ impl Failover {
         let endpoint = &mut self.endpoints[index];
         endpoint.has_answered = true;
         endpoint.heard_at = Some(now);
-        let Some(Announcement { cycle, scope, age_ms }) = newest else { return };
-        if endpoint.newest.is_some_and(|known| (known.cycle, known.scope) == (cycle, scope)) {
+        let Some(Announcement { id, age_ms }) = newest else { return };
+        if endpoint.newest.is_some_and(|known| known.id == id) {
             return;
         }
         let time = Instant(now.0.saturating_sub(u64::from(age_ms) * 1000));
-        let picture = KnownPicture { cycle, scope, time };
+        let picture = KnownPicture { id, time };
         let first = record_global(&mut self.newest_global, picture);
-        let is_on_time = scope == Scope::Global
-            && endpoint.newest.is_some_and(|known| known.cycle + 1 == cycle)
-            && first.is_some_and(|first| first.cycle == cycle && now - first.time < LAG_TOLERANCE);
+        let is_on_time = id.scope == Scope::Global
+            && endpoint.newest.is_some_and(|known| known.id.cycle + 1 == id.cycle)
+            && first.is_some_and(|first| first.id == id && now - first.time < LAG_TOLERANCE);
         endpoint.on_time_count = if is_on_time { endpoint.on_time_count + 1 } else { 0 };
         endpoint.newest = Some(picture);
     }
@@ -133,12 +127,18 @@ impl Failover {
         }
     }
 
-    /// Returns whether a picture that arrived on the current route goes to the application.
-    pub fn accept_picture(&mut self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
-        record_global(&mut self.newest_global, KnownPicture { cycle, scope, time: now });
-        let is_accepted = self.is_acceptable(now, cycle, scope);
+    /// Returns whether picture `id`, which arrived on the current route with the number `cycle`,
+    /// goes to the application.
+    pub fn accept_picture(&mut self, now: Instant, id: PictureId, cycle: Cycle) -> bool {
+        let next = Cursor::new(id, cycle);
+        let is_next = self.cursor.is_none_or(|last| last.precedes(next));
+        // The client follows its node into another epoch.
+        self.newest_global
+            .take_if(|global| is_next && id.scope == Scope::Global && global.id.epoch != id.epoch);
+        record_global(&mut self.newest_global, KnownPicture { id, time: now });
+        let is_accepted = is_next && self.accepts_scope(now, id.scope);
         if is_accepted {
-            (self.last_cycle, self.last_scope) = (Some(cycle), Some(scope));
+            self.cursor = Some(next);
             self.accepted_at = now;
             (self.failure_count, self.late_route_count) = (0, 0);
         }
@@ -161,10 +161,6 @@ impl Failover {
             self.late_route_count += 1;
         }
         self.route = selected.map(|endpoint_index| {
-            // After a picture that is too far ahead, the node would send no earlier one on that stream.
-            let newest = self.endpoints[endpoint_index].newest;
-            let accepts_partial = accepts_partial
-                && newest.is_none_or(|own| self.is_plausible(now, own.cycle, own.scope));
             // A stream of any scope is narrowed only after the global picture that it is delivering.
             let is_delivering = self.find_awaited_picture(now, endpoint_index).is_some();
             let is_usable = |old: &Route| {
@@ -194,7 +190,7 @@ impl Failover {
 
     pub fn next_deadline(&self, now: Instant) -> Instant {
         let deadlines = self.newest_global.into_iter().flat_map(|global| {
-            let is_awaited = Some(global.cycle) > self.last_cycle;
+            let is_awaited = self.is_next(global.id);
             [is_awaited.then_some(global.time + LAG_TOLERANCE), Some(global.time + GLOBAL_TIMEOUT)]
         });
         deadlines.flatten().filter(|&time| time > now).fold(now + POLL_INTERVAL, Instant::min)
@@ -205,7 +201,7 @@ impl Failover {
             || self.endpoints.iter().all(|endpoint| endpoint.has_answered);
         let is_outdated = |global: KnownPicture| {
             now - global.time >= GLOBAL_TIMEOUT
-                || self.are_all_partial(now, global.cycle + GLOBAL_TIMEOUT.as_secs())
+                || self.are_all_partial(now, global.id.cycle + GLOBAL_TIMEOUT.as_secs())
         };
         is_informed && self.newest_global.is_none_or(is_outdated)
     }
@@ -214,7 +210,10 @@ impl Failover {
     /// `POLL_INTERVAL`. A global picture that arrived late must not postpone the partial ones.
     fn are_all_partial(&self, now: Instant, min_cycle: Cycle) -> bool {
         let is_partial = |own: KnownPicture| {
-            own.scope != Scope::Global && own.cycle >= min_cycle && now - own.time >= POLL_INTERVAL
+            own.id.scope != Scope::Global
+                && !own.id.is_renumbered()
+                && own.id.cycle >= min_cycle
+                && now - own.time >= POLL_INTERVAL
         };
         let mut reachable =
             (0..self.endpoints.len()).filter(|&index| self.is_reachable(now, index));
@@ -222,20 +221,12 @@ impl Failover {
             && reachable.all(|index| self.endpoints[index].newest.is_some_and(is_partial))
     }
 
-    fn is_acceptable(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
-        Some(cycle) > self.last_cycle
-            && (scope == Scope::Global
-                || (self.is_plausible(now, cycle, scope) && self.accepts_partial(now)))
+    fn is_next(&self, id: PictureId) -> bool {
+        Cursor::compute_next(self.cursor, id).is_some()
     }
 
-    fn is_plausible(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
-        let can_follow = |known_cycle: Cycle, time: Instant| {
-            cycle <= known_cycle + (now - time).as_secs() + MAX_PARTIAL_LEAD_CYCLES
-        };
-        // One scope has one clock. If that leaps ahead, the clock of this client has stood still.
-        self.last_scope == Some(scope)
-            || self.last_cycle.is_some_and(|last_cycle| can_follow(last_cycle, self.accepted_at))
-            || self.newest_global.is_none_or(|global| can_follow(global.cycle, global.time))
+    fn accepts_scope(&self, now: Instant, scope: Scope) -> bool {
+        scope == Scope::Global || self.accepts_partial(now)
     }
 
     fn is_reachable(&self, now: Instant, index: usize) -> bool {
@@ -250,8 +241,7 @@ impl Failover {
 
     fn has_newest_global(&self, index: usize) -> bool {
         let pictures = self.endpoints[index].newest.zip(self.newest_global);
-        pictures
-            .is_some_and(|(own, global)| own.scope == Scope::Global && own.cycle == global.cycle)
+        pictures.is_some_and(|(own, global)| own.id == global.id)
     }
 
     fn is_late(&self, now: Instant, index: usize) -> bool {
@@ -263,7 +253,8 @@ impl Failover {
     fn find_awaited_picture(&self, now: Instant, index: usize) -> Option<KnownPicture> {
         self.endpoints[index].newest.filter(|picture| {
             now - picture.time < MAX_LIVE_AGE
-                && self.is_acceptable(now, picture.cycle, picture.scope)
+                && self.is_next(picture.id)
+                && self.accepts_scope(now, picture.id.scope)
         })
     }
 
@@ -297,13 +288,16 @@ impl Failover {
                 reachable()
                     .find(|&index| is_idle && self.find_awaited_picture(now, index).is_some())
             }
-            Some(global) if Some(global.cycle) > self.last_cycle => {
+            Some(global) if self.is_next(global.id) => {
                 // If each node has been late in turn, the transfer itself delays the heartbeats.
                 let has_untried_node = self.late_route_count < self.endpoints.len();
                 freshest.filter(|_| has_untried_node && self.is_late(now, current))
             }
             // A cut-off node can serve each partial picture just before the global one exists.
-            _ if self.endpoints[current].newest.is_some_and(|own| own.scope != Scope::Global) => {
+            _ if self.endpoints[current]
+                .newest
+                .is_some_and(|own| own.id.scope != Scope::Global) =>
+            {
                 freshest
             }
             _ => freshest.filter(|&index| {
@@ -314,9 +308,14 @@ impl Failover {
     }
 }
 
-/// Updates `newest` if `picture` is global and newer, and returns the result.
+/// Updates `newest` if `picture` is global and newer, and returns the result. Another epoch replaces
+/// it only after `GLOBAL_TIMEOUT`, so that the client does not alternate between two epochs.
 fn record_global(newest: &mut Option<KnownPicture>, picture: KnownPicture) -> Option<KnownPicture> {
-    if picture.scope == Scope::Global && newest.is_none_or(|known| picture.cycle > known.cycle) {
+    let is_newer = |known: KnownPicture| match known.id.epoch == picture.id.epoch {
+        true => picture.id.cycle > known.id.cycle,
+        false => picture.time >= known.time + GLOBAL_TIMEOUT,
+    };
+    if picture.id.scope == Scope::Global && newest.is_none_or(is_newer) {
         *newest = Some(picture);
     }
     *newest

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::runtime::Runtime;
-use trackmesh_types::{BoundingBox, Cycle, NodeStatus, Picture, Timeline, TrackId};
+use trackmesh_types::{BoundingBox, Cycle, EpochId, NodeStatus, Picture, Timeline, TrackId};
 
 use crate::{
     ClientConfig, ClientError,
@@ -19,13 +19,20 @@ pub struct NodeClient {
     runtime: Runtime,
     endpoints: Vec<Endpoint>,
     area: Option<BoundingBox>,
+    /// The epoch whose saved cycles are read. By default it is that in which the node saves.
+    pub epoch: Option<EpochId>,
 }
 
 impl NodeClient {
     /// A node that sends nothing for `timeout` has failed.
     pub fn new(config: &ClientConfig, timeout: Duration) -> Result<Self, ClientError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { runtime, endpoints: Endpoint::build_all(config, timeout)?, area: config.area })
+        Ok(Self {
+            runtime,
+            endpoints: Endpoint::build_all(config, timeout)?,
+            area: config.area,
+            epoch: None,
+        })
     }
 
     pub fn fetch_status(&mut self) -> Result<NodeStatus, ClientError> {
@@ -47,18 +54,18 @@ impl NodeClient {
             first: Option<Cycle>,
             last: Option<Cycle>,
         }
-        let range: SavedRange = serde_json::from_slice(&self.fetch_body("/v1/pictures", &[])?)?;
+        let range: SavedRange = serde_json::from_slice(&self.fetch_saved("/v1/pictures", &[])?)?;
         Ok(range.first.zip(range.last).map(|(first, last)| first..=last))
     }
 
     /// Returns all saved cycles with their times.
     pub fn fetch_timeline(&mut self) -> Result<Timeline, ClientError> {
-        Ok(serde_json::from_slice(&self.fetch_body("/v1/timeline", &[])?)?)
+        Ok(serde_json::from_slice(&self.fetch_saved("/v1/timeline", &[])?)?)
     }
 
     /// Needs no majority, and can lack the newest saved cycles.
     pub fn fetch_local_timeline(&mut self) -> Result<Timeline, ClientError> {
-        let body = self.fetch_body("/v1/timeline", &[("local", Some("true".into()))])?;
+        let body = self.fetch_saved("/v1/timeline", &[("local", Some("true".into()))])?;
         Ok(serde_json::from_slice(&body)?)
     }
 
@@ -67,14 +74,14 @@ impl NodeClient {
     pub fn fetch_approximate_timeline(&mut self, is_local: bool) -> Result<Timeline, ClientError> {
         let query =
             [("local", is_local.then(|| "true".into())), ("approximate", Some("true".into()))];
-        Ok(serde_json::from_slice(&self.fetch_body("/v1/timeline", &query)?)?)
+        Ok(serde_json::from_slice(&self.fetch_saved("/v1/timeline", &query)?)?)
     }
 
     /// Returns `None` if no picture was saved for `cycle`.
     pub fn fetch_picture(&mut self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ClientError> {
         let parameters =
             [("format", Some("binary".into())), ("bbox", self.area.map(|area| area.to_string()))];
-        match self.fetch_body(&format!("/v1/pictures/{cycle}"), &parameters) {
+        match self.fetch_saved(&format!("/v1/pictures/{cycle}"), &parameters) {
             Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
             body => Ok(decode_pictures(&body?)?.pop()),
         }
@@ -91,7 +98,22 @@ impl NodeClient {
             ("from", Some(cycles.start().to_string())),
             ("to", Some(cycles.end().to_string())),
         ];
-        decode_pictures(&self.fetch_body(&format!("/v1/tracks/{id}"), &parameters)?)
+        decode_pictures(&self.fetch_saved(&format!("/v1/tracks/{id}"), &parameters)?)
+    }
+
+    /// Returns false if a majority may have saved another picture for `time` than this replica.
+    pub fn is_time_confirmed(&mut self, time: i64) -> Result<bool, ClientError> {
+        let body = self.fetch_saved(&format!("/v1/timeline/{time}"), &[])?;
+        Ok(serde_json::from_slice::<serde_json::Value>(&body)?["confirmed"] == true)
+    }
+
+    fn fetch_saved(
+        &mut self,
+        path: &str,
+        parameters: &[(&str, Option<String>)],
+    ) -> Result<Vec<u8>, ClientError> {
+        let epoch = ("epoch", self.epoch.map(|epoch| epoch.to_string()));
+        self.fetch_body(path, &[parameters, &[epoch]].concat())
     }
 
     fn fetch_body(

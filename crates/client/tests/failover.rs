@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trackmesh_client::{Announcement, Failover};
-use trackmesh_types::{Cycle, Instant, NodeId, Scope};
+use trackmesh_types::{Cursor, Cycle, EpochId, Instant, NodeId, PictureId, Scope};
 
 const ENDPOINT_COUNT: usize = 3;
 const PARTIAL: Scope = Scope::Partial { root: NodeId(1), since: Cycle(0) };
@@ -32,6 +32,18 @@ struct Delivery {
     age_ms: u64,
 }
 
+/// A cycle that is an hour ahead is that of an unconfirmed clock.
+fn build_id(cycle: Cycle, scope: Scope) -> PictureId {
+    PictureId { cycle, scope, epoch: EpochId::RELEASED, is_time_confirmed: cycle < Cycle(3600) }
+}
+
+/// Numbers the picture as a node does, and returns whether the client accepts it.
+fn accept_picture(failover: &mut Failover, now: Instant, cycle: Cycle, scope: Scope) -> bool {
+    let id = build_id(cycle, scope);
+    let next = Cursor::compute_next(failover.get_cursor(), id);
+    failover.accept_picture(now, id, next.map_or(cycle, |next| next.cycle))
+}
+
 /// Runs 20 cycles. `script` gives the behaviour of a replica at a time in milliseconds.
 fn run_script(script: impl Fn(usize, u64) -> Behaviour) -> Vec<Delivery> {
     let mut failover = Failover::new(Instant(0), ENDPOINT_COUNT);
@@ -55,8 +67,7 @@ fn run_script(script: impl Fn(usize, u64) -> Behaviour) -> Vec<Delivery> {
             }
             if picture.is_some() || time_ms % 600 == 0 {
                 let announcement = newest.map(|(cycle, scope, since_ms)| Announcement {
-                    cycle,
-                    scope,
+                    id: build_id(cycle, scope),
                     age_ms: (time_ms - since_ms) as u32,
                 });
                 failover.handle_heartbeat(now, index, announcement);
@@ -67,8 +78,9 @@ fn run_script(script: impl Fn(usize, u64) -> Behaviour) -> Vec<Delivery> {
         let behaviour = script(endpoint_index, time_ms);
         if let (Behaviour::Healthy | Behaviour::Partial(_), Some((cycle, scope, _))) =
             (behaviour, newest[endpoint_index])
-            && failover.accept_picture(now, cycle, scope)
+            && accept_picture(&mut failover, now, cycle, scope)
         {
+            let cycle = failover.get_cursor().unwrap().cycle;
             let age_ms = time_ms - cycle.0 * 1000;
             deliveries.push(Delivery { cycle: cycle.0, scope, endpoint_index, age_ms });
         }
@@ -124,14 +136,15 @@ fn partial_pictures_are_taken_only_after_two_seconds_without_a_global_one() {
 #[should_panic(expected = "the partial picture blocks the global one")]
 fn a_deposed_leader_does_not_hide_the_first_picture_of_its_successor() {
     let mut failover = Failover::new(Instant(0), 2);
-    let announce = |cycle, scope| Some(Announcement { cycle: Cycle(cycle), scope, age_ms: 0 });
+    let announce =
+        |cycle, scope| Some(Announcement { id: build_id(Cycle(cycle), scope), age_ms: 0 });
     (0..2).for_each(|i| failover.handle_heartbeat(Instant(60_000), i, announce(0, Scope::Global)));
-    assert!(failover.accept_picture(Instant(60_000), Cycle(0), Scope::Global));
+    assert!(accept_picture(&mut failover, Instant(60_000), Cycle(0), Scope::Global));
     let now = Instant(2_450_000);
     failover.handle_heartbeat(now, 0, announce(2, PARTIAL));
     failover.handle_heartbeat(now, 1, announce(0, Scope::Global));
-    failover.accept_picture(now, Cycle(2), PARTIAL);
-    let is_accepted = failover.accept_picture(Instant(2_500_000), Cycle(2), Scope::Global);
+    accept_picture(&mut failover, now, Cycle(2), PARTIAL);
+    let is_accepted = accept_picture(&mut failover, Instant(2_500_000), Cycle(2), Scope::Global);
     assert!(is_accepted, "the partial picture blocks the global one");
 }
 
@@ -161,8 +174,10 @@ fn a_replica_that_stays_cut_off_does_not_hide_the_return_of_the_majority() {
 #[test]
 fn a_partial_picture_from_a_wrong_clock_does_not_block_global_pictures() {
     let deliveries = run_fault(ENDPOINT_COUNT, Behaviour::Partial(3600));
-    assert!(deliveries.iter().all(|delivery| delivery.scope == Scope::Global));
-    assert_eq!(deliveries.len(), 15);
+    let list_cycles =
+        |scope| Vec::from_iter(deliveries.iter().filter(|d| d.scope == scope).map(|d| d.cycle));
+    assert_eq!(list_cycles(PARTIAL), [5, 6, 7, 8]);
+    assert_eq!(list_cycles(Scope::Global), Vec::from_iter((0..5).chain(10..20)));
 }
 
 #[test]
@@ -180,7 +195,7 @@ fn overloaded_replicas_are_not_abandoned_before_they_can_deliver() {
             let now = Instant(time_ms * 1000);
             for index in (0..endpoint_count).filter(|_| time_ms % 1000 == 0) {
                 let newest =
-                    Announcement { cycle: Cycle(time_ms / 1000), scope: Scope::Global, age_ms: 0 };
+                    Announcement { id: build_id(Cycle(time_ms / 1000), Scope::Global), age_ms: 0 };
                 failover.handle_heartbeat(now, index, Some(newest));
             }
             let route = failover.update_route(now);
@@ -195,20 +210,21 @@ fn the_first_global_picture_does_not_interrupt_the_stream_that_carries_it() {
     let mut failover = Failover::new(Instant(0), 1);
     failover.handle_heartbeat(Instant(1), 0, None);
     let first_route = failover.update_route(Instant(1));
-    let newest = Announcement { cycle: Cycle(5), scope: Scope::Global, age_ms: 0 };
+    let newest = Announcement { id: build_id(Cycle(5), Scope::Global), age_ms: 0 };
     failover.handle_heartbeat(Instant(2), 0, Some(newest));
     assert_eq!(failover.update_route(Instant(2)), first_route);
-    assert!(failover.accept_picture(Instant(3), Cycle(5), Scope::Global));
+    assert!(accept_picture(&mut failover, Instant(3), Cycle(5), Scope::Global));
     assert!(failover.update_route(Instant(3)).is_some_and(|route| !route.accepts_partial));
 }
 
 #[test]
 fn a_partial_picture_that_was_not_requested_is_no_sign_of_a_stall() {
     let mut failover = Failover::new(Instant(0), 1);
-    let announce = |cycle, scope| Some(Announcement { cycle: Cycle(cycle), scope, age_ms: 0 });
+    let announce =
+        |cycle, scope| Some(Announcement { id: build_id(Cycle(cycle), scope), age_ms: 0 });
     failover.handle_heartbeat(Instant(0), 0, announce(0, Scope::Global));
     failover.update_route(Instant(0));
-    assert!(failover.accept_picture(Instant(0), Cycle(0), Scope::Global));
+    assert!(accept_picture(&mut failover, Instant(0), Cycle(0), Scope::Global));
     failover.handle_heartbeat(Instant(1_300_000), 0, announce(1, PARTIAL));
     assert!(failover.update_route(Instant(2_000_000)).is_some_and(|route| route.accepts_partial));
 }
@@ -216,10 +232,14 @@ fn a_partial_picture_that_was_not_requested_is_no_sign_of_a_stall() {
 #[test]
 fn a_late_global_picture_does_not_postpone_the_partial_ones() {
     let mut failover = Failover::new(Instant(0), 1);
-    assert!(failover.accept_picture(Instant(5_300_000), Cycle(4), Scope::Global));
+    assert!(accept_picture(&mut failover, Instant(5_300_000), Cycle(4), Scope::Global));
     let (now, cycle) = (Instant(6_500_000), Cycle(6));
-    failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope: PARTIAL, age_ms: 0 }));
-    assert!(failover.accept_picture(Instant(6_700_000), cycle, PARTIAL));
+    failover.handle_heartbeat(
+        now,
+        0,
+        Some(Announcement { id: build_id(cycle, PARTIAL), age_ms: 0 }),
+    );
+    assert!(accept_picture(&mut failover, Instant(6_700_000), cycle, PARTIAL));
 }
 
 #[test]
@@ -231,12 +251,12 @@ fn a_partition_goes_on_after_the_clock_of_the_client_stood_still() {
         (4, 103, PARTIAL),
         (5, 114, PARTIAL),
         (6, 3715, other(3715)),
-        (6, 115, other(115)),
+        (7, 116, other(116)),
     ];
     let results = pictures.map(|(time_s, cycle, scope)| {
-        failover.accept_picture(Instant(time_s * 1_000_000), Cycle(cycle), scope)
+        accept_picture(&mut failover, Instant(time_s * 1_000_000), Cycle(cycle), scope)
     });
-    assert_eq!(results, [true, true, true, false, true]);
+    assert_eq!(results, [true; 5]);
 }
 
 #[test]
@@ -245,10 +265,14 @@ fn only_a_client_without_global_pictures_asks_a_radar_that_has_announced_none() 
         let mut failover = Failover::new(Instant(0), 2);
         for second in 0..30 {
             let (now, cycle) = (Instant(second * 1_000_000), Cycle(second));
-            failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope, age_ms: 0 }));
+            failover.handle_heartbeat(
+                now,
+                0,
+                Some(Announcement { id: build_id(cycle, scope), age_ms: 0 }),
+            );
             failover.handle_heartbeat(now, 1, None);
             assert_eq!(failover.update_route(now).unwrap().endpoint_index, 0);
-            assert!(failover.accept_picture(now, cycle, scope));
+            assert!(accept_picture(&mut failover, now, cycle, scope));
             assert_eq!([failover.take_probe(now), failover.take_probe(now)], [expected, None]);
         }
     }
@@ -263,7 +287,7 @@ fn a_keyframe_on_a_slow_link_completes_although_it_delays_the_heartbeats() {
         let (now, cycle) = (Instant(time_ms * 1000), Cycle(time_ms / 1000));
         for index in 0..2 {
             if time_ms % 1000 == if current_index == Some(index) { 300 } else { 0 } {
-                let announcement = Announcement { cycle, scope: Scope::Global, age_ms: 0 };
+                let announcement = Announcement { id: build_id(cycle, Scope::Global), age_ms: 0 };
                 failover.handle_heartbeat(now, index, Some(announcement));
             }
         }
@@ -273,4 +297,28 @@ fn a_keyframe_on_a_slow_link_completes_although_it_delays_the_heartbeats() {
         now - route.opened_at >= KEYFRAME_DURATION
     });
     assert!(is_complete, "each keyframe was abandoned");
+}
+
+/// Both epochs save, and the pictures of the second come 200 ms earlier. The first stops at 10 s.
+#[test]
+fn the_client_keeps_its_epoch_while_that_has_pictures() {
+    let mut failover = Failover::new(Instant(0), 2);
+    let mut newest = [None; 2];
+    let mut epochs = Vec::new();
+    for time_ms in (300..20_000).step_by(10) {
+        let now = Instant(time_ms * 1000);
+        for (index, phase_ms) in [(0, 300), (1, 100)] {
+            if time_ms % 1000 == phase_ms && (index == 1 || time_ms < 10_000) {
+                let id = build_id(Cycle(time_ms / 1000), Scope::Global);
+                let id = PictureId { epoch: EpochId(index as u64), ..id };
+                newest[index] = Some(id);
+                failover.handle_heartbeat(now, index, Some(Announcement { id, age_ms: 0 }));
+            }
+        }
+        let id = failover.update_route(now).and_then(|route| newest[route.endpoint_index]);
+        epochs.extend(
+            id.filter(|&id| failover.accept_picture(now, id, id.cycle)).map(|id| id.epoch.0),
+        );
+    }
+    assert_eq!(epochs, [[0; 10].as_slice(), &[1; 10]].concat());
 }

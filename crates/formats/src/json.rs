@@ -66,6 +66,7 @@ pub(crate) struct PictureHeader<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     partition: Option<PartitionJson>,
     reset: bool,
+    cursor: String,
     #[serde(serialize_with = "serialize_ends")]
     ended: &'a [EndedTrack],
 }
@@ -88,12 +89,13 @@ impl RadarLists {
 
 impl<'a> PictureHeader<'a> {
     pub fn new(picture: &'a Picture, changes: &'a Changes) -> Self {
+        let cursor = changes.get_cursor(picture);
         let partition = match picture.scope {
             Scope::Global => None,
             Scope::Partial { root, since } => Some(PartitionJson { root, since }),
         };
         Self {
-            cycle: picture.cycle,
+            cycle: cursor.cycle,
             time: picture.time.to_seconds(),
             time_confirmed: picture.is_time_confirmed,
             scope: get_scope_name(picture.scope),
@@ -101,6 +103,7 @@ impl<'a> PictureHeader<'a> {
             epoch_conflict: picture.has_epoch_conflict,
             partition,
             reset: changes.reset,
+            cursor: cursor.to_string(),
             ended: &changes.ended,
         }
     }

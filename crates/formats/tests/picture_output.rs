@@ -48,6 +48,7 @@ fn json_has_the_documented_members() {
     json::write_picture(&mut bytes, &picture, &Changes::from_picture(&picture)).unwrap();
     let expected = json!({
         "cycle": 1_800_000_042, "time": 1_800_000_040, "scope": "global", "reset": false,
+        "cursor": "00000000000000ab.global.1800000042.1800000042",
         "epoch": "00000000000000ab", "time_confirmed": true,
         "tracks": [{
             "id": "48211", "domain": "air", "lat": 63.71, "lon": -7.52001, "alt_m": 900,

@@ -37,14 +37,6 @@ pub fn convert_cycle_offset(cycle_offset_s: i64) -> Micros {
     cycle_offset_s.clamp(-limit_s, limit_s) * SECOND
 }
 
-/// What a radar keeps across its restarts, so that it continues the cycles of its clients.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StoredTime {
-    /// The last confirmed one.
-    pub cycle_offset_s: i64,
-    pub cycle: Option<Cycle>,
-}
-
 /// What supports the time of a node.
 #[derive(Clone, Copy, Default)]
 pub struct TimeEvidence {
@@ -54,8 +46,6 @@ pub struct TimeEvidence {
     pub is_contradicted: bool,
     /// Without a confirmed time: at least two wall clocks show it, or did when the node adopted it.
     pub is_shared: bool,
-    /// Its cycle offset is one that the replicas have had.
-    pub has_confirmed_offset: bool,
     /// Without a confirmed time: the priority of its cycles in a partition, from 0 to 3.
     pub cycle_rank: u8,
 }
@@ -64,7 +54,6 @@ impl TimeEvidence {
     pub fn encode_flags(self) -> u8 {
         u8::from(self.is_corroborated)
             | u8::from(self.is_shared) << 1
-            | u8::from(self.has_confirmed_offset) << 2
             | self.cycle_rank << 3
             | u8::from(self.is_contradicted) << 5
     }
@@ -73,7 +62,6 @@ impl TimeEvidence {
         Self {
             is_corroborated: flags & 1 != 0,
             is_shared: flags & 2 != 0,
-            has_confirmed_offset: flags & 4 != 0,
             cycle_rank: flags >> 3 & 3,
             is_contradicted: flags & 32 != 0,
         }
@@ -109,18 +97,12 @@ pub struct NetworkClock {
     is_shared: bool,
     /// The unconfirmed time was shared when this node adopted it.
     has_adopted_shared_time: bool,
-    /// The last confirmed cycle offset that this node, or a neighbour with its time, has stored.
-    restored_cycle_offset: Micros,
     /// The stored cycle, counted on since the start, minus the local time.
     min_offset: Micros,
     /// Without a confirmed time: the cycle offset that this node would have outside its partition.
     own_cycle_offset: Micros,
     /// See `TimeEvidence::cycle_rank`.
     cycle_rank: u8,
-    /// Added to the own cycles for clients that have had later ones from this node.
-    client_lead: Micros,
-    /// The latest network time that this node can have served before its own cycles changed.
-    max_served_time: Micros,
     /// The cycles that the last step of the majority's wall clocks passed over.
     pub skipped_cycles: Range<Cycle>,
     /// The sum of the standstills of the local clock that peers have shown.
@@ -128,9 +110,10 @@ pub struct NetworkClock {
     /// The network time of the newest saved picture that this node holds.
     saved_time: Micros,
     saved_cycle_offset: Micros,
-    /// On a replica that has started from a backup: the largest cycle offset that a radar has stored.
-    /// The lost history can have raised the offset to that.
-    pub lost_cycle_offset: Option<Micros>,
+    /// On a replica: the cycle offset that its last backward correction gave.
+    pub corrected_cycle_offset: Micros,
+    /// On a replica: whether the wall clocks of the majority show the time, while they agree.
+    pub is_shown_by_majority: Option<bool>,
     /// The majority's wall clock minus the local time, and the local time of its last step.
     majority_wall_offset: Option<Micros>,
     majority_stepped_at: Micros,
@@ -145,17 +128,15 @@ impl NetworkClock {
             is_confirmed: false,
             is_shared: false,
             has_adopted_shared_time: false,
-            restored_cycle_offset: 0,
             min_offset: LONG_AGO,
             own_cycle_offset: 0,
             cycle_rank: 0,
-            client_lead: 0,
-            max_served_time: LONG_AGO,
             skipped_cycles: Cycle(0)..Cycle(0),
             standstill_duration: 0,
             saved_time: LONG_AGO,
             saved_cycle_offset: 0,
-            lost_cycle_offset: None,
+            corrected_cycle_offset: 0,
+            is_shown_by_majority: None,
             majority_wall_offset: None,
             majority_stepped_at: LONG_AGO,
         }
@@ -291,9 +272,32 @@ impl NetworkClock {
         } else if is_backward {
             let lead_s = (self.offset - bounds.get_middle() + SECOND / 2) / SECOND;
             self.raise_cycle_offset(self.cycle_offset + lead_s * SECOND);
+            self.corrected_cycle_offset = self.cycle_offset;
             self.follow_bounds(wall.add_offset(self.cycle_offset));
         } else {
             self.step_forward(now, bounds);
+        }
+        self.is_shown_by_majority =
+            Some(!self.is_backward_step(wall) && !self.is_forward_step(wall));
+    }
+
+    /// Returns whether the time is that of the replicas, and the best clocks in reach do not contradict
+    /// it: those of the majority, or else the own one. Such a contradiction cannot be decided, since
+    /// either those clocks or the time can be wrong.
+    pub fn is_undisputed(&self, now: Micros) -> bool {
+        let own = OffsetBounds { lower: self.wall_offset, upper: self.wall_offset };
+        let is_own_near = !self.is_backward_step(own) && !self.is_forward_step(own);
+        self.is_confirmed
+            && self
+                .is_shown_by_majority
+                .unwrap_or(is_own_near || !is_clock_set(now, self.wall_offset))
+    }
+
+    /// Raises the cycle offset until the present cycle is at least `min_cycle`. Keeps the Unix time.
+    pub fn raise_min_cycle(&mut self, now: Micros, min_cycle: Cycle) {
+        let lag = min_cycle.start_time().0.min(NEVER / 8) - self.to_network_time(now);
+        if self.is_confirmed && lag > 0 {
+            self.set_cycle_offset(self.cycle_offset + (lag / SECOND + 1) * SECOND);
         }
     }
 
@@ -307,7 +311,6 @@ impl NetworkClock {
             is_corroborated,
             is_contradicted: !is_corroborated && is_clock_set(now, self.wall_offset),
             is_shared: self.is_shared,
-            has_confirmed_offset: self.cycle_offset == self.get_confirmed_cycle_offset(),
             cycle_rank: self.cycle_rank,
         }
     }
@@ -351,7 +354,7 @@ impl NetworkClock {
         if self.is_confirmed {
             self.raise_cycle_offset(self.saved_cycle_offset);
         } else if is_first && self.own_cycle_offset < self.saved_cycle_offset {
-            self.set_own_cycle_offset(now, self.saved_cycle_offset);
+            self.set_own_cycle_offset(self.saved_cycle_offset);
         }
         self.pass_saved_time(now);
     }
@@ -385,10 +388,9 @@ impl NetworkClock {
         self.offset += if self.is_confirmed { 0 } else { increase };
     }
 
-    /// The offset that a radar has stored may be that of another network, and must not spread to this one.
-    /// After a restore, however, it is the only record of the offset that clients have had.
+    /// An unconfirmed offset only numbers a partition, and must not spread to the replicas.
     fn discard_unconfirmed_cycle_offset(&mut self) {
-        self.own_cycle_offset = self.saved_cycle_offset.max(self.lost_cycle_offset.unwrap_or(0));
+        self.own_cycle_offset = self.saved_cycle_offset;
         self.set_cycle_offset(self.own_cycle_offset);
     }
 

@@ -36,6 +36,7 @@ const PATH_DELAY_FACTOR: Micros = 3;
 const JAMMED_RANK: u32 = 0;
 const MAX_CANDIDACIES: usize = 4;
 const MAX_USED_SINCE_COUNT: usize = 1024;
+const MAX_REPEATED_CYCLES: u64 = (crate::clock::MAX_REWIND / crate::time::SECOND) as u64;
 /// The least share of frames that a link must deliver each way for a node to join a partition over
 /// it, and to stay in it.
 const JOIN_SHARE: f32 = 0.55;
@@ -157,6 +158,16 @@ impl Election {
             };
         }
         since
+    }
+
+    /// Returns the last `since` that this node has used, apart from those of a clock that was ahead.
+    pub fn find_last_since(&self, cycle: Cycle) -> Option<Cycle> {
+        self.used_sinces.range(..=cycle + MAX_REPEATED_CYCLES + 1).next_back().copied()
+    }
+
+    /// Reserves every `since` up to `cycle` that a clock which continues from there can repeat.
+    pub fn restore_last_since(&mut self, cycle: Cycle) {
+        self.used_sinces.extend((0..=MAX_REPEATED_CYCLES).map(|count| cycle - count));
     }
 
     fn get_unused_since(&self, mut cycle: Cycle) -> Cycle {

@@ -31,5 +31,4 @@ mod transfer;
 mod wall_votes;
 
 pub use api::*;
-pub use clock::StoredTime;
 pub use mesh::Mesh;

@@ -27,16 +27,18 @@ impl Context<'_> {
         self.mesh.to_instant(cycle.start_time())
     }
 
-    /// Gives a picture of this node the Unix time of its cycle.
+    /// Gives a picture of this node the Unix time of its cycle, and states whether that is confirmed.
     pub fn stamp_picture(&self, picture: &mut Arc<Picture>) {
         let time = self.mesh.to_unix_time(picture.cycle.start_time());
-        if picture.time != time {
-            Arc::make_mut(picture).time = time;
+        let is_time_confirmed = self.mesh.is_time_confirmed();
+        if (picture.time, picture.is_time_confirmed) != (time, is_time_confirmed) {
+            let picture = Arc::make_mut(picture);
+            (picture.time, picture.is_time_confirmed) = (time, is_time_confirmed);
         }
     }
 
-    /// Hands `publication` to the clients. A partial picture gets the time and the cycles of this
-    /// node, which differ from those of its partition if unconfirmed clocks disagree.
+    /// Hands `publication` to the clients. A partial picture gets the time of this node, which differs
+    /// from that of its partition if unconfirmed clocks disagree.
     pub fn emit_publication(&mut self, mut publication: Publication) {
         if publication.picture.scope != Scope::Global {
             // Such a picture predates a backward step of the network time.
@@ -44,10 +46,6 @@ impl Context<'_> {
                 return;
             }
             self.stamp_picture(&mut publication.picture);
-            let shift = self.mesh.get_cycle_shift_s();
-            if shift != 0 {
-                publication.shift_cycles(shift);
-            }
         }
         self.outputs.push_back(Output::Picture(publication));
     }

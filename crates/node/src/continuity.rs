@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use trackmesh_replication::Replica;
-use trackmesh_types::{Cycle, Picture, Scope, TrackId};
+use trackmesh_types::{Cycle, Picture, Scope, TrackId, UnixTime};
 
 use crate::context::Context;
 
@@ -51,7 +51,12 @@ impl Continuity {
         let saved_cycle = base.cycle;
         // The tracks have not aged in the cycles that a clock step passed over.
         let Range { start, end } = self.skipped_cycles;
-        let skipped_count = end.cycles_since(start.max(saved_cycle + 1));
+        let mut skipped_count = end.cycles_since(start.max(saved_cycle + 1));
+        if !context.mesh.has_corrected_cycle_offset() {
+            let cycle = context.get_cycle();
+            let time = context.mesh.to_unix_time(cycle.start_time());
+            skipped_count = skipped_count.max(count_offset_cycles(&base, cycle, time));
+        }
         // After a restore or a recovery, any later cycle may have been saved and lost, and the log
         // cannot show that. Its IDs stay reserved.
         let missing_count = context.get_cycle().cycles_since(saved_cycle + skipped_count);
@@ -115,6 +120,16 @@ impl Continuity {
         {
             Arc::make_mut(picture).previous_cycle = saved_cycle;
         }
+    }
+}
+
+/// Returns by how much the cycle offset has grown from `base` to `cycle`, which begins at `time`.
+/// That is the work of a lost history or of `--min-cycle`, and no elapsed time. If
+/// `base` has a later time, its clock was wrong, and only the cycles measure the gap.
+fn count_offset_cycles(base: &Picture, cycle: Cycle, time: UnixTime) -> u64 {
+    match time.to_cycle().cycles_since(base.time.to_cycle()) {
+        0 => 0,
+        elapsed_s => cycle.cycles_since(base.cycle + elapsed_s),
     }
 }
 

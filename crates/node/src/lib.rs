@@ -41,4 +41,3 @@ pub use io::*;
 pub use merge::{Job, Work, WorkUnit};
 pub use message::unwrap_radar_report;
 pub use node::Node;
-pub use trackmesh_mesh::StoredTime;

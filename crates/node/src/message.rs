@@ -233,6 +233,7 @@ pub struct PictureReply {
     pub changes: Vec<Arc<ChangeLogEntry>>,
     /// The sink has another picture for `request.base` than the requester.
     pub has_base_mismatch: bool,
+    pub ambiguous_cycles: trackmesh_types::AmbiguousCycles,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

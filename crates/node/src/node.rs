@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use trackmesh_mesh::{Mesh, MeshConfig, StoredTime};
+use trackmesh_mesh::{Mesh, MeshConfig};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    Frame, GeoPoint, Instant, MemberFault, MemberFaultKind, NeighbourStatus, NodeId, NodeStatus,
-    Now, ReplicaStatus, Role, SendQueue, UnixTime,
+    Cycle, Frame, GeoPoint, Instant, MemberFault, MemberFaultKind, NeighbourStatus, NodeId,
+    NodeStatus, Now, ReplicaStatus, Role, SendQueue, UnixTime,
 };
 
 use crate::{
@@ -87,15 +87,15 @@ impl Node {
         node
     }
 
-    /// The driver of a radar stores this, and passes it to `restore_time` after a restart.
-    pub fn get_stored_time(&self) -> StoredTime {
-        self.mesh.get_stored_time()
+    /// The driver of a radar stores this, and passes it to `restore_cycle` after a restart.
+    pub fn get_stored_cycle(&self) -> Cycle {
+        self.mesh.get_stored_cycle()
     }
 
-    /// Lets a radar that starts out of contact continue the cycle numbers of its clients. Call it
-    /// before the first input.
-    pub fn restore_time(&mut self, stored: StoredTime) {
-        self.mesh.restore_time(stored);
+    /// Keeps a radar whose clock is behind from repeating the names and track IDs of its earlier
+    /// partitions. Call it before the first input.
+    pub fn restore_cycle(&mut self, cycle: Cycle) {
+        self.mesh.restore_cycle(cycle);
     }
 
     /// Returns the time that the monotonic clock has not counted, as in a paused virtual machine.
@@ -138,9 +138,6 @@ impl Node {
                 }
             }
             Input::Subscribe { area, after } => {
-                after.into_iter().for_each(|cycle| context.mesh.continue_client_cycles(cycle));
-                let shift = context.mesh.get_cycle_shift_s();
-                let after = after.map(|cycle| cycle.add_signed(-shift));
                 roles.pictures.subscribe(now.monotonic, area, after)
             }
             Input::ArchivedChanges { after, log } => roles.pictures.restore_changes(after, log),
@@ -233,7 +230,6 @@ impl Node {
     pub fn get_brief_status(&self, now: Now) -> NodeStatus {
         let Roles { radar, head, sink, .. } = &self.roles;
         let network_time = self.mesh.get_network_time(now);
-        let (cycle, shift) = (network_time.to_cycle(), self.mesh.get_cycle_shift_s());
         let mut replica = sink.get_replica().map(Replica::get_status);
         if let Some(ReplicaStatus { members, member_faults: Some(faults), .. }) = &mut replica {
             let ids = members.iter().copied().filter(|&id| self.mesh.is_duplicate_id(id));
@@ -243,10 +239,10 @@ impl Node {
             id: self.id,
             role: if radar.is_some() { Role::Radar } else { Role::Root },
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            cycle: cycle.add_signed(shift),
+            cycle: network_time.to_cycle(),
             time: self.mesh.to_unix_time(network_time).to_seconds(),
             position: radar.as_ref().and_then(Radar::get_position).or(self.position),
-            scope: self.mesh.get_sink().map(|sink| sink.scope.shift_cycles(shift)),
+            scope: self.mesh.get_sink().map(|sink| sink.scope),
             clock_offset_ms: self.mesh.get_clock_error_ms(now),
             local_track_count: radar.as_ref().map_or(0, Radar::count_tracks),
             feed_fault: radar.as_ref().and_then(|radar| radar.get_feed_fault(now)),

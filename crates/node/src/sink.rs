@@ -305,12 +305,10 @@ impl Sink {
         if let Some(token) = pictures.take_confirmation_request(context) {
             replica.request_read(now, token);
         }
-        if replica.is_restored() {
-            context.mesh.record_restored_archive();
-        }
         if let Some(saved) = replica.get_newest_saved() {
             context.mesh.record_saved_picture(context.now, &saved);
             pictures.annotations.record_annotations(&saved);
+            pictures.change_log.record_first_epoch(&saved);
         }
         if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
             self.members = replica.get_status().members;

@@ -107,7 +107,7 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         is_reload_requested,
     })?;
     if config.get_role() == Role::Radar {
-        daemon.keep_cycle_offset(&config.data_directory);
+        daemon.keep_radar_state(&config.data_directory);
     }
     for receiver in &config.transponders {
         daemon.add_input(feed::open_transponder_feed(receiver)?);

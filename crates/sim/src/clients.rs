@@ -9,7 +9,8 @@ use std::{
 
 use trackmesh_client::Failover;
 use trackmesh_types::{
-    Changes, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Publication, Scope,
+    Changes, Cursor, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, PictureId, Publication,
+    Scope,
 };
 use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt};
 use trackmesh_wire::stream::{Announcement, MAX_LIVE_AGE};
@@ -36,7 +37,6 @@ struct Client {
     radar: Option<NodeId>,
     endpoints: Vec<NodeId>,
     failover: Failover,
-    last_picture: Option<(Cycle, Scope)>,
 }
 
 pub(crate) struct Clients {
@@ -70,7 +70,7 @@ impl Clients {
     ) -> Entry {
         let (id, failover) = (self.next_id, Failover::new(now, endpoints.len()));
         self.next_id += 1;
-        self.clients.push(Client { id, radar, endpoints, failover, last_picture: None });
+        self.clients.push(Client { id, radar, endpoints, failover });
         self.deadline = now;
         Entry::ClientStarted { client: id, node: radar }
     }
@@ -129,7 +129,7 @@ impl Clients {
                 let server = self.servers.entry(node).or_default();
                 if now >= server.subscribe_at {
                     server.subscribe_at = now + SUBSCRIBE_INTERVAL;
-                    let after = client.failover.get_last_cycle();
+                    let after = client.failover.get_cursor().map(|cursor| cursor.sequence);
                     let event = HostEvent::Input(HostInput::Subscribe { after });
                     scheduler.update_host(node, |host| host.schedule_event(barrier, event));
                 }
@@ -158,8 +158,7 @@ impl Client {
                 let newest = servers.get(node).and_then(|server| server.newest.as_ref());
                 let announcement =
                     newest.map(|(Publication { picture, .. }, published_at)| Announcement {
-                        cycle: picture.cycle,
-                        scope: picture.scope,
+                        id: PictureId::from_picture(picture),
                         age_ms: (now - *published_at).as_millis() as u32,
                     });
                 self.failover.handle_heartbeat(now, index, announcement);
@@ -177,26 +176,29 @@ impl Client {
     ) -> Option<Receipt> {
         let (publication, published_at) = server.newest.as_ref()?;
         let picture = &publication.picture;
-        let needs_pull = |(after, scope)| scope == picture.scope && publication.needs_pull(after);
+        let (id, last) = (PictureId::from_picture(picture), self.failover.get_cursor());
+        let next = Cursor::compute_next(last, id)?;
+        let after = last.filter(|last| !last.needs_reset(next)).map(|last| last.sequence);
         if now - *published_at > MAX_LIVE_AGE
-            || Some(picture.cycle) <= self.failover.get_last_cycle()
-            || self.last_picture.is_some_and(needs_pull)
-            || !self.failover.accept_picture(now, picture.cycle, picture.scope)
+            || after.is_some_and(|after| publication.needs_pull(after))
+            || !self.failover.accept_picture(now, id, next.cycle)
         {
             return None;
         }
         self.failover.handle_progress(now);
-        let changes = match self.last_picture.replace((picture.cycle, picture.scope)) {
-            None => Some(Changes::from_picture(picture)),
-            Some((_, scope)) if scope != picture.scope => None,
-            Some((after, _)) => (publication.change_log.collect_changes(after, picture))
+        let changes = match after {
+            None => last.is_none().then(|| Changes::from_picture(picture)),
+            Some(after) => (publication.change_log.collect_changes(after, picture))
                 .or_else(|| read_archived_changes(scheduler, node, after, picture)),
         };
         Some(Receipt {
             client: self.id,
             time: to_unix_time(now),
             server: node,
-            changes: changes.unwrap_or_else(|| Changes::from_reset(picture)),
+            changes: Changes {
+                cursor: Some(next),
+                ..changes.unwrap_or_else(|| Changes::from_reset(picture))
+            },
             picture: picture.clone(),
         })
     }

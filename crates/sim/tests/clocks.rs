@@ -9,7 +9,7 @@ use trackmesh_sim::{
     search::{check_scenario, list_broken_promises},
     simulate,
 };
-use trackmesh_types::{NodeId, Picture, Scope, TrackId};
+use trackmesh_types::{NodeId, Picture, PictureId, Scope, TrackId};
 use trackmesh_verify::{
     VerifyOptions,
     recording::{Entry, PictureStore, read_records},
@@ -83,9 +83,20 @@ fn run_network_filtered(
     failures
         .retain(|failure| ![&OPEN_KINDS, ignored_kinds].concat().contains(&failure.kind.as_str()));
     assert_eq!(failures, [], "{faults}");
-    let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
+    read_receipts(directory.path(), is_included)
+}
+
+fn run_unchecked_network(root_count: usize, faults: &str) -> Vec<Receipts> {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = create_scenario(root_count, DURATION_S, faults);
+    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    read_receipts(directory.path(), |_, _| true)
+}
+
+fn read_receipts(directory: &Path, is_included: impl Fn(NodeId, f64) -> bool) -> Vec<Receipts> {
+    let mut store = PictureStore::open(&[directory.to_owned()]).unwrap();
     let mut clients = BTreeMap::<_, Receipts>::new();
-    read_records(directory.path(), |record| {
+    read_records(directory, |record| {
         if let Entry::Received { client, server, digest, .. } = record.entry {
             let time_s = record.time.0 as f64 / 1e6 - FIRST_UNIX_SECOND;
             if is_included(server, time_s) {
@@ -250,11 +261,9 @@ fn radars_that_restart_without_the_roots_continue_the_cycles_of_their_clients() 
     let faults = format_skew(ALL_ROOTS, 8.0, 18.0, HOUR_S) + &format_kill(32.0, 23.0) + reboot;
     let clients = run_network(1, &faults);
     let pictures = clients.iter().flatten().filter(|(time_s, _)| (42.0..55.0).contains(time_s));
-    let offsets_s: Vec<f64> = pictures.map(|(_, picture)| get_cycle_offset_s(picture)).collect();
-    assert!(
-        offsets_s.len() >= 10 && offsets_s.iter().all(|&offset_s| offset_s == HOUR_S),
-        "{offsets_s:?}"
-    );
+    let confirmations = Vec::from_iter(pictures.map(|(_, picture)| picture.is_time_confirmed));
+    assert!(confirmations.len() >= 10 && !confirmations.contains(&true), "{confirmations:?}");
+    assert_live(clients.last().unwrap(), 45.0, 54.0);
 }
 
 fn format_fault(action: &str, selection: &str, start_s: f64, duration_s: f64) -> String {
@@ -275,7 +284,9 @@ fn assert_true_time(clients: &[Receipts]) {
     for (received_s, picture) in clients.iter().flatten() {
         let lead_s = picture.time.to_seconds() as f64 - FIRST_UNIX_SECOND - received_s;
         assert!((-3.0..0.0).contains(&lead_s), "a lead of {lead_s} s at {received_s} s");
-        assert_eq!(get_cycle_offset_s(picture), 0.0, "at {received_s} s");
+        // No client sees the cycles of a renumbered picture.
+        let is_renumbered = PictureId::from_picture(picture).is_renumbered();
+        assert!(is_renumbered || get_cycle_offset_s(picture) == 0.0, "at {received_s} s");
     }
 }
 
@@ -316,26 +327,19 @@ fn a_restart_during_a_brief_error_changes_nothing() {
 fn a_replica_that_starts_first_imposes_its_clock_on_no_radar() {
     start_one_replica_first(0.0, &[]);
     start_one_replica_first(-HOUR_S, &[]);
-    // The next two tests show these kinds.
-    start_one_replica_first(HOUR_S, &["partial_label/no_partial_picture"]);
-    start_one_replica_first(
-        -7.0,
-        &["partial_label/no_partial_picture", "true_picture/false_coverage"],
-    );
 }
 
-/// Its clients refuse the future cycles, and no other node serves them.
 #[test]
-#[should_panic(expected = "no_partial_picture")]
 fn a_lone_replica_whose_clock_is_ahead_serves_its_clients() {
     start_one_replica_first(HOUR_S, &[]);
 }
 
-/// It takes the error for a shorter downtime.
+/// Either its clock is behind, or its downtime was shorter. The checker places its pictures at their
+/// `time`, at which the radar that they show as watching had not started.
 #[test]
-#[should_panic(expected = "false_coverage")]
-fn a_lone_replica_whose_clock_is_seconds_behind_shows_true_coverage() {
-    start_one_replica_first(-7.0, &[]);
+fn a_lone_replica_whose_clock_is_seconds_behind_confirms_no_time() {
+    let kinds = ["partial_label/no_partial_picture", "true_picture/false_coverage"];
+    start_one_replica_first(-7.0, &kinds);
 }
 
 fn start_one_replica_first(offset_s: f64, ignored_kinds: &[&str]) {
@@ -349,20 +353,77 @@ fn start_one_replica_first(offset_s: f64, ignored_kinds: &[&str]) {
         format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 15.0),
     ];
     // The replica serves its own time until a second radar, which starts at 20.02 s, outvotes it.
-    let end_s = if offset_s == -7.0 { 20.1 } else { 20.0 };
     let is_included =
-        |server, time_s| offset_s == 0.0 || server != NodeId(1) || !(13.0..end_s).contains(&time_s);
+        |server, time_s| offset_s == 0.0 || server != NodeId(1) || !(13.0..20.1).contains(&time_s);
     let clients = run_network_filtered(3, &faults.concat(), ignored_kinds, is_included);
     assert_true_time(&clients[1..]);
+    let receipts = &run_unchecked_network(3, &faults.concat())[0];
+    assert!(count_unconfirmed_pictures(receipts, 0.0) >= 5);
+    for (_, picture) in receipts.iter().filter(|(time_s, _)| (13.0..16.0).contains(time_s)) {
+        assert!(picture.radars.iter().all(|radar| radar.age_cycles > 0), "no radar is running");
+    }
     assert_live(&clients[0], 28.0, 39.0);
     assert_live(&clients[0], 45.0, DURATION_S);
 }
 
-/// The nodes see the same as in a forward step of all wall clocks, which is not followed for 4 s.
+/// Asserts that each picture from `start_s` on has the true time, or states that it may not. Returns
+/// how many state that.
+#[track_caller]
+fn count_unconfirmed_pictures(receipts: &Receipts, start_s: f64) -> usize {
+    let pictures = receipts.iter().filter(|(received_s, _)| *received_s >= start_s);
+    let is_unconfirmed = |(received_s, picture): &&(f64, Arc<Picture>)| {
+        let lead_s = picture.time.to_seconds() as f64 - FIRST_UNIX_SECOND - received_s;
+        let is_true = (-3.0..0.0).contains(&lead_s);
+        assert!(is_true || !picture.is_time_confirmed, "a lead of {lead_s} s at {received_s} s");
+        !picture.is_time_confirmed
+    };
+    pictures.filter(is_unconfirmed).count()
+}
+
+/// Either all nodes are suspended for 8 s, or all wall clocks briefly step forward by as much.
 #[test]
-#[should_panic(expected = "picture_late")]
-fn a_suspend_of_every_node_moves_no_time() {
-    run_network(3, &format_fault("suspend", "area_km = [-99, -99, 99, 99]", 20.2, 8.0));
+fn pictures_confirm_no_time_while_all_wall_clocks_are_ahead_of_it() {
+    let everywhere = "area_km = [-99, -99, 99, 99]";
+    let suspend = format_fault("suspend", everywhere, 20.2, 8.0);
+    // The checker takes the `time` of a picture as true, which it is not in this case.
+    let suspended = run_unchecked_network(3, &suspend);
+    let stepped = run_network(3, &format_skew(everywhere, 20.2, 23.5, 8.0));
+    for clients in [suspended, stepped] {
+        assert!((3..=5).contains(&count_unconfirmed_pictures(&clients[0], 10.0)));
+    }
+}
+
+/// A radar restarts out of contact. Either its clock is 400 ms ahead and then corrected, or it is
+/// right and then steps back by as much.
+#[test]
+fn a_radar_that_restarts_out_of_contact_confirms_no_time_until_it_rejoins() {
+    let faults = format_fault("partition", "select = 'radar'\ncount = 9", 12.5, 37.0)
+        + &format_fault("kill", "select = 'radar'\ncount = 9", 26.0, 0.2);
+    // Ages that count from a clock that is ahead are too low, which `time_confirmed` states.
+    let age_kinds = ["partial_label/not_fresh", "partial_label/wrong_age"];
+    for (start_s, end_s, offset_s, kinds) in
+        [(19.5, 29.5, 0.4, &age_kinds[..]), (29.5, 45.0, -0.4, &[])]
+    {
+        let skew = format_skew("select = 'radar'\ncount = 9", start_s, end_s, offset_s);
+        let clients = run_network_except(1, &(skew + &faults), kinds);
+        let receipts = clients.last().unwrap();
+        for (received_s, picture) in receipts.iter().filter(|(time_s, _)| *time_s > 26.2) {
+            let is_global = picture.scope == Scope::Global;
+            assert!(*received_s > 49.5 || !(is_global || picture.is_time_confirmed));
+            assert!(!is_global || picture.is_time_confirmed);
+        }
+        assert!(receipts.iter().filter(|(_, it)| !it.is_time_confirmed).count() >= 20);
+    }
+}
+
+/// The disk is from before the error, and the running radars bring the offset.
+#[test]
+fn the_cycle_offset_of_a_lost_history_ages_no_track() {
+    let rollback = format_kill(30.0, 1.0) + "disk = 'old'\n";
+    let faults = format_skew(ALL_ROOTS, 11.0, 19.0, HOUR_S) + &rollback;
+    let receipts = &run_unchecked_network(1, &faults)[0];
+    assert_eq!(get_final_offset_s(receipts), HOUR_S);
+    assert_ids_kept(receipts);
 }
 
 #[test]

@@ -4,12 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BoundingBox, Cycle, EndedTrack, Picture, Scope, TrackId, TrackOrigin};
+use crate::{
+    AmbiguousCycles, BoundingBox, Cursor, Cycle, EndedTrack, EpochId, Picture, PictureId, Scope,
+    TrackId, TrackOrigin,
+};
 
 /// A client that is more cycles behind than this gets a reset.
 pub const MAX_SKIPPED_CYCLES: u64 = 600;
 /// A partition can serve its picture for this many cycles after the root hears its radars again.
-pub const REJOIN_CYCLE_COUNT: u64 = 3;
+const REJOIN_CYCLE_COUNT: u64 = 3;
 /// Leaves room for the global scope and a partial one in each cycle.
 const MAX_ENTRY_COUNT: usize = 2 * MAX_SKIPPED_CYCLES as usize;
 
@@ -22,9 +25,8 @@ pub struct Changes {
     pub ended: Vec<EndedTrack>,
     /// Sorted by ID.
     pub origins: Vec<(TrackId, TrackOrigin)>,
-    /// Set by [`ChangeLog::collect_changes`] from [`ChangeLogEntry::has_silent_radar`]. No client gets it.
-    #[serde(skip)]
-    pub has_silent_radar: bool,
+    /// Set in the answer to a client: where it resumes, and the cycle that it sees.
+    pub cursor: Option<Cursor>,
 }
 
 impl Changes {
@@ -38,12 +40,18 @@ impl Changes {
         Self { reset: true, ..Self::from_picture(picture) }
     }
 
+    /// Returns the cursor after `picture`, which these changes lead to.
+    pub fn get_cursor(&self, picture: &Picture) -> Cursor {
+        self.cursor.unwrap_or_else(|| Cursor::from_first_picture(PictureId::from_picture(picture)))
+    }
+
     /// Extends these changes by the `later` ones that directly follow them.
     pub fn append(&mut self, later: &Self) {
         if self.reset || later.reset {
             *self = Self { reset: true, ..later.clone() };
             return;
         }
+        self.cursor = later.cursor;
         self.ended.extend_from_slice(&later.ended);
         self.ended.sort_by_key(|ended| ended.id);
         self.origins.extend_from_slice(&later.origins);
@@ -74,8 +82,11 @@ pub struct ChangeLog {
     entries: BTreeMap<(Cycle, Scope), Arc<ChangeLogEntry>>,
     /// The last global cycle that this node had from another history than its current one.
     last_abandoned_cycle: Option<Cycle>,
-    /// The newest recorded global picture with a silent radar.
-    last_silent_cycle: Option<Cycle>,
+    /// The epoch of the global entries, and their newest cycle.
+    newest_global: Option<(EpochId, Cycle)>,
+    /// The cycle of the last call of `record_silent_nodes`.
+    last_inspected_cycle: Option<Cycle>,
+    pub ambiguous_cycles: AmbiguousCycles,
 }
 
 /// The changes of one picture.
@@ -84,23 +95,46 @@ pub struct ChangeLogEntry {
     pub cycle: Cycle,
     pub previous_cycle: Option<Cycle>,
     pub changes: Changes,
-    /// In this picture, or in a global one since [`REJOIN_CYCLE_COUNT`] before `previous_cycle`.
-    pub has_silent_radar: bool,
 }
 
 impl ChangeLog {
     pub fn record_picture(&mut self, picture: &Picture) {
         let Picture { cycle, scope, previous_cycle, .. } = *picture;
-        let changes = Changes::from_picture(picture);
-        let is_rejoining = (self.last_silent_cycle.zip(previous_cycle))
-            .is_some_and(|(silent_cycle, previous)| previous <= silent_cycle + REJOIN_CYCLE_COUNT);
-        let is_silent = picture.has_silent_radar();
-        if is_silent && scope == Scope::Global {
-            self.last_silent_cycle = self.last_silent_cycle.max(Some(cycle));
+        if scope == Scope::Global {
+            self.record_epoch(picture);
+        } else if picture.is_time_confirmed {
+            self.ambiguous_cycles
+                .merge(AmbiguousCycles { last_partial: Some(cycle), last_foreign: None });
         }
-        let has_silent_radar = is_silent || is_rejoining;
-        let entry = ChangeLogEntry { cycle, previous_cycle, changes, has_silent_radar };
-        self.insert_entry(scope, Arc::new(entry));
+        let changes = Changes::from_picture(picture);
+        self.insert_entry(scope, Arc::new(ChangeLogEntry { cycle, previous_cycle, changes }));
+    }
+
+    /// Takes the epoch of the newest picture that a replica saved before its start.
+    pub fn record_first_epoch(&mut self, picture: &Picture) {
+        self.newest_global.get_or_insert((picture.epoch, picture.cycle));
+    }
+
+    /// Drops the changes of the last epoch if the global `picture` is of another.
+    fn record_epoch(&mut self, picture: &Picture) {
+        let last = self.newest_global.replace((picture.epoch, picture.cycle));
+        let mut last_foreign = picture.has_epoch_conflict.then_some(picture.cycle);
+        if let Some((_, last_cycle)) = last.filter(|&(epoch, _)| epoch != picture.epoch) {
+            let last_cycle = last_cycle.min(picture.cycle - 1);
+            self.abandon_history(last_cycle);
+            last_foreign = last_foreign.max(Some(picture.cycle - 1));
+        }
+        self.ambiguous_cycles.merge(AmbiguousCycles { last_partial: None, last_foreign });
+    }
+
+    /// On a replica: records whether any node may be serving a partition beside the saved `picture`.
+    /// That is also so in the cycles that this replica has not seen.
+    pub fn record_silent_nodes(&mut self, picture: &Picture, has_silent_replica: bool) {
+        let has_gap = self.last_inspected_cycle.replace(picture.cycle) != Some(picture.cycle - 1);
+        if has_gap || has_silent_replica || picture.has_silent_radar() {
+            let last_partial = Some(picture.cycle + REJOIN_CYCLE_COUNT);
+            self.ambiguous_cycles.merge(AmbiguousCycles { last_partial, last_foreign: None });
+        }
     }
 
     pub fn insert_entry(&mut self, scope: Scope, entry: Arc<ChangeLogEntry>) {
@@ -156,7 +190,6 @@ impl ChangeLog {
             let mut changes = Changes::default();
             for entry in self.iterate_entries(after, picture) {
                 changes.reset = entry.previous_cycle != Some(after);
-                changes.has_silent_radar |= entry.has_silent_radar;
                 changes.ended.extend_from_slice(&entry.changes.ended);
                 changes.origins.extend_from_slice(&entry.changes.origins);
             }
@@ -179,28 +212,6 @@ pub struct Publication {
 }
 
 impl Publication {
-    /// Adds `shift` to the cycles of a partial picture, of its scope and of its changes.
-    pub fn shift_cycles(&mut self, shift: i64) {
-        let old_scope = self.picture.scope;
-        let convert = |cycle: Cycle| cycle.add_signed(shift);
-        let picture = Arc::make_mut(&mut self.picture);
-        picture.scope = old_scope.shift_cycles(shift);
-        picture.cycle = convert(picture.cycle);
-        picture.previous_cycle = picture.previous_cycle.map(convert);
-        picture.ending.iter_mut().for_each(|(_, cycle)| *cycle = convert(*cycle));
-        self.pulled_after = self.pulled_after.map(convert);
-        let entries = std::mem::take(&mut self.change_log.entries).into_iter();
-        for (_, entry) in entries.filter(|((_, scope), _)| *scope == old_scope) {
-            let entry = ChangeLogEntry {
-                cycle: convert(entry.cycle),
-                previous_cycle: entry.previous_cycle.map(convert),
-                changes: entry.changes.clone(),
-                has_silent_radar: entry.has_silent_radar,
-            };
-            self.change_log.insert_entry(picture.scope, Arc::new(entry));
-        }
-    }
-
     /// Returns whether changes since cycle `after` are missing that the sink was not asked for.
     pub fn needs_pull(&self, after: Cycle) -> bool {
         self.pulled_after.is_some_and(|pulled_after| after < pulled_after)

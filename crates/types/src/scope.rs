@@ -16,16 +16,6 @@ pub enum Scope {
     Partial { root: NodeId, since: Cycle },
 }
 
-impl Scope {
-    /// Adds `shift` to the first cycle of a partition.
-    pub fn shift_cycles(self, shift: i64) -> Self {
-        match self {
-            Self::Global => self,
-            Self::Partial { root, since } => Self::Partial { root, since: since.add_signed(shift) },
-        }
-    }
-}
-
 /// Writes `global`, or `ROOT-SINCE` for a partition.
 impl fmt::Display for Scope {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Changes, Cycle, Scope};
+use trackmesh_types::{Changes, Cycle, PictureId};
 
 use crate::DecodeError;
 
 /// A node does not stream a picture that is older than this, so a client waits for the next one.
 pub const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const LENGTH_BYTES: usize = 4;
 /// Holds a keyframe of several million tracks.
 const MAX_FRAME_BYTES: usize = 128 << 20;
@@ -20,8 +20,7 @@ const MAX_FRAME_BYTES: usize = 128 << 20;
 /// The newest picture that a node has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announcement {
-    pub cycle: Cycle,
-    pub scope: Scope,
+    pub id: PictureId,
     /// The time since the node got the picture.
     pub age_ms: u32,
 }

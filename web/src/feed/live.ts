@@ -4,8 +4,7 @@
  */
 
 import type { Picture } from "../api";
-import { type Nodes, sendRequest } from "../request";
-import type { EncodedPicture } from "./delta";
+import { hasStatus, type Nodes, sendRequest } from "../request";
 import { type DecodedFrame, FrameDecoder } from "./stream";
 
 /** Pictures come every 1,000 ms. */
@@ -14,7 +13,7 @@ const LATE_MS = 1400;
 const GLOBAL_TIMEOUT_MS = 2000;
 /** Nodes send a heartbeat at least every 600 ms. */
 const SILENCE_TIMEOUT_MS = 2500;
-/** If nodes answer but deliver nothing for this long, `after` may be ahead of their cycles. */
+/** If nodes answer but deliver nothing for this long, the cursor may be ahead of their cycles. */
 const CURSOR_TIMEOUT_MS = 5000;
 /** A picture whose transfer pauses for this long is requested from the other nodes too. */
 const STALL_MS = 700;
@@ -38,8 +37,8 @@ interface Stream extends StreamTarget {
 
 interface Delivery {
   url: string;
-  /** Unset once its cycle is no valid `after`. */
-  encoded?: EncodedPicture;
+  /** Unset once no node can continue after its cursor. */
+  frame?: DecodedFrame;
   receivedAt: number;
 }
 
@@ -102,7 +101,7 @@ export class LiveFeed {
     const isStalled = this.streams.some(({ openedAt, receivingAt }) => {
       return now - Math.max(openedAt, receivingAt, deliveredAt) > CURSOR_TIMEOUT_MS;
     });
-    if (isStalled) for (const delivery of deliveries) delivery.encoded = undefined;
+    if (isStalled) this.dropCursors();
     this.streams = this.streams.filter((stream) => {
       const { heardAt, failedAt = now } = stream;
       const isBroken = now - heardAt > SILENCE_TIMEOUT_MS || now - failedAt > RETRY_DELAY_MS;
@@ -115,8 +114,17 @@ export class LiveFeed {
       const stream: Stream = { ...target, ...times, controller: new AbortController() };
       const markFailed = () => (stream.failedAt = performance.now());
       this.streams.push(stream);
-      this.readStream(stream).then(markFailed, markFailed);
+      this.readStream(stream).then(markFailed, (error: unknown) => {
+        markFailed();
+        // The node has another epoch, whose cycles are lower than those of the cursor.
+        const isLate = performance.now() - this.last.global.receivedAt >= GLOBAL_TIMEOUT_MS;
+        if (isLate && hasStatus(error, 409)) this.dropCursors();
+      });
     }
+  }
+
+  private dropCursors() {
+    for (const delivery of Object.values(this.last)) delivery.frame = undefined;
   }
 
   private async readStream(stream: Stream) {
@@ -124,9 +132,8 @@ export class LiveFeed {
     const { global, partial } = this.last;
     const continuesPartial =
       scope === "any" && partial.url === url && partial.receivedAt > global.receivedAt;
-    const { encoded } = continuesPartial ? partial : global;
-    const after = encoded ? `&after=${encoded.cycle}&after_scope=${encoded.scopeName}` : "";
-    const streamUrl = `${url}/v1/stream?scope=${scope}${after}`;
+    const cursor = (continuesPartial ? partial : global).frame?.cursor;
+    const streamUrl = `${url}/v1/stream?scope=${scope}${cursor ? `&cursor=${cursor}` : ""}`;
     const { body } = await sendRequest(streamUrl, this.nodes.token, controller.signal);
     const reader = body?.getReader();
     const decoder = (stream.decoder = new FrameDecoder());
@@ -139,19 +146,24 @@ export class LiveFeed {
     }
   }
 
-  private handleFrame({ picture, encoded }: DecodedFrame, url: string) {
-    if (!this.isAcceptable(picture, url)) return;
-    this.last[picture.scope] = { url, encoded, receivedAt: performance.now() };
-    this.onPicture(picture, url);
+  private handleFrame(frame: DecodedFrame, url: string) {
+    if (!this.isAcceptable(frame, url)) return;
+    this.last[frame.picture.scope] = { url, frame, receivedAt: performance.now() };
+    this.onPicture(frame.picture, url);
     this.updateStreams();
   }
 
-  private isAcceptable({ scope, cycle }: Picture, url: string): boolean {
-    const last = this.last[scope];
-    const isNewer = cycle > (last.encoded?.cycle ?? -1);
-    if (scope === "global") return isNewer;
-    if (url === last.url) return isNewer;
-    return this.isPreferred(url) || performance.now() - last.receivedAt >= LATE_MS;
+  private isAcceptable({ picture, encoded }: DecodedFrame, url: string): boolean {
+    const last = this.last[picture.scope];
+    const previous = last.frame?.encoded;
+    // Cycles order only the pictures of one epoch and partition.
+    const isSameSequence =
+      previous?.epoch === encoded.epoch && previous.scopeName === encoded.scopeName;
+    if (isSameSequence && (picture.scope === "global" || url === last.url)) {
+      return encoded.cycle > previous.cycle;
+    }
+    if (url === last.url || performance.now() - last.receivedAt >= LATE_MS) return true;
+    return picture.scope === "global" ? !previous : this.isPreferred(url);
   }
 }
 

@@ -5,7 +5,7 @@ import { BitReader } from "./bits";
 import { decodePicture, formatTrackId } from "./delta";
 import type { EncodedPicture, EncodedRadar, EncodedTrack } from "./delta";
 
-const VERSION = 1;
+const VERSION = 2;
 const LENGTH_BYTES = 4;
 /** Every frame of a picture is longer, and every heartbeat is shorter. */
 const MAX_HEARTBEAT_BYTES = 40;
@@ -20,6 +20,8 @@ const NEVER_HEARD_AGE = 2 ** 32 - 1;
 export interface DecodedFrame {
   picture: Picture;
   encoded: EncodedPicture;
+  /** Resumes a stream after this picture. */
+  cursor?: string;
 }
 
 type Origin = Pick<Track, (typeof ORIGIN_NAMES)[number]>;
@@ -78,6 +80,7 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
   const origins = new Map(
     readList((): [string, Origin] => [readId(), { [ORIGIN_NAMES[readByte()]]: readId() }]),
   );
+  const cursor = readByte() ? readCursor(reader) : undefined;
   const encoded = decodePicture(reader, base);
   const { cycle, time, scopeName, radars, annotations } = encoded;
   const picture: Picture = {
@@ -93,7 +96,14 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
     radars: radars.filter(({ flags }) => !(flags & RADAR_FLAG.noPosition)).map(convertRadar),
     unlocated_radars: radars.filter(({ flags }) => flags & RADAR_FLAG.noPosition).map(convertState),
   };
-  return { picture, encoded };
+  return { picture, encoded, cursor };
+}
+
+/** Skips the cycle that the node gives this client, since the console orders each scope by itself. */
+function readCursor(reader: BitReader): string {
+  reader.readVarint();
+  const length = Number(reader.readVarint());
+  return reader.readList(() => String.fromCharCode(reader.readBits(8)), length).join("");
 }
 
 function convertTrack(track: EncodedTrack, origin?: Origin): Track {

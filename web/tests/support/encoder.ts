@@ -8,7 +8,7 @@ import { encodeVarint, encodeZigzag } from "./varint";
 /** Bits as the characters 0 and 1, in the order of the stream. */
 type Bits = string;
 
-export const HEARTBEAT_FRAME = Buffer.from([3, 0, 0, 0, 1, 0, 0]);
+export const HEARTBEAT_FRAME = Buffer.from([3, 0, 0, 0, 2, 0, 0]);
 
 /** Takes at most 256 tracks, with global IDs and without origins. */
 export function encodeFrame(picture: Picture): Buffer {
@@ -26,7 +26,9 @@ export function encodeFrame(picture: Picture): Buffer {
     ...encodeVarint(Number(id)),
     ...(into ? [0, ...encodeVarint(Number(into))] : [reason === "lost" ? 1 : 2]),
   ]);
-  const header = [1, 1, 0, 0, picture.ended.length, ...ends, 0];
+  // The cursor of a mock node is the cycle.
+  const cursor = [1, ...encodeVarint(cycle), String(cycle).length, ...Buffer.from(String(cycle))];
+  const header = [2, 1, 0, 0, picture.ended.length, ...ends, 0, ...cursor];
   const { annotations } = picture;
   const optional = annotations ? [1, 3, ...prependLength(encodeAnnotations(annotations))] : [0];
   const body = [3, ...sections.flatMap((bits) => prependLength(packBits(bits))), ...optional];

@@ -176,7 +176,7 @@ export class MockNetwork {
   }
 
   private streamPictures(replica: Replica, query: URLSearchParams, response: ServerResponse) {
-    let lastCycle = Number(query.get("after"));
+    let lastCycle = Number(query.get("cursor"));
     const timer = setInterval(() => {
       if (replica.isHung) return;
       const picture = this.buildPictureAt(this.getTime());

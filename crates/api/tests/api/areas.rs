@@ -44,6 +44,7 @@ fn encode_plainly(
         "json" => json::write_picture(&mut bytes, &picture, &changes).unwrap(),
         "geojson" => geojson::write_picture(&mut bytes, &picture, &changes).unwrap(),
         _ => {
+            let changes = Changes { cursor: Some(get_cursor(&picture)), ..changes };
             let header = StreamHeader::Picture { base: Some(base.cycle), changes };
             return StreamFrame { header, body: &encode_picture(&picture, Some(&base)) }.encode();
         }

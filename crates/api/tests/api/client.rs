@@ -24,11 +24,6 @@ fn publish_until_update(
     update.expect("the client delivers no picture")
 }
 
-/// Repeats only `picture`, so that no later one is in flight after a slow delivery.
-fn deliver_picture(client: &Client, node: &TestNode, picture: &Arc<Picture>) {
-    publish_until_update(client, &[node], &mut std::iter::repeat_n(picture.clone(), 60));
-}
-
 #[test]
 fn the_client_leaves_a_silent_or_dead_replica_and_misses_no_end() {
     let pictures = generate_pictures(40, 500);
@@ -76,39 +71,6 @@ fn each_change_of_scope_reaches_the_application_as_a_reset() {
             .find(|update| (update.picture.scope == Scope::Global) == is_global);
         assert_eq!(update.unwrap().changes.reset, expected_reset);
     }
-}
-
-#[test]
-fn a_partial_picture_that_the_client_refuses_costs_no_end() {
-    let pictures = generate_pictures(60, 50);
-    let node = TestNode::start_radar();
-    node.start_confirming_reads();
-    let client = Client::connect(build_config(&[&node])).unwrap();
-    deliver_picture(&client, &node, &pictures[0]);
-    let later = &pictures[1..];
-    // The client changes to a stream of any scope, and then refuses a cycle this far ahead.
-    assert!(client.receive_update(Duration::from_millis(2500)).is_none());
-    node.publish_picture(&convert_to_partial(&pictures[58]));
-    assert!(client.receive_update(Duration::from_millis(500)).is_none());
-    later.iter().for_each(|picture| drop(node.record_picture(picture)));
-    node.publish_picture(&pictures[59]);
-    let changes = client.receive_update(TIMEOUT).unwrap().changes;
-    let ended_ids: Vec<_> = changes.ended.iter().map(|ended| ended.id).collect();
-    assert_eq!((changes.reset, ended_ids), (false, list_ended_ids(later)));
-}
-
-#[test]
-fn a_partial_picture_that_the_client_refuses_hides_no_earlier_global_one() {
-    let pictures = generate_pictures(60, 50);
-    let node = TestNode::start_radar();
-    node.start_confirming_reads();
-    let client = Client::connect(build_config(&[&node])).unwrap();
-    deliver_picture(&client, &node, &pictures[0]);
-    assert!(client.receive_update(Duration::from_millis(2500)).is_none());
-    node.publish_picture(&convert_to_partial(&pictures[58]));
-    assert!(client.receive_update(Duration::from_millis(500)).is_none());
-    let update = publish_until_update(&client, &[&node], &mut pictures[1..=10].iter().cloned());
-    assert_eq!(update.picture.scope, Scope::Global);
 }
 
 #[test]

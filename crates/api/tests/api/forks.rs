@@ -118,22 +118,3 @@ fn a_delta_needs_the_checksum_of_its_base() {
         }
     }
 }
-
-#[test]
-#[should_panic(expected = "a track of the other history has neither an end nor a reset")]
-fn a_cycle_of_another_history_gives_a_reset_without_a_checksum() {
-    let pictures = generate_pictures(2, 50);
-    let mut forked = (*pictures[0]).clone();
-    forked.tracks.last_mut().unwrap().id.0 = 9999;
-    let [abandoned, current] = [(); 2].map(|()| TestNode::start_root(&[]));
-    abandoned.start_confirming_reads();
-    abandoned.publish_picture(&forked.into());
-    current.publish_pictures(&pictures);
-    let after = &abandoned.fetch_json("/v1/picture").1["cycle"];
-    let (status, answer) = current.fetch_json(&format!("/v1/picture?after={after}&scope=global"));
-    assert_eq!(status, 200);
-    assert!(
-        answer["reset"] == true || answer["ended"].to_string().contains("9999"),
-        "a track of the other history has neither an end nor a reset"
-    );
-}

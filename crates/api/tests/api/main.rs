@@ -4,6 +4,7 @@ mod access;
 mod annotations;
 mod areas;
 mod client;
+mod cursors;
 mod forks;
 mod history_gaps;
 mod pictures;

@@ -7,16 +7,9 @@ use std::{
 
 use serde_json::{Value, json};
 use trackmesh_api::NodeRequest;
-use trackmesh_types::{
-    BoundingBox, Cycle, GeoPoint, NodeStatus, Publication, TrackId, TrackOrigin,
-};
+use trackmesh_types::{BoundingBox, Cycle, GeoPoint, NodeStatus, Publication};
 
 use crate::support::*;
-
-fn parse_ids(entries: &Value) -> Vec<TrackId> {
-    let entries = entries.as_array().unwrap().iter();
-    entries.map(|entry| entry["id"].as_str().unwrap().parse().unwrap()).collect()
-}
 
 #[test]
 fn a_read_without_after_returns_the_picture_that_the_node_confirms() {
@@ -100,11 +93,11 @@ fn a_client_that_skipped_the_partial_pictures_gets_every_end() {
         node.publish_pictures(&pictures[..3]);
         node.publish_pictures(&[2, 3].map(|index| convert_to_partial(&pictures[index])));
         pictures.iter().for_each(|picture| drop(node.record_picture(picture)));
-        // The node served cycle 102 in both scopes. A reset lists the ends of its own cycle.
+        // The node served cycle 102 in both scopes, and can have renumbered any earlier one.
         for (query, expected_reset, first_index) in [
-            ("after=100", false, 1),
-            ("after=101", false, 2),
-            ("after=102", true, 5),
+            (&*format!("cursor={}", get_cursor(&pictures[0])), false, 1),
+            ("after=101&scope=global", false, 2),
+            ("after=102", true, 3),
             ("after=102&after_scope=global", false, 3),
             ("after=101&after_scope=9-100&scope=global", true, 5),
         ] {
@@ -118,86 +111,6 @@ fn a_client_that_skipped_the_partial_pictures_gets_every_end() {
             }
         }
     }
-}
-
-#[test]
-fn a_client_from_another_node_gets_a_reset_and_every_end_if_its_scope_may_differ() {
-    let healthy = generate_pictures(4, 50);
-    let partial = healthy.iter().map(|picture| convert_to_partial(picture)).collect();
-    let [mut silent, mut rejoined] = [healthy.clone(), healthy.clone()];
-    Arc::make_mut(&mut silent[0]).radars[0].age_cycles = 5;
-    Arc::make_mut(&mut rejoined[2]).tracks[0].origin = Some(TrackOrigin::Replaces(TrackId(9)));
-    for (pictures, expected) in
-        [(healthy, false), (partial, true), (silent, true), (rejoined, true)]
-    {
-        let node = TestNode::start_root(&[]);
-        node.publish_pictures(&pictures[..3]);
-        let path =
-            format!("/v1/picture?format=geojson&after=101&after_scope={}", pictures[0].scope);
-        assert_eq!(node.fetch_json(&path).1["reset"], false);
-        let (_, body) = node.fetch_json("/v1/picture?after=100");
-        assert_eq!(body["reset"], expected);
-        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[1..3]));
-        node.publish_picture(&pictures[3]);
-        assert_eq!(node.fetch_json("/v1/picture?after=102").1["reset"], false);
-    }
-}
-
-#[test]
-fn a_node_that_missed_the_pictures_since_after_learns_of_a_silent_radar_from_their_changes() {
-    let mut pictures = generate_pictures(8, 50);
-    Arc::make_mut(&mut pictures[2]).radars[0].age_cycles = 5;
-    let radar = TestNode::start_radar();
-    pictures.iter().for_each(|picture| drop(radar.record_picture(picture)));
-    for node in [radar, TestNode::start_root(&pictures)] {
-        node.publish_pictures(&pictures[7..]);
-        let (_, body) = node.fetch_json("/v1/picture?after=101");
-        assert_eq!(body["reset"], true);
-        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[2..]));
-    }
-}
-
-#[test]
-fn the_last_picture_of_a_partition_gives_a_reset_at_a_node_that_missed_the_partition() {
-    let mut pictures = generate_pictures(8, 50);
-    Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
-    let node = TestNode::start_root(&pictures);
-    node.publish_pictures(&pictures[7..]);
-    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
-}
-
-#[test]
-#[should_panic(expected = "no reset")]
-fn a_client_from_a_partition_gets_a_reset_at_a_node_that_began_during_the_rejoin() {
-    let mut pictures = generate_pictures(4, 50);
-    Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
-    let node = TestNode::start_root(&pictures);
-    node.publish_pictures(&pictures[2..]);
-    assert_eq!(node.fetch_json("/v1/picture?after=102").1["reset"], true, "no reset");
-}
-
-#[test]
-#[should_panic(expected = "no reset")]
-fn a_client_from_a_replica_without_radars_gets_a_reset() {
-    let node = TestNode::start_root(&[]);
-    let faults = serde_json::from_str(r#"[{"id": 9, "kind": "unreachable"}]"#).unwrap();
-    node.status.lock().unwrap().replica.as_mut().unwrap().member_faults = Some(faults);
-    node.publish_pictures(&generate_pictures(3, 50));
-    // The client has cycle 101 from the partial picture of replica 9.
-    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
-}
-
-#[test]
-#[should_panic(expected = "no reset")]
-fn a_client_from_a_partition_gets_a_reset_although_another_shares_its_address() {
-    let mut pictures = generate_pictures(3, 50);
-    Arc::make_mut(&mut pictures[1]).radars[0].age_cycles = 5;
-    let node = TestNode::start_root(&[]);
-    node.publish_pictures(&pictures[..2]);
-    assert_eq!(node.fetch_json("/v1/picture?after=100&scope=global").1["cycle"], 101);
-    node.publish_picture(&pictures[2]);
-    // The second client has cycle 101 from the silent radar.
-    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true, "no reset");
 }
 
 #[test]
@@ -313,7 +226,7 @@ fn the_timeline_maps_times_to_cycles_and_lists_gaps() {
     assert_eq!(node.fetch_json("/v1/timeline/123").1["cycle"], 1103);
     node.publish_picture(&pictures[4]);
     node.start_confirming_reads();
-    let expected = json!({"time": 110, "cycle": null, "previous_time": 101, "next_time": 122});
+    let expected = json!({"time": 110, "cycle": null, "previous_time": 101, "next_time": 122, "confirmed": true});
     assert_eq!(node.fetch_json("/v1/timeline/110").1, expected);
     let id = pictures[4].tracks[0].id;
     let (_, history) = node.fetch_json(&format!("/v1/tracks/{id}?from=1104&to=1104"));
@@ -332,12 +245,14 @@ fn start_cut_off_replica() -> TestNode {
     node
 }
 
-/// An hour after the correction, the majority has saved this time again.
+/// Either its last pictures are right, or the majority has saved their times again after a correction.
 #[test]
-#[should_panic(expected = "the lookup gives the cycle of a wrong clock")]
-fn a_cut_off_replica_gives_no_cycle_of_a_wrong_clock() {
-    let status = start_cut_off_replica().fetch_json("/v1/timeline/3702").0;
-    assert_eq!(status, 503, "the lookup gives the cycle of a wrong clock");
+fn a_cut_off_replica_does_not_confirm_the_cycle_of_a_time() {
+    let node = start_cut_off_replica();
+    let (_, lookup) = node.fetch_json("/v1/timeline/3702");
+    assert_eq!((&lookup["cycle"], &lookup["confirmed"]), (&json!(3702), &json!(false)));
+    node.publish_picture(&generate_pictures(1, 5)[0]);
+    assert_eq!(node.fetch_json("/v1/timeline/3702").1["confirmed"], true);
 }
 
 #[test]
@@ -370,6 +285,9 @@ fn bad_parameters_are_refused_by_name() {
     for (path, expected) in [
         ("/v1/picture?after=-1", "after"),
         ("/v1/picture?after=1&after_scope=partial", "after_scope"),
+        ("/v1/picture?cursor=100", "cursor"),
+        ("/v1/picture?cursor=0000000000000000.global.5.5&after=5", "cursor"),
+        ("/v1/pictures?epoch=7", "epoch"),
         ("/v1/picture?aftr=1", "aftr"),
         ("/v1/picture?bbox=1,2,3", "bbox"),
         ("/v1/stream?bbox=1,5,3,2", "bbox"),

@@ -8,8 +8,8 @@ use std::{
 use serde_json::{Value, json};
 use trackmesh_api::{ApiConfig, ApiServer, History, HistorySummary, NodeRequest, TrackHistory};
 use trackmesh_types::{
-    ChangeLog, Cycle, NodeId, NodeStatus, Picture, Publication, SavedSpan, Scope, Timeline,
-    TrackId, TrackOrigin,
+    ChangeLog, Cursor, Cycle, NodeId, NodeStatus, Picture, PictureId, Publication, SavedSpan,
+    Scope, Timeline, TrackId, TrackOrigin,
 };
 use trackmesh_wire::generate_sample_picture;
 
@@ -33,6 +33,16 @@ pub fn generate_pictures(picture_count: u64, track_count: usize) -> Vec<Arc<Pict
 pub fn convert_to_partial(picture: &Picture) -> Arc<Picture> {
     let scope = Scope::Partial { root: NodeId(9), since: Cycle(FIRST_CYCLE) };
     Picture { scope, ..picture.clone() }.into()
+}
+
+/// Returns the cursor of a client whose first picture is `picture`.
+pub fn get_cursor(picture: &Picture) -> Cursor {
+    Cursor::from_first_picture(PictureId::from_picture(picture))
+}
+
+pub fn parse_ids(entries: &Value) -> Vec<TrackId> {
+    let entries = entries.as_array().unwrap().iter();
+    entries.map(|entry| entry["id"].as_str().unwrap().parse().unwrap()).collect()
 }
 
 pub fn list_ended_ids(pictures: &[Arc<Picture>]) -> Vec<TrackId> {
@@ -150,6 +160,12 @@ impl TestNode {
             change_log: log.clone(),
             pulled_after: None,
         }
+    }
+
+    /// Publishes `picture` as a replica does that has saved it.
+    pub fn publish_saved_picture(&self, picture: &Arc<Picture>, has_silent_replica: bool) {
+        self.change_log.lock().unwrap().record_silent_nodes(picture, has_silent_replica);
+        self.publish_picture(picture);
     }
 
     pub fn publish_picture(&self, picture: &Arc<Picture>) {

@@ -98,7 +98,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     if !is_root {
         let data_directory = plan.data_directory.join(format!("radar-{id}"));
         std::fs::create_dir_all(&data_directory)?;
-        daemon.keep_cycle_offset(&data_directory);
+        daemon.keep_radar_state(&data_directory);
     }
     if is_root {
         limit_thread_pool(plan)?;

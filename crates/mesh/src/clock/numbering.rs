@@ -1,12 +1,12 @@
 //! The cycles of a node without a confirmed time.
 //!
-//! Its own cycles follow its Unix time, unless they would then precede the stored cycle. A partition
-//! needs common cycles, so the network time may be that of a neighbour instead. Clients never see
-//! that: the node converts each partial picture to its own cycles.
+//! No client sees them: they only order the pictures of a partition, and name it and its track IDs.
+//! They follow the Unix time of the node, unless they would then precede its stored cycle. A partition
+//! needs common cycles, so the network time may be that of a neighbour instead.
 
 use trackmesh_types::Cycle;
 
-use super::{MAX_REWIND, NetworkClock, PeerTime, StoredTime, convert_cycle_offset, is_clock_set};
+use super::{MAX_REWIND, NetworkClock, PeerTime, convert_cycle_offset, is_clock_set};
 use crate::{
     time::{LONG_AGO, Micros, NEVER, SECOND},
     wall_votes::do_offsets_agree,
@@ -18,38 +18,13 @@ const STORAGE_PERIOD_CYCLES: u64 = 5;
 const MIN_JOIN_STEP: Micros = MAX_REWIND * 3 / 4;
 
 impl NetworkClock {
-    pub fn get_stored_time(&self, now: Micros) -> StoredTime {
-        let cycle = (self.get_served_time(now).max(0) / SECOND) as u64;
-        let cycle = Some(Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES));
-        StoredTime { cycle_offset_s: self.get_confirmed_cycle_offset() / SECOND, cycle }
+    pub fn get_stored_cycle(&self, now: Micros) -> Cycle {
+        let cycle = (self.to_network_time(now).max(0) / SECOND) as u64;
+        Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES)
     }
 
-    pub fn restore_time(&mut self, now: Micros, stored: StoredTime) {
-        self.restored_cycle_offset = convert_cycle_offset(stored.cycle_offset_s.max(0));
-        self.set_own_cycle_offset(now, self.restored_cycle_offset);
-        stored.cycle.into_iter().for_each(|cycle| self.continue_cycles(now, convert_cycle(cycle)));
-    }
-
-    /// Returns the cycles of the partial pictures that this node serves, minus the network time.
-    pub fn get_cycle_shift(&self) -> Micros {
-        if self.is_confirmed {
-            0
-        } else {
-            self.own_cycle_offset + self.client_lead - self.cycle_offset
-        }
-    }
-
-    /// Continues after `cycle`, for which all clients wait, if this node may have served it.
-    pub fn continue_client_cycles(&mut self, now: Micros, cycle: Cycle) {
-        let time = convert_cycle(cycle);
-        let lead = time - self.get_served_time(now);
-        if !self.is_confirmed && lead > MAX_REWIND && time <= self.max_served_time {
-            self.client_lead += (lead / SECOND + 1) * SECOND;
-        }
-    }
-
-    fn get_served_time(&self, now: Micros) -> Micros {
-        self.to_network_time(now).saturating_add(self.get_cycle_shift())
+    pub fn restore_cycle(&mut self, now: Micros, cycle: Cycle) {
+        self.continue_cycles(now, cycle.start_time().0.min(NEVER));
     }
 
     /// Returns the time of the own cycles minus the local time.
@@ -57,18 +32,10 @@ impl NetworkClock {
         self.get_unix_offset() + self.own_cycle_offset
     }
 
-    pub(super) fn get_confirmed_cycle_offset(&self) -> Micros {
-        if self.is_confirmed {
-            self.cycle_offset
-        } else {
-            self.restored_cycle_offset.max(self.saved_cycle_offset)
-        }
-    }
-
     /// Returns whether the cycles of a Unix time are set, and do not precede the stored cycle.
     pub(super) fn fits_stored_cycle(&self, now: Micros, unix_offset: Micros) -> bool {
         is_clock_set(now, unix_offset)
-            && unix_offset + self.get_confirmed_cycle_offset() + MAX_REWIND >= self.min_offset
+            && unix_offset + self.saved_cycle_offset + MAX_REWIND >= self.min_offset
     }
 
     pub(super) fn continue_cycles(&mut self, now: Micros, stored_time: Micros) {
@@ -76,39 +43,35 @@ impl NetworkClock {
         self.set_unix_offset(now, self.get_unix_offset());
     }
 
-    /// Also sets the last confirmed cycle offset, or a larger one that continues the stored cycle.
+    /// Also sets the saved cycle offset, or a larger one that continues the stored cycle.
     pub(super) fn set_unix_offset(&mut self, now: Micros, unix_offset: Micros) {
-        let mut cycle_offset = self.get_confirmed_cycle_offset();
+        let mut cycle_offset = self.saved_cycle_offset;
         if !self.fits_stored_cycle(now, unix_offset) {
             let lag_s = self.min_offset.saturating_sub(unix_offset).div_euclid(SECOND);
             cycle_offset =
                 convert_cycle_offset(lag_s + STORAGE_PERIOD_CYCLES as i64).max(cycle_offset);
         }
-        self.set_own_cycle_offset(now, cycle_offset);
+        self.set_own_cycle_offset(cycle_offset);
         self.offset = unix_offset.saturating_add(self.cycle_offset);
     }
 
     /// Keeps the Unix time, and leaves the cycles of the partition.
-    pub(super) fn set_own_cycle_offset(&mut self, now: Micros, cycle_offset: Micros) {
-        self.max_served_time = self.max_served_time.max(self.get_served_time(now));
-        (self.own_cycle_offset, self.client_lead, self.cycle_rank) = (cycle_offset, 0, 0);
+    pub(super) fn set_own_cycle_offset(&mut self, cycle_offset: Micros) {
+        (self.own_cycle_offset, self.cycle_rank) = (cycle_offset, 0);
         self.set_cycle_offset(cycle_offset);
     }
 
-    /// Takes the newest confirmed cycle offset of `group`, the neighbours with this Unix time. That
-    /// time fits their stored cycles, so a later stored cycle of this node came from a wrong clock.
-    pub(super) fn learn_cycle_offset(&mut self, now: Micros, group: &[PeerTime]) {
-        let sources = group
-            .iter()
-            .filter(|peer| peer.evidence.has_confirmed_offset && peer.evidence.is_corroborated);
-        if let Some(cycle_offset) = sources.map(|peer| peer.cycle_offset).max()
+    /// Stops counting on from the stored cycle once the clock of a neighbour in `group` shows this
+    /// Unix time. Otherwise each such node would step the cycles of the partition that it joins.
+    pub(super) fn release_stored_cycle(&mut self, now: Micros, group: &[PeerTime]) {
+        if self.min_offset > LONG_AGO
+            && group.iter().any(|peer| peer.evidence.is_corroborated)
             && is_clock_set(now, self.get_unix_offset())
             && !self.precedes_saved_time(now, self.get_unix_offset() + self.saved_cycle_offset)
         {
-            self.restored_cycle_offset = self.restored_cycle_offset.max(cycle_offset);
             self.min_offset = LONG_AGO;
-            if self.own_cycle_offset != self.get_confirmed_cycle_offset() {
-                self.set_own_cycle_offset(now, self.get_confirmed_cycle_offset());
+            if self.own_cycle_offset != self.saved_cycle_offset {
+                self.set_own_cycle_offset(self.saved_cycle_offset);
             }
         }
     }
@@ -157,8 +120,4 @@ impl NetworkClock {
         }
         self.follow_bounds(peer.bounds);
     }
-}
-
-fn convert_cycle(cycle: Cycle) -> Micros {
-    cycle.0.min((NEVER / SECOND) as u64) as Micros * SECOND
 }

@@ -44,7 +44,7 @@ impl NetworkClock {
         self.has_adopted_shared_time &= !group.is_empty();
         self.is_shared = self.has_adopted_shared_time
             || self.count_support(now, neighbours, own).clock_count > 1;
-        self.learn_cycle_offset(now, &group);
+        self.release_stored_cycle(now, &group);
         self.join_cycles(now, neighbours, is_replica);
         if let Some(parent) = parent.filter(|&parent| self.has_cycles_of(parent)) {
             return self.follow_cycles(parent);
@@ -59,11 +59,11 @@ impl NetworkClock {
         }
     }
 
-    /// Returns whether the wall clock has been set, or has stepped to a time that fits the stored
-    /// cycles from one that did not and that no other clock shows.
+    /// Returns whether the wall clock has been set, or has stepped forward from a time that precedes
+    /// the stored cycle and that no other clock shows.
     fn is_wall_corrected(&self, now: Micros) -> bool {
         let is_better = !self.is_shared
-            && self.fits_stored_cycle(now, self.wall_offset)
+            && self.wall_offset > self.get_unix_offset() + MAX_REWIND
             && !self.fits_stored_cycle(now, self.get_unix_offset());
         is_clock_set(now, self.wall_offset)
             && (is_better || !is_clock_set(now, self.get_unix_offset()))

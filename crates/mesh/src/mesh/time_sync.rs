@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, NodeId, Now, Picture, UnixTime};
 use super::{Mesh, replica_contact::ReplicaContact};
 use crate::{
     Destination, Priority, SinkOffer,
-    clock::{MAX_REWIND, PeerTime, STEP_HOLD_TIME, StoredTime, TimeEvidence},
+    clock::{MAX_REWIND, PeerTime, STEP_HOLD_TIME, TimeEvidence},
     peer::Peer,
     peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
@@ -18,6 +18,8 @@ use crate::{
 
 const BACKBONE_HELLO_INTERVAL: Micros = 100 * MILLISECOND;
 const PROBE_INTERVAL: Micros = 500 * MILLISECOND;
+/// Two probes without an answer, which is sooner than a cut-off replica serves a partition.
+const REPLICA_SILENCE_TIME: Micros = 2 * PROBE_INTERVAL + 300 * MILLISECOND;
 
 pub(super) fn get_peer_time(peer: &Peer) -> Option<PeerTime> {
     let bounds = peer.session.as_ref()?.offset.add_offset(peer.time_offset?);
@@ -43,25 +45,26 @@ impl Mesh {
         self.clock.cycle_offset / SECOND
     }
 
-    /// Returns what a radar passes to `restore_time` after a restart. It changes every few cycles.
-    pub fn get_stored_time(&self) -> StoredTime {
-        self.clock.get_stored_time(self.now)
+    /// Returns what a radar passes to `restore_cycle` after a restart. It changes every few cycles.
+    pub fn get_stored_cycle(&self) -> Cycle {
+        let last_since = self.election.find_last_since(Cycle(self.get_cycle() as u64));
+        self.clock.get_stored_cycle(self.now).max(last_since.unwrap_or_default())
     }
 
-    /// Sets the cycles that hold until this node has the time of the replicas.
-    pub fn restore_time(&mut self, stored: StoredTime) {
-        self.clock.restore_time(self.now, stored);
+    /// Keeps the cycles after `cycle`, until another clock or the replicas confirm the time.
+    pub fn restore_cycle(&mut self, cycle: Cycle) {
+        self.clock.restore_cycle(self.now, cycle);
+        self.election.restore_last_since(cycle);
     }
 
-    /// Returns what this node adds to the cycles of the partial pictures that it serves. It is 0
-    /// once the time is confirmed.
-    pub fn get_cycle_shift_s(&self) -> i64 {
-        self.clock.get_cycle_shift() / SECOND
+    /// Returns whether the time is that of the replicas, and no clock that could be right disputes it.
+    pub fn is_time_confirmed(&self) -> bool {
+        self.clock.is_undisputed(self.now)
     }
 
-    /// Keeps the cycles increasing for the clients, which all have had `cycle`.
-    pub fn continue_client_cycles(&mut self, cycle: Cycle) {
-        self.clock.continue_client_cycles(self.now, cycle);
+    /// On a replica: returns whether another one may be cut off, and serving a partition.
+    pub fn has_silent_replica(&self) -> bool {
+        self.replicas.values().any(|contact| contact.answered_at + REPLICA_SILENCE_TIME < self.now)
     }
 
     /// Returns for how long in all the monotonic clock is known to have stood still.
@@ -80,23 +83,25 @@ impl Mesh {
         self.clock.skipped_cycles.clone()
     }
 
+    /// On a replica: returns whether the cycle offset comes from a backward correction that it has
+    /// seen. The cycles went on through that, whereas the Unix time did not.
+    pub fn has_corrected_cycle_offset(&self) -> bool {
+        self.clock.corrected_cycle_offset == self.clock.cycle_offset
+    }
+
     /// On a replica: keeps the network time and the cycle offset from falling behind `picture`.
     pub fn record_saved_picture(&mut self, now: Now, picture: &Picture) {
         let now = self.local_clock.to_local(now.monotonic);
         self.clock.record_saved_picture(now, picture.cycle.start_time().0, picture.time.0);
     }
 
-    /// On a replica: records that its archive is a backup, whose cycle offset can be outdated.
-    pub fn record_restored_archive(&mut self) {
-        self.clock.lost_cycle_offset.get_or_insert(0);
-    }
-
-    /// Collects the stored cycle offsets of the radars, until a restored replica has confirmed its time.
-    fn update_lost_cycle_offset(&mut self) {
-        if let Some(offset) = self.clock.lost_cycle_offset.filter(|_| !self.clock.is_confirmed) {
-            let times = self.list_radar_times().filter(|time| time.evidence.has_confirmed_offset);
-            let max_offset = times.map(|time| time.cycle_offset).fold(offset, Ord::max);
-            self.clock.lost_cycle_offset = Some(max_offset);
+    /// On a replica: raises the cycle offset until the cycles have reached `min_cycle`. It has no
+    /// effect before the time is confirmed, so call it until then.
+    pub fn raise_min_cycle(&mut self, now: Now, min_cycle: Cycle) {
+        let (now, old_offset) = (self.local_clock.to_local(now.monotonic), self.clock.cycle_offset);
+        self.clock.raise_min_cycle(now, min_cycle);
+        if self.clock.cycle_offset != old_offset {
+            self.trigger_hello();
         }
     }
 
@@ -296,7 +301,7 @@ impl Mesh {
     pub(super) fn update_clock(&mut self) {
         let (old_cycle_offset, old_skipped) = (self.clock.cycle_offset, self.get_skipped_cycles());
         let (old_offset, was_confirmed) = (self.clock.offset, self.clock.is_confirmed);
-        self.update_lost_cycle_offset();
+        self.clock.is_shown_by_majority = None;
         if !(self.is_replica && self.follow_replicas()) {
             self.follow_peers();
             self.clock.pass_saved_time(self.now);

@@ -2,8 +2,8 @@
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_mesh::{SinkOffer, StoredTime};
-use trackmesh_types::{Cycle, Scope};
+use trackmesh_mesh::SinkOffer;
+use trackmesh_types::{Cursor, Cycle, EpochId, PictureId, Scope};
 
 use crate::{
     network::{Conditions, EPOCH, MILLISECOND, Network, SECOND},
@@ -12,17 +12,19 @@ use crate::{
 
 const SEED_COUNT: u64 = 300;
 const STEP: u64 = 500 * MILLISECOND;
-/// A restart can repeat the 5 cycles since the stored one, and 2 more.
-const MAX_REPEATED_CYCLES: u64 = 7;
+/// A partition serves a picture every second, and can repeat 2 cycles in a step of its time.
+const MAX_PICTURE_GAP_STEPS: u32 = 6;
 /// The cycles of a partition have one phase: half a second, and the error of its measurement.
 const MAX_PHASE_ERROR: u64 = 550 * MILLISECOND;
 
 struct Host {
     /// Only then is the wall clock ever wrong. No two wrong clocks agree.
     is_faulty: bool,
-    stored: StoredTime,
-    /// The last cycle of a client that accepts every later picture of this node.
-    client_cycle: Cycle,
+    stored: Cycle,
+    /// That of a client that accepts every later picture of this node.
+    cursor: Option<Cursor>,
+    /// The successive steps in which the node had a sink, and that client refused its picture.
+    refused_count: u32,
 }
 
 struct Run {
@@ -44,8 +46,8 @@ impl Run {
         let create_host = |_| {
             let downtime_s = *[None, Some(30), Some(28_800)].choose(&mut rng).unwrap();
             let cycle = downtime_s.map(|seconds| Cycle(EPOCH as u64 / SECOND - seconds));
-            let stored = StoredTime { cycle_offset_s: 0, cycle };
-            Host { is_faulty: rng.random_bool(0.4), stored, client_cycle: Cycle(0) }
+            let stored = cycle.unwrap_or_default();
+            Host { is_faulty: rng.random_bool(0.4), stored, cursor: None, refused_count: 0 }
         };
         let hosts = (0..station_count).map(create_host).collect();
         Self { network, hosts, rng, events: vec![format!("seed {seed}")] }
@@ -63,7 +65,7 @@ impl Run {
     fn start_station(&mut self, index: usize) {
         self.draw_wall_error(index);
         self.network.start_with_offer(index, SinkOffer::Candidate { rank: index as u32 });
-        self.network.call(index, |mesh, _| mesh.restore_time(self.hosts[index].stored));
+        self.network.call(index, |mesh, _| mesh.restore_cycle(self.hosts[index].stored));
         self.events.push(format!("start {index}"));
     }
 
@@ -91,15 +93,24 @@ impl Run {
                 if network.stations[index].mesh.is_none() {
                     continue;
                 }
-                network.call(index, |mesh, _| mesh.continue_client_cycles(host.client_cycle));
                 let mesh = network.get_mesh(index);
-                let cycle = mesh.get_network_time(network.get_now(index)).to_cycle();
-                let cycle = cycle.add_signed(mesh.get_cycle_shift_s());
-                let lag = host.client_cycle.cycles_since(cycle);
-                assert!(lag <= MAX_REPEATED_CYCLES, "{index} repeats {lag} cycles: {events:?}");
-                (host.client_cycle, host.stored) = (cycle + lag, mesh.get_stored_time());
+                host.stored = mesh.get_stored_cycle();
+                if let Some(scope) = network.get_scope(index) {
+                    let cycle = mesh.get_network_time(network.get_now(index)).to_cycle();
+                    let (epoch, is_time_confirmed) = (EpochId::RELEASED, mesh.is_time_confirmed());
+                    let id = PictureId { cycle, scope, epoch, is_time_confirmed };
+                    let next = Cursor::compute_next(host.cursor, id);
+                    host.refused_count = if next.is_some() { 0 } else { host.refused_count + 1 };
+                    host.cursor = next.or(host.cursor);
+                    let true_cycle = Cycle((EPOCH as u64 + network.time) / SECOND);
+                    assert!(
+                        host.cursor.unwrap().cycle < true_cycle,
+                        "{index} is ahead: {events:?}"
+                    );
+                    assert!(host.refused_count <= MAX_PICTURE_GAP_STEPS, "{index}: {events:?}");
+                }
                 let errors = get_errors(network, index);
-                let is_right = errors.iter().all(|error| error.unsigned_abs() < MAX_PHASE_ERROR);
+                let is_right = errors[0].unsigned_abs() < MAX_PHASE_ERROR;
                 assert!(host.is_faulty || is_right, "{index} is off by {errors:?} µs: {events:?}");
             }
         }

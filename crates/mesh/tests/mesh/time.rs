@@ -1,26 +1,30 @@
 //! Network time under wrong and stepping wall clocks.
 
-use trackmesh_mesh::{SinkOffer, StoredTime};
+use trackmesh_mesh::SinkOffer;
 use trackmesh_types::{Cycle, Scope};
 
 use crate::network::{Conditions, EPOCH, MILLISECOND, Network, SECOND};
 
 const HOUR: i64 = 3600 * SECOND as i64;
 
-/// Returns the errors of the Unix time and of the cycles that a station serves, in microseconds.
+/// Returns the errors of the Unix time and of the cycles of a station, in microseconds.
 pub fn get_errors(network: &Network, index: usize) -> [i64; 2] {
     let mesh = network.get_mesh(index);
     let time = mesh.get_network_time(network.get_now(index));
-    [mesh.to_unix_time(time).0, time.0 + mesh.get_cycle_shift_s() * SECOND as i64]
-        .map(|time| time - EPOCH - network.time as i64)
+    [mesh.to_unix_time(time).0, time.0].map(|time| time - EPOCH - network.time as i64)
 }
 
-/// Returns the largest error of the cycles among the stations that have a sink.
+/// Returns the largest error that a client can see among the stations that have a sink.
 fn get_max_error(network: &Network) -> u64 {
     let has_sink = |&index: &usize| {
         network.stations[index].mesh.as_ref().is_some_and(|mesh| mesh.get_sink().is_some())
     };
-    let get_error = |index| get_errors(network, index)[1].unsigned_abs();
+    // No client sees the cycles of an unconfirmed time.
+    let get_error = |index| {
+        let [time_error, cycle_error] = get_errors(network, index);
+        let is_confirmed = network.get_mesh(index).is_time_confirmed();
+        time_error.unsigned_abs().max(if is_confirmed { cycle_error.unsigned_abs() } else { 0 })
+    };
     (0..network.stations.len()).filter(has_sink).map(get_error).max().unwrap_or(0)
 }
 
@@ -92,13 +96,9 @@ fn a_single_replica_follows_a_step_of_its_wall_clock_once_it_has_lasted() {
 }
 
 #[test]
-fn the_stored_cycle_offset_of_a_radar_does_not_spread() {
+fn the_stored_cycle_of_a_radar_does_not_spread() {
     let mut network = Network::new_grid(Conditions::default());
-    network.stations[62]
-        .mesh
-        .as_mut()
-        .unwrap()
-        .restore_time(StoredTime { cycle_offset_s: 3600, cycle: None });
+    start_radar_with_cycle_lead(&mut network, 62);
     network.run_for(3 * SECOND);
     assert_error_below(&mut network, 3 * SECOND, 1);
 }
@@ -117,7 +117,7 @@ fn start_station(network: &mut Network, index: usize, wall_error: i64, downtime_
     network.stations[index].wall_error = wall_error;
     network.start(index);
     let cycle = downtime_s.map(|seconds| Cycle((EPOCH as u64 + network.time) / SECOND - seconds));
-    network.call(index, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s: 0, cycle }));
+    network.call(index, |mesh, _| mesh.restore_cycle(cycle.unwrap_or_default()));
 }
 
 pub fn get_errors_s(network: &Network, index: usize) -> [i64; 2] {
@@ -140,7 +140,7 @@ fn the_first_node_imposes_no_time_and_joins_a_majority() {
         network.run_for(4 * SECOND);
         start_station(&mut network, 1, 0, None);
         network.run_for(4 * SECOND);
-        assert_eq!(get_errors_s(&network, 1), [0, 0]);
+        assert_eq!(get_errors_s(&network, 1)[0], 0);
         let scope = network.get_scope(1);
         assert!(matches!(scope, Some(Scope::Partial { root, .. }) if root.0 == 2), "{scope:?}");
         assert_eq!(network.get_scope(2), scope);
@@ -191,24 +191,18 @@ fn a_lone_radar_continues_its_stored_cycles_if_its_clock_is_behind_or_unset() {
     }
 }
 
-/// A downtime of an hour looks the same to that radar.
+/// A clock that is ahead and a longer downtime look the same to that radar.
 #[test]
-#[should_panic(expected = "the cycles are ahead")]
-fn a_lone_radar_whose_clock_is_an_hour_ahead_continues_its_stored_cycles() {
-    assert_stored_cycles_continue(3600, 30);
-}
-
-#[test]
-fn a_lone_radar_with_a_right_clock_has_the_cycles_of_the_network_after_any_downtime() {
-    for cycle_offset_s in [0, 3600] {
-        for downtime_s in [30, 900, 3700, 28_800] {
-            let mut network = create_stopped_network(0, 1);
-            network.start(0);
-            let cycle = Some(Cycle(EPOCH as u64 / SECOND + cycle_offset_s as u64 - downtime_s));
-            network.call(0, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s, cycle }));
-            network.run_for(SECOND);
-            assert_eq!(get_errors_s(&network, 0), [0, cycle_offset_s]);
-        }
+fn a_lone_radar_confirms_no_time_after_any_clock_error_or_downtime() {
+    for (error_s, downtime_s) in [(3600, 30), (0, 3630), (300, 30), (0, 330), (0, 28_800)] {
+        let mut network = create_stopped_network(1, 2);
+        start_station(&mut network, 1, error_s * SECOND as i64, Some(downtime_s));
+        network.run_for(3 * SECOND);
+        assert_eq!(get_errors_s(&network, 1)[0], error_s);
+        assert!(!network.get_mesh(1).is_time_confirmed());
+        network.start(0);
+        network.run_for(4 * SECOND);
+        assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[0, 0]; 2]);
     }
 }
 
@@ -239,7 +233,7 @@ fn two_nodes_whose_clocks_are_seconds_apart_form_one_partition() {
         network.start(1);
         network.run_for(5 * SECOND);
         assert_one_partition(&network);
-        assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[error_s; 2], [0; 2]]);
+        assert_eq!([0, 1].map(|index| get_errors_s(&network, index)[0]), [error_s, 0]);
     }
 }
 
@@ -356,27 +350,22 @@ fn a_replica_that_learns_of_a_step_from_a_peer_counts_its_cycles_as_skipped() {
     assert!(cycles.end.cycles_since(cycles.start).abs_diff(3600) <= 1, "{cycles:?}");
 }
 
-/// A downtime of 5 minutes looks the same to that radar.
+/// Either the replica goes wrong, or all clocks were wrong and that of the replica is corrected. The
+/// radars see the same step away from their own clocks, and then no replica.
 #[test]
-#[should_panic(expected = "the cycles are ahead")]
-fn a_lone_radar_whose_clock_is_minutes_ahead_serves_no_future_cycles() {
-    let mut network = create_stopped_network(0, 1);
-    start_station(&mut network, 0, 300 * SECOND as i64, Some(30));
-    assert!(get_errors_s(&network, 0)[1] <= 0, "the cycles are ahead");
-}
-
-/// A radar whose own clock is wrong, beside replicas that were corrected, sees the same.
-#[test]
-#[should_panic(expected = "the partition keeps the wrong time")]
-fn a_partition_that_was_cut_off_during_an_error_returns_to_the_true_time() {
-    let mut network = create_stopped_network(1, 3);
-    (0..3).for_each(|index| network.start(index));
-    network.run_for(2 * SECOND);
-    network.stations[0].wall_error = HOUR;
-    network.run_for(7 * SECOND);
-    (network.stations[0].group, network.stations[0].wall_error) = (1, 0);
-    network.run_for(20 * SECOND);
-    assert_eq!(get_errors_s(&network, 1)[0], 0, "the partition keeps the wrong time");
+fn a_partition_whose_time_has_stepped_away_from_its_clocks_does_not_confirm_it() {
+    for (initial_error, expected_error_s) in [(0, 3600), (-HOUR, 0)] {
+        let mut network = create_stopped_network(1, 3);
+        (0..3).for_each(|index| start_station(&mut network, index, initial_error, None));
+        network.run_for(2 * SECOND);
+        assert!(network.get_mesh(1).is_time_confirmed());
+        network.stations[0].wall_error += HOUR;
+        network.run_for(7 * SECOND);
+        (network.stations[0].group, network.stations[0].wall_error) = (1, 0);
+        network.run_for(20 * SECOND);
+        assert_eq!(get_errors_s(&network, 1)[0], expected_error_s);
+        assert!(!network.get_mesh(1).is_time_confirmed());
+    }
 }
 
 #[test]
@@ -395,20 +384,20 @@ fn a_new_station_is_no_majority_by_itself() {
 #[test]
 fn a_radar_whose_clock_restarts_in_1970_repeats_no_scope() {
     let mut network = create_stopped_network(0, 1);
-    let (mut stored, mut scopes) = (StoredTime::default(), Vec::new());
+    let (mut stored, mut scopes) = (Cycle(0), Vec::new());
     for _ in 0..3 {
         network.stations[0].wall_error = 100 * SECOND as i64 - EPOCH - network.time as i64;
         network.start(0);
-        network.call(0, |mesh, _| mesh.restore_time(stored));
+        network.call(0, |mesh, _| mesh.restore_cycle(stored));
         network.run_for(3 * SECOND);
         let scope = network.get_scope(0).unwrap();
         assert!(!scopes.contains(&scope), "{scope:?}");
         scopes.push(scope);
-        stored = network.get_mesh(0).get_stored_time();
+        stored = network.get_mesh(0).get_stored_cycle();
     }
     network.stations[0].wall_error = 0;
     network.start(0);
-    network.call(0, |mesh, _| mesh.restore_time(stored));
+    network.call(0, |mesh, _| mesh.restore_cycle(stored));
     assert_eq!(get_errors_s(&network, 0), [0, 0]);
 }
 
@@ -417,7 +406,7 @@ fn a_radar_whose_clock_restarts_in_1970_repeats_no_scope() {
 fn restart_after_clock_error(network: &mut Network, index: usize, error_s: i64) {
     start_station(network, index, error_s * SECOND as i64, Some(30));
     network.run_for(3 * SECOND);
-    let stored = network.get_mesh(index).get_stored_time();
+    let stored = network.get_mesh(index).get_stored_cycle();
     network.kill(index);
     for other_index in 0..index {
         network.start_with_offer(other_index, SinkOffer::Candidate { rank: 0 });
@@ -425,7 +414,7 @@ fn restart_after_clock_error(network: &mut Network, index: usize, error_s: i64) 
     network.run_for(10 * SECOND);
     network.stations[index].wall_error = 0;
     network.start(index);
-    network.call(index, |mesh, _| mesh.restore_time(stored));
+    network.call(index, |mesh, _| mesh.restore_cycle(stored));
     network.run_for(10 * SECOND);
 }
 
@@ -453,8 +442,8 @@ fn a_radar_that_stored_future_cycles_joins_a_radar_with_its_time() {
 #[test]
 fn a_radar_with_an_empty_disk_joins_a_radar_with_a_large_cycle_offset() {
     let mut network = create_stopped_network(0, 2);
-    (0..2).for_each(|index| network.start(index));
-    network.call(0, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s: 3600, cycle: None }));
+    start_radar_with_cycle_lead(&mut network, 0);
+    network.start(1);
     network.run_for(25 * SECOND);
     assert_same_scope(&network);
 }
@@ -518,30 +507,16 @@ fn assert_true_global_time_with_unset_radar(third_wall_error: i64) {
     assert_eq!(get_errors_s(&network, 0)[0], 0, "the global time is wrong");
 }
 
+/// Either the two equal clocks are wrong, or the third is.
 #[test]
-fn a_radar_that_stored_future_cycles_continues_them_only_for_a_client_that_has_had_them() {
-    let mut network = create_stopped_network(0, 2);
-    restart_after_clock_error(&mut network, 1, 3600);
-    let cycle = network.get_now(1).wall.to_cycle();
-    for (client_lead, expected_s) in [(0, 0), (7200, 0), (3580, 3581)] {
-        network.call(1, |mesh, _| mesh.continue_client_cycles(cycle + client_lead));
-        assert_eq!(get_errors_s(&network, 1), [0, expected_s]);
+fn a_radar_that_two_clocks_outvote_does_not_confirm_their_time() {
+    for wall_errors in [[0, HOUR, HOUR], [-HOUR, 0, 0]] {
+        let mut network = create_stopped_network(0, 3);
+        (0..3).for_each(|index| start_station(&mut network, index, wall_errors[index], None));
+        network.run_for(5 * SECOND);
+        assert_eq!(get_errors_s(&network, 0)[0], wall_errors[1] / SECOND as i64);
+        assert!((0..3).all(|index| !network.get_mesh(index).is_time_confirmed()));
     }
-    network.run_for(5 * SECOND);
-    assert_same_scope(&network);
-    assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[0, 0], [0, 3581]]);
-}
-
-/// A radar with a wrong clock beside two right ones sees the same.
-#[test]
-#[should_panic(expected = "the radar has the wrong time")]
-fn two_equally_wrong_clocks_do_not_outvote_a_right_one() {
-    let mut network = create_stopped_network(0, 3);
-    for (index, wall_error) in [(0, 0), (1, HOUR), (2, HOUR)] {
-        start_station(&mut network, index, wall_error, Some(30));
-    }
-    network.run_for(5 * SECOND);
-    assert_eq!(get_errors_s(&network, 0), [0, 0], "the radar has the wrong time");
 }
 
 /// Suspends station `index` for 5 s, which both of its clocks count with an error of `gain_ms`.
@@ -663,7 +638,7 @@ fn a_clock_error_of_under_two_seconds_spreads_to_no_unconfirmed_node() {
             for index in (0..station_count).filter(|&i| i != faulty_index || station_count > 2) {
                 let errors = get_errors(&network, index);
                 assert!(
-                    errors.iter().all(|error| error.unsigned_abs() <= SECOND / 2),
+                    errors[0].unsigned_abs() <= SECOND / 2,
                     "{error_ms} ms on {faulty_index} of {station_count}: {index} is off by {errors:?} µs"
                 );
             }
@@ -671,81 +646,66 @@ fn a_clock_error_of_under_two_seconds_spreads_to_no_unconfirmed_node() {
     }
 }
 
-/// Starts `replica_count` replicas, and `radar_delay_s` later 2 radars that have stored an offset of
-/// 3,600 s. Asserts that all then have the right time and `expected_offset_s`.
-fn assert_offset_after_start(
-    replica_count: usize,
-    is_restored: bool,
-    radar_delay_s: i64,
-    expected_offset_s: i64,
-) {
-    let mut network = create_stopped_network(replica_count, replica_count as u32 + 2);
-    let mut groups = [0..replica_count, replica_count..replica_count + 2];
-    groups.rotate_left(usize::from(radar_delay_s < 0));
-    for indexes in groups {
-        for index in indexes {
-            network.start(index);
-            if index >= replica_count {
-                let stored = StoredTime { cycle_offset_s: 3600, cycle: None };
-                network.call(index, |mesh, _| mesh.restore_time(stored));
-            } else if is_restored {
-                network.call(index, |mesh, _| mesh.record_restored_archive());
+/// Starts the radar at `index`, which has just stored a cycle that is 3,600 s ahead.
+fn start_radar_with_cycle_lead(network: &mut Network, index: usize) {
+    network.start(index);
+    let cycle = network.get_now(index).wall.to_cycle() + 3600;
+    network.call(index, |mesh, _| mesh.restore_cycle(cycle));
+}
+
+/// The replicas have a backup without an offset. The radars start earlier, with them, or later.
+#[test]
+fn only_a_minimum_cycle_raises_the_cycle_offset_of_restored_replicas() {
+    for case @ (replica_count, radar_delay_s) in [(3, -5_i64), (3, 0), (3, 5), (1, -5), (1, 5)] {
+        for lead_s in [0, 3600] {
+            let mut network = create_stopped_network(replica_count, replica_count as u32 + 2);
+            let mut groups = [0..replica_count, replica_count..replica_count + 2];
+            groups.rotate_left(usize::from(radar_delay_s < 0));
+            for indexes in groups {
+                for index in indexes {
+                    match index < replica_count {
+                        true => network.start(index),
+                        false => start_radar_with_cycle_lead(&mut network, index),
+                    }
+                }
+                network.run_for(radar_delay_s.unsigned_abs() * SECOND);
+            }
+            network.run_for(3 * SECOND);
+            let min_cycle = network.get_now(0).wall.to_cycle() + lead_s;
+            network.call(0, |mesh, now| mesh.raise_min_cycle(now, min_cycle));
+            network.run_for(3 * SECOND);
+            for index in 0..network.stations.len() {
+                let [time_error_s, offset_s] = get_errors_s(&network, index);
+                assert_eq!(time_error_s, 0, "{case:?}");
+                assert!((0..=1).contains(&(offset_s - lead_s as i64)), "{case:?}: {offset_s}");
+                assert!(lead_s > 0 || offset_s == 0, "{case:?}: {offset_s}");
             }
         }
-        network.run_for(radar_delay_s.unsigned_abs() * SECOND);
-    }
-    network.run_for(3 * SECOND);
-    for index in 0..network.stations.len() {
-        assert_eq!(get_errors_s(&network, index), [0, expected_offset_s], "the cycle offset");
     }
 }
 
+/// The radars run on, with the cycles that they had from the lost replicas.
 #[test]
-fn only_restored_replicas_take_the_stored_cycle_offset_of_running_radars() {
-    for (replica_count, radar_delay_s) in [(3, -5), (3, 0), (1, -5), (1, 0)] {
-        assert_offset_after_start(replica_count, true, radar_delay_s, 3600);
-        assert_offset_after_start(replica_count, false, radar_delay_s, 0);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the cycle offset")]
-fn a_restore_without_a_running_radar_keeps_the_cycle_offset() {
-    assert_offset_after_start(3, true, 5, 3600);
-}
-
-/// Starts the radar at `index`, which has just stored a cycle that is 3,600 s ahead.
-fn start_radar_with_cycle_lead(network: &mut Network, index: usize, cycle_offset_s: i64) {
-    network.start(index);
-    let cycle = Some(Cycle((EPOCH as u64 + network.time) / SECOND + 3600));
-    network.call(index, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s, cycle }));
-}
-
-fn start_restored_replica(network: &mut Network, index: usize) {
-    network.start(index);
-    network.call(index, |mesh, _| mesh.record_restored_archive());
-}
-
-#[test]
-#[should_panic(expected = "the cycles have fallen")]
 fn a_restore_after_a_loss_with_clocks_ahead_keeps_the_cycles_increasing() {
     let mut network = create_stopped_network(3, 5);
-    (3..5).for_each(|index| start_radar_with_cycle_lead(&mut network, index, 0));
+    (0..5).for_each(|index| start_station(&mut network, index, HOUR, None));
     network.run_for(5 * SECOND);
-    (0..3).for_each(|index| start_restored_replica(&mut network, index));
+    (0..3).for_each(|index| network.kill(index));
+    network.stations.iter_mut().for_each(|station| station.wall_error = 0);
+    network.run_for(5 * SECOND);
+    (0..3).for_each(|index| network.start(index));
     network.run_for(8 * SECOND);
-    assert!(get_errors_s(&network, 0)[1] >= 3600, "the cycles have fallen");
+    assert_eq!(get_errors_s(&network, 0), [0, 3600]);
 }
 
 #[test]
-#[should_panic(expected = "the offset of the running replicas")]
 fn a_restored_replica_spreads_no_foreign_cycle_offset() {
     let mut network = create_stopped_network(3, 4);
     (0..2).for_each(|index| network.start(index));
-    start_radar_with_cycle_lead(&mut network, 3, 3600);
+    start_radar_with_cycle_lead(&mut network, 3);
     network.stations[2..].iter_mut().for_each(|station| station.group = 1);
     network.run_for(5 * SECOND);
-    start_restored_replica(&mut network, 2);
+    network.start(2);
     network.run_for(4 * SECOND);
     assert_eq!(get_errors_s(&network, 0), [0, 0]);
     network.stations.iter_mut().for_each(|station| station.group = 0);

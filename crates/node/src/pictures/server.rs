@@ -142,6 +142,7 @@ impl Server {
                     picture: None,
                     changes: Vec::new(),
                     has_base_mismatch: false,
+                    ambiguous_cycles: change_log.ambiguous_cycles,
                 })
             } else {
                 let base = (self.recent.iter())
@@ -206,20 +207,21 @@ pub(super) fn build_reply(
 ) -> PictureReply {
     // The requester logs the changes of each picture that it gets, also if `after` excludes them.
     let after = select_first_cycle(&request, newest).min(newest.cycle - 1);
-    // `newest` holds its own changes, except for the origins outside the area. A requester without a
-    // base also has to learn of a radar that was silent before `newest`.
-    let needs_silence =
-        request.base.is_none() && request.after.is_some() && !newest.has_silent_radar();
+    // `newest` holds its own changes, except for the origins outside the area.
     let entries = change_log.iterate_entries(after, newest).filter(|entry| {
-        entry.cycle < newest.cycle
-            || (needs_silence && entry.has_silent_radar)
-            || (request.area.is_some() && !entry.changes.origins.is_empty())
+        entry.cycle < newest.cycle || (request.area.is_some() && !entry.changes.origins.is_empty())
     });
     let mut base = base.map(|base| crop_picture(base, request.area));
     let has_base_mismatch =
         base.take_if(|base| compute_picture_checksum(base) != request.base_checksum).is_some();
     let picture = Some(encode_picture(&crop_picture(newest, request.area), base.as_deref()));
-    PictureReply { changes: entries.cloned().collect(), picture, request, has_base_mismatch }
+    PictureReply {
+        changes: entries.cloned().collect(),
+        picture,
+        request,
+        has_base_mismatch,
+        ambiguous_cycles: change_log.ambiguous_cycles,
+    }
 }
 
 fn crop_picture(picture: &Picture, area: Option<BoundingBox>) -> Cow<'_, Picture> {
@@ -243,10 +245,12 @@ mod tests {
         let watching = RadarCoverage::create_watching(NodeId(7), Default::default(), 1000);
         let radars = vec![RadarCoverage { age_cycles: 5, ..watching }];
         let mut change_log = ChangeLog::default();
-        change_log.record_picture(&Picture { radars, ..build_picture(10) });
+        (1..10).for_each(|cycle| change_log.record_silent_nodes(&build_picture(cycle), false));
+        change_log.record_silent_nodes(&Picture { radars, ..build_picture(10) }, false);
         for after in 10..16 {
             let newest = build_picture(after + 1);
             change_log.record_picture(&newest);
+            change_log.record_silent_nodes(&newest, false);
             let request = PictureRequest {
                 sequence: 1,
                 area: None,
@@ -256,8 +260,8 @@ mod tests {
                 has_changes_to_base: false,
                 needs_confirmation: false,
             };
-            let changes = build_reply(request, &newest, None, &change_log).changes;
-            assert_eq!(changes.iter().any(|entry| entry.has_silent_radar), after <= 13, "{after}");
+            let ambiguous = build_reply(request, &newest, None, &change_log).ambiguous_cycles;
+            assert_eq!(Some(Cycle(after)) <= ambiguous.last_partial, after <= 13, "{after}");
         }
     }
 

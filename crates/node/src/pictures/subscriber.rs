@@ -205,6 +205,7 @@ impl Subscriber {
             change_log.abandon_history(cycle);
         }
         change_log.record_picture(&picture);
+        change_log.ambiguous_cycles.merge(reply.ambiguous_cycles);
         for entry in &reply.changes {
             change_log.insert_entry(picture.scope, entry.clone());
         }
@@ -399,8 +400,13 @@ mod tests {
             ..Picture::create_empty(Cycle(120), scope)
         };
         let picture = Some(trackmesh_wire::encode_picture(&picture, None));
-        let reply =
-            PictureReply { request, picture, changes: Vec::new(), has_base_mismatch: false };
+        let reply = PictureReply {
+            request,
+            picture,
+            changes: Vec::new(),
+            has_base_mismatch: false,
+            ambiguous_cycles: Default::default(),
+        };
         let (publication, _) = subscriber
             .handle_reply(&reply, BucketSet::default(), &mut ChangeLog::default())
             .unwrap();

@@ -28,10 +28,10 @@ use super::{
 use crate::{
     admin::AdminServer,
     clock,
-    cycle_offset::CycleOffsetFile,
     feed::Feed,
     keys,
     link::ReceivedFrame,
+    radar_state::RadarStateFile,
     request::{Request, RequestQueue},
     roster_report::RosterReport,
     socket::Descriptors,
@@ -55,7 +55,7 @@ pub(super) struct Services {
     pub(super) api: ApiServer,
     pub(super) _admin: Option<AdminServer>,
     pub(super) requests: RequestQueue,
-    pub(super) cycle_offset_file: Option<CycleOffsetFile>,
+    pub(super) radar_state_file: Option<RadarStateFile>,
     pub(super) key_file: PathBuf,
     pub(super) is_stop_requested: Arc<AtomicBool>,
     pub(super) is_reload_requested: Arc<AtomicBool>,
@@ -157,7 +157,7 @@ impl<P: Platform> EventLoop<P> {
             let now = self.platform.read_clocks();
             self.status_log.log_stall(now, now.monotonic - wake_time);
             self.status_log.log_changes(now, &self.node);
-            self.store_cycle_offset();
+            self.store_radar_state();
             self.platform.inspect_node(now, &self.node)?;
         }
         self.workers.wait_until_idle(Worker::Disk);
@@ -361,12 +361,12 @@ impl<P: Platform> EventLoop<P> {
         self.handle_input(Input::Edit { request_id: self.last_edit_id, edit });
     }
 
-    fn store_cycle_offset(&mut self) {
-        let (file, time) = (&mut self.services.cycle_offset_file, self.node.get_stored_time());
+    fn store_radar_state(&mut self) {
+        let (file, cycle) = (&mut self.services.radar_state_file, self.node.get_stored_cycle());
         if let Some((file, feed)) = file.as_mut().zip(self.feed.as_ref()) {
             file.scan_period_s = feed.get_scan_period_s().or(file.scan_period_s);
         }
-        if let Some(write_file) = file.as_mut().and_then(|file| file.prepare_write(time)) {
+        if let Some(write_file) = file.as_mut().and_then(|file| file.prepare_write(cycle)) {
             self.workers.start_task(Worker::Disk, move || {
                 write_file();
                 None

@@ -22,9 +22,9 @@ use self::event_loop::{EventLoop, Services};
 pub use self::platform::Platform;
 use crate::{
     admin::AdminServer,
-    cycle_offset::CycleOffsetFile,
     feed::Feed,
     memory,
+    radar_state::RadarStateFile,
     request::{Request, RequestQueue},
 };
 
@@ -92,7 +92,7 @@ impl Daemon {
             api,
             _admin,
             requests,
-            cycle_offset_file: None,
+            radar_state_file: None,
             key_file,
             is_stop_requested,
             is_reload_requested,
@@ -100,9 +100,9 @@ impl Daemon {
         Ok(Self { node, role, services, inputs: Vec::new() })
     }
 
-    /// For a radar. A root has the cycle offset in its archive.
-    pub fn keep_cycle_offset(&mut self, data_directory: &Path) {
-        self.services.cycle_offset_file = Some(CycleOffsetFile::open(data_directory));
+    /// For a radar. A root has its cycle in its archive.
+    pub fn keep_radar_state(&mut self, data_directory: &Path) {
+        self.services.radar_state_file = Some(RadarStateFile::open(data_directory));
     }
 
     pub fn add_input(&mut self, input: Box<dyn Feed>) {
@@ -131,8 +131,8 @@ impl Daemon {
                 (Node::new_root(config, replica, now), None)
             }
         };
-        if let Some(file) = &services.cycle_offset_file {
-            node.restore_time(file.time);
+        if let Some(file) = &services.radar_state_file {
+            node.restore_cycle(file.cycle);
             if let Some((feed, scan_period_s)) = feed.as_mut().zip(file.scan_period_s) {
                 feed.restore_scan_period(scan_period_s);
             }

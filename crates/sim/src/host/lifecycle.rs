@@ -39,7 +39,7 @@ impl Host {
         let mut node = match &mut self.disk {
             None => {
                 let mut node = Node::new_radar(config, clocks);
-                node.restore_time(self.stored_time);
+                node.restore_cycle(self.stored_cycle);
                 node
             }
             Some(disk) => {
@@ -69,7 +69,7 @@ impl Host {
 
     pub fn kill_node(&mut self, now: Instant, environment: &Environment, is_crash: bool) {
         let Some(node) = self.node.take() else { return };
-        self.stored_time = node.get_stored_time();
+        self.stored_cycle = node.get_stored_cycle();
         self.backlog = None;
         self.running_jobs = EventQueue::new();
         self.wake_time = Instant::NEVER;

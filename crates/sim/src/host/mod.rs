@@ -16,7 +16,7 @@ use std::{
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
-use trackmesh_node::{Input, Job, Node, Output, StoredTime};
+use trackmesh_node::{Input, Job, Node, Output};
 use trackmesh_replication::JobKind;
 use trackmesh_scenario::{NodeSpec, Scenario};
 use trackmesh_types::{
@@ -89,7 +89,7 @@ pub(crate) struct Host {
     load_meter: LoadMeter,
     boot: Boot,
     /// What a radar has stored for its next start.
-    stored_time: StoredTime,
+    stored_cycle: Cycle,
     /// The start of the node, plus the duration of its suspends.
     started_at: Instant,
     suspended_at: Option<Instant>,
@@ -115,7 +115,7 @@ impl Host {
             running_jobs: EventQueue::new(),
             load_meter: LoadMeter::default(),
             boot: 0,
-            stored_time: StoredTime::default(),
+            stored_cycle: Cycle(0),
             started_at: Instant(0),
             suspended_at: None,
             backlog: None,

@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Only this track, followed through merges. Can be repeated
     #[arg(long = "id", value_name = "ID")]
     ids: Vec<TrackId>,
+    /// The epoch to read, as `status` lists it [default: the one in which the replica saves]
+    #[arg(long)]
+    epoch: Option<trackmesh_types::EpochId>,
     /// [default: by the extension of the output file, .csv, .geojson or .json; csv without one]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
@@ -72,6 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let format = select_format(arguments.format, arguments.out.as_deref())?;
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
+    client.epoch = arguments.epoch;
     let timeline = fetch_timeline_up_to(&mut client, arguments.from, arguments.to)
         .context("cannot list the saved cycles")?;
     let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;

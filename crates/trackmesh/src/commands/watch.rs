@@ -83,7 +83,7 @@ fn write_update(
         Format::Geojson => geojson::write_picture(&mut *output, picture, changes)?,
         Format::Summary => write!(
             output,
-            "{} {:7}  age {:4} ms  {} tracks, {} stale, {} ended  {}/{} radars  {url}{}",
+            "{} {:7}  age {:4} ms  {} tracks, {} stale, {} ended  {}/{} radars  {url}{}{}{}",
             picture.cycle,
             json::get_scope_name(picture.scope).to_uppercase(),
             Timestamp::now().as_millisecond() - picture.time.0 / 1000,
@@ -93,6 +93,8 @@ fn write_update(
             picture.radars.iter().filter(|radar| radar.age_cycles == 0).count(),
             picture.radars.len(),
             if changes.reset { "  (reset)" } else { "" },
+            if picture.is_time_confirmed { "" } else { "  (time unconfirmed)" },
+            if picture.has_epoch_conflict { "  (epoch conflict)" } else { "" },
         )?,
     }
     writeln!(output)?;

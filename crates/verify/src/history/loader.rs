@@ -134,9 +134,24 @@ impl Loader {
             }
             Entry::Received { client, server, cycle, scope, digest, reset, ended } => {
                 let start_s = history.get_start_s(cycle);
-                let delivery =
-                    Delivery { time_s, server, cycle, start_s, scope, digest, reset, ended };
+                let delivery = Delivery {
+                    time_s,
+                    server,
+                    cycle,
+                    client_cycle: cycle,
+                    start_s,
+                    scope,
+                    digest,
+                    reset,
+                    ended,
+                };
                 history.clients.entry(client).or_default().deliveries.push(delivery);
+            }
+            Entry::Renumbered { client, cycle } => {
+                if let Some(last) = history.clients.entry(client).or_default().deliveries.last_mut()
+                {
+                    last.client_cycle = cycle;
+                }
             }
             Entry::PictureTime { digest, time } => self.picture_times.extend([(digest, time)]),
             // `join::add_node_event` takes these in a second pass.

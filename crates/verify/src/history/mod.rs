@@ -31,6 +31,8 @@ pub struct Delivery {
     pub time_s: f64,
     pub server: NodeId,
     pub cycle: Cycle,
+    /// The cycle that the client saw, which differs from `cycle` if the picture was renumbered.
+    pub client_cycle: Cycle,
     /// The `time` of the picture.
     pub start_s: f64,
     pub scope: Scope,

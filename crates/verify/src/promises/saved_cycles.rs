@@ -61,9 +61,12 @@ fn add_case(
 fn check_order(history: &History, client: ClientId, deliveries: &[Delivery], tally: &mut Tally) {
     tally.checked += deliveries.len() as u64;
     for [earlier, later] in deliveries.array_windows() {
-        if later.cycle <= earlier.cycle {
+        if later.client_cycle <= earlier.client_cycle {
             let [earlier_text, later_text] = [earlier, later].map(|d| {
-                format!("cycle {} ({:?}, node {}, {:.3} s)", d.cycle, d.scope, d.server, d.time_s)
+                format!(
+                    "cycle {} ({:?}, node {}, {:.3} s)",
+                    d.client_cycle, d.scope, d.server, d.time_s
+                )
             });
             let message = format!("client {client} got {later_text} after {earlier_text}");
             add_case(history, tally, ViolationKind::CycleNotIncreasing, later, message);

@@ -172,6 +172,11 @@ pub enum Entry {
         cycle: Cycle,
         track_count: u32,
     },
+    /// Follows the `Received` of a renumbered picture, with the cycle that `client` saw.
+    Renumbered {
+        client: ClientId,
+        cycle: Cycle,
+    },
 }
 
 /// One occurrence of a fault of the scenario.

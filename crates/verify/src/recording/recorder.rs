@@ -51,7 +51,8 @@ impl PictureRecorder {
         })
     }
 
-    pub fn record(&mut self, receipt: Receipt) -> io::Result<()> {
+    pub fn record(&mut self, mut receipt: Receipt) -> io::Result<()> {
+        restore_sequence(&mut receipt);
         let digest = find_digest(&receipt.picture, self.last_picture.as_ref());
         self.write_receipt(&receipt, digest)
     }
@@ -69,7 +70,17 @@ impl PictureRecorder {
         let (reset, ended) = (changes.reset, changes.ended.clone());
         let entry = Entry::Received { client, server, cycle, scope, digest, reset, ended };
         self.events.append(time, entry)?;
+        if let Some(cursor) = changes.cursor.filter(|cursor| cursor.cycle != cycle) {
+            self.events.append(time, Entry::Renumbered { client, cycle: cursor.cycle })?;
+        }
         self.events.flush()
+    }
+}
+
+/// Gives a renumbered picture the cycle that it has in its scope, from which its ages count.
+fn restore_sequence(Receipt { picture, changes, .. }: &mut Receipt) {
+    if let Some(cursor) = changes.cursor.filter(|cursor| cursor.sequence != picture.cycle) {
+        Arc::make_mut(picture).cycle = cursor.sequence;
     }
 }
 
@@ -178,8 +189,9 @@ fn run_worker(
     recorder: &Mutex<PictureRecorder>,
 ) -> io::Result<()> {
     loop {
-        let Ok((deadline, receipt)) = lock_mutex(receiver).recv() else { return Ok(()) };
+        let Ok((deadline, mut receipt)) = lock_mutex(receiver).recv() else { return Ok(()) };
         thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        restore_sequence(&mut receipt);
         let last_picture = lock_mutex(recorder).last_picture.clone();
         let digest = find_digest(&receipt.picture, last_picture.as_ref());
         lock_mutex(recorder).write_receipt(&receipt, digest)?;

@@ -1,0 +1,133 @@
+//! The history of one epoch on a root replica, and how far it is known to be complete.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use tokio::time::Instant;
+use trackmesh_types::{
+    Cycle, EpochId, PartialHistory, ReplicaState, ReplicaStatus, Scope, Timeline,
+};
+
+use crate::{
+    History, HistorySummary,
+    error::ApiError,
+    hub::{Hub, run_job},
+};
+
+/// A replica can learn that a picture is saved before its own archive has it.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// No failover leaves a longer gap between two saved pictures.
+const MAX_PICTURE_GAP: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct SavedEpoch {
+    pub hub: Arc<Hub>,
+    pub history: Arc<dyn History>,
+    /// The replica saves in this epoch. Any other is read-only, and has no majority to ask.
+    pub is_current: bool,
+}
+
+pub struct SavedRange {
+    pub summary: HistorySummary,
+    /// No replica has the missing cycles, so none could give a more complete answer.
+    pub is_unrecoverable: bool,
+}
+
+pub fn create_refill_error() -> ApiError {
+    ApiError::from_unavailable("this replica is still filling in its history")
+}
+
+impl SavedEpoch {
+    /// `epoch` is the parameter of that name. Without it, opens the epoch in which the replica saves.
+    pub async fn open(hub: &Arc<Hub>, epoch: Option<&str>) -> Result<Self, ApiError> {
+        let epoch: Option<EpochId> =
+            epoch.map(str::parse).transpose().map_err(ApiError::from_bad_request)?;
+        let current = (hub.history.clone())
+            .ok_or_else(|| ApiError::from_not_found("only a root replica keeps saved cycles"))?;
+        let Some(epoch) = epoch.filter(|&epoch| epoch != current.get_epoch()) else {
+            return Ok(Self { hub: hub.clone(), history: current, is_current: true });
+        };
+        let history = hub.run_slow_job(move || current.open_epoch(epoch)).await?;
+        let history = history.ok_or_else(|| {
+            ApiError::from_not_found(format!("this replica holds no epoch {epoch}"))
+        })?;
+        Ok(Self { hub: hub.clone(), history, is_current: false })
+    }
+
+    /// Fails if the archive holds an abandoned or disputed history.
+    pub async fn fetch_replica_status(&self) -> Result<Option<ReplicaStatus>, ApiError> {
+        if !self.is_current {
+            return Ok(None);
+        }
+        match self.hub.fetch_status().await?.replica {
+            Some(ReplicaStatus { partial_history: Some(PartialHistory::Abandoned), .. }) => {
+                Err(ApiError::from_unavailable("the history of this replica was abandoned"))
+            }
+            Some(ReplicaStatus { partial_history: Some(PartialHistory::Disputed), .. }) => {
+                Err(ApiError::from_unavailable(
+                    "the replicas hold two histories, and need `root recover`",
+                ))
+            }
+            replica => Ok(replica),
+        }
+    }
+
+    /// Fails unless the archive knows its gaps, because absent data otherwise proves nothing.
+    pub async fn read_range(&self) -> Result<SavedRange, ApiError> {
+        let is_unrecoverable = !self.is_current
+            || self.wait_for_known_gaps().await? == Some(PartialHistory::Unrecoverable);
+        let history = self.history.clone();
+        run_job(move || Ok(SavedRange { summary: history.read_summary(), is_unrecoverable })).await
+    }
+
+    async fn wait_for_known_gaps(&self) -> Result<Option<PartialHistory>, ApiError> {
+        // A voter has neither state from the commit of an entry until its own sync of it.
+        let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+        loop {
+            let replica = self.fetch_replica_status().await?.ok_or_else(create_refill_error)?;
+            if replica.history_complete || replica.partial_history.is_some() {
+                return Ok(replica.partial_history);
+            } else if replica.state == ReplicaState::Recovering || Instant::now() >= deadline {
+                return Err(create_refill_error());
+            }
+            tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the saved cycles of this replica, once they reach the last saved one up to `cycle`.
+    /// A replica that lags or is cut off would otherwise take the newest ones for absent.
+    pub async fn read_range_up_to(&self, cycle: Cycle) -> Result<SavedRange, ApiError> {
+        let has_cycle = |range: &SavedRange, cycle| {
+            range.summary.cycles.as_ref().is_some_and(|cycles| *cycles.end() >= cycle)
+        };
+        let range = self.read_range().await?;
+        if has_cycle(&range, cycle) || !self.is_current {
+            return Ok(range);
+        }
+        let newest = self.hub.read_newest(None).await?;
+        let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+        while newest.picture.scope == Scope::Global && Instant::now() < deadline {
+            let range = self.read_range().await?;
+            if has_cycle(&range, cycle.min(newest.picture.cycle)) {
+                return Ok(range);
+            }
+            tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+        }
+        Err(ApiError::from_unavailable("this replica may lack the newest saved cycles"))
+    }
+
+    pub async fn read_timeline(&self, exact_cycles: Range<Cycle>) -> Result<Timeline, ApiError> {
+        let spans_gaps = self.read_range().await?.is_unrecoverable;
+        let history = self.history.clone();
+        run_job(move || history.read_timeline(spans_gaps, exact_cycles)).await
+    }
+
+    /// Returns whether this replica has the pictures that the majority is saving now. Otherwise the
+    /// majority can have saved a time again that its archive shows from a wrong clock.
+    pub fn is_up_to_date(&self) -> bool {
+        self.is_current
+            && self.hub.get_newest().is_some_and(|newest| {
+                newest.picture.scope == Scope::Global && newest.get_age() <= MAX_PICTURE_GAP
+            })
+    }
+}
