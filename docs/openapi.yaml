@@ -649,6 +649,10 @@ components:
           required: [redundant_count, waiting_count, clutter_count, omitted_request_count]
         key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
         has_secondary_key: { type: boolean, description: The node also opens frames with a second key. }
+        frame_limits:
+          description: The links that drop frames of the configured mtu_bytes, each with id, is_backbone and max_bytes.
+          type: array
+          items: { type: object }
         key_mismatches:
           type: array
           description: The nodes in reach that seal with a key which this node lacks.

@@ -30,6 +30,8 @@ define_counters! {
     frames_unverified,
     /// Authentic, but with a record that does not decode.
     frames_malformed,
+    /// Sent in several frames, because the link drops long ones.
+    frames_segmented,
     messages_sent,
     messages_delivered,
     messages_undeliverable,

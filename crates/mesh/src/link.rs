@@ -1,13 +1,16 @@
 //! Reliable delivery over one hop: the queue, the frames in flight and the acknowledgements.
 
+mod frame_limit;
 mod probes;
+mod segments;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
-use self::probes::Probes;
+pub use self::segments::{SegmentHeader, split_body};
+use self::{frame_limit::FrameLimit, probes::Probes, segments::SegmentBuffer};
 use crate::{
     driver_queue::Wait,
     medium::{Medium, QueueProfile},
@@ -53,6 +56,8 @@ pub struct Flight {
     /// When the radio started to send the frame, at the earliest.
     pub departed_at: Micros,
     pub airtime: Micros,
+    /// That of its longest segment, if it has several.
+    pub body_bytes: usize,
     /// It carries tracks over the radio.
     pub is_urgent: bool,
     pub copies: SmallVec<[PacketCopy; 2]>,
@@ -87,6 +92,8 @@ pub struct Link {
     last_lost_stamp: Micros,
     lossy_until: Micros,
     pub probes: Probes,
+    pub frame_limit: FrameLimit,
+    pub segments: SegmentBuffer,
     received_frames: VecDeque<ReceivedFrame>,
     pub ack_due_at: Micros,
     /// The next acknowledgement is to be repeated, because its loss would cost a long frame.
@@ -112,6 +119,8 @@ impl Default for Link {
             last_lost_stamp: LONG_AGO,
             lossy_until: LONG_AGO,
             probes: Probes::default(),
+            frame_limit: FrameLimit::default(),
+            segments: SegmentBuffer::default(),
             received_frames: VecDeque::new(),
             ack_due_at: NEVER,
             needs_second_ack: false,
@@ -243,6 +252,7 @@ impl Link {
             self.acked_departure = self.acked_departure.max(flight.departed_at);
             (self.failure_count, self.lost_frame_count) = (0, 0);
             self.probes.end_test();
+            self.frame_limit.record_delivery(now, flight.body_bytes);
             if self.flights.front().is_some_and(|oldest| oldest.stamp < flight.stamp) {
                 self.lossy_until = now + LOSS_MEMORY;
             }
@@ -312,6 +322,7 @@ impl Link {
                     self.failed_at = now;
                 }
             }
+            self.frame_limit.record_loss(flight.body_bytes);
             copies.extend(&flight.copies);
             if self.lost_flights.len() == MAX_LOST_FLIGHTS {
                 self.lost_flights.pop_front();

@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, FixedPoint, NodeId, Scope};
 
-use crate::{Priority, link_report::LinkReport, load::LoadReport, seal::SessionId, time::Micros};
+use crate::{
+    Priority, link::SegmentHeader, link_report::LinkReport, load::LoadReport, seal::SessionId,
+    time::Micros,
+};
 
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
@@ -23,6 +26,8 @@ pub enum Record<'a> {
     AckFor(NodeId, Ack),
     /// Asks only for an acknowledgement, which shows that the link works.
     Probe,
+    /// A part of a body that is too long for the link.
+    Segment(SegmentHeader, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
 }
 
 /// Serde would write a slice byte by byte, to the same result.

@@ -253,6 +253,7 @@ impl Node {
             channel: self.mesh.get_channel_load(),
             shedding: radar.as_ref().map(|radar| radar.shedding).unwrap_or_default(),
             key_mismatches: self.mesh.list_key_mismatches(),
+            frame_limits: self.mesh.list_frame_limits(),
             heads: Vec::new(),
             radars: Vec::new(),
             replica,

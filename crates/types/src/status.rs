@@ -68,6 +68,8 @@ pub struct NodeStatus {
     /// The nodes in reach that seal with a key which this node lacks.
     #[serde(default)]
     pub key_mismatches: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub frame_limits: Vec<FrameLimitStatus>,
     /// On the node that runs the root merge: every head. Elsewhere: the heads nearby.
     pub heads: Vec<HeadStatus>,
     /// On the node that runs the root merge: every radar. Elsewhere: empty.
@@ -99,6 +101,15 @@ pub struct ChannelLoad {
     pub busy_share: f32,
     /// The longest time that tracks waited for their first transmission.
     pub queue_delay_ms: u32,
+}
+
+/// A link that drops frames of the configured `mtu_bytes`, so that the node sends them in segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameLimitStatus {
+    pub id: NodeId,
+    pub is_backbone: bool,
+    /// The longest UDP payload that the node sends on that link.
+    pub max_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -58,11 +58,12 @@ impl Mesh {
     }
 
     pub(super) fn broadcast_advertisements(&mut self) {
+        let capacity = self.compute_control_capacity(Interface::Radio);
         let mut bodies: Vec<Vec<u8>> = Vec::new();
         for origin in self.advertisements.take_broadcasts() {
             let Some(record) = self.make_advertisement(origin) else { continue };
             let size = get_encoded_size(&record);
-            if bodies.last().is_none_or(|body| body.len() + size > self.radio.get_body_capacity()) {
+            if bodies.last().is_none_or(|body| body.len() + size > capacity) {
                 bodies.push(Vec::new());
             }
             encode_into(bodies.last_mut().expect("a body was just added"), &record);

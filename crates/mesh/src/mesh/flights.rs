@@ -17,11 +17,12 @@ use crate::{
 const LINK_TEST_TIMEOUTS: Micros = 4;
 
 impl Transmitter<'_> {
-    /// Records that the frame which was sealed last awaits an acknowledgement.
+    /// Records that the frame which was sealed last awaits an acknowledgement. It completes a body
+    /// of `body_bytes`, of which one frame holds at most `segment_bytes`.
     pub(super) fn start_flight(
         &mut self,
         key: PeerKey,
-        body_bytes: usize,
+        (body_bytes, segment_bytes): (usize, usize),
         copies: SmallVec<[PacketCopy; 2]>,
     ) {
         let medium = self.get_medium(key.interface);
@@ -44,6 +45,7 @@ impl Transmitter<'_> {
             stamp: *self.last_stamp,
             departed_at,
             airtime,
+            body_bytes: segment_bytes,
             is_urgent,
             copies,
         });

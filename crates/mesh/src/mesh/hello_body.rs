@@ -1,17 +1,19 @@
 //! Fills the frames of a hello with this node's state, links and routes.
 
 use smallvec::SmallVec;
-use trackmesh_types::{FrameKind, Interface};
+use trackmesh_types::{FrameKind, FrameLimitStatus, Interface};
 
 use super::Mesh;
 use crate::{
     offers::RouteKind,
     peer::GOOD_LINK_COST,
+    peer::Peer,
     peer_key::PeerKey,
     records::{
         Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
         get_encoded_size,
     },
+    seal::SEAL_OVERHEAD_BYTES,
     time::{Micros, encode_age},
 };
 
@@ -35,7 +37,7 @@ impl Mesh {
         } else if interface == Interface::Radio {
             routes = self.make_route_records();
         }
-        let capacity = self.get_medium(interface).get_body_capacity();
+        let capacity = self.compute_control_capacity(interface);
         let mut bodies = SmallVec::<[Vec<u8>; 1]>::new();
         let (mut kind, mut state) = (kind, Some(self.make_node_state()));
         loop {
@@ -66,6 +68,23 @@ impl Mesh {
             );
         }
         bodies.iter().map(|body| self.get_medium(interface).get_airtime(body.len())).sum()
+    }
+
+    /// Returns the longest body that every link of `interface` carries in one frame.
+    pub(super) fn compute_control_capacity(&self, interface: Interface) -> usize {
+        let peers = self.peers.iter().filter(|(key, _)| key.interface == interface);
+        let limits = peers.filter_map(|(_, peer)| peer.link.frame_limit.get_max_body_bytes());
+        limits.fold(self.get_medium(interface).get_body_capacity(), usize::min)
+    }
+
+    /// Lists the links that drop frames of the configured length.
+    pub fn list_frame_limits(&self) -> Vec<FrameLimitStatus> {
+        let describe = |(key, peer): (&PeerKey, &Peer)| {
+            let max_bytes = peer.link.frame_limit.get_max_body_bytes()? + SEAL_OVERHEAD_BYTES;
+            let is_backbone = key.interface == Interface::Backbone;
+            Some(FrameLimitStatus { id: key.id, is_backbone, max_bytes })
+        };
+        self.peers.iter().filter_map(describe).collect()
     }
 
     fn make_node_state(&self) -> NodeState<'_> {

@@ -6,6 +6,7 @@ use trackmesh_types::Interface;
 use super::{Mesh, time_sync::get_peer_time};
 use crate::{
     Priority,
+    link::SegmentHeader,
     medium::select_medium,
     peer::Receipt,
     peer_key::PeerKey,
@@ -76,8 +77,22 @@ impl Mesh {
         let Some(records) = parse_records(&body) else {
             return self.counters.frames_malformed += 1;
         };
-        if let Some(arrival) = self.admit_frame(&header, &records) {
-            self.handle_records(arrival, records, body.len());
+        let Some(arrival) = self.admit_frame(&header, &records) else { return };
+        match records[..] {
+            [Record::Segment(header, data)] => self.handle_segment(arrival, header, data),
+            _ => self.handle_records(arrival, records, body.len()),
+        }
+    }
+
+    fn handle_segment(&mut self, arrival: Arrival, header: SegmentHeader, data: &[u8]) {
+        let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
+        let Some((body, stamp)) = peer.link.segments.add_segment(arrival.stamp, header, data)
+        else {
+            return;
+        };
+        match parse_records(&body) {
+            Some(records) => self.handle_records(Arrival { stamp, ..arrival }, records, body.len()),
+            None => self.counters.frames_malformed += 1,
         }
     }
 
@@ -192,7 +207,7 @@ impl Mesh {
                 Record::AckFor(node, ack) if node == self.id => {
                     self.borrow_transmitter().handle_ack(arrival, &ack)
                 }
-                Record::AckFor(..) => {}
+                Record::AckFor(..) | Record::Segment(..) => {}
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => self.handle_advertisement(arrival, record),
                 Record::AdvertisementRequest(origin) => {

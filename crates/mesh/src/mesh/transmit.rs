@@ -10,7 +10,7 @@ use crate::{
     Priority,
     clock::NetworkClock,
     counters::Counters,
-    link::{PacketCopy, QueueEntry, QueueKey},
+    link::{PacketCopy, QueueEntry, QueueKey, split_body},
     medium::{Medium, get_medium, select_medium},
     packet::{Class, Heading, Packet, PacketId},
     peer_key::PeerKey,
@@ -176,18 +176,36 @@ impl Transmitter<'_> {
         }
         let is_short =
             key.interface == Interface::Radio && self.peers.get(&key)?.accepts_short_headers();
-        let bytes = self.seal_body(key.interface, Some(key.id), is_short, &body);
         let acknowledging_peer = (is_probe || !copies.is_empty()).then_some(key);
         let kind = match acknowledging_peer {
             None if key.interface == Interface::Radio => FrameKind::Ack,
             _ if is_probe => FrameKind::Control,
             _ => data_kind,
         };
+        let limit = &mut self.peers.get_mut(&key)?.link.frame_limit;
+        let (frame, segment_bytes) = match limit.select_segment_bytes(self.now, body.len()) {
+            None => (self.seal_frame(key, kind, is_short, &body), body.len()),
+            Some(max_bytes) => {
+                let first_stamp = self.now.max(*self.last_stamp + 1);
+                let segments = split_body(&body, first_stamp as u16, max_bytes);
+                let first = self.seal_frame(key, kind, is_short, &segments[0]);
+                for segment in &segments[1..] {
+                    let frame = self.seal_frame(key, kind, is_short, segment);
+                    self.outbox.push_back(frame);
+                }
+                self.counters.frames_segmented += 1;
+                (first, segments[0].len())
+            }
+        };
         if acknowledging_peer.is_some() {
-            self.start_flight(key, body.len(), copies);
+            self.start_flight(key, (body.len(), segment_bytes), copies);
         }
-        let frame = Frame { interface: key.interface, receiver: Some(key.id), kind, bytes };
         Some(self.record_frame(frame, acknowledging_peer))
+    }
+
+    fn seal_frame(&mut self, key: PeerKey, kind: FrameKind, is_short: bool, body: &[u8]) -> Frame {
+        let bytes = self.seal_body(key.interface, Some(key.id), is_short, body);
+        Frame { interface: key.interface, receiver: Some(key.id), kind, bytes }
     }
 
     /// Moves packets from the queue of a link into `body`, while they fit.

@@ -3,6 +3,7 @@
 mod advertisements;
 mod delivery;
 mod election;
+mod frame_limits;
 mod network;
 mod outages;
 mod random_clocks;

@@ -72,6 +72,8 @@ pub struct Station {
     pub group: u8,
     /// The station loses 90% of the radio frames that it would receive.
     pub is_jammed: bool,
+    /// The station receives no longer radio frame.
+    pub max_frame_bytes: usize,
     /// With the time of each.
     pub events: Vec<(u64, MeshEvent)>,
     pub sent_bytes: u64,
@@ -132,6 +134,7 @@ impl Network {
             paused_inputs: None,
             group: 0,
             is_jammed: false,
+            max_frame_bytes: usize::MAX,
             events: Vec::new(),
             sent_bytes: 0,
             airtime: 0,
@@ -381,7 +384,9 @@ impl Network {
                 continue;
             }
             let loss = self.get_loss(frame.interface, sender, receiver);
-            if loss >= 1.0 || self.rng.random_bool(loss) {
+            let is_too_long = frame.interface == Interface::Radio
+                && frame.bytes.len() > self.stations[receiver].max_frame_bytes;
+            if is_too_long || loss >= 1.0 || self.rng.random_bool(loss) {
                 continue;
             }
             let (delay, action) = match frame.interface {

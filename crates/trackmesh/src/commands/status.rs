@@ -185,6 +185,14 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
             "will fill its disk in {days:.1} days: add space, or run `root retention`"
         ));
     }
+    alarms.extend(status.frame_limits.iter().map(|limit| {
+        let table = if limit.is_backbone { "backbone" } else { "radio" };
+        format!(
+            "loses long frames to node {}, and splits them: repair the link, or set \
+             {table}.mtu_bytes to {} on all nodes",
+            limit.id, limit.max_bytes
+        )
+    }));
     alarms.extend(list_key_alarms(status, |radar| radar.is_on_duty() && radar.is_silent()));
     alarms.iter().map(|alarm| format!("node {} {alarm}", status.id)).collect()
 }

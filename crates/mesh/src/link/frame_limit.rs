@@ -1,0 +1,128 @@
+//! Detects a link that drops long frames, as in the black hole detection of RFC 8899.
+//!
+//! Beacons and acknowledgements are short, so such a link looks good while it carries no report.
+
+use std::collections::VecDeque;
+
+use crate::time::{Micros, SECOND};
+
+/// A limit needs this many lost frames that are longer than any that arrived meanwhile.
+const MIN_LOST_COUNT: usize = 16;
+/// A shorter frame must have arrived directly after that many of them, which excludes an outage.
+const MIN_ALTERNATION_COUNT: usize = 5;
+const MAX_OUTCOME_COUNT: usize = 256;
+/// No link is taken to carry less than this, which keeps the number of segments small.
+pub const MIN_BODY_BYTES: usize = 160;
+/// A limited link gets one long frame in this time, which shows whether the limit still holds.
+const TRIAL_INTERVAL: Micros = 10 * SECOND;
+
+#[derive(Clone, Copy)]
+struct Outcome {
+    body_bytes: u16,
+    is_delivered: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Limit {
+    body_bytes: usize,
+    /// The delivery of a body of this length lifts the limit.
+    lost_bytes: usize,
+    trial_at: Micros,
+}
+
+#[derive(Default)]
+pub struct FrameLimit {
+    /// The frames since the oldest lost one that is longer than all delivered ones.
+    outcomes: VecDeque<Outcome>,
+    limit: Option<Limit>,
+}
+
+impl FrameLimit {
+    /// Returns the length of the longest body that the link carries, if it has dropped longer ones.
+    pub fn get_max_body_bytes(&self) -> Option<usize> {
+        self.limit.map(|limit| limit.body_bytes)
+    }
+
+    /// Returns the most bytes of a frame, if a body of `body_bytes` has to be sent in segments.
+    pub fn select_segment_bytes(&mut self, now: Micros, body_bytes: usize) -> Option<usize> {
+        let limit = self.limit.as_mut().filter(|limit| body_bytes > limit.body_bytes)?;
+        if now < limit.trial_at {
+            return Some(limit.body_bytes);
+        }
+        limit.trial_at = now + TRIAL_INTERVAL;
+        None
+    }
+
+    pub(super) fn record_loss(&mut self, body_bytes: usize) {
+        let is_trial = self.limit.is_some_and(|limit| body_bytes > limit.body_bytes);
+        if !is_trial && (body_bytes > MIN_BODY_BYTES || !self.outcomes.is_empty()) {
+            self.push_outcome(body_bytes, false);
+        }
+    }
+
+    pub(super) fn record_delivery(&mut self, now: Micros, body_bytes: usize) {
+        self.limit.take_if(|limit| {
+            limit.body_bytes = limit.body_bytes.max(body_bytes);
+            body_bytes >= limit.lost_bytes
+        });
+        if self.outcomes.is_empty() {
+            return;
+        }
+        self.push_outcome(body_bytes, true);
+        let delivered = self.outcomes.iter().filter(|outcome| outcome.is_delivered);
+        let delivered_count = delivered.clone().count();
+        let passed_bytes = (delivered.map(|outcome| usize::from(outcome.body_bytes)))
+            .fold(MIN_BODY_BYTES, usize::max);
+        // Frames of nearly one length differ only by chance.
+        let is_long = |outcome: &Outcome| usize::from(outcome.body_bytes) > passed_bytes + 8;
+        while self.outcomes.pop_front_if(|outcome| !is_long(outcome)).is_some() {}
+        let long = self.outcomes.iter().filter(|outcome| is_long(outcome));
+        let lost_count = long.clone().count();
+        let alternation_count = (self.outcomes.iter().zip(self.outcomes.iter().skip(1)))
+            .filter(|(earlier, later)| is_long(earlier) && later.is_delivered)
+            .count();
+        // A link that loses most short frames too is only bad.
+        let is_short_reliable = 2 * delivered_count >= self.outcomes.len() - lost_count;
+        if lost_count >= MIN_LOST_COUNT
+            && alternation_count >= MIN_ALTERNATION_COUNT
+            && is_short_reliable
+        {
+            let lost_bytes = long.map(|outcome| usize::from(outcome.body_bytes)).max().unwrap_or(0);
+            let body_bytes = passed_bytes.max(lost_bytes * 3 / 5);
+            let lost_bytes = self.limit.map_or(lost_bytes, |limit| limit.lost_bytes);
+            self.limit = Some(Limit { body_bytes, lost_bytes, trial_at: now + TRIAL_INTERVAL });
+            self.outcomes.clear();
+        }
+    }
+
+    fn push_outcome(&mut self, body_bytes: usize, is_delivered: bool) {
+        if self.outcomes.len() == MAX_OUTCOME_COUNT {
+            self.outcomes.pop_front();
+        }
+        let body_bytes = body_bytes.try_into().unwrap_or(u16::MAX);
+        self.outcomes.push_back(Outcome { body_bytes, is_delivered });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
+    use super::*;
+
+    #[test]
+    fn loss_and_outages_that_are_independent_of_length_set_no_limit() {
+        for loss in [0.1, 0.3, 0.5] {
+            let (mut rng, mut limit) = (Pcg64Mcg::seed_from_u64(1), FrameLimit::default());
+            for index in 0..100_000 {
+                let body_bytes = [3, 3, 90, 400, 1170][rng.random_range(0..5)];
+                match index % 500 < 100 || rng.random_bool(loss) {
+                    true => limit.record_loss(body_bytes),
+                    false => limit.record_delivery(0, body_bytes),
+                }
+                assert_eq!(limit.get_max_body_bytes(), None, "loss {loss}, frame {index}");
+            }
+        }
+    }
+}
