@@ -28,6 +28,8 @@ pub enum Record<'a> {
     Probe,
     /// A part of a body that is too long for the link.
     Segment(SegmentHeader, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// Follows a hello on the backbone: the replicas that the sender reaches there.
+    BackbonePeers(SmallVec<[NodeId; 8]>),
 }
 
 /// Serde would write a slice byte by byte, to the same result.

@@ -1,7 +1,7 @@
 //! Fills the frames of a hello with this node's state, links and routes.
 
 use smallvec::SmallVec;
-use trackmesh_types::{FrameKind, FrameLimitStatus, Interface};
+use trackmesh_types::{FrameKind, FrameLimitStatus, Interface, NodeId};
 
 use super::Mesh;
 use crate::{
@@ -59,6 +59,11 @@ impl Mesh {
             bodies.push(body);
         }
         drop(state);
+        if interface == Interface::Backbone {
+            let is_reached = |&id: &NodeId| self.borrow_locator().get_backbone_peer(id).is_some();
+            let ids = self.replicas.keys().copied().filter(is_reached).collect();
+            encode_into(&mut bodies[0], &Record::BackbonePeers(ids));
+        }
         for body in &bodies {
             self.borrow_transmitter().queue_control_frame(
                 interface,

@@ -179,6 +179,9 @@ impl Router<'_> {
         if self.locator.get_backbone_peer(node).is_some() {
             return Way::Backbone(node);
         }
+        if let Some(relay) = self.locator.find_backbone_relay(node) {
+            return Way::Backbone(relay);
+        }
         if self.is_down_replica(node) {
             return Way::Blocked;
         }

@@ -208,6 +208,12 @@ impl Mesh {
                     self.borrow_transmitter().handle_ack(arrival, &ack)
                 }
                 Record::AckFor(..) | Record::Segment(..) => {}
+                Record::BackbonePeers(ids) if arrival.peer.interface == Interface::Backbone => {
+                    self.peers
+                        .entry(arrival.peer)
+                        .and_modify(|peer| peer.neighbour_ids = ids.into_iter().collect());
+                }
+                Record::BackbonePeers(_) => {}
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => self.handle_advertisement(arrival, record),
                 Record::AdvertisementRequest(origin) => {

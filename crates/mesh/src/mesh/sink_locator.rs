@@ -183,6 +183,14 @@ impl<'a> SinkLocator<'a> {
         })
     }
 
+    /// Returns a replica that reaches the replica `id` on the backbone, and that this one reaches there.
+    pub fn find_backbone_relay(self, id: NodeId) -> Option<NodeId> {
+        self.replicas.get(&id)?;
+        self.replicas.keys().copied().find(|&relay| {
+            self.get_backbone_peer(relay).is_some_and(|peer| peer.neighbour_ids.contains(&id))
+        })
+    }
+
     /// Returns the backbone peer `id` while the backbone to it works.
     pub fn get_backbone_peer(self, id: NodeId) -> Option<&'a Peer> {
         let peer = self.peers.get(&PeerKey::on_backbone(id))?;

@@ -99,7 +99,10 @@ impl Mesh {
     }
 
     fn get_transfer_limits(&self, receiver: NodeId) -> TransferLimits {
-        if self.borrow_locator().get_backbone_peer(receiver).is_some() {
+        let locator = self.borrow_locator();
+        if locator.get_backbone_peer(receiver).is_some()
+            || locator.find_backbone_relay(receiver).is_some()
+        {
             return BACKBONE_LIMITS;
         }
         let window_airtime = self.radio.get_full_airtime() * Micros::from(RADIO_WINDOW_FRAGMENTS);

@@ -343,3 +343,28 @@ fn the_channel_load_shows_a_busy_neighbour_and_falls_when_it_is_idle() {
     let load = network.get_mesh(2).get_channel_load();
     assert!(load.busy_share < 0.01 && load.queue_delay_ms < 5, "{load:?}");
 }
+
+#[test]
+fn a_third_replica_relays_between_two_whose_backbone_link_is_cut() {
+    for cuts in [vec![(0, 2)], vec![(0, 2), (2, 0)]] {
+        let positions_km = [[0.0, 0.0], [100.0, 0.0], [200.0, 0.0]];
+        let mut network = Network::new(Conditions::default(), 3, &positions_km);
+        network.run_for(2 * SECOND);
+        network.backbone_cuts = cuts;
+        network.run_for(SECOND);
+        for (sender, receiver) in [(0, 2), (2, 0)] {
+            for byte_count in [10, 200_000] {
+                let destination = Destination::Node(NodeId(receiver as u16));
+                network.send(sender, destination, Priority::Control, vec![7; byte_count]);
+                network.run_for(100 * MILLISECOND);
+                let deliveries = network.take_deliveries(receiver);
+                assert_eq!(Vec::from_iter(deliveries.iter().map(|it| it.1.len())), [byte_count]);
+            }
+        }
+        network.backbone_cuts.clear();
+        network.run_for(SECOND);
+        let relayed_bytes = network.get_counter(1, "relayed_bytes");
+        network.run_for(2 * SECOND);
+        assert_eq!(network.get_counter(1, "relayed_bytes"), relayed_bytes);
+    }
+}

@@ -116,6 +116,8 @@ pub struct Network {
     pub is_cut_one_way: bool,
     /// Links that lose everything, each with the lower index first.
     pub broken_links: Vec<(usize, usize)>,
+    /// The senders and receivers between which the backbone loses everything.
+    pub backbone_cuts: Vec<(usize, usize)>,
     /// If set, collects every frame with the index of its sender.
     pub recorded_frames: Option<Vec<(usize, Frame)>>,
     pub rng: Pcg64Mcg,
@@ -151,6 +153,7 @@ impl Network {
             time: 0,
             is_cut_one_way: false,
             broken_links: Vec::new(),
+            backbone_cuts: Vec::new(),
             recorded_frames: None,
             rng: Pcg64Mcg::seed_from_u64(conditions.seed),
             agenda: BinaryHeap::new(),
@@ -408,7 +411,8 @@ impl Network {
             return 1.0;
         }
         if interface == Interface::Backbone {
-            return self.conditions.backbone_loss.unwrap_or(1.0);
+            let is_cut = self.backbone_cuts.contains(&(sender, receiver));
+            return self.conditions.backbone_loss.filter(|_| !is_cut).unwrap_or(1.0);
         }
         let [dx, dy] = [0, 1].map(|axis| from.position_km[axis] - to.position_km[axis]);
         let reach_share = (dx * dx + dy * dy).sqrt() / RANGE_KM;
