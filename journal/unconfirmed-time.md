@@ -1,5 +1,7 @@
 # The time of nodes that the replicas have not confirmed
 
+[Cursors](cursors.md) have since replaced the served cycles and the stored offset that are described here. The rules for `time` and for the cycles of a partition still hold.
+
 ## The wrong assumption
 
 Three demands apply to nodes in contact:

@@ -1,0 +1,36 @@
+# Links that drop long frames
+
+## The problem
+
+A radio that dropped IP packets over 1,000 bytes left 47 to 53 of 200 ships in the picture, and `status` showed no alarm. Beacons, acknowledgements and requests are short, so the link looked good, while every full report was retried until it expired.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An alarm only | The ships stay hidden until somebody reconfigures the fleet. |
+| The origin lowers its packet size | It does not learn of a limit behind a relay. Not built. |
+| Hellos spread the smallest size | One false detection would shrink every frame of the network. Not built. |
+| **The link splits the frame** | Chosen. It is local to one hop, and changes no packet, route or report. |
+
+Detection uses the frames that are sent anyway: 16 lost ones that are longer than all that arrived meanwhile, five of them directly followed by a shorter one that arrived, and at least half of the shorter ones delivered. An outage fails the second condition, and a bad link the third. No limit was set in 300,000 random frames at 10 to 50% loss with outages.
+
+## Measurements
+
+On real processes with that limit, all 200 ships are fresh in 8 of 8 pictures, after 31 dropped packets. In the test network, with 10% loss and one report a second:
+
+| Longest frame, bytes | Reports lost before the limit is found: on the first hop | behind a relay |
+|---|---|---|
+| 1,150 or 972 | 1 | 8 |
+| 548 | 4 | 13 |
+| 300 | 8 | 18 to 19 |
+
+A relay is slower, because it sends fewer short frames on that link.
+
+## Wrong guess
+
+The first receiver held the segments of one body. Copies of a report leave in a row and arrive mixed, so behind a relay only about half of the reports arrived at 548 bytes. It now holds 16 bodies, and all arrive.
+
+## Cost and limits
+
+The loss of one segment costs the whole frame: with seven segments and 10% loss, 1 report of about 140 missed its lifetime. A node that never sends a long unicast frame finds no limit, so its long hellos stay lost. The alarm is on the sender, which `status` on a root does not ask.
