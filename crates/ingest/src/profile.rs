@@ -1,4 +1,4 @@
-//! Observes the profile of a sensor whose feed does not state one.
+//! Measures the latency and the scan period of a sensor, and notes the kinds of its tracks.
 
 use std::collections::VecDeque;
 
@@ -7,6 +7,8 @@ use trackmesh_types::{Domain, DomainSet, LocalTrack, UnixTime};
 /// With `MAX_LATENCY_S`, it bounds the age of a current track to what fusion can predict over.
 pub const MAX_SCAN_PERIOD_S: f64 = 12.0;
 pub const MAX_LATENCY_S: f64 = 15.0;
+/// The longest interval between the updates of two successive scans, with their jitter.
+pub const MAX_SCAN_INTERVAL_S: f64 = MAX_SCAN_PERIOD_S + 1.0;
 const MIN_INTERVAL_COUNT: usize = 3;
 const MAX_INTERVAL_COUNT: usize = 64;
 /// An update that advances the time of a track by less repeats its last observation.
@@ -49,7 +51,7 @@ impl ProfileObserver {
         track: &LocalTrack,
     ) {
         let domains = self.domains.get_or_insert(DomainSet { surface: false, air: false });
-        domains.surface |= track.domain == Domain::Surface;
+        domains.surface |= track.domain != Domain::Air;
         domains.air |= track.domain == Domain::Air;
         self.has_altitude |= track.altitude_m.is_some();
         self.detect_gap(now);

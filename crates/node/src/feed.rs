@@ -5,13 +5,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{
-    Cycle, FeedFault, Instant, LocalTrack, Now, TrackList, TrackNumber, UnixTime,
-    continuity::{Gate, MAX_GAP_DISTANCE_M},
-};
-
-use crate::list_age::ListAges;
+use trackmesh_types::{Cycle, FeedFault, Instant, Now, TrackList, UnixTime};
 
 /// A list that is taken this long before the start of a cycle belongs to it. Clocks differ a little.
 const MAX_LEAD_S: f64 = 0.1;
@@ -23,10 +17,6 @@ const STEADY_LATENESS_TIME: Duration = Duration::from_millis(2500);
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last list is reported for this long, which lets the root learn not to wait for the radar.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
-/// Between two lists that are further apart, one has been lost.
-const MAX_LIST_INTERVAL_S: f64 = 1.5;
-/// After a lost list, a number outside this gate has been reused.
-const GAP_GATE: Gate = Gate { margin_m: 300.0, sigma_count: 6.0 };
 
 /// The data of one cycle.
 pub struct CycleList {
@@ -34,8 +24,6 @@ pub struct CycleList {
     pub list: TrackList,
     /// The start of `cycle` on the clock of the time stamps in `list`.
     pub cycle_start: UnixTime,
-    /// The tracks of the sensor that `list` lacks, because their numbers were reused.
-    pub omitted_count: u32,
 }
 
 struct HeldList {
@@ -57,12 +45,6 @@ impl HeldList {
 #[derive(Default)]
 pub struct Feed {
     held: Option<HeldList>,
-    list_ages: ListAges,
-    /// The numbers of the last reported list.
-    reported_numbers: Vec<TrackNumber>,
-    /// The numbers that ended in a superseded or a lost list. If such a number is in use again, it
-    /// is left out of one report, because only a missing number ends a source.
-    ended_numbers: FxHashSet<TrackNumber>,
     reported_cycle: Option<Cycle>,
     last_arrival: Option<Instant>,
     /// The first arrival of an unbroken run of late lists. The backlog after a pause is a new run.
@@ -87,8 +69,6 @@ impl Feed {
         let wall_lag_s = network_time.seconds_since(now.wall);
         let wall_standstill_s = (wall_lag_s - std::mem::replace(&mut self.wall_lag_s, wall_lag_s))
             .clamp(0.0, increase.as_secs_f64());
-        // If the wall clock has stood still too, the oldest queued list looks new.
-        self.list_ages.record_clock_step(now, wall_standstill_s);
         if let Some(held) = &mut self.held {
             // Only its time stamp tells whether the list is from before a standstill.
             let uncounted_s = now.wall.seconds_since(held.list.time) + wall_standstill_s
@@ -119,16 +99,9 @@ impl Feed {
             self.late_since = Some(now.monotonic);
         }
         self.last_arrival = Some(now.monotonic);
-        let age_s = self.list_ages.find_age_s(now, list.time)?;
+        let age_s = now.wall.seconds_since(list.time);
         if self.get_usable_list(now).is_some_and(|held| held.compute_age_s(now) < age_s) {
             return None;
-        }
-        // Time stamps do not tell a gap from a step of the clock.
-        if let Some(held) = &self.held
-            && let interval_s = held.compute_age_s(now) - age_s
-            && interval_s > MAX_LIST_INTERVAL_S
-        {
-            self.ended_numbers.extend(list_reused_numbers(&held.list, &list, interval_s));
         }
         let held = HeldList {
             list,
@@ -137,13 +110,7 @@ impl Feed {
             wait_s: None,
             reported_cycles: Vec::new(),
         };
-        if let Some(superseded) =
-            self.held.replace(held).filter(|held| held.reported_cycles.is_empty())
-        {
-            let numbers: FxHashSet<_> = superseded.list.tracks.iter().map(|t| t.number).collect();
-            self.ended_numbers
-                .extend(self.reported_numbers.iter().filter(|n| !numbers.contains(n)));
-        }
+        self.held = Some(held);
         let cycle = get_current_cycle(network_time);
         let phase_s = network_time.seconds_since(cycle.start_time());
         if phase_s - age_s < -MAX_LEAD_S {
@@ -195,10 +162,6 @@ impl Feed {
         let held = self.held.as_mut().filter(|_| self.reported_cycle != Some(cycle))?;
         held.reported_cycles.push(cycle);
         let mut list = held.list.clone();
-        if !self.ended_numbers.is_empty() {
-            list.tracks.retain(|track| !self.ended_numbers.contains(&track.number));
-            self.ended_numbers.clear();
-        }
         let list_age_s = held.compute_age_s(now) - network_time.seconds_since(cycle.start_time());
         let wait_s = *held.wait_s.get_or_insert((list_age_s - held.arrival_age_s).clamp(0.0, 1.0));
         // The lists of a feed with a phase of its own always wait here, as part of its latency.
@@ -208,40 +171,8 @@ impl Feed {
         let is_current = list_age_s <= list.profile.compute_coasting_age_s();
         self.last_current_report = is_current.then_some(now.monotonic);
         self.reported_cycle = Some(cycle);
-        self.reported_numbers.clear();
-        self.reported_numbers.extend(list.tracks.iter().map(|track| track.number));
-        let omitted_count = (held.list.tracks.len() - list.tracks.len()) as u32;
-        Some(CycleList {
-            cycle,
-            cycle_start: list.time.add_seconds(list_age_s),
-            list,
-            omitted_count,
-        })
+        Some(CycleList { cycle, cycle_start: list.time.add_seconds(list_age_s), list })
     }
-}
-
-/// Returns the numbers of `next` that have passed to another target while the lists since `previous`
-/// were lost, as in a pause. `interval_s` is the true time between the two.
-fn list_reused_numbers(
-    previous: &TrackList,
-    next: &TrackList,
-    interval_s: f64,
-) -> Vec<TrackNumber> {
-    let step_s = next.time.seconds_since(previous.time) - interval_s;
-    let old_tracks: FxHashMap<_, _> = previous.tracks.iter().map(|t| (t.number, t)).collect();
-    let is_reused = |track: &&LocalTrack| {
-        old_tracks.get(&track.number).is_some_and(|old| {
-            let old = &LocalTrack { time: old.time.add_seconds(step_s), ..**old };
-            let distance_m = GAP_GATE.measure_distance_m(old, track);
-            // After a longer gap, this test would explain any two plots near the sensor.
-            let is_overhead_pass = track.time.seconds_since(old.time)
-                <= MAX_HOLD_TIME.as_secs_f64()
-                && GAP_GATE.is_overhead_pass(next.sensor_position, [old, track]);
-            let has_jumped = distance_m.is_none_or(|m| m > MAX_GAP_DISTANCE_M);
-            old.domain != track.domain || (has_jumped && !is_overhead_pass)
-        })
-    };
-    next.tracks.iter().filter(is_reused).map(|track| track.number).collect()
 }
 
 fn get_current_cycle(network_time: UnixTime) -> Cycle {
@@ -254,7 +185,7 @@ fn has_timed_out(time: Option<Instant>, now: Now) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{Covariance, Domain, GeoPoint};
+    use trackmesh_types::{Covariance, Domain, GeoPoint, LocalTrack, TrackNumber};
 
     use super::*;
 
@@ -419,17 +350,6 @@ mod tests {
     }
 
     #[test]
-    fn a_number_that_has_passed_to_another_target_during_lost_lists_is_absent_from_one_report() {
-        let mut driver = Driver::default();
-        driver.send_list(1000, 1000, &[1, 2, 3]);
-        let old_tracks = &mut driver.feed.held.as_mut().unwrap().list.tracks;
-        (old_tracks[1].domain, old_tracks[2].position.lat_deg) = (Domain::Air, 0.05);
-        [100_000, 101_000].into_iter().for_each(|ms| driver.send_list(ms, ms, &[1, 2, 3]));
-        let numbers = driver.reports.iter().filter(|r| r.0 >= 100_000).map(|r| r.3.clone());
-        assert_eq!(numbers.collect::<Vec<_>>(), [vec![1], vec![1, 2, 3]]);
-    }
-
-    #[test]
     fn a_list_ages_in_a_standstill_of_the_monotonic_clock() {
         let mut driver = Driver::default();
         driver.send_list(1000, 1000, &[1]);
@@ -448,54 +368,14 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_step_during_lost_lists_ends_no_source() {
+    fn a_held_list_ages_in_a_standstill_of_both_clocks() {
         let mut driver = Driver::default();
         driver.send_list(1000, 1000, &[1]);
-        let held = driver.feed.held.as_mut().unwrap();
-        held.list.tracks[0].velocity_mps = [5.0, 0.0];
-        let now = Now { monotonic: to_now(11_000).monotonic, wall: to_now(3_611_000).wall };
-        let mut list = TrackList { time: now.wall, ..held.list.clone() };
-        list.tracks[0].time = now.wall;
-        driver.feed.list_ages = ListAges::default();
-        let report = driver.feed.add_list(now, to_now(11_000).wall, list).unwrap();
-        assert_eq!(report.list.tracks.len(), 1);
-    }
-
-    #[test]
-    fn one_lost_list_hides_no_reuse_of_a_number() {
-        let mut driver = Driver::default();
-        driver.send_list(1000, 1000, &[1, 2]);
-        driver.feed.held.as_mut().unwrap().list.tracks[1].position.lat_deg = 0.01;
-        driver.send_list(3000, 3000, &[1, 2]);
-        assert_eq!(driver.reports.pop().unwrap().3, [1]);
-    }
-
-    #[test]
-    fn a_number_that_ended_in_a_superseded_list_is_absent_from_one_report() {
-        let mut driver = Driver::default();
-        driver.send_list(1000, 1000, &[1, 2]);
-        driver.send_list(2500, 2000, &[1]);
-        driver.send_list(3000, 3000, &[1, 2]);
-        driver.send_list(3100, 2000, &[]);
-        driver.send_list(4000, 4000, &[1, 2]);
-        let numbers: Vec<_> = driver.reports.into_iter().map(|report| report.3).collect();
-        assert_eq!(numbers, [vec![1, 2], vec![1, 2], vec![1], vec![1, 2]]);
-    }
-
-    #[test]
-    fn a_queued_list_is_not_new_after_a_standstill_of_both_clocks() {
-        for (is_read_first, expected_age_s) in [(true, 2.0), (false, 3.0)] {
-            let mut driver = Driver::default();
-            driver.send_list(1000, 1000, &[1]);
-            let (now, network_time) = (to_now(1950), to_now(4100).wall);
-            let queued = TrackList { time: to_now(2000).wall, ..driver.last_list.unwrap() };
-            if is_read_first {
-                driver.feed.add_list(now, now.wall, queued.clone());
-            }
-            driver.feed.record_standstills(now, network_time, Duration::from_millis(2150));
-            assert!(driver.feed.add_list(now, network_time, queued).is_none());
-            let report = driver.feed.handle_timeout(now, network_time).unwrap();
-            assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), expected_age_s);
-        }
+        let (now, network_time) = (to_now(1950), to_now(4100).wall);
+        let queued = TrackList { time: to_now(2000).wall, ..driver.last_list.unwrap() };
+        driver.feed.add_list(now, now.wall, queued);
+        driver.feed.record_standstills(now, network_time, Duration::from_millis(2150));
+        let report = driver.feed.handle_timeout(now, network_time).unwrap();
+        assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 2.0);
     }
 }

@@ -38,6 +38,7 @@ pub enum Input<'a> {
         interface: Interface,
         bytes: &'a [u8],
     },
+    /// Its times are true ones on the wall clock, as `trackmesh_ingest` gives them.
     TrackList(TrackList),
     /// Why the input of the feed is unusable from now on, or `None` once it is usable again.
     FeedFault(Option<FeedFault>),

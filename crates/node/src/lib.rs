@@ -19,7 +19,6 @@ mod feed;
 mod head;
 mod intake;
 mod io;
-mod list_age;
 mod merge;
 mod message;
 mod node;

@@ -137,7 +137,7 @@ impl Radar {
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        CycleList { cycle, mut list, cycle_start, omitted_count }: CycleList,
+        CycleList { cycle, mut list, cycle_start }: CycleList,
     ) -> Option<RadarReport> {
         let was_awaiting_tracks =
             self.count_sensor_lists() > ELECTION_LIST_COUNT && self.is_awaiting_tracks();
@@ -155,8 +155,7 @@ impl Radar {
             .alignment_cycle
             .is_some_and(|changed| (changed..=changed + REALIGNMENT_CYCLES).contains(&cycle));
         self.record_rejected_tracks(&list, list.tracks.len() - report.tracks.len());
-        let direct_report =
-            self.select_tracks(context, &list, omitted_count, &mut report, &mut absent_tracks);
+        let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         if self.get_feed_fault(context.now).is_none() {
             self.sensor_start_index.get_or_insert(self.list_count);
         }
@@ -212,7 +211,6 @@ impl Radar {
         &mut self,
         context: &Context,
         list: &TrackList,
-        omitted_count: u32,
         report: &mut RadarReport,
         absent_tracks: &mut Vec<(Absence, Ecef)>,
     ) -> Option<RadarReport> {
@@ -230,7 +228,7 @@ impl Radar {
             errors,
             has_altitude: list.profile.measures_altitude,
             reported_count: report.tracks.len() as u32,
-            withheld_count: self.shedding.clutter_count + omitted_count,
+            withheld_count: self.shedding.clutter_count,
         });
         let plane = LocalPlane::new(report.origin.into());
         for (label, position_m) in withheld.coasting {
@@ -410,7 +408,7 @@ impl Radar {
                 .map(|track| cycle_start.seconds_since(track.time).ceil() as u32)
                 .fold(0, u32::max),
             health: RadarHealth {
-                feed_ok: feed_fault.is_none(),
+                feed_ok: feed_fault.is_none_or(FeedFault::is_warning),
                 feed_fault,
                 version: [
                     env!("CARGO_PKG_VERSION_MAJOR"),

@@ -66,7 +66,7 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         Role::Root => 0,
     };
     let role = match &config.feed {
-        Some(feed) => RoleSetup::Radar { feed: feed::open_feed(feed)? },
+        Some(feed) => RoleSetup::Radar { feed: feed::open_feed(config.id, feed)? },
         None => {
             let directory = config.get_archive_directory();
             let archive = open_archive(&directory, config.replicas.len() > 1)

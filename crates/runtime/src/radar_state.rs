@@ -1,4 +1,4 @@
-//! A recent cycle and the observed scan period of a radar, kept across its restarts.
+//! A recent cycle of a radar, kept across its restarts.
 
 use std::{fs, path::Path, sync::Arc};
 
@@ -6,14 +6,12 @@ use trackmesh_types::Cycle;
 
 use crate::boot::replace_file;
 
-/// The file has a line that is not used, a line with the cycle, and one with the scan period in
-/// seconds. Its name and its first line are those of the release that stored a cycle offset there.
+/// The file has a line that is not used, and a line with the cycle. Its name and its first line are
+/// those of the release that stored a cycle offset there.
 pub struct RadarStateFile {
     /// A pending write holds a second reference.
     path: Arc<Path>,
     pub cycle: Cycle,
-    /// It is written with the next `cycle`.
-    pub scan_period_s: Option<u8>,
 }
 
 impl RadarStateFile {
@@ -23,8 +21,7 @@ impl RadarStateFile {
         let text = fs::read_to_string(&path).unwrap_or_default();
         let mut lines = text.lines().skip(1);
         let cycle = Cycle(lines.next().and_then(|line| line.parse().ok()).unwrap_or(0));
-        let scan_period_s = lines.next().and_then(|line| line.parse().ok());
-        Self { path: path.into(), cycle, scan_period_s }
+        Self { path: path.into(), cycle }
     }
 
     /// Returns the blocking write of `cycle`, unless that is stored or another write is pending.
@@ -33,8 +30,7 @@ impl RadarStateFile {
             return None;
         }
         self.cycle = cycle;
-        let scan_period = self.scan_period_s.map(|value| value.to_string()).unwrap_or_default();
-        let (path, text) = (self.path.clone(), format!("0\n{cycle}\n{scan_period}\n"));
+        let (path, text) = (self.path.clone(), format!("0\n{cycle}\n"));
         Some(move || {
             if let Err(error) = replace_file(&path, text.as_bytes()) {
                 tracing::warn!(%error, path = %path.display(), "cannot store the cycle");
@@ -48,27 +44,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_stored_cycle_and_scan_period_are_read_back() {
+    fn the_stored_cycle_is_read_back() {
         let directory = tempfile::tempdir().unwrap();
         let mut file = RadarStateFile::open(directory.path());
-        assert_eq!((file.cycle, file.scan_period_s), (Cycle(0), None));
-        file.scan_period_s = Some(10);
+        assert_eq!(file.cycle, Cycle(0));
         let write_file = file.prepare_write(Cycle(1_800_000_000)).unwrap();
         assert!(file.prepare_write(Cycle(5)).is_none());
         write_file();
         let file = RadarStateFile::open(directory.path());
-        assert_eq!((file.cycle, file.scan_period_s), (Cycle(1_800_000_000), Some(10)));
+        assert_eq!(file.cycle, Cycle(1_800_000_000));
     }
 
     #[test]
     fn the_files_of_earlier_releases_are_read() {
         let directory = tempfile::tempdir().unwrap();
-        for (text, expected) in
-            [("3600\n", (Cycle(0), None)), ("3600\n75\n4\n", (Cycle(75), Some(4)))]
-        {
+        for (text, expected) in [("3600\n", Cycle(0)), ("3600\n75\n4\n", Cycle(75))] {
             fs::write(directory.path().join("cycle_offset"), text).unwrap();
             let file = RadarStateFile::open(directory.path());
-            assert_eq!((file.cycle, file.scan_period_s), expected);
+            assert_eq!(file.cycle, expected);
         }
     }
 }

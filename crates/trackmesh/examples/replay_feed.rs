@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use trackmesh_formats::json::write_picture;
-use trackmesh_ingest::{native::ListReceiver, sensor::NativeConfig};
+use trackmesh_ingest::{config::NativeConfig, native::ListReceiver};
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::replay_track_lists;
 use trackmesh_types::{Changes, Cycle, GeoPoint, NodeId};

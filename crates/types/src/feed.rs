@@ -82,7 +82,7 @@ impl SensorProfile {
     }
 }
 
-/// Why a feed is unusable. The discriminants are the stable codes of radio messages.
+/// Why a feed is unusable or needs attention. The discriminants are the stable codes of radio messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
@@ -107,10 +107,16 @@ pub enum FeedFault {
     StaleData = 9,
     #[error("several sensors send to the feed, and none is selected")]
     AmbiguousSender = 10,
+    #[error(
+        "the time stamps are in the future; check the clock of the sensor and feed.sensor.clock"
+    )]
+    ClockAhead = 11,
+    #[error("the sensor scans more slowly than feed.sensor.scan_period_s states")]
+    SlowScan = 12,
 }
 
 impl FeedFault {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::NoData,
         Self::UndecodableData,
         Self::UnsupportedData,
@@ -121,7 +127,14 @@ impl FeedFault {
         Self::NoOwnMotion,
         Self::StaleData,
         Self::AmbiguousSender,
+        Self::ClockAhead,
+        Self::SlowScan,
     ];
+
+    /// Returns whether the sensor still watches its area.
+    pub fn is_warning(self) -> bool {
+        self == Self::SlowScan
+    }
 
     /// Never 0, which can stand for no fault.
     pub fn to_code(self) -> u8 {

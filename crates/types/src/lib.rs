@@ -4,7 +4,6 @@ mod annotation_edit;
 mod annotations;
 mod area;
 mod changes;
-pub mod continuity;
 mod control_state;
 mod coverage;
 mod cursor;

@@ -10,7 +10,7 @@ pub(super) const BLOCK_HEADER_BYTES: usize = 3;
 pub(super) const TIME_UNIT_S: f64 = 1.0 / 128.0;
 
 /// The system area code and the system identification code of a sender.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DataSource {
     pub sac: u8,

@@ -13,7 +13,7 @@ pub use self::{
     error::NmeaError,
     sentence::{
         Navigation, SenderNames, Sentence, Target, WaterMotion, is_target_line, parse_sentence,
-        read_sender_names,
+        read_sender_names, read_tracked_number,
     },
     vector::{add_vectors, convert_polar},
 };

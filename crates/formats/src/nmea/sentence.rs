@@ -13,8 +13,10 @@ pub(crate) const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sentence {
     Target(Target),
+    /// `state` is set if the sentence has a valid one, at a range above 0.
     TargetLost {
         number: u16,
+        state: Option<Target>,
     },
     /// A target in TLL or TTD, which are not read.
     UnsupportedTarget,
@@ -100,6 +102,13 @@ pub fn read_sender_names(line: &[u8]) -> SenderNames {
 pub fn is_target_line(line: &[u8]) -> bool {
     let formatter = split_line(line).and_then(|(_, body)| body.get(2..5));
     formatter.is_some_and(|formatter| formatter.eq_ignore_ascii_case(b"TTM"))
+}
+
+/// Returns the number of an intact TTM with status T, however invalid its other fields are.
+pub fn read_tracked_number(line: &[u8]) -> Option<u16> {
+    let body = str::from_utf8(check_framing(line).ok().filter(|_| is_target_line(line))?).ok()?;
+    let fields = Fields(body.split(',').map(str::trim).collect());
+    fields.get_text(1).parse().ok().filter(|_| fields.get_text(12).eq_ignore_ascii_case("T"))
 }
 
 /// Parses one line. Anything before the start character, such as a tag block, is skipped.
@@ -210,16 +219,22 @@ fn parse_own_ship(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
 fn parse_target(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
     let number = fields.get_text(1).parse().map_err(|_| fields.build_error(1))?;
     match fields.get_text(12) {
-        "T" => {}
-        "L" => return Ok(Sentence::TargetLost { number }),
-        "Q" => return Ok(Sentence::RadarStatus),
-        _ => return Err(fields.build_error(12)),
+        "T" => parse_target_state(number, fields).map(Sentence::Target),
+        "L" => {
+            let state = parse_target_state(number, fields).ok();
+            Ok(Sentence::TargetLost { number, state: state.filter(|state| state.range_m > 0.0) })
+        }
+        "Q" => Ok(Sentence::RadarStatus),
+        _ => Err(fields.build_error(12)),
     }
+}
+
+fn parse_target_state(number: u16, fields: &Fields<'_>) -> Result<Target, NmeaError> {
     let unit_m = fields.parse_unit_m(10)?;
     let is_relative = |index| fields.parse_choice(index, &[("T", false), ("", false), ("R", true)]);
     let speed = fields.require_number(5, MAGNITUDE_RANGE)?;
     let course_deg = fields.parse_angle(6)?.or((speed == 0.0).then_some(0.0));
-    Ok(Sentence::Target(Target {
+    Ok(Target {
         number,
         range_m: fields.require_number(2, 0.0..=1000.0)? * unit_m,
         bearing_deg: fields.require_number(3, -180.0..=360.0)?,
@@ -228,5 +243,5 @@ fn parse_target(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
         course_deg: course_deg.ok_or_else(|| fields.build_error(6))?,
         is_motion_relative: is_relative(7)?,
         time_of_day_s: fields.parse_time_of_day(14),
-    }))
+    })
 }

@@ -56,7 +56,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     } else {
         let listen = plan.placement.get_bind_address(id, Port::Feed).into();
         RoleSetup::Radar {
-            feed: open_feed(&FeedConfig::Native { listen, sensor: Default::default() })?,
+            feed: open_feed(id, &FeedConfig::Native { listen, sensor: Default::default() })?,
         }
     };
     let is_reload_requested = register_reload_signal()?;

@@ -3,16 +3,23 @@
 //!
 //! Times in this crate are steady: they start at the wall clock, and follow the monotonic one.
 
+mod fixes;
+mod lists;
 mod reports;
+mod targets;
 
 use serde::Deserialize;
 use trackmesh_types::{Now, SECONDS_PER_DAY, UnixTime};
 
 pub use self::reports::MAX_REPORT_AGE_S;
-pub(crate) use self::reports::ReportClock;
+pub(crate) use self::{
+    fixes::FixClock, lists::ListClock, reports::ReportClock, targets::TargetClock,
+};
 
 /// A smaller change of the wall clock against the monotonic one may be the time between two readings.
 const MIN_STEP_S: f64 = 0.02;
+/// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
+pub(crate) const MAX_LEAD_S: f64 = 1.0;
 /// The leap seconds since 1980, of which the last was in 2016.
 const GPS_LEAD_S: f64 = 18.0;
 /// The rate at which two free-running clocks can drift apart.
@@ -36,10 +43,23 @@ pub enum TimeBase {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Stamp {
+pub(crate) enum Stamp {
     Unix(UnixTime),
     /// Seconds since midnight, of the nearest day.
     TimeOfDay(f64),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct DatedTime {
+    pub time: UnixTime,
+    /// The standard deviation of `time`, if the clock of its time stamp is in doubt.
+    pub sigma_s: f64,
+}
+
+impl From<UnixTime> for DatedTime {
+    fn from(time: UnixTime) -> Self {
+        Self { time, sigma_s: 0.0 }
+    }
 }
 
 /// The clocks of this node, relative to the steady time.

@@ -2,7 +2,7 @@
 
 use trackmesh_types::{FeedFault, UnixTime};
 
-use super::senders::Senders;
+use crate::senders::Liveness;
 
 /// The causes that ignored input can have, the most informative first.
 const IGNORED_CAUSES: [FeedFault; 3] =
@@ -13,6 +13,8 @@ pub struct Health {
     last_target_time: Option<UnixTime>,
     /// The last rejection of a target while no other target was being accepted.
     rejection: Option<(UnixTime, FeedFault)>,
+    /// When a sender last had targets for which the feed has no further sensor.
+    excess_sender_time: Option<UnixTime>,
     /// When input was last ignored, for each of `IGNORED_CAUSES`.
     ignored_times: [Option<UnixTime>; IGNORED_CAUSES.len()],
 }
@@ -35,27 +37,38 @@ impl Health {
         entries.filter(|entry| *entry.0 == cause).for_each(|entry| *entry.1 = Some(now));
     }
 
+    pub fn record_excess_sender(&mut self, now: UnixTime) {
+        self.excess_sender_time = Some(now);
+    }
+
     /// Considers the input of the last `timeout_s`.
     pub fn find_fault(
         &self,
         now: UnixTime,
-        senders: &Senders,
+        liveness: Liveness,
         timeout_s: f64,
+        latency_s: f64,
     ) -> Option<FeedFault> {
-        let active = senders.list_active(now, timeout_s);
-        let sensors = || active.iter().filter(|(_, is_sensor)| *is_sensor);
+        if is_recent(self.excess_sender_time, now, timeout_s) {
+            return Some(FeedFault::AmbiguousSender);
+        }
         let rejection = self.rejection.filter(|&(time, _)| is_recent(Some(time), now, timeout_s));
         let rejection_cause = rejection.map(|(_, cause)| cause);
-        if sensors().any(|(sender, _)| !sender.is_nogo(now)) {
-            return rejection_cause;
+        match liveness {
+            Liveness::Alive { start_time } => {
+                // Until its latency has passed, a sensor that has just started shows an empty sea.
+                let is_starting = now.seconds_since(start_time) < latency_s
+                    && self.last_target_time < Some(start_time);
+                rejection_cause.or(is_starting.then_some(FeedFault::NoData))
+            }
+            Liveness::Nogo => Some(FeedFault::TrackerNogo),
+            Liveness::OtherSenderOnly => rejection_cause.or(Some(FeedFault::OtherSenderOnly)),
+            Liveness::Silent => {
+                let mut ignored = IGNORED_CAUSES.into_iter().zip(self.ignored_times);
+                let ignored = ignored.find(|&(_, time)| is_recent(time, now, timeout_s));
+                rejection_cause.or(ignored.map(|(cause, _)| cause)).or(Some(FeedFault::NoData))
+            }
         }
-        let mut ignored = IGNORED_CAUSES.into_iter().zip(self.ignored_times);
-        let ignored = ignored.find(|&(_, time)| is_recent(time, now, timeout_s));
-        (sensors().next().map(|_| FeedFault::TrackerNogo))
-            .or(rejection_cause)
-            .or(active.first().map(|_| FeedFault::OtherSenderOnly))
-            .or(ignored.map(|(cause, _)| cause))
-            .or(Some(FeedFault::NoData))
     }
 }
 

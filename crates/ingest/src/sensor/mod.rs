@@ -1,27 +1,250 @@
-//! Turns the single updates of a CAT062 or TTM feed into whole track lists.
+//! One sender of targets: its tracks, its profile and its health.
 
-mod asterix_input;
-mod backlog;
-mod config;
-mod description;
-mod domain;
-mod duplicates;
-mod error;
-mod fix_clock;
+mod geometry;
 mod health;
-mod history;
-mod nmea_input;
-mod own_ship;
-#[cfg(test)]
-mod pause_tests;
-mod senders;
-mod state;
-mod tracks;
 
-pub use crate::profile::MAX_SCAN_PERIOD_S;
-pub use config::{
-    ConfigError, CourseReference, ErrorModel, NativeConfig, SensorConfig, TrackClock,
+use trackmesh_types::{
+    Domain, DomainSet, FeedFault, LocalTrack, SensorProfile, TrackDescription, TrackList, UnixTime,
 };
-pub use error::SensorError;
-pub use nmea_input::NmeaInput;
-pub use state::Sensor;
+
+use self::health::Health;
+use crate::{
+    clock::{Clock, MAX_LEAD_S, TargetClock},
+    config::SensorConfig,
+    error::SensorError,
+    message::{Content, Observation, PlotAge, SenderKey},
+    navigation::OwnShip,
+    profile::{MAX_SCAN_INTERVAL_S, ProfileObserver},
+    senders::Senders,
+    tracks::{Timeouts, TrackTable, Update},
+};
+
+/// Every track is updated within this many scans, unless the sensor has missed it.
+const UPDATE_SCAN_LIMIT: f64 = 1.5;
+/// A feed is silent this long after its last track has timed out.
+const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
+
+/// What the sensors of one feed share.
+#[derive(Clone, Copy)]
+pub struct Surroundings<'a> {
+    pub clock: &'a Clock,
+    pub own_ship: &'a OwnShip,
+    pub senders: &'a Senders,
+}
+
+/// The state of one sensor at the start of a cycle.
+pub struct SensorOutput {
+    /// `None` until the position of the sensor is known.
+    pub list: Option<TrackList>,
+    /// Unless it is a warning, `list` says nothing about its area.
+    pub fault: Option<FeedFault>,
+    pub descriptions: Vec<TrackDescription>,
+}
+
+pub struct Sensor {
+    config: SensorConfig,
+    pub tracks: TrackTable,
+    pub health: Health,
+    clock: TargetClock,
+    observer: ProfileObserver,
+    has_barometric_altitude: bool,
+}
+
+impl Sensor {
+    pub fn new(config: SensorConfig) -> Self {
+        Self {
+            config,
+            tracks: TrackTable::default(),
+            health: Health::default(),
+            clock: TargetClock::default(),
+            observer: ProfileObserver::default(),
+            has_barometric_altitude: false,
+        }
+    }
+
+    /// Applies a message that names a track. The observations of a sender under NOGO refresh none.
+    pub fn apply_target(
+        &mut self,
+        now: UnixTime,
+        sender: &SenderKey,
+        content: Content,
+        is_nogo: bool,
+        surroundings: Surroundings<'_>,
+    ) -> Result<(), SensorError> {
+        let (number, result) = match content {
+            Content::Observation(observation) => {
+                let (number, is_current) =
+                    (observation.number, matches!(observation.age, PlotAge::Current(_)));
+                let result = match is_nogo || (!is_current && self.tracks.has_track(number)) {
+                    true => Ok(()),
+                    false => match self.add_observation(now, sender, &observation, surroundings) {
+                        Ok(()) => return Ok(()),
+                        Err(error) => {
+                            if is_current {
+                                Err(error)
+                            } else {
+                                Ok(())
+                            }
+                        }
+                    },
+                };
+                if observation.is_first {
+                    self.tracks.end_track(number);
+                }
+                (number, result)
+            }
+            Content::Invalid { number: Some(number), error } => {
+                // A sensor that acquires another target under the number has no velocity for it yet.
+                self.tracks.doubt_track(number);
+                (number, Err(error))
+            }
+            Content::Held { number } => (number, Ok(())),
+            Content::Tentative { number } if self.tracks.has_track(number) => (number, Ok(())),
+            _ => return Ok(()),
+        };
+        self.tracks.hold_track(now, number);
+        result.inspect_err(|error| self.record_rejection(now, error))
+    }
+
+    fn add_observation(
+        &mut self,
+        now: UnixTime,
+        sender: &SenderKey,
+        observation: &Observation,
+        surroundings: Surroundings<'_>,
+    ) -> Result<(), SensorError> {
+        let number = observation.number;
+        let time =
+            self.clock.date_state(surroundings.clock, &self.config, now, observation.time_of_day_s);
+        let time = time.map_err(|lag_s| SensorError::Time { number, offset_s: -lag_s })?;
+        // A track that coasts when it is first heard, as after a restart, is listed as coasting.
+        let age_s = match observation.age {
+            PlotAge::Current(age_s) => age_s,
+            PlotAge::Coasting(age_s) | PlotAge::AtLeast(age_s) => {
+                age_s.max(self.build_profile().compute_coasting_age_s() + MAX_LEAD_S)
+            }
+        };
+        let track =
+            geometry::locate_target(&self.config, surroundings, sender, observation, time, age_s)?;
+        if observation.is_first && self.tracks.is_older(number, track.time) {
+            self.tracks.end_track(number);
+        }
+        let update = Update {
+            track: LocalTrack {
+                domain: observation.domain.unwrap_or_else(|| self.get_default_domain()),
+                ..track
+            },
+            is_domain_stated: observation.domain.is_some(),
+            is_time_known: matches!(observation.age, PlotAge::Current(_))
+                || observation.age == PlotAge::Coasting(age_s),
+            description: observation.description.as_ref(),
+        };
+        let result =
+            self.tracks.update_track(now, surroundings.own_ship.get_last_position(), update);
+        let (previous_time, track) = result.ok_or(SensorError::Capacity)?;
+        self.has_barometric_altitude |=
+            observation.is_altitude_barometric && track.altitude_m.is_some();
+        if let PlotAge::Current(_) = observation.age {
+            self.observer.add_update(now, previous_time, &track);
+        }
+        self.health.record_target(now);
+        Ok(())
+    }
+
+    pub fn record_rejection(&mut self, now: UnixTime, error: &SensorError) {
+        let window_s = self.config.convert_scans_to_s(UPDATE_SCAN_LIMIT);
+        self.health.record_rejection(now, error.get_cause(), window_s);
+    }
+
+    pub fn record_pause(&mut self, duration_s: f64) {
+        self.observer.record_pause();
+        self.tracks.postpone_timeouts(duration_s);
+    }
+
+    pub fn record_lost_input(&mut self, now: UnixTime) {
+        self.tracks.record_lost_input(now, self.config.compute_track_timeout_s());
+    }
+
+    /// Returns the time without a message after which the sensor has failed.
+    pub fn compute_feed_timeout_s(&self) -> f64 {
+        self.config.compute_track_timeout_s() + FEED_TIMEOUT_MARGIN_S
+    }
+
+    pub fn take_output(
+        &mut self,
+        now: UnixTime,
+        index: usize,
+        surroundings: Surroundings<'_>,
+    ) -> SensorOutput {
+        let Surroundings { clock, own_ship, senders } = surroundings;
+        let profile = self.build_profile();
+        // An end cannot be undone, so it allows for a scan that is slower than declared. The
+        // tracks are stale meanwhile.
+        let mut end_s =
+            UPDATE_SCAN_LIMIT * self.observer.compute_median_interval_s().unwrap_or(0.0);
+        let feed_timeout_s = self.compute_feed_timeout_s().max(end_s);
+        if senders.measure_silence_s(now, index) > Some(profile.scan_period_s)
+            && self.tracks.count_tracks() > 1
+        {
+            end_s = end_s.max(MAX_SCAN_INTERVAL_S);
+        }
+        let doubt_s = self.config.compute_track_timeout_s();
+        let timeouts = Timeouts {
+            doubt_s,
+            end_s: end_s.max(doubt_s),
+            displaced_s: self.config.convert_scans_to_s(UPDATE_SCAN_LIMIT),
+            coasting_s: profile.compute_coasting_age_s(),
+        };
+        let mut tracks = self.tracks.take_tracks(now, &timeouts);
+        tracks.iter_mut().for_each(|track| track.time = clock.to_wall_time(track.time));
+        let position = own_ship.find_position(now);
+        let liveness = senders.find_liveness(now, index, feed_timeout_s);
+        let is_scan_slow = self.observer.estimate_scan_period_s() > Some(timeouts.displaced_s);
+        SensorOutput {
+            list: position.or(own_ship.get_last_position()).map(|sensor_position| TrackList {
+                time: clock.to_wall_time(now),
+                sensor_position,
+                sensor_range_m: self.config.range_km * 1e3,
+                profile,
+                tracks,
+                unobserved_numbers: self.tracks.list_unobserved_numbers(),
+            }),
+            fault: (self.health.find_fault(now, liveness, feed_timeout_s, self.config.latency_s))
+                .or(position.is_none().then_some(FeedFault::NoOwnPosition))
+                .or(is_scan_slow.then_some(FeedFault::SlowScan)),
+            descriptions: self.tracks.list_descriptions(now),
+        }
+    }
+
+    /// Returns the domains that the sensor watches: the declared ones, or else those of its tracks.
+    fn list_domains(&self) -> DomainSet {
+        if let Some(domains) = &self.config.domains {
+            return domains.iter().copied().collect();
+        }
+        let observed = self.observer.get_domains();
+        let declared = self.config.domain.or(observed.is_none().then_some(Domain::Surface));
+        let is_watched =
+            |domain| declared == Some(domain) || observed.is_some_and(|set| set.contains(domain));
+        DomainSet { surface: is_watched(Domain::Surface), air: is_watched(Domain::Air) }
+    }
+
+    /// Returns the domain of a track that does not show one.
+    fn get_default_domain(&self) -> Domain {
+        self.config.domain.unwrap_or(match self.list_domains() {
+            DomainSet { air: false, .. } => Domain::Surface,
+            DomainSet { surface: false, .. } if self.config.domains.is_some() => Domain::Air,
+            _ => Domain::Unknown,
+        })
+    }
+
+    fn build_profile(&self) -> SensorProfile {
+        let config = &self.config;
+        SensorProfile {
+            domains: self.list_domains(),
+            scan_period_s: config.scan_period_s,
+            latency_s: config.latency_s.max(self.observer.estimate_latency_s()),
+            measures_altitude: config.measures_altitude.unwrap_or(self.observer.has_altitude),
+            has_barometric_altitude: self.has_barometric_altitude,
+        }
+    }
+}

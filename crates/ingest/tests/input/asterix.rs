@@ -1,7 +1,6 @@
 //! Tracks, altitudes, senders and health of a CAT062 feed.
 
 use serde_json::{Value, json};
-use trackmesh_ingest::sensor::Sensor;
 use trackmesh_types::{Domain, DomainSet, FeedFault};
 
 use crate::support::*;
@@ -22,18 +21,6 @@ fn build_status(sic: u8, status: u8) -> [u8; 12] {
 
 fn add_status(sensor: &mut Sensor, seconds: f64, sic: u8, status: u8) {
     sensor.add_asterix_datagram(get_time(seconds), &build_status(sic, status)).unwrap();
-}
-
-#[test]
-fn a_number_that_is_reused_within_one_cycle_is_absent_from_one_list() {
-    for statuses in [&[LAST, CONFIRMED][..], &[FIRST]] {
-        let mut sensor = create_fixed_sensor();
-        add_record(&mut sensor, 0.0, FIRST);
-        add_record(&mut sensor, 0.0, FIRST);
-        assert_eq!(count_tracks(&mut sensor, 1.0), Some(1), "a duplicate is not a restart");
-        statuses.iter().for_each(|status| add_record(&mut sensor, 1.5, status));
-        assert_eq!([2.0, 3.0].map(|s| count_tracks(&mut sensor, s)), [Some(0), Some(1)]);
-    }
 }
 
 #[test]
@@ -115,22 +102,11 @@ fn nogo_is_a_fault_until_it_is_revoked_and_refreshes_no_track() {
     add_record(&mut sensor, 0.0, CONFIRMED);
     add_status(&mut sensor, 1.0, 1, 0x80);
     add_record(&mut sensor, 2.0, CONFIRMED);
-    assert_eq!(find_fault(&sensor, 2.0), Some(FeedFault::TrackerNogo));
+    assert_eq!(find_fault(&mut sensor, 2.0), Some(FeedFault::TrackerNogo));
     assert_eq!(list_tracks(&mut sensor, 2.0)[0].time, MIDNIGHT);
     add_status(&mut sensor, 3.0, 1, 0x40);
     add_status(&mut sensor, 3.0, 2, 0x80);
-    assert_eq!(find_fault(&sensor, 3.0), None);
-}
-
-#[test]
-fn a_change_of_sttn_ends_the_sources_of_the_tracker() {
-    let mut sensor = create_fixed_sensor();
-    let counts = [(0.0, 0), (1.0, 0), (2.0, 2), (3.0, 2)].map(|(seconds, status)| {
-        add_status(&mut sensor, seconds, 1, status);
-        add_record(&mut sensor, seconds, CONFIRMED);
-        count_tracks(&mut sensor, seconds).unwrap()
-    });
-    assert_eq!(counts, [1, 1, 0, 1]);
+    assert_eq!(find_fault(&mut sensor, 3.0), None);
 }
 
 #[test]
@@ -144,16 +120,16 @@ fn other_categories_and_other_senders_are_no_sign_of_life() {
         let mut sensor =
             create_sensor(json!({"position": [63, 4], "source": {"sac": 0, "sic": 1}}));
         let _ = sensor.add_asterix_datagram(MIDNIGHT, &datagram);
-        assert_eq!(find_fault(&sensor, 1.0), Some(expected));
+        assert_eq!(find_fault(&mut sensor, 1.0), Some(expected));
         add_status(&mut sensor, 1.0, 1, 0);
-        assert_eq!(find_fault(&sensor, 1.0), None);
+        assert_eq!(find_fault(&mut sensor, 1.0), None);
         sensor.add_asterix_datagram(get_time(1.0), &[62, 0, 4, 0x40]).unwrap_err();
-        assert_eq!(find_fault(&sensor, 1.0), Some(FeedFault::UndecodableData));
+        assert_eq!(find_fault(&mut sensor, 1.0), Some(FeedFault::UndecodableData));
     }
     let mut sensor = create_fixed_sensor();
     add_record(&mut sensor, 0.0, CONFIRMED);
     add_status(&mut sensor, 20.0, 2, 0);
-    assert_eq!(find_fault(&sensor, 20.0), Some(FeedFault::OtherSenderOnly));
+    assert_eq!(find_fault(&mut sensor, 20.0), Some(FeedFault::OtherSenderOnly));
 }
 
 #[test]
@@ -163,7 +139,7 @@ fn the_backlog_of_a_pause_ends_tracks_and_updates_none() {
     {
         let mut sensor = create_fixed_sensor();
         add_record(&mut sensor, 0.0, CONFIRMED);
-        sensor.record_pause(4.0);
+        sensor.record_pause(4.0, 4.0);
         sensor.add_asterix_backlog(get_time(4.0), &build_datagram(sic, 2.0, status));
         let times = Vec::from_iter(list_tracks(&mut sensor, 4.0).iter().map(|track| track.time));
         assert_eq!(times, vec![MIDNIGHT; expected_count]);
@@ -175,7 +151,7 @@ fn run_pause_with_statuses(old_status: u8, sic: u8, queued_statuses: &[u8]) -> S
     let mut sensor = create_fixed_sensor();
     add_record(&mut sensor, 0.0, CONFIRMED);
     add_status(&mut sensor, 0.0, 1, old_status);
-    sensor.record_pause(4.0);
+    sensor.record_pause(4.0, 4.0);
     for &status in queued_statuses {
         sensor.add_asterix_backlog(get_time(4.0), &build_status(sic, status));
     }
@@ -192,7 +168,7 @@ fn the_last_nogo_status_in_the_backlog_of_a_pause_holds() {
         (0, 2, &[0x80], false),
     ] {
         let mut sensor = run_pause_with_statuses(old_status, sic, queued_statuses);
-        assert_eq!(find_fault(&sensor, 4.0), is_nogo.then_some(FeedFault::TrackerNogo));
+        assert_eq!(find_fault(&mut sensor, 4.0), is_nogo.then_some(FeedFault::TrackerNogo));
         let expected_time = get_time(if is_nogo { 0.0 } else { 4.0 });
         assert_eq!(list_tracks(&mut sensor, 4.0)[0].time, expected_time);
     }
@@ -202,9 +178,9 @@ fn the_last_nogo_status_in_the_backlog_of_a_pause_holds() {
 fn a_change_of_sttn_in_the_backlog_of_a_pause_ends_the_sources_once() {
     for queued_statuses in [[0, 2], [2, 0]] {
         let mut sensor = run_pause_with_statuses(0, 1, &queued_statuses);
-        assert_eq!(count_tracks(&mut sensor, 4.0), Some(0));
+        assert_eq!(list_generations(&mut sensor, 4.0), [(7, 1)]);
         add_status(&mut sensor, 5.0, 1, queued_statuses[1]);
-        assert_eq!(count_tracks(&mut sensor, 5.0), Some(1));
+        assert_eq!(list_generations(&mut sensor, 5.0), [(7, 1)]);
     }
 }
 
@@ -213,15 +189,7 @@ fn a_status_in_the_backlog_of_a_pause_is_no_sign_of_life() {
     let mut sensor = create_fixed_sensor();
     add_record(&mut sensor, 0.0, CONFIRMED);
     sensor.add_asterix_backlog(get_time(30.0), &build_status(1, 0));
-    assert_eq!(find_fault(&sensor, 30.0), Some(FeedFault::NoData));
-}
-
-/// The revocation was dropped by a full receive buffer, and the tracker does not repeat it.
-#[test]
-#[should_panic(expected = "the revoked NOGO holds")]
-fn a_queued_nogo_ends_although_its_revocation_is_lost() {
-    let sensor = run_pause_with_statuses(0, 1, &[0x80]);
-    assert_eq!(find_fault(&sensor, 4.0), None, "the revoked NOGO holds");
+    assert_eq!(find_fault(&mut sensor, 30.0), Some(FeedFault::NoData));
 }
 
 /// Adds tracks 0 to 49. Track 0 coasts after second 0.
@@ -238,8 +206,7 @@ fn add_scan(sensor: &mut Sensor, seconds: f64) {
 fn assert_scan_period(sensor: &mut Sensor, seconds: f64, expected_s: f64) {
     let profile = sensor.take_list(get_time(seconds)).unwrap().profile;
     assert_eq!(profile.compute_coasting_age_s(), 1.5 * expected_s, "at {seconds} s");
-    // This value is stored for the next start.
-    assert!(sensor.estimate_scan_period_s().is_none_or(|period_s| period_s == expected_s));
+    assert_ne!(find_fault(sensor, seconds), Some(FeedFault::SlowScan));
 }
 
 #[test]
@@ -259,26 +226,18 @@ fn repeated_pauses_make_no_coasting_track_fresh() {
     for seconds in (0..100).step_by(10).map(f64::from) {
         add_scan(&mut sensor, seconds);
         assert_scan_period(&mut sensor, seconds, 2.0);
-        sensor.record_pause(9.0);
+        sensor.record_pause(seconds + 9.0, 9.0);
     }
 }
 
+/// The silence equals that of a sensor whose tracks have ended, so they are stale until the slowest
+/// possible scan has passed.
 #[test]
-fn a_slower_scan_is_observed_within_four_scans() {
-    let mut sensor = create_fixed_sensor();
-    for seconds in (-10..0).step_by(2).chain((0..=20).step_by(5)) {
-        add_scan(&mut sensor, seconds.into());
-    }
-    assert_scan_period(&mut sensor, 20.0, 5.0);
-}
-
-/// The silence equals that of a sensor whose tracks have ended.
-#[test]
-#[should_panic(expected = "tracks have timed out")]
 fn no_track_times_out_in_the_first_slower_scan() {
     let mut sensor = create_fixed_sensor();
     (-10..=0).step_by(2).for_each(|seconds| add_scan(&mut sensor, seconds.into()));
     assert_eq!(count_tracks(&mut sensor, 7.0), Some(50), "tracks have timed out");
+    assert_eq!(count_tracks(&mut sensor, 14.0), Some(0));
 }
 
 #[test]
@@ -290,107 +249,62 @@ fn no_track_times_out_after_the_second_slower_scan() {
     assert_eq!(count_tracks(&mut sensor, 19.0), Some(50));
 }
 
-/// Adds an observation at `MIDNIGHT` of the network time. The errors of the node's and the tracker's
-/// clock are relative to that time. Returns the error of the track's time, and its added sigma.
-fn measure_time_error_s(
-    sensor: &mut Sensor,
-    [node_error_s, tracker_error_s]: [f64; 2],
-    latency_s: f64,
-) -> Option<[f64; 2]> {
-    sensor.clock_error_s = node_error_s;
-    let datagram = build_datagram(1, tracker_error_s, CONFIRMED);
-    sensor.add_asterix_datagram(get_time(node_error_s + latency_s), &datagram).ok()?;
-    let track = list_tracks(sensor, node_error_s + latency_s)[0];
-    let mut reference = create_fixed_sensor();
-    add_record(&mut reference, 0.0, CONFIRMED);
-    let variance_m2 =
-        track.position_covariance.xx - list_tracks(&mut reference, 0.0)[0].position_covariance.xx;
-    let sigma_s = variance_m2.sqrt() / track.velocity_mps[0];
-    Some([track.time.seconds_since(get_time(node_error_s)).abs(), sigma_s])
-}
-
 #[test]
-fn a_wrong_node_clock_drops_no_track_and_stays_within_its_covariance() {
-    for error_s in [-40_000.0, -30.0, -2.5, -0.875, 0.5, 0.875, 2.5, 7.0, 30.0, 90_000.0] {
-        for latency_s in [0.0, 0.5] {
-            let result =
-                measure_time_error_s(&mut create_fixed_sensor(), [error_s, 0.0], latency_s);
-            let is_covered = result.is_some_and(|[error_s, sigma_s]| error_s <= 3.0 * sigma_s);
-            assert!(is_covered, "{result:?} at error_s={error_s}, latency_s={latency_s}");
-        }
-    }
-}
-
-/// This is also the input of a node and a tracker with true clocks, while the network time is wrong.
-#[test]
-fn a_tracker_that_shares_a_wrong_node_clock_keeps_its_times() {
-    for error_s in [-3600.0, -7.0, -0.875, 0.875, 2.5, 7.0, 30.0] {
-        let mut sensor = create_fixed_sensor();
-        assert_eq!(measure_time_error_s(&mut sensor, [error_s; 2], 0.0), Some([0.0; 2]));
-        for latency_s in [0.875, 2.5, 7.0, 30.0] {
-            let result = measure_time_error_s(&mut sensor, [error_s; 2], latency_s);
-            assert_eq!(result.map(|[error_s, _]| error_s), (latency_s <= 6.0).then_some(0.0));
-        }
-    }
-}
-
-/// The input equals that of a tracker on the node's clock with a latency of 0.875 s.
-#[test]
-#[should_panic(expected = "the track is displaced")]
-fn a_small_node_clock_error_displaces_no_track() {
-    let [error_s, _] = measure_time_error_s(&mut create_fixed_sensor(), [0.875, 0.0], 0.0).unwrap();
-    assert_eq!(error_s, 0.0, "the track is displaced");
-}
-
-/// Returns how many records of the second scan are accepted, if a tracker on UTC sends scans as batches.
-fn count_accepted_records(error_s: f64) -> usize {
+fn a_change_of_sttn_ends_the_sources_of_the_tracker() {
     let mut sensor = create_fixed_sensor();
-    sensor.clock_error_s = error_s;
-    let [_, accepted_count] = [2.0, 4.0].map(|time_s| {
-        let datagrams =
-            [2.0, 1.5, 1.0, 0.5, 0.0].map(|lag_s| build_datagram(1, time_s - lag_s, CONFIRMED));
-        let now = get_time(error_s + time_s);
-        datagrams.iter().filter(|bytes| sensor.add_asterix_datagram(now, bytes).is_ok()).count()
+    let generations = [(0.0, 0), (1.0, 0), (2.0, 2), (3.0, 2)].map(|(seconds, status)| {
+        add_status(&mut sensor, seconds, 1, status);
+        add_record(&mut sensor, seconds, CONFIRMED);
+        list_tracks(&mut sensor, seconds)[0].generation
     });
-    accepted_count
+    assert_eq!(generations, [0, 0, 1, 1]);
 }
 
+/// The NOGO holds, or a full receive buffer has dropped its revocation.
 #[test]
-fn a_wrong_node_clock_drops_no_part_of_a_batch() {
-    for error_s in [30.0, 7.0, 2.5, -2.5, -7.0, -30.0] {
-        assert_eq!(count_accepted_records(error_s), 5, "error_s={error_s}");
+fn a_queued_nogo_keeps_its_tracks_stale_with_an_alarm_until_it_expires() {
+    let mut sensor = run_pause_with_statuses(0, 1, &[0x80]);
+    for seconds in (6..130).step_by(2).map(f64::from) {
+        add_record(&mut sensor, seconds, CONFIRMED);
+        let is_nogo = seconds <= 124.0;
+        assert_eq!(find_fault(&mut sensor, seconds), is_nogo.then_some(FeedFault::TrackerNogo));
+        let track = list_tracks(&mut sensor, seconds)[0];
+        assert_eq!(track.time, get_time(if is_nogo { 0.0 } else { seconds }));
     }
 }
 
-/// The input equals that of a tracker on the node's clock with latencies of 5 to 7 s. The limit is 6 s.
 #[test]
-#[should_panic(expected = "records are dropped")]
-fn a_small_node_clock_error_drops_no_part_of_a_batch() {
-    assert_eq!(count_accepted_records(5.0), 5, "records are dropped");
-}
-
-#[test]
-#[should_panic(expected = "the covariance is inflated")]
-fn a_time_stamp_ahead_of_the_network_time_adds_no_covariance() {
-    let result = measure_time_error_s(&mut create_fixed_sensor(), [1.5; 2], 1.0);
-    assert_eq!(result.unwrap(), [0.0; 2], "the covariance is inflated");
-}
-
-/// The input equals that of a tracker on the network time with a latency of 3 s.
-#[test]
-#[should_panic(expected = "late data is accepted")]
-fn late_data_on_a_shared_wrong_clock_is_refused_from_the_start() {
-    let result = measure_time_error_s(&mut create_fixed_sensor(), [6.0; 2], 9.0);
-    assert_eq!(result, None, "late data is accepted");
-}
-
-/// The input equals that of a scan that slows to 10 s.
-#[test]
-#[should_panic(expected = "the tracks outlive three scans")]
-fn tracks_time_out_in_the_second_of_two_feed_gaps() {
-    let mut sensor = create_fixed_sensor();
-    for seconds in (-10..0).step_by(2).chain([0, 10]) {
-        add_scan(&mut sensor, seconds.into());
+fn a_scan_that_is_slower_than_declared_raises_an_alarm_and_keeps_its_tracks() {
+    for (period_s, track_count) in [(5, 50), (10, 50), (10, 1)] {
+        let mut sensor = create_fixed_sensor();
+        for seconds in 0..80 {
+            match track_count {
+                _ if seconds % period_s != 0 => {}
+                1 => add_record(&mut sensor, seconds.into(), CONFIRMED),
+                _ => add_scan(&mut sensor, seconds.into()),
+            }
+            let output = sensor.take_output(get_time(seconds.into()));
+            let list = output.list.unwrap();
+            assert_eq!(list.profile.scan_period_s, 2.0);
+            if seconds >= 40 {
+                assert_eq!(
+                    (output.fault, list.tracks.len()),
+                    (Some(FeedFault::SlowScan), track_count)
+                );
+            }
+        }
     }
-    assert_ne!(count_tracks(&mut sensor, 19.0), Some(50), "the tracks outlive three scans");
+}
+
+#[test]
+fn an_invalid_identification_is_no_callsign() {
+    for (sti, expected_count) in [(0x00, 1), (0x40, 1), (0x80, 1), (0xc0, 0)] {
+        let mut sensor = create_fixed_sensor();
+        let mut bytes = build_datagram(1, 0.0, CONFIRMED);
+        bytes[4] |= 0x20;
+        bytes.splice(20..20, [sti, 0x04, 0x10, 0x41, 0x04, 0x10, 0x41]);
+        bytes[2] = bytes.len() as u8;
+        sensor.add_asterix_datagram(MIDNIGHT, &bytes).unwrap();
+        assert_eq!(sensor.take_output(MIDNIGHT).descriptions.len(), expected_count);
+    }
 }

@@ -2,7 +2,6 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::json;
-use trackmesh_ingest::sensor::Sensor;
 
 use crate::support::*;
 

@@ -1,14 +1,19 @@
 //! The feeds, from bytes to track lists.
 
 mod asterix;
+mod clocks;
 mod distress;
+mod domains;
 mod fuzz;
 mod late_reports;
+mod manual_position;
 mod manual_speed;
 mod native;
 mod navigation;
 mod nmea;
-mod shared_targets;
+mod record;
+mod reuse;
+mod senders;
 mod support;
 mod transponders;
 mod unreliable_values;

@@ -29,7 +29,6 @@ fn a_manual_speed_converts_no_relative_vector_after_a_slow_departure() {
 }
 
 #[test]
-#[should_panic(expected = "the manual speed is in use")]
 fn a_manual_speed_converts_no_relative_vector_of_a_drifting_vessel() {
     assert_eq!(count_manual_conversions(|time_s| 0.8 * time_s), 0, "the manual speed is in use");
 }

@@ -2,7 +2,10 @@
 
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use trackmesh_formats::native_feed::{FeedError, encode_track_list};
-use trackmesh_ingest::native::ListReceiver;
+use trackmesh_ingest::{
+    clock::TimeBase,
+    native::{ListInput, ListReceiver},
+};
 use trackmesh_types::*;
 
 fn build_list(time_s: i64, track_count: u16) -> TrackList {
@@ -100,7 +103,9 @@ fn the_profile_of_a_version_1_feed_is_observed() {
             let received = receive_version_1(&mut receiver, &list);
             assert_eq!(received.tracks, list.tracks);
             profile = received.profile;
-            assert!((time_s - observation_s) as f64 <= profile.compute_coasting_age_s());
+            assert!(
+                time_s < 140 || (time_s - observation_s) as f64 <= profile.compute_coasting_age_s()
+            );
         }
         assert_eq!(profile.scan_period_s, scan_period_s as f64);
         assert!((profile.latency_s - latency_s as f64).abs() <= 1.0, "{profile:?}");
@@ -122,9 +127,8 @@ fn lost_lists_of_a_version_1_feed_make_no_coasting_track_fresh() {
     }
 }
 
-/// The list equals the first one of a sensor that scans every 10 s.
+/// The list equals the first one of a sensor that scans every 10 s, whose track is then stale too.
 #[test]
-#[should_panic(expected = "the coasting track is fresh")]
 fn the_first_version_1_list_makes_no_coasting_track_fresh() {
     let mut list = build_list(100, 2);
     list.tracks[0].time = list.time.add_seconds(-10.0);
@@ -152,34 +156,9 @@ fn configured_values_replace_the_profile_and_the_clock() {
         assemble_lists(&mut receiver, &encode_track_list(&build_list(50, 2), 1400)).remove(0);
     assert_eq!((list.profile.scan_period_s, list.profile.latency_s), (2.5, 0.5));
     assert_eq!(list.profile.domains, DomainSet { surface: true, air: false });
+    let now = Now { monotonic: Instant(0), wall: UnixTime(0) };
+    let list = ListInput::new(TimeBase::Arrival).add_list(now, list).unwrap();
     assert_eq!((list.time, list.tracks[1].time), (UnixTime(0), UnixTime(-1)));
-}
-
-#[test]
-fn a_number_that_jumps_by_kilometres_is_absent_from_one_list() {
-    let mut receiver = ListReceiver::default();
-    let counts = [(1, 0.0), (2, 0.001), (3, 0.07), (4, 0.07)].map(|(time_s, offset_deg)| {
-        let mut list = build_list(time_s, 1);
-        list.tracks[0].position.lat_deg += offset_deg;
-        receive_version_1(&mut receiver, &list).tracks.len()
-    });
-    assert_eq!(counts, [1, 1, 0, 1]);
-}
-
-#[test]
-fn only_a_slant_plot_of_unchanged_range_may_change_sides() {
-    let cases = [(None, -0.04, 1), (None, -0.1, 0), (Some(4000.0), -0.04, 0)];
-    for (altitude_m, next_offset_deg, expected_count) in cases {
-        let mut receiver = ListReceiver::default();
-        let counts = [(1, 0.04), (2, next_offset_deg)].map(|(time_s, offset_deg)| {
-            let mut list = build_list(time_s, 1);
-            (list.tracks[0].position, list.tracks[0].altitude_m) =
-                (list.sensor_position, altitude_m);
-            list.tracks[0].position.lat_deg += offset_deg;
-            receive_version_1(&mut receiver, &list).tracks.len()
-        });
-        assert_eq!(counts, [1, expected_count], "{altitude_m:?}, {next_offset_deg}");
-    }
 }
 
 #[test]
@@ -216,5 +195,138 @@ proptest! {
                 prop_assert!(list.tracks.iter().all(|track| track.position.is_valid()));
             }
         }
+    }
+}
+
+fn read_clocks(time_s: f64, wall_error_s: f64) -> Now {
+    Now {
+        monotonic: Instant((time_s * 1e6) as u64),
+        wall: UnixTime(0).add_seconds(time_s + wall_error_s),
+    }
+}
+
+/// Returns the generation of track 0 after a list at 1 s and one at `time_s`, which `edit` changes.
+fn find_generation(time_s: i64, wall_error_s: i64, edit: impl Fn(&mut LocalTrack, bool)) -> u16 {
+    let mut input = ListInput::default();
+    let [_, generation] = [(1, 0), (time_s, wall_error_s)].map(|(time_s, error_s)| {
+        let mut list = build_list(time_s + error_s, 1);
+        (list.tracks[0].position, list.tracks[0].velocity_mps) = (list.sensor_position, [0.0; 2]);
+        edit(&mut list.tracks[0], time_s > 1);
+        // The first list after a step of the wall clock can be from before it.
+        let results = [0.0, 0.1].map(|delay_s| {
+            input.add_list(read_clocks(time_s as f64 + delay_s, error_s as f64), list.clone())
+        });
+        results.into_iter().flatten().next().unwrap().tracks[0].generation
+    });
+    generation
+}
+
+#[test]
+fn a_jump_names_a_new_source_and_a_smaller_one_does_after_a_lost_list() {
+    for (time_s, offset_deg, expected) in
+        [(2, 0.01, 0), (2, 0.07, 1), (3, 0.001, 0), (3, 0.01, 1), (1000, 0.02, 0), (1000, 0.03, 1)]
+    {
+        let generation = find_generation(time_s, 0, |track, is_second| {
+            track.position.lat_deg += offset_deg * f64::from(is_second)
+        });
+        assert_eq!(generation, expected, "{offset_deg} degrees at {time_s} s");
+    }
+}
+
+#[test]
+fn another_domain_after_lost_lists_names_a_new_source() {
+    for (time_s, domain, expected) in
+        [(2, Domain::Surface, 0), (9, Domain::Surface, 1), (9, Domain::Unknown, 0)]
+    {
+        assert_eq!(
+            find_generation(time_s, 0, |track, is_second| track.domain =
+                if is_second { domain } else { Domain::Air }),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_clock_step_during_lost_lists_ends_no_source() {
+    assert_eq!(find_generation(11, 3600, |track, _| track.velocity_mps = [5.0, 0.0]), 0);
+}
+
+#[test]
+fn only_a_slant_plot_of_unchanged_range_may_change_sides() {
+    for (altitude_m, next_offset_deg, expected) in
+        [(None, -0.04, 0), (None, -0.1, 1), (Some(4000.0), -0.04, 1)]
+    {
+        let generation = find_generation(2, 0, |track, is_second| {
+            track.altitude_m = altitude_m;
+            track.position.lat_deg += if is_second { next_offset_deg } else { 0.04 };
+        });
+        assert_eq!(generation, expected, "{altitude_m:?}, {next_offset_deg}");
+    }
+}
+
+#[test]
+fn a_missing_number_has_ended_unless_its_list_is_a_reordered_one() {
+    let mut input = ListInput::default();
+    let generations = [(1.0, 1, 2), (2.5, 2, 1), (3.0, 3, 2), (3.1, 2, 0), (4.0, 4, 2)].map(
+        |(arrival_s, time_s, track_count)| {
+            let list =
+                input.add_list(read_clocks(arrival_s, 0.0), build_list(time_s, track_count))?;
+            Some(Vec::from_iter(list.tracks.iter().map(|track| track.generation)))
+        },
+    );
+    assert_eq!(
+        generations,
+        [Some(vec![0, 0]), Some(vec![0]), Some(vec![0, 1]), None, Some(vec![0, 1])]
+    );
+}
+
+/// Each list is its arrival time, the error of the wall clock then, and its time stamp.
+fn list_ages_s(lists: &[[f64; 3]]) -> Vec<Option<f64>> {
+    let mut input = ListInput::default();
+    let measure_age_s = |&[time_s, error_s, stamp_s]: &[f64; 3]| {
+        let (now, time) = (read_clocks(time_s, error_s), UnixTime(0).add_seconds(stamp_s));
+        Some(
+            now.wall
+                .seconds_since(input.add_list(now, TrackList { time, ..build_list(0, 0) })?.time),
+        )
+    };
+    lists.iter().map(measure_age_s).collect()
+}
+
+#[test]
+fn a_sensor_whose_clock_is_ahead_is_accepted_from_its_second_list() {
+    assert_eq!(list_ages_s(&[[1.0, 0.0, 61.0], [2.0, 0.0, 62.0]]), [None, Some(0.0)]);
+}
+
+#[test]
+fn equally_old_lists_after_two_pauses_are_no_steady_error() {
+    assert_eq!(list_ages_s(&[[2.5, 0.0, 1.0], [9.5, 0.0, 8.0]]), [Some(1.5); 2]);
+}
+
+#[test]
+fn a_clock_step_during_a_pause_makes_no_old_list_look_new() {
+    let lists = [[1.0, 2.5, 3.5], [4.9, 0.0, 4.5], [5.0, 0.0, 5.0]];
+    assert_eq!(list_ages_s(&lists), [Some(0.0), None, Some(0.0)]);
+}
+
+#[test]
+fn a_queued_list_is_not_new_after_a_standstill_of_both_clocks() {
+    assert_eq!(list_ages_s(&[[1.0, 0.0, 1.0], [4.1, -2.15, 2.0]]), [Some(0.0), None]);
+}
+
+#[test]
+fn a_step_of_the_heading_ends_no_source() {
+    let mut input = ListInput::default();
+    for (time_s, sign) in [(1, 1.0), (2, -1.0)] {
+        let mut list = build_list(time_s, 3);
+        for track in &mut list.tracks {
+            let range_deg = if track.number == 2 { 0.15 + 0.05 * sign } else { 0.1 };
+            track.position = GeoPoint { lat_deg: -63.0 + sign * range_deg, lon_deg: -180.0 };
+        }
+        let list = input.add_list(read_clocks(time_s as f64, 0.0), list).unwrap();
+        assert_eq!(
+            Vec::from_iter(list.tracks.iter().map(|track| track.generation)),
+            [0, 0, time_s as u16 - 1]
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! Own position, heading and motion in a TTM feed.
 
 use serde_json::json;
-use trackmesh_types::FeedFault;
+use trackmesh_types::{FeedFault, LocalPlane};
 
 use crate::support::*;
 
@@ -28,7 +28,7 @@ fn a_target_without_recent_navigation_is_rejected() {
         add_sentences(&mut sensor, 0.0, &["GPGLL,6300.0,N,00430.0,W,000000,A"]).unwrap();
         let error = add_sentences(&mut sensor, seconds, &[target]).unwrap_err();
         assert_eq!(count_tracks(&mut sensor, seconds), Some(0));
-        assert!(find_fault(&sensor, seconds).is_some());
+        assert!(find_fault(&mut sensor, seconds).is_some());
         error.to_string()
     };
     assert!(get_message(6.0, TARGET).contains("own position"));
@@ -79,7 +79,7 @@ fn osd_gives_own_motion_and_corrects_sea_stabilized_vectors() {
     }
     let mut sensor = create_sensor(json!({}));
     add_sentences(&mut sensor, 0.0, &[fix, "RAOSD,270,A,270,W,4,W,,,N", TARGET]).unwrap_err();
-    assert_eq!(find_fault(&sensor, 0.0), Some(FeedFault::NoOwnMotion));
+    assert_eq!(find_fault(&mut sensor, 0.0), Some(FeedFault::NoOwnMotion));
 }
 
 #[test]
@@ -115,5 +115,69 @@ fn two_compasses_that_cannot_be_told_apart_are_a_fault() {
         add_sentences(&mut sensor, f64::from(index) / 2.0, &[body]).unwrap();
     }
     add_sentences(&mut sensor, 4.0, &["RATTM,1,5,0,R,0,0,T,,,K,,T"]).unwrap_err();
-    assert_eq!(find_fault(&sensor, 4.0), Some(FeedFault::AmbiguousSender));
+    assert_eq!(find_fault(&mut sensor, 4.0), Some(FeedFault::AmbiguousSender));
+}
+
+/// Returns the distance in metres of a target at rest from its first position, in each second. From
+/// second 10 on, `wrong_count` successive values of own ship are replaced by `wrong_bodies`.
+fn list_target_errors_m(wrong_bodies: &[&str], wrong_count: u32) -> Vec<Option<i64>> {
+    let mut sensor = create_sensor(json!({}));
+    let bodies = ["GPRMC,,A,6300.0,N,00430.0,W,0,0,160127,,,A", "HEHDT,0,T"];
+    let run_second = |seconds: u32| {
+        let is_wrong = (10..10 + wrong_count).contains(&seconds);
+        add_sentences(&mut sensor, seconds.into(), if is_wrong { wrong_bodies } else { &bodies })
+            .unwrap();
+        add_sentences(&mut sensor, seconds.into(), &["RATTM,1,5,0,R,0,0,R,,,K,,T"]).ok()?;
+        let track =
+            *list_tracks(&mut sensor, seconds.into()).iter().max_by_key(|track| track.time)?;
+        let [east_m, north_m] = LocalPlane::new(SITE).project(track.position.to_ecef());
+        Some((east_m.hypot(north_m - 5000.0) + track.velocity_mps[1].abs()).round() as i64)
+    };
+    (0..20).map(run_second).collect()
+}
+
+#[test]
+fn a_few_wrong_values_of_own_ship_move_no_target() {
+    for bodies in [
+        &["GPRMC,,A,6609.0,N,00430.0,W,0,0,160127,,,A"][..],
+        &[
+            "GPRMC,,A,6301.0,N,00430.0,W,0,0,160127,,,A",
+            "GPGGA,,6301.0,N,00430.0,W,1,9,1,5,M,41,M,,",
+        ],
+        &["GPRMC,,A,6300.15,N,00430.0,W,0,0,160127,,,A"],
+        &["GPRMC,,A,0000.0,N,00000.0,E,0,0,160127,,,A"],
+        &["GPRMC,,A,6300.0,N,00430.0,W,400,0,160127,,,A"],
+        &["HEHDT,170,T"],
+    ] {
+        assert_eq!(list_target_errors_m(bodies, 1), [Some(0); 20], "{bodies:?}");
+        let errors_m = list_target_errors_m(bodies, 3);
+        assert!(
+            errors_m.iter().flatten().all(|&error_m| error_m == 0) && errors_m[13].is_some(),
+            "{bodies:?}: {errors_m:?}"
+        );
+    }
+}
+
+/// The new fixes are wrong, or the old ones were.
+#[test]
+fn a_lasting_step_of_the_own_position_is_in_doubt_and_then_accepted() {
+    let errors_m =
+        list_target_errors_m(&["GPRMC,,A,6301.0,N,00430.0,W,0,0,160127,,,A", "HEHDT,0,T"], 10);
+    assert_eq!(errors_m[10..14], [Some(0), None, None, Some(1858)]);
+}
+
+#[test]
+fn an_aircraft_in_a_tight_turn_keeps_its_own_position() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in (0..60).map(f64::from) {
+        let (sine, cosine) = (0.2 * seconds).sin_cos();
+        let fix = format!(
+            "GPGGA,,{:.4},N,00{:.4},W,1,9,1,5,M,41,M,,",
+            6310.0 + 0.27 * sine,
+            430.0 + 0.6 * cosine
+        );
+        add_sentences(&mut sensor, seconds, &[&fix, "RAHBT,1,A,0"]).unwrap();
+        let latitude_deg = sensor.take_list(get_time(seconds)).unwrap().sensor_position.lat_deg;
+        assert!((60.0 * (latitude_deg - 63.0) - 10.0 - 0.27 * sine).abs() < 1e-3, "at {seconds} s");
+    }
 }

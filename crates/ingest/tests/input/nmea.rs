@@ -74,7 +74,7 @@ fn sentences_need_neither_a_checksum_nor_a_line_end() {
         for body in [FIX, TARGET] {
             add_bytes(&mut sensor, 0.0, "", format!("${body}{end}").as_bytes()).unwrap();
         }
-        sensor.flush_nmea_input(get_time(0.5)).unwrap();
+        sensor.feed.flush_input(get_time(0.5)).unwrap();
         assert_eq!(
             assert_state(&mut sensor, [1852.0, 0.0], [0.0, -10.0 * KNOT_MPS]).time,
             MIDNIGHT
@@ -88,7 +88,7 @@ fn lost_and_acquiring_targets_are_not_listed() {
     let bodies = [TARGET, "RATTM,107,,,,,,,,,,,L", "RATTM,02,3.55,297.3,T,,,T,0.13,,N,,Q,,,M"];
     add_sentences(&mut sensor, 0.0, &bodies).unwrap();
     assert_eq!([1.0, 2.0].map(|s| count_tracks(&mut sensor, s)), [Some(0); 2]);
-    assert_eq!(find_fault(&sensor, 2.0), None);
+    assert_eq!(find_fault(&mut sensor, 2.0), None);
 }
 
 /// Returns the list after target 7, 20 s of `body`, and an update at `range_km`, with whether
@@ -110,7 +110,6 @@ fn list_after_interruption(body: &str, range_km: f64) -> (bool, Vec<(u16, [i64; 
 }
 
 #[test]
-#[should_panic(expected = "the track ended during")]
 fn a_tracked_target_with_an_invalid_field_coasts_under_its_number() {
     for body in ["RATTM,7,1,90,T,,,T,,,K,,T", "RATTM,07,,,,,,,,,,,T", "rattm,7,1,x,t,0,0,t,,,k,,t"]
     {
@@ -119,19 +118,12 @@ fn a_tracked_target_with_an_invalid_field_coasts_under_its_number() {
             (true, vec![(7, [1000, 0])]),
             "the track ended during {body}"
         );
-        assert_eq!(list_after_interruption(body, 5.0).1, [(65_535, [5000, 0])], "{body}");
         let mut sensor = create_fixed_sensor();
         for seconds in (0..=20).step_by(2).map(f64::from) {
             add_sentences(&mut sensor, seconds, &[body]).unwrap_err();
         }
-        assert_eq!(find_fault(&sensor, 20.0), Some(FeedFault::TargetsRejected), "{body}");
+        assert_eq!(find_fault(&mut sensor, 20.0), Some(FeedFault::TargetsRejected), "{body}");
     }
-}
-
-#[test]
-fn a_number_reused_during_invalid_sentences_names_a_new_source() {
-    let result = list_after_interruption("RATTM,7,1.4,90,T,,,T,,,K,,T", 1.4);
-    assert_eq!(result, (false, vec![(7, [1400, 0])]));
 }
 
 #[test]
@@ -151,43 +143,6 @@ fn a_number_that_passes_to_another_target_is_a_new_source() {
         add_sentences(&mut sensor, seconds, &[&build_target(7, 2.0, 90.0)]).unwrap();
     }
     assert_eq!(list_positions(&mut sensor, 4.0), [(65_535, [2000, 0])]);
-}
-
-#[test]
-fn two_radars_with_one_number_give_two_steady_tracks() {
-    let senders = [
-        [("127.0.0.1:1", "\\s:RA0001*40\\"), ("127.0.0.1:1", "\\s:RA0002*43\\")],
-        [("127.0.0.1:1", ""), ("127.0.0.2:1", "")],
-        [("127.0.0.1:1", ""), ("127.0.0.1:1", "")],
-    ];
-    for pair in senders {
-        let mut sensor = create_fixed_sensor();
-        for seconds in [0.0, 2.0, 4.0, 6.0, 8.0] {
-            for ((address, tag), bearing_deg) in pair.into_iter().zip([90.0, 0.0]) {
-                let line =
-                    [tag.as_bytes(), &build_line(&build_target(7, 3.0, bearing_deg))].concat();
-                add_bytes(&mut sensor, seconds, address, &line).unwrap();
-            }
-            let expected = [(7, [3000, 0]), (65_535, [0, 3000])];
-            assert_eq!(list_positions(&mut sensor, seconds + 1.0), expected);
-        }
-    }
-}
-
-#[test]
-fn a_target_of_two_radars_is_listed_once_and_outlives_one_of_them() {
-    let mut sensor = create_fixed_sensor();
-    let mut run_scan = |seconds, is_first_radar_running: bool| {
-        let targets = [("127.0.0.1:1", 1, 3.0), ("127.0.0.2:1", 5, 3.02), ("127.0.0.2:1", 6, 3.05)];
-        for (address, number, range_km) in &targets[usize::from(!is_first_radar_running)..] {
-            let line = build_line(&build_target(*number, *range_km, 90.0));
-            add_bytes(&mut sensor, seconds, address, &line).unwrap();
-        }
-        list_tracks(&mut sensor, seconds).iter().map(|track| track.number).collect::<Vec<_>>()
-    };
-    assert_eq!([run_scan(0.0, true), run_scan(2.0, true)], [[1, 6]; 2]);
-    run_scan(4.0, false);
-    assert_eq!(run_scan(6.0, false), [5, 6]);
 }
 
 #[test]
@@ -213,8 +168,8 @@ fn each_unusable_feed_has_its_cause() {
         for body in bodies {
             let _ = add_sentences(&mut sensor, 0.0, &[body]);
         }
-        assert_eq!(find_fault(&sensor, 1.0), expected, "{bodies:?}");
-        assert_eq!(find_fault(&sensor, 8.0), Some(NoData), "{bodies:?}");
+        assert_eq!(find_fault(&mut sensor, 1.0), expected, "{bodies:?}");
+        assert_eq!(find_fault(&mut sensor, 8.0), Some(NoData), "{bodies:?}");
     }
 }
 
@@ -226,7 +181,7 @@ fn another_sender_does_not_stand_in_for_the_radar() {
         for body in [FIX, last_body] {
             add_bytes(&mut sensor, 20.0, "127.0.0.2:1", &build_line(body)).unwrap();
         }
-        find_fault(&sensor, 20.0)
+        find_fault(&mut sensor, 20.0)
     };
     let expected = Some(FeedFault::OtherSenderOnly);
     assert_eq!(run_feed(json!({}), "RARSD,,,,,,,,,,,6.0,N,N"), expected);
@@ -236,14 +191,14 @@ fn another_sender_does_not_stand_in_for_the_radar() {
 }
 
 #[test]
-fn the_profile_has_the_observed_latency_and_scan_period() {
+fn the_profile_has_the_observed_latency_and_the_declared_scan_period() {
     let mut sensor = create_fixed_sensor();
     for seconds in [0, 3, 6, 9] {
         let body = format!("{},,0000{seconds:02}", build_target(7, 1.0, 90.0));
         add_sentences(&mut sensor, f64::from(seconds) + 4.0, &[&body]).unwrap();
     }
     let profile = sensor.take_list(get_time(13.0)).unwrap().profile;
-    assert_eq!((profile.scan_period_s, profile.latency_s), (3.0, 4.0));
+    assert_eq!((profile.scan_period_s, profile.latency_s), (2.0, 4.0));
     assert_eq!(profile.domains, DomainSet { surface: true, air: false });
     assert!(!profile.measures_altitude);
 }
@@ -256,5 +211,29 @@ fn a_repeated_sentence_refreshes_nothing() {
     let list = sensor.take_list(get_time(6.0)).unwrap();
     assert_eq!((list.tracks[0].time, list.profile.latency_s), (MIDNIGHT, 0.0));
     add_sentences(&mut sensor, 9.0, &[&body]).unwrap_err();
-    assert_eq!(find_fault(&sensor, 9.0), Some(FeedFault::StaleData));
+    assert_eq!(find_fault(&mut sensor, 9.0), Some(FeedFault::StaleData));
+}
+
+#[test]
+fn a_moving_target_with_status_l_is_named_or_declared_as_tracked() {
+    for is_tracked in [false, true] {
+        let mut sensor =
+            create_sensor(json!({"position": [63, 4], "lost_status_is_tracked": is_tracked}));
+        let results = [0, 1, 2, 3].map(|scan| {
+            add_sentences(
+                &mut sensor,
+                f64::from(2 * scan),
+                &[&format!("RATTM,7,1.0{scan},90,T,5,90,T,,,K,,L")],
+            )
+        });
+        assert_eq!(
+            results[3]
+                .as_ref()
+                .is_err_and(|error| error.to_string().contains("lost_status_is_tracked")),
+            !is_tracked
+        );
+        assert_eq!(count_tracks(&mut sensor, 6.0), Some(is_tracked.into()));
+        add_sentences(&mut sensor, 8.0, &["RATTM,7,0,0,T,5,90,T,,,K,,L"]).ok();
+        assert_eq!(count_tracks(&mut sensor, 8.0), Some(0));
+    }
 }

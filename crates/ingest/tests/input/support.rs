@@ -1,12 +1,17 @@
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
 use serde_json::{Value, json};
 use trackmesh_formats::transponder::TransponderFormat;
-use trackmesh_ingest::sensor::{NmeaInput, Sensor, SensorError};
 use trackmesh_ingest::{
-    Chunk,
+    Channel, Chunk, SensorError, SensorOutput, TrackFeed,
     clock::TimeBase,
+    decoders::{Cat062Decoder, Decoder, NmeaDecoder},
+    message::Message,
     transponder::{ReceiverError, TransponderInput},
 };
-use trackmesh_types::{FeedFault, GeoPoint, LocalPlane, LocalTrack, SelfReport, UnixTime};
+use trackmesh_types::{
+    FeedFault, GeoPoint, LocalPlane, LocalTrack, SelfReport, TrackDescription, TrackList, UnixTime,
+};
 
 /// 2027-01-16T00:00:00Z, so that tests cross midnight.
 pub const MIDNIGHT: UnixTime = UnixTime(1_800_057_600_000_000);
@@ -20,6 +25,73 @@ pub const FIRST: &[u8] = &[1, 0x20];
 pub const LAST: &[u8] = &[1, 0x40];
 pub const COASTING: &[u8] = &[1, 1, 1, 0x80];
 
+const ASTERIX_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 62);
+
+/// Lets one constructor serve the tests of both formats.
+struct EitherDecoder(Cat062Decoder, NmeaDecoder);
+
+impl Decoder for EitherDecoder {
+    fn decode_chunk(&mut self, now: UnixTime, chunk: Chunk<'_>, messages: &mut Vec<Message>) {
+        match chunk.address == Some(ASTERIX_ADDRESS) {
+            true => self.0.decode_chunk(now, chunk, messages),
+            false => self.1.decode_chunk(now, chunk, messages),
+        }
+    }
+
+    fn flush_input(&mut self, now: UnixTime, messages: &mut Vec<Message>) {
+        self.0.flush_input(now, messages);
+        self.1.flush_input(now, messages);
+    }
+}
+
+/// A feed, with the output of its first sensor.
+pub struct Sensor {
+    pub feed: TrackFeed,
+    /// As of the last output.
+    pub descriptions: Vec<TrackDescription>,
+}
+
+impl Sensor {
+    pub fn new(settings: Value) -> Self {
+        let config = serde_json::from_value(settings).unwrap();
+        let decoder = EitherDecoder(Cat062Decoder::new(&config), NmeaDecoder::new(&config));
+        Self { feed: TrackFeed::new(config, Box::new(decoder)), descriptions: Vec::new() }
+    }
+
+    pub fn add_chunk(&mut self, now: UnixTime, chunk: Chunk<'_>) -> Result<(), SensorError> {
+        self.feed.add_chunk(now, Channel::Tracks, chunk)
+    }
+
+    pub fn add_asterix_datagram(&mut self, now: UnixTime, bytes: &[u8]) -> Result<(), SensorError> {
+        self.add_chunk(now, Chunk { address: Some(ASTERIX_ADDRESS), bytes, is_backlog: false })
+    }
+
+    pub fn add_asterix_backlog(&mut self, now: UnixTime, bytes: &[u8]) {
+        self.add_chunk(now, Chunk { address: Some(ASTERIX_ADDRESS), bytes, is_backlog: true })
+            .unwrap();
+    }
+
+    /// Records a pause of `duration_s` that ends at `end_s`.
+    pub fn record_pause(&mut self, end_s: f64, duration_s: f64) {
+        self.feed.record_pause(get_time(end_s), duration_s);
+    }
+
+    pub fn take_output(&mut self, now: UnixTime) -> SensorOutput {
+        let output = self.feed.take_outputs(now).remove(0);
+        self.descriptions = output.descriptions.clone();
+        output
+    }
+
+    pub fn take_list(&mut self, now: UnixTime) -> Option<TrackList> {
+        self.take_output(now).list
+    }
+}
+
+/// Returns the number and the generation of each track.
+pub fn list_generations(sensor: &mut Sensor, seconds: f64) -> Vec<(u16, u16)> {
+    list_tracks(sensor, seconds).iter().map(|track| (track.number, track.generation)).collect()
+}
+
 pub fn get_time(seconds: f64) -> UnixTime {
     MIDNIGHT.add_seconds(seconds)
 }
@@ -27,7 +99,7 @@ pub fn get_time(seconds: f64) -> UnixTime {
 pub fn create_sensor(mut settings: Value) -> Sensor {
     settings["range_km"] = json!(20);
     settings["scan_period_s"] = json!(2);
-    Sensor::new(serde_json::from_value(settings).unwrap())
+    Sensor::new(settings)
 }
 
 pub fn create_fixed_sensor() -> Sensor {
@@ -52,7 +124,10 @@ pub fn add_bytes(
     address: &str,
     bytes: &[u8],
 ) -> Result<(), SensorError> {
-    sensor.add_nmea_bytes(get_time(seconds), NmeaInput::Radar, address.parse().ok(), bytes)
+    sensor.add_chunk(
+        get_time(seconds),
+        Chunk { address: address.parse().ok(), bytes, is_backlog: false },
+    )
 }
 
 pub fn list_tracks(sensor: &mut Sensor, seconds: f64) -> Vec<LocalTrack> {
@@ -68,8 +143,8 @@ pub fn list_positions(sensor: &mut Sensor, seconds: f64) -> Vec<(u16, [i64; 2])>
     list_tracks(sensor, seconds).into_iter().map(locate).collect()
 }
 
-pub fn find_fault(sensor: &Sensor, seconds: f64) -> Option<FeedFault> {
-    sensor.find_fault(get_time(seconds))
+pub fn find_fault(sensor: &mut Sensor, seconds: f64) -> Option<FeedFault> {
+    sensor.take_output(get_time(seconds)).fault
 }
 
 /// Returns a TTM of a motionless target, with a true bearing and no time.

@@ -66,7 +66,8 @@ impl Selection {
         for radar in picture.radars.iter_mut().filter(|radar| radar.id == self.own_id) {
             radar.domains = self.own_domains;
             radar.has_barometric_altitude = self.has_barometric_altitude;
-            (radar.feed_ok, radar.feed_fault) = (feed_fault.is_none(), feed_fault);
+            (radar.feed_ok, radar.feed_fault) =
+                (feed_fault.is_none_or(FeedFault::is_warning), feed_fault);
         }
     }
 

@@ -21,7 +21,7 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
         ensure!(address.is_some(), "node ID {id} is not a host number of radio.subnet {subnet}");
     }
     ensure!(config.stale_limit_s.is_none_or(|limit| limit >= 10), "stale_limit_s is below 10");
-    config.feed.as_ref().map_or(Ok(()), FeedConfig::check_rules)?;
+    config.feed.as_ref().map_or(Ok(()), |feed| feed.check_rules(config.id))?;
     check_transponders(config)?;
     if config.get_role() == Role::Root {
         return check_root(config);

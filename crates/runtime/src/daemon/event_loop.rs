@@ -19,9 +19,10 @@ use smallvec::SmallVec;
 use trackmesh_api::{ApiServer, NodeRequest};
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
-use trackmesh_types::{Edit, EditResult, Instant, Now, UnixTime};
+use trackmesh_types::{Edit, EditResult, Frame, Instant, Now, UnixTime};
 
 use super::{
+    further_radars::FurtherRadars,
     platform::Platform,
     worker::{Worker, Workers},
 };
@@ -63,6 +64,7 @@ pub(super) struct Services {
 
 pub(super) struct EventLoop<P> {
     node: Node,
+    further_radars: FurtherRadars,
     platform: P,
     feed: Option<Box<dyn Feed>>,
     services: Services,
@@ -72,6 +74,8 @@ pub(super) struct EventLoop<P> {
     node_deadline: Instant,
     is_waiting_for_acks: bool,
     feed_deadline: Instant,
+    /// The standstill of the monotonic clock as of the last poll of the feed.
+    feed_standstill: Duration,
     beacon_deadline: Instant,
     status_log: StatusLog,
     edit_replies: BTreeMap<u64, Box<dyn FnOnce(EditResult)>>,
@@ -89,6 +93,7 @@ struct Readiness {
 impl<P: Platform> EventLoop<P> {
     pub fn new(
         mut node: Node,
+        further_radars: FurtherRadars,
         platform: P,
         feed: Option<Box<dyn Feed>>,
         services: Services,
@@ -97,8 +102,10 @@ impl<P: Platform> EventLoop<P> {
         node.delegate_jobs();
         Self {
             node,
+            further_radars,
             platform,
             feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
+            feed_standstill: Duration::ZERO,
             feed,
             beacon_deadline: Instant::NEVER,
             workers: Workers::new(services.requests.create_sender()),
@@ -139,8 +146,8 @@ impl<P: Platform> EventLoop<P> {
             // caches, whose misses are most of its cost.
             if has_work {
                 self.handle_frames(&mut frames);
-                if is_feed_due {
-                    self.poll_feed();
+                if is_feed_due || self.node.get_standstill_duration() != self.feed_standstill {
+                    self.poll_feed()?;
                 }
                 self.handle_timeouts(wake_time);
                 if readiness.has_requests {
@@ -154,6 +161,7 @@ impl<P: Platform> EventLoop<P> {
                     self.reload_keys();
                 }
             }
+            self.drive_further_radars();
             let now = self.platform.read_clocks();
             self.status_log.log_stall(now, now.monotonic - wake_time);
             self.status_log.log_changes(now, &self.node);
@@ -170,6 +178,7 @@ impl<P: Platform> EventLoop<P> {
         let now = clock::read_monotonic_clock();
         let deadline = (self.node_deadline.min(self.feed_deadline).min(self.beacon_deadline))
             .min(self.platform.next_deadline())
+            .min(self.further_radars.next_deadline())
             .min(now + MAX_SLEEP);
         let mut descriptors = Descriptors::new();
         descriptors.push(self.services.requests.get_descriptor());
@@ -213,20 +222,36 @@ impl<P: Platform> EventLoop<P> {
         }
     }
 
-    fn poll_feed(&mut self) {
-        let Some(feed) = &mut self.feed else { return };
+    fn poll_feed(&mut self) -> anyhow::Result<()> {
+        let Some(feed) = &mut self.feed else { return Ok(()) };
         let now = self.platform.read_clocks();
         feed.set_clock_error(self.node.get_clock_error_s(now));
         // The feed sees a standstill of the monotonic clock as a pause.
-        let monotonic = now.monotonic + self.node.get_standstill_duration();
+        self.feed_standstill = self.node.get_standstill_duration();
+        let monotonic = now.monotonic + self.feed_standstill;
         let inputs = feed.poll_inputs(Now { monotonic, ..now }, self.node.get_network_time(now));
         self.feed_deadline = now.monotonic + (feed.next_deadline() - monotonic);
+        for (id, input) in feed.take_further_inputs() {
+            self.further_radars.handle_input(now, self.node.get_stored_cycle(), id, input)?;
+        }
         if !inputs.is_empty() {
             inputs.into_iter().for_each(|input| self.handle_input(input));
             let now = self.platform.read_clocks();
             let phase_us = now.wall.0 - now.wall.to_cycle().start_time().0;
             self.beacon_deadline = now.monotonic
                 + Duration::from_micros((BEACON_READ_PHASE_US - phase_us).max(0) as u64);
+        }
+        Ok(())
+    }
+
+    /// Exchanges frames with the further radars until they have none.
+    fn drive_further_radars(&mut self) {
+        while let frames = self.further_radars.poll_frames(self.platform.read_clocks())
+            && !frames.is_empty()
+        {
+            for Frame { interface, bytes, .. } in frames {
+                self.handle_input(Input::Frame { interface, bytes: &bytes });
+            }
         }
     }
 
@@ -250,6 +275,9 @@ impl<P: Platform> EventLoop<P> {
 
     fn handle_input(&mut self, input: Input<'_>) {
         let now = self.read_clocks();
+        if let Input::SetKeys(keys) = &input {
+            self.further_radars.set_keys(now, keys);
+        }
         self.node.handle_input(now, input);
         self.drain_node();
     }
@@ -307,7 +335,9 @@ impl<P: Platform> EventLoop<P> {
         while now.monotonic < deadline {
             let queue = self.platform.get_radio_queue(now.monotonic);
             let Some(frame) = self.node.poll_transmit(now, queue) else { return false };
-            self.platform.send(clock::read_monotonic_clock(), frame);
+            if self.further_radars.deliver_frame(now, &frame) {
+                self.platform.send(clock::read_monotonic_clock(), frame);
+            }
             now = self.read_clocks();
         }
         true
@@ -363,9 +393,6 @@ impl<P: Platform> EventLoop<P> {
 
     fn store_radar_state(&mut self) {
         let (file, cycle) = (&mut self.services.radar_state_file, self.node.get_stored_cycle());
-        if let Some((file, feed)) = file.as_mut().zip(self.feed.as_ref()) {
-            file.scan_period_s = feed.get_scan_period_s().or(file.scan_period_s);
-        }
         if let Some(write_file) = file.as_mut().and_then(|file| file.prepare_write(cycle)) {
             self.workers.start_task(Worker::Disk, move || {
                 write_file();

@@ -1,6 +1,7 @@
 //! Opens the services of one [`Node`], and drives it on one thread. Workers run its jobs.
 
 mod event_loop;
+mod further_radars;
 mod platform;
 mod worker;
 
@@ -18,8 +19,11 @@ use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::NodeId;
 
-use self::event_loop::{EventLoop, Services};
 pub use self::platform::Platform;
+use self::{
+    event_loop::{EventLoop, Services},
+    further_radars::FurtherRadars,
+};
 use crate::{
     admin::AdminServer,
     feed::Feed,
@@ -117,7 +121,8 @@ impl Daemon {
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
         let Self { node: config, role, services, inputs } = self;
         let now = platform.read_clocks();
-        let (mut node, mut feed) = match role {
+        let further_radars = FurtherRadars::new(config.clone());
+        let (mut node, feed) = match role {
             RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
             RoleSetup::Root { archive, replicas, .. } => {
                 let replica_config = ReplicaConfig {
@@ -133,15 +138,12 @@ impl Daemon {
         };
         if let Some(file) = &services.radar_state_file {
             node.restore_cycle(file.cycle);
-            if let Some((feed, scan_period_s)) = feed.as_mut().zip(file.scan_period_s) {
-                feed.restore_scan_period(scan_period_s);
-            }
         }
         let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
         let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);
         // By default the kernel ends each sleep up to 50 µs late. A failure costs only that time.
         let _ = nix::sys::prctl::set_timerslack(TIMER_SLACK_NS);
-        EventLoop::new(node, platform, feed, services, now.monotonic).run()
+        EventLoop::new(node, further_radars, platform, feed, services, now.monotonic).run()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The interface through which the daemon polls its inputs.
 
 use trackmesh_node::Input;
-use trackmesh_types::{Instant, Now, UnixTime};
+use trackmesh_types::{Instant, NodeId, Now, UnixTime};
 
 use crate::socket::Descriptors;
 
@@ -20,11 +20,8 @@ pub trait Feed {
     /// Takes the wall clock minus the Unix time of the network. Call it before each poll.
     fn set_clock_error(&mut self, _error_s: f64) {}
 
-    /// Returns the observed scan period, if the feed needs it after a restart.
-    fn get_scan_period_s(&self) -> Option<u8> {
-        None
+    /// Returns the inputs of the last poll that are for the further radars of this node.
+    fn take_further_inputs(&mut self) -> Vec<(NodeId, Input<'static>)> {
+        Vec::new()
     }
-
-    /// Takes the last result of `get_scan_period_s` before a restart. Call it before the first poll.
-    fn restore_scan_period(&mut self, _scan_period_s: u8) {}
 }

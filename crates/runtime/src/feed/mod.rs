@@ -13,11 +13,14 @@ use std::net::SocketAddr;
 
 use anyhow::ensure;
 use serde::Deserialize;
-use trackmesh_ingest::sensor::{NativeConfig, NmeaInput};
+use trackmesh_ingest::{
+    config::NativeConfig,
+    decoders::{Cat062Decoder, Decoder, NmeaDecoder},
+};
 use trackmesh_node::Input;
-use trackmesh_types::{Instant, Now, UnixTime};
+use trackmesh_types::{Instant, NodeId, Now, UnixTime};
 
-use self::sensor::{Protocol, SensorFeed};
+use self::sensor::SensorFeed;
 pub use self::{
     interface::Feed,
     sensor::SensorFeedConfig,
@@ -51,12 +54,13 @@ impl FeedConfig {
         }
     }
 
-    pub fn check_rules(&self) -> anyhow::Result<()> {
+    pub fn check_rules(&self, id: NodeId) -> anyhow::Result<()> {
         let feed = match self {
             Self::Native { sensor, .. } => return Ok(sensor.check_ranges()?),
             Self::Cat062(feed) | Self::Ttm(feed) => feed,
         };
         feed.sensor.check_ranges()?;
+        feed.check_further_ids(id)?;
         ensure!(feed.navigation != Some(feed.input), "feed.navigation equals feed.input");
         if let Self::Cat062(_) = self {
             ensure!(matches!(feed.input, Endpoint::Udp(_)), "a cat062 feed.input must be udp://");
@@ -91,19 +95,19 @@ impl Feed for Vec<Box<dyn Feed>> {
         self.iter_mut().for_each(|feed| feed.set_clock_error(error_s));
     }
 
-    fn get_scan_period_s(&self) -> Option<u8> {
-        self.iter().find_map(|feed| feed.get_scan_period_s())
+    fn take_further_inputs(&mut self) -> Vec<(NodeId, Input<'static>)> {
+        self.iter_mut().flat_map(|feed| feed.take_further_inputs()).collect()
     }
 }
 
-pub fn open_feed(config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {
-    match config {
+/// `id` is that of the node.
+pub fn open_feed(id: NodeId, config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {
+    let (feed, decoder): (_, Box<dyn Decoder>) = match config {
         FeedConfig::Native { listen, sensor } => {
-            Ok(Box::new(native::NativeFeed::bind(*listen, sensor)?))
+            return Ok(Box::new(native::NativeFeed::bind(*listen, sensor)?));
         }
-        FeedConfig::Cat062(feed) => Ok(Box::new(SensorFeed::open(Protocol::Asterix, feed)?)),
-        FeedConfig::Ttm(feed) => {
-            Ok(Box::new(SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), feed)?))
-        }
-    }
+        FeedConfig::Cat062(feed) => (feed, Box::new(Cat062Decoder::new(&feed.sensor))),
+        FeedConfig::Ttm(feed) => (feed, Box::new(NmeaDecoder::new(&feed.sensor))),
+    };
+    Ok(Box::new(SensorFeed::open(id, feed, decoder)?))
 }

@@ -1,24 +1,18 @@
 //! Receives whole track lists in the native format over UDP.
 
-use std::{
-    net::{SocketAddr, UdpSocket},
-    os::fd::AsFd,
-    time::Duration,
-};
+use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Context;
 use trackmesh_ingest::{
-    native::ListReceiver,
-    sensor::{NativeConfig, TrackClock},
+    clock::TimeBase,
+    config::NativeConfig,
+    native::{ListInput, ListReceiver},
 };
 use trackmesh_node::Input;
 use trackmesh_types::{FeedFault, Instant, Now, UnixTime};
 
-use super::interface::Feed;
-use crate::{
-    log_limit::LogLimit,
-    socket::{BatchReceiver, Datagram, Descriptors, MAX_DATAGRAM_BYTES, bind_socket},
-};
+use super::{interface::Feed, port::Port};
+use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// The longest time between two polls while the feed has a fault, or is dated by arrival.
 const POLL_INTERVAL: Duration = Duration::from_millis(1200);
@@ -26,9 +20,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1200);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
 
 pub struct NativeFeed {
-    socket: UdpSocket,
-    receiver: BatchReceiver,
+    port: Port,
     lists: ListReceiver,
+    input: ListInput,
     is_dated_by_arrival: bool,
     fault: Option<FeedFault>,
     deadline: Instant,
@@ -38,10 +32,10 @@ pub struct NativeFeed {
 impl NativeFeed {
     pub fn bind(address: SocketAddr, config: &NativeConfig) -> anyhow::Result<Self> {
         Ok(Self {
-            socket: bind_socket(address).context("cannot open the feed")?,
-            receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
+            port: Port::open(Endpoint::Udp(address), None).context("cannot open the feed")?,
+            input: ListInput::new(config.clock),
             lists: ListReceiver::new(config.clone()),
-            is_dated_by_arrival: config.clock == TrackClock::Arrival,
+            is_dated_by_arrival: config.clock == TimeBase::Arrival,
             fault: None,
             deadline: Instant::NEVER,
             log_limit: LogLimit::default(),
@@ -52,6 +46,7 @@ impl NativeFeed {
 impl Feed for NativeFeed {
     fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
         let is_backlog = self.is_dated_by_arrival && now.monotonic > self.deadline + MAX_POLL_DELAY;
+        self.input.read_time(now);
         let mut inputs = Vec::new();
         let mut log_error = |error: &dyn std::fmt::Display| {
             if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
@@ -59,17 +54,17 @@ impl Feed for NativeFeed {
             }
         };
         let incomplete_list_count = self.lists.get_incomplete_list_count();
-        let add_datagram = |datagram: Datagram<'_>| {
-            let host = datagram.source.map(|source| source.ip());
-            match self.lists.add_datagram(now.wall, host, datagram.bytes) {
-                Ok(list) => inputs.extend(list.filter(|_| !is_backlog).map(Input::TrackList)),
+        let result = self.port.receive(now.monotonic, is_backlog, |chunk| {
+            let host = chunk.address.map(|address| address.ip());
+            match self.lists.add_datagram(now.wall, host, chunk.bytes) {
+                Ok(Some(list)) if !is_backlog => {
+                    inputs.extend(self.input.add_list(now, list).map(Input::TrackList))
+                }
+                Ok(_) => {}
                 Err(error) => log_error(&error),
             }
-        };
-        match is_backlog {
-            true => self.receiver.receive_backlog(&self.socket, add_datagram),
-            false => self.receiver.receive(&self.socket, add_datagram),
-        }
+        });
+        result.unwrap_or_else(|error| log_error(&error));
         if self.lists.get_incomplete_list_count() > incomplete_list_count {
             log_error(&"a list lacks a part; check net.core.rmem_max");
         }
@@ -87,6 +82,10 @@ impl Feed for NativeFeed {
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
-        descriptors.push(self.socket.as_fd());
+        descriptors.extend(self.port.get_descriptor());
+    }
+
+    fn set_clock_error(&mut self, error_s: f64) {
+        self.input.clock.error_s = error_s;
     }
 }

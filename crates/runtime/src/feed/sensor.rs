@@ -1,26 +1,25 @@
-//! Receives single tracks as CAT062 or TTM, and builds a list at the start of each cycle.
+//! Receives single tracks, and builds a list for each sensor at the start of each cycle.
 
 #[cfg(test)]
 mod clock_tests;
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{collections::BTreeSet, net::Ipv4Addr};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::Deserialize;
-use trackmesh_ingest::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
+use trackmesh_ingest::{
+    Channel, ListSchedule, MAX_SENSOR_COUNT, SensorOutput, TrackFeed, config::SensorConfig,
+    decoders::Decoder,
+};
 use trackmesh_node::Input;
-use trackmesh_types::{Cycle, Instant, Now, UnixTime};
+use trackmesh_types::{Instant, NodeId, Now, UnixTime};
 
 use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
-/// If a poll is later than this, the process was paused. The input that waits is then of unknown
-/// age, so only its ends and statuses are used. A TTM without a time would pass as fresh.
-const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
-/// A smaller change of the wall clock against the monotonic one may be the time between two readings.
-const MIN_CLOCK_STEP_S: f64 = 0.02;
-/// The root merge waits this long for the tracks of a new boot, before it ends those of the old one.
-const REBOOT_TOLERANCE_S: f64 = 2.0;
+/// By default, the further sensors of node 17 are the radars 10017, 20017 and so on.
+const FURTHER_ID_STEP: usize = 10_000;
+const MAX_NODE_ID: u16 = u16::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,133 +29,122 @@ pub struct SensorFeedConfig {
     pub navigation: Option<Endpoint>,
     /// The address of the interface on which to join a multicast `input` or `navigation`.
     pub multicast_interface: Option<Ipv4Addr>,
+    /// The radar IDs of the second and further senders of targets, in place of the default ones.
+    #[serde(default)]
+    pub further_ids: Vec<NodeId>,
     pub sensor: SensorConfig,
 }
 
-#[derive(Clone, Copy)]
-pub enum Protocol {
-    Asterix,
-    Nmea(NmeaInput),
+impl SensorFeedConfig {
+    /// Returns the radar ID of each sensor that the feed of node `id` can have.
+    fn list_radar_ids(&self, id: NodeId) -> Vec<NodeId> {
+        let derive_id = |index: usize| {
+            let offset = usize::from(id.0.saturating_sub(1)) + index * FURTHER_ID_STEP;
+            NodeId((offset % usize::from(MAX_NODE_ID)) as u16 + 1)
+        };
+        let mut ids = [&[id][..], &self.further_ids].concat();
+        ids.extend((ids.len()..MAX_SENSOR_COUNT).map(derive_id));
+        ids
+    }
+
+    pub fn check_further_ids(&self, id: NodeId) -> anyhow::Result<()> {
+        let ids = self.list_radar_ids(id);
+        ensure!(
+            ids.len() == MAX_SENSOR_COUNT
+                && BTreeSet::from_iter(&ids).len() == ids.len()
+                && self.further_ids.iter().all(|id| (1..=MAX_NODE_ID).contains(&id.0)),
+            "feed.further_ids must hold at most {} IDs in 1..={MAX_NODE_ID} that differ from each other, from id {id} and from the default IDs of later senders",
+            MAX_SENSOR_COUNT - 1
+        );
+        Ok(())
+    }
 }
 
 pub struct SensorFeed {
-    ports: Vec<(Protocol, Port)>,
-    sensor: Sensor,
-    last_list_cycle: Option<Cycle>,
-    deadline: Instant,
-    /// The clocks at the first poll, and the time of the last one.
-    poll_times: Option<(Now, Instant)>,
-    /// The time from the first poll to the first list.
-    warmup_time: Duration,
-    /// The observed scan period as of the last list, rounded.
-    scan_period_s: Option<u8>,
+    ports: Vec<(Channel, Port)>,
+    feed: TrackFeed,
+    schedule: ListSchedule,
+    radar_ids: Vec<NodeId>,
+    /// For each sensor so far, the time of its first list.
+    warmup_deadlines: Vec<Instant>,
+    further_inputs: Vec<(NodeId, Input<'static>)>,
     log_limit: LogLimit,
 }
 
-fn compute_warmup_time(scan_period_s: f64) -> Duration {
-    Duration::from_secs_f64((scan_period_s - REBOOT_TOLERANCE_S).max(0.0))
-}
-
 impl SensorFeed {
-    pub fn open(protocol: Protocol, config: &SensorFeedConfig) -> anyhow::Result<Self> {
-        let navigation =
-            config.navigation.map(|endpoint| (Protocol::Nmea(NmeaInput::Navigation), endpoint));
-        let open_port = |(protocol, endpoint)| {
+    pub fn open(
+        id: NodeId,
+        config: &SensorFeedConfig,
+        decoder: Box<dyn Decoder>,
+    ) -> anyhow::Result<Self> {
+        let navigation = config.navigation.map(|endpoint| (Channel::Navigation, endpoint));
+        let open_port = |(channel, endpoint)| {
             let port = Port::open(endpoint, config.multicast_interface);
-            Ok((protocol, port.context("cannot open the feed")?))
+            Ok((channel, port.context("cannot open the feed")?))
         };
         // Navigation is read first, so that a target finds the position that arrived with it.
-        let ports = navigation.into_iter().chain([(protocol, config.input)]).map(open_port);
+        let ports = navigation.into_iter().chain([(Channel::Tracks, config.input)]).map(open_port);
         Ok(Self {
             ports: ports.collect::<anyhow::Result<_>>()?,
-            sensor: Sensor::new(config.sensor.clone()),
-            last_list_cycle: None,
-            deadline: Instant(0),
-            poll_times: None,
-            warmup_time: compute_warmup_time(config.sensor.scan_period_s),
-            scan_period_s: None,
+            feed: TrackFeed::new(config.sensor.clone(), decoder),
+            schedule: ListSchedule::new(config.sensor.scan_period_s),
+            radar_ids: config.list_radar_ids(id),
+            warmup_deadlines: Vec::new(),
+            further_inputs: Vec::new(),
             log_limit: LogLimit::default(),
         })
     }
 
-    /// Returns `now` with a wall clock that has not stepped since `start`.
-    fn remove_clock_steps(&mut self, start: Now, now: Now) -> Now {
-        let wall = start.wall.add_seconds((now.monotonic - start.monotonic).as_secs_f64());
-        let offset_s = now.wall.seconds_since(wall);
-        if (offset_s - self.sensor.wall_offset_s).abs() > MIN_CLOCK_STEP_S {
-            self.sensor.wall_offset_s = offset_s;
-        }
-        Now { wall, ..now }
-    }
-
-    fn read_ports(&mut self, now: Now, last_poll_time: Instant) {
-        let is_backlog = now.monotonic > self.deadline + MAX_POLL_DELAY;
-        if is_backlog {
-            self.sensor.record_pause((now.monotonic - last_poll_time).as_secs_f64());
+    fn read_ports(&mut self, now: Instant, time: UnixTime) {
+        let pause_s = self.schedule.measure_pause_s(now);
+        if let Some(pause_s) = pause_s {
+            self.feed.record_pause(time, pause_s);
         }
         let mut log_error = |error: &dyn std::fmt::Display| {
-            if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
+            if let Some(error_count) = self.log_limit.admit_message(now) {
                 tracing::warn!(%error, error_count, "cannot use feed input");
             }
         };
-        for (protocol, port) in &mut self.ports {
-            let mut nmea_chunks = Vec::new();
-            let result = port.receive(now.monotonic, is_backlog, |chunk| {
-                let result = match *protocol {
-                    Protocol::Asterix if chunk.is_backlog => {
-                        return self.sensor.add_asterix_backlog(now.wall, chunk.bytes);
-                    }
-                    Protocol::Nmea(_) if chunk.is_backlog => {
-                        return nmea_chunks.push((chunk.address, chunk.bytes.to_vec()));
-                    }
-                    Protocol::Asterix => self.sensor.add_asterix_datagram(now.wall, chunk.bytes),
-                    Protocol::Nmea(input) => {
-                        self.sensor.add_nmea_bytes(now.wall, input, chunk.address, chunk.bytes)
-                    }
-                };
-                result.unwrap_or_else(|error| log_error(&error));
+        for (channel, port) in &mut self.ports {
+            let result = port.receive(now, pause_s.is_some(), |chunk| {
+                self.feed
+                    .add_chunk(time, *channel, chunk)
+                    .unwrap_or_else(|error| log_error(&error));
             });
-            if matches!(protocol, Protocol::Nmea(NmeaInput::Radar))
-                && (is_backlog || !nmea_chunks.is_empty())
-            {
-                self.sensor.add_nmea_backlog(&nmea_chunks);
-            }
             // After a timeout, the next connection is already open.
-            let is_disconnected = result.is_err() || port.is_interrupted(now.monotonic);
-            result.unwrap_or_else(|error| log_error(&error));
-            if let Protocol::Nmea(NmeaInput::Radar) = protocol {
-                if port.is_interrupted(now.monotonic) && port.get_descriptor().is_some() {
-                    self.sensor.record_discarded_input();
-                } else if is_disconnected {
-                    self.sensor.record_disconnection();
-                }
+            if *channel == Channel::Tracks && (result.is_err() || port.is_interrupted(now)) {
+                self.feed.record_lost_input(time);
             }
+            result.unwrap_or_else(|error| log_error(&error));
         }
-        self.sensor.flush_nmea_input(now.wall).unwrap_or_else(|error| log_error(&error));
+        self.feed.flush_input(time).unwrap_or_else(|error| log_error(&error));
     }
 }
 
 impl Feed for SensorFeed {
     fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
-        let is_first_poll = self.poll_times.is_none();
-        let (start, last_poll_time) = self.poll_times.unwrap_or((now, now.monotonic));
-        self.poll_times = Some((start, now.monotonic));
-        let now = self.remove_clock_steps(start, now);
-        self.read_ports(now, last_poll_time);
-        let cycle = network_time.to_cycle();
-        let remaining_us = (cycle + 1).start_time().0.saturating_sub(network_time.0);
-        self.deadline = now.monotonic + Duration::from_micros(remaining_us.max(0) as u64);
-        let is_new_cycle = self.last_list_cycle.replace(cycle).is_some_and(|last| last != cycle);
-        let until = start.monotonic + self.warmup_time;
-        if !is_new_cycle || now.monotonic < until {
-            return Vec::from_iter(is_first_poll.then_some(Input::FeedWarmup { until }));
+        let time = self.feed.clock.read_time(now);
+        self.read_ports(now.monotonic, time);
+        let mut inputs = Vec::new();
+        for index in self.warmup_deadlines.len()..self.feed.count_sensors() {
+            let until = now.monotonic + self.schedule.get_warmup_time();
+            self.warmup_deadlines.push(until);
+            inputs.push((index, Input::FeedWarmup { until }));
         }
-        let list = self.sensor.take_list(now.wall).map(Input::TrackList);
-        self.scan_period_s =
-            self.sensor.estimate_scan_period_s().map(|period_s| period_s.round() as u8);
-        let fault = Input::FeedFault(self.sensor.find_fault(now.wall));
-        let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions(now.wall));
-        [fault].into_iter().chain(list).chain([descriptions]).collect()
+        if self.schedule.record_poll(now.monotonic, network_time) {
+            let outputs = self.feed.take_outputs(time).into_iter().enumerate();
+            for (index, SensorOutput { list, fault, descriptions }) in
+                outputs.filter(|(index, _)| now.monotonic >= self.warmup_deadlines[*index])
+            {
+                inputs.push((index, Input::FeedFault(fault)));
+                inputs.extend(list.map(|list| (index, Input::TrackList(list))));
+                inputs.push((index, Input::TrackDescriptions(descriptions)));
+            }
+        }
+        let further_inputs = inputs.extract_if(.., |(index, _)| *index > 0);
+        self.further_inputs
+            .extend(further_inputs.map(|(index, input)| (self.radar_ids[index], input)));
+        inputs.into_iter().map(|(_, input)| input).collect()
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
@@ -164,20 +152,15 @@ impl Feed for SensorFeed {
     }
 
     fn next_deadline(&self) -> Instant {
-        self.deadline
+        self.schedule.next_deadline()
     }
 
     fn set_clock_error(&mut self, error_s: f64) {
-        self.sensor.clock_error_s = error_s;
+        self.feed.clock.error_s = error_s;
     }
 
-    fn get_scan_period_s(&self) -> Option<u8> {
-        self.scan_period_s
-    }
-
-    fn restore_scan_period(&mut self, scan_period_s: u8) {
-        let scan_period_s = f64::from(scan_period_s).min(MAX_SCAN_PERIOD_S);
-        self.warmup_time = self.warmup_time.max(compute_warmup_time(scan_period_s));
+    fn take_further_inputs(&mut self) -> Vec<(NodeId, Input<'static>)> {
+        std::mem::take(&mut self.further_inputs)
     }
 }
 
@@ -209,9 +192,7 @@ mod tests {
     fn one_list_is_built_each_cycle_and_input_from_a_pause_is_discarded() {
         let text = "input = 'udp://127.0.0.1:0'
             sensor = { range_km = 20, scan_period_s = 2, position = [63, 4] }";
-        let mut feed =
-            SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), &toml::from_str(text).unwrap())
-                .unwrap();
+        let mut feed = clock_tests::open_ttm_feed(text);
         let send_target = |feed: &SensorFeed| {
             let (_, Port::Udp(socket, _)) = &feed.ports[0] else { panic!("expected UDP") };
             let sentence = b"$RATTM,1,1,60,T,1,0,T,,,N,,T*43\r\n";

@@ -23,6 +23,7 @@ impl Host {
         // As in the daemon, a boot number follows the clock.
         self.boot = (self.boot + 1).max(FIRST_BOOT + (now.0 / 1_000_000) as Boot);
         self.started_at = now;
+        self.list_input = Default::default();
         let config = NodeConfig {
             id,
             boot: self.boot,

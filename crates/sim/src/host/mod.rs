@@ -16,6 +16,7 @@ use std::{
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
+use trackmesh_ingest::native::ListInput;
 use trackmesh_node::{Input, Job, Node, Output};
 use trackmesh_replication::JobKind;
 use trackmesh_scenario::{NodeSpec, Scenario};
@@ -84,6 +85,7 @@ pub(crate) struct Host {
     /// The processor time and the time of the slowest event, in and after the warm-up.
     pub slowest_events: [(Duration, Instant); 2],
     node: Option<Box<Node>>,
+    list_input: ListInput,
     /// The jobs of the root merge, by the times at which they end.
     running_jobs: EventQueue<Job>,
     load_meter: LoadMeter,
@@ -113,6 +115,7 @@ impl Host {
             slowest_events: Default::default(),
             node: None,
             running_jobs: EventQueue::new(),
+            list_input: ListInput::default(),
             load_meter: LoadMeter::default(),
             boot: 0,
             stored_cycle: Cycle(0),
@@ -213,13 +216,25 @@ impl Host {
             HostInput::Datagram(Datagram { interface, ref bytes }) => {
                 Input::Frame { interface, bytes }
             }
-            HostInput::TrackList(list) => Input::TrackList(*list),
+            HostInput::TrackList(list) => {
+                let clocks = self.read_feed_clocks(now);
+                let Some(list) = self.list_input.add_list(clocks, *list) else { return };
+                Input::TrackList(list)
+            }
             HostInput::SelfReports(reports) => Input::SelfReports(reports),
             HostInput::Subscribe { after } => Input::Subscribe { area: None, after },
             HostInput::Read { request_id } => Input::Read { request_id, area: None },
             HostInput::Edit { request_id, edit } => Input::Edit { request_id, edit: *edit },
         };
         self.drive_node(now, Some(input), environment);
+        self.list_input.read_time(self.read_feed_clocks(now));
+    }
+
+    /// As in the daemon, the feed sees a standstill of the monotonic clock as a pause.
+    fn read_feed_clocks(&self, now: Instant) -> Now {
+        let clocks = self.read_clocks(now);
+        let standstill = self.node.as_ref().map(|node| node.get_standstill_duration());
+        Now { monotonic: clocks.monotonic + standstill.unwrap_or_default(), ..clocks }
     }
 
     /// Feeds `input`, or else a timeout if one is due, and drains the frames and the outputs.

@@ -214,7 +214,9 @@ fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
         ("duplicate ID, used by two running nodes", |radar| radar.duplicate_id),
         ("declared radar that was never heard", |r| r.is_on_duty() && !r.was_heard()),
         ("silent radar", |r| r.is_on_duty() && r.was_heard() && r.is_silent()),
-        ("failed track feed", |r| r.is_on_duty() && r.was_heard() && !r.health.feed_ok),
+        ("failed track feed", |r| {
+            r.is_on_duty() && r.was_heard() && (!r.health.feed_ok || r.health.feed_fault.is_some())
+        }),
         ("misaligned radar, corrected until its sensor is repaired", |r| r.misalignment.is_some()),
         ("radar that the others contradict", |r| r.is_on_duty() && r.contradicted),
         ("wrong clock", |r| {

@@ -7,7 +7,15 @@ use std::{
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
+use trackmesh_ingest::decoders::NmeaDecoder;
+use trackmesh_types::Cycle;
+
 use super::*;
+
+pub fn open_ttm_feed(text: &str) -> SensorFeed {
+    let config: SensorFeedConfig = toml::from_str(text).unwrap();
+    SensorFeed::open(NodeId(17), &config, Box::new(NmeaDecoder::new(&config.sensor))).unwrap()
+}
 
 struct Driver {
     feed: SensorFeed,
@@ -24,9 +32,7 @@ impl Driver {
             "input = '{input}'
             sensor = {{ range_km = 20, scan_period_s = {scan_period_s}, position = [63, 4] }}"
         );
-        let config = toml::from_str(&text).unwrap();
-        let feed = SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), &config).unwrap();
-        Self { feed, wall_error_s: 0.0 }
+        Self { feed: open_ttm_feed(&text), wall_error_s: 0.0 }
     }
 
     /// Sends a stationary target that lies `range_nm` north of the sensor.
@@ -43,7 +49,7 @@ impl Driver {
         poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
     }
 
-    /// Returns the number, the age in seconds and the range in 0.01 NM of each listed track.
+    /// Returns the generation plus 1, the age in seconds and the range in 0.01 NM of each listed track.
     fn poll_tracks(&mut self, time_s: u64) -> Option<Vec<[i64; 3]>> {
         let network_time = Cycle(1_800_000_000 + time_s).start_time();
         let wall = network_time.add_seconds(self.wall_error_s);
@@ -53,7 +59,7 @@ impl Driver {
             assert_eq!(list.time, wall);
             let tracks = list.tracks.iter().map(|track| {
                 let range_m = track.position.to_ecef().distance_m(list.sensor_position.to_ecef());
-                [track.number.into(), wall.seconds_since(track.time), range_m / 18.52]
+                [f64::from(track.generation + 1), wall.seconds_since(track.time), range_m / 18.52]
                     .map(|value| value.round() as i64)
             });
             Some(tracks.collect())
@@ -83,16 +89,14 @@ fn a_pause_of_the_node_ends_no_track_and_hides_no_reuse_of_a_number() {
         driver.poll_tracks(0);
         assert_eq!(driver.poll_tracks(pause_s).unwrap(), [[1, pause_s as i64, 100]]);
         driver.send_target(range_nm);
-        // A number that is absent from one list names a new source in the next.
-        assert!(driver.poll_tracks(pause_s + 1).unwrap().is_empty());
-        let expected = [1, 1, (range_nm * 100.0).round() as i64];
-        assert_eq!(driver.poll_tracks(pause_s + 2).unwrap(), [expected]);
+        let expected = [2, 0, (range_nm * 100.0).round() as i64];
+        assert_eq!(driver.poll_tracks(pause_s + 1).unwrap(), [expected]);
     }
 }
 
 #[test]
-fn a_source_continues_across_a_short_pause_or_at_its_prediction() {
-    for (pause_s, range_nm) in [(4, 1.17), (590, 1.02)] {
+fn a_source_continues_across_a_pause_at_its_prediction() {
+    for (pause_s, range_nm) in [(4, 1.1), (590, 1.02)] {
         let mut driver = Driver::new(2);
         driver.send_target(1.0);
         driver.poll_tracks(0);
@@ -124,27 +128,13 @@ fn the_first_list_waits_for_most_of_a_slow_scan() {
 }
 
 #[test]
-fn the_first_list_after_a_restart_waits_for_most_of_the_observed_scan() {
-    let mut driver = Driver::new(4);
-    for time_s in 0..=30 {
-        if time_s % 10 == 0 {
-            driver.send_target(1.0);
-        }
-        driver.poll_tracks(time_s);
-    }
-    let mut restarted = Driver::new(4);
-    restarted.feed.restore_scan_period(driver.feed.get_scan_period_s().unwrap());
-    assert_eq!((0..20).find(|&time_s| restarted.poll_tracks(time_s).is_some()), Some(8));
-}
-
-#[test]
 fn a_number_reused_in_a_short_pause_names_a_new_source() {
     check_reuse_in_short_pause(true);
 }
 
-/// The receive buffer has overflowed, so the end of the first target is missing.
+/// The receive buffer has overflowed, so an end may be missing. If the target has manoeuvred
+/// instead, the root merge decides whether the new source resumes its track.
 #[test]
-#[should_panic(expected = "the source continues with another target")]
 fn a_number_reused_in_lost_input_names_a_new_source() {
     check_reuse_in_short_pause(false);
 }
@@ -158,10 +148,9 @@ fn check_reuse_in_short_pause(is_end_received: bool) {
     if is_end_received {
         driver.send_sentence("RATTM,1,1,0,T,0,0,T,,,N,,L");
     }
-    let tracks = driver.poll_tracks(25).unwrap();
+    driver.poll_tracks(25);
     driver.send_target(1.22);
-    let is_absent = tracks.is_empty() || driver.poll_tracks(26).unwrap().is_empty();
-    assert!(is_absent, "the source continues with another target");
+    assert_eq!(driver.poll_tracks(26).unwrap(), [[2, 0, 122]]);
 }
 
 /// A TCP server sends number 1 at 1 NM, closes the connection, and sends it at `range_nm` after
@@ -188,21 +177,10 @@ fn is_continued_after_close(gap_s: u64, range_nm: f64) -> bool {
 
 #[test]
 fn a_closed_connection_hides_no_reuse_of_a_number() {
-    assert!(!is_continued_after_close(6, 1.164), "another target continues the source");
-    assert!(is_continued_after_close(6, 1.02));
-}
-
-#[test]
-fn a_server_that_closes_after_each_scan_keeps_a_manoeuvring_source() {
-    assert!(is_continued_after_close(3, 1.164));
-    assert!(is_continued_after_close(4, 1.164));
-}
-
-/// The received lines equal those of a manoeuvring target.
-#[test]
-#[should_panic(expected = "another target continues the source")]
-fn a_number_reused_within_one_scan_of_a_close_names_a_new_source() {
-    assert!(!is_continued_after_close(3, 1.164), "another target continues the source");
+    for gap_s in [3, 4, 6] {
+        assert!(!is_continued_after_close(gap_s, 1.164), "another target continues the source");
+        assert!(is_continued_after_close(gap_s, 1.1), "a manoeuvre within the error ends it");
+    }
 }
 
 #[test]
@@ -228,4 +206,40 @@ fn a_silent_connection_hides_no_reuse_of_a_number() {
         let continued_tracks = [[1, 0, (range_nm * 100.0).round() as i64]];
         assert_eq!(driver.poll_tracks(17).unwrap() == continued_tracks, is_continued);
     }
+}
+
+#[test]
+fn a_second_sender_is_a_further_radar_with_its_own_warmup() {
+    let mut driver = Driver::new(4);
+    (0..5).for_each(|time_s| drop(driver.poll_tracks(time_s)));
+    driver.send_target(1.0);
+    driver.poll_tracks(5);
+    driver.send_sentence("IITTM,1,2,0,T,0,0,T,,,N,,T");
+    assert_eq!(driver.poll_tracks(6).unwrap(), [[1, 1, 100]]);
+    let inputs = driver.feed.take_further_inputs();
+    assert!(matches!(
+        inputs[..],
+        [(NodeId(10_017), Input::FeedWarmup { until: Instant(8_000_000) })]
+    ));
+    (7..9).for_each(|time_s| drop(driver.poll_tracks(time_s)));
+    let inputs = driver.feed.take_further_inputs();
+    assert!(
+        matches!(&inputs[1], (NodeId(10_017), Input::TrackList(list)) if list.tracks.len() == 1)
+    );
+}
+
+#[test]
+fn further_ids_replace_the_default_ones_and_must_be_unique() {
+    let parse_config = |ids: &str| -> SensorFeedConfig {
+        let text = format!(
+            "input = 'udp://127.0.0.1:0'\nfurther_ids = {ids}\nsensor = {{ range_km = 1, scan_period_s = 1 }}"
+        );
+        toml::from_str(&text).unwrap()
+    };
+    assert_eq!(parse_config("[18]").list_radar_ids(NodeId(17))[..3], [17, 18, 20_017].map(NodeId));
+    for ids in ["[17]", "[0]", "[18, 18]", "[20017]", "[1, 2, 3, 4, 5, 6, 7, 8]"] {
+        assert!(parse_config(ids).check_further_ids(NodeId(17)).is_err(), "{ids}");
+    }
+    let config = parse_config("[]");
+    assert!((1..=MAX_NODE_ID).all(|id| config.check_further_ids(NodeId(id)).is_ok()));
 }

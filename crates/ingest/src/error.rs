@@ -14,7 +14,7 @@ pub enum SensorError {
     Missing { number: TrackNumber, quantity: &'static str, cause: FeedFault },
     #[error(
         "the time of track {number} is {offset_s:.1} s from the clock of this node; synchronize \
-         the clocks, or set feed.sensor.latency_s or feed.sensor.clock = \"arrival\""
+         the clocks, or set feed.sensor.latency_s, or feed.sensor.clock to \"gps\" or \"arrival\""
     )]
     Time { number: TrackNumber, offset_s: f64 },
     #[error(
@@ -26,6 +26,13 @@ pub enum SensorError {
         "the feed has too many senders or tracks; select one with feed.sensor.source or feed.sensor.sender"
     )]
     Capacity,
+    #[error("a target comes as TLL or TTD, which are not read; set the radar to send TTM")]
+    UnsupportedTarget,
+    #[error(
+        "target {number} has status L and keeps moving; if the radar marks the targets that match \
+         AIS in this way, as radar_pi does, set feed.sensor.lost_status_is_tracked = true"
+    )]
+    LostTargetMoves { number: TrackNumber },
 }
 
 impl SensorError {
@@ -33,8 +40,10 @@ impl SensorError {
     pub fn get_cause(&self) -> FeedFault {
         match self {
             Self::Asterix(_) => FeedFault::UndecodableData,
-            Self::Nmea(_) => FeedFault::TargetsRejected,
+            Self::Nmea(_) | Self::LostTargetMoves { .. } => FeedFault::TargetsRejected,
+            Self::UnsupportedTarget => FeedFault::UnsupportedData,
             Self::Missing { cause, .. } => *cause,
+            Self::Time { offset_s, .. } if *offset_s > 0.0 => FeedFault::ClockAhead,
             Self::Time { .. } => FeedFault::StaleData,
             Self::AmbiguousNavigation | Self::Capacity => FeedFault::AmbiguousSender,
         }

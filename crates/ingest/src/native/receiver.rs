@@ -1,21 +1,17 @@
 //! Turns the datagrams of one sensor into track lists with a profile.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr};
 
 use trackmesh_types::{
-    DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, UnixTime,
-    continuity::Gate,
+    DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, TrackNumber, UnixTime,
 };
 
 use crate::{
+    config::NativeConfig,
     profile::{MAX_SCAN_PERIOD_S, ProfileObserver},
-    sensor::{NativeConfig, TrackClock},
 };
 use trackmesh_formats::native_feed::{FeedError, ListAssembler, ListHeader, decode_datagram};
 
-/// The format requires a sender to end a number before it reuses it, so only a jump that no error
-/// can explain overrides it.
-const GATE: Gate = Gate { margin_m: 2000.0, sigma_count: 20.0 };
 /// A sensor or an error is forgotten after this time.
 const INPUT_TIMEOUT_S: f64 = 2.5;
 /// A sensor position that moves by more than this margin and this speed is another sensor's.
@@ -36,10 +32,8 @@ pub struct ListReceiver {
     config: NativeConfig,
     assembler: ListAssembler,
     observer: ProfileObserver,
-    /// The largest age of a track so far. It stands for the scan period until that is observed.
-    max_track_age_s: f64,
-    /// Sorted by number.
-    last_tracks: Vec<LocalTrack>,
+    /// The observation times in the last list without a profile.
+    track_times: BTreeMap<TrackNumber, UnixTime>,
     last_datagram: Option<LastDatagram>,
     last_list_time: Option<UnixTime>,
     last_error_time: Option<UnixTime>,
@@ -105,39 +99,22 @@ impl ListReceiver {
         Ok(())
     }
 
-    /// Leaves out a track whose number has passed to another target, which ends the old source.
     fn build_list(
         &mut self,
         now: UnixTime,
         header: ListHeader,
-        mut tracks: Vec<LocalTrack>,
+        tracks: Vec<LocalTrack>,
     ) -> TrackList {
-        let ListHeader { mut time, sensor_position, sensor_range_m, .. } = header;
-        let previous_tracks = std::mem::replace(&mut self.last_tracks, tracks.clone());
-        self.last_tracks.sort_by_key(|track| track.number);
+        let ListHeader { time, sensor_position, sensor_range_m, .. } = header;
         self.last_list_time = Some(now);
-        let mut next_index = 0;
-        tracks.retain(|track| {
-            // Most sensors keep their lists sorted, which spares the search.
-            let is_next = previous_tracks.get(next_index).is_some_and(|t| t.number == track.number);
-            let index = match is_next {
-                true => Ok(next_index),
-                false => previous_tracks.binary_search_by_key(&track.number, |track| track.number),
-            };
-            next_index = index.map_or_else(|index| index, |index| index + 1);
-            let previous = index.ok().map(|index| &previous_tracks[index]);
-            self.observer.add_update(time, previous.map(|previous| previous.time), track);
-            self.max_track_age_s = self.max_track_age_s.max(time.seconds_since(track.time));
-            previous.is_none_or(|previous| {
-                GATE.measure_distance_m(previous, track).is_some()
-                    || GATE.is_overhead_pass(sensor_position, [previous, track])
-            })
-        });
-        if self.config.clock == TrackClock::Arrival {
-            tracks
-                .iter_mut()
-                .for_each(|track| track.time = now.add_seconds(track.time.seconds_since(time)));
-            time = now;
+        if header.profile.is_none() {
+            let last_times = std::mem::replace(
+                &mut self.track_times,
+                tracks.iter().map(|t| (t.number, t.time)).collect(),
+            );
+            tracks.iter().for_each(|track| {
+                self.observer.add_update(time, last_times.get(&track.number).copied(), track)
+            });
         }
         let profile = header.profile.unwrap_or_else(|| self.estimate_profile());
         let config = &self.config;
@@ -162,7 +139,8 @@ impl ListReceiver {
     }
 
     fn estimate_profile(&self) -> SensorProfile {
-        let scan_period_s = self.observer.estimate_scan_period_s().unwrap_or(self.max_track_age_s);
+        // Until a scan has been measured, an old observation counts as that of a coasting track.
+        let scan_period_s = self.observer.estimate_scan_period_s().unwrap_or(LIST_INTERVAL_S);
         let scan_period_s = scan_period_s.clamp(LIST_INTERVAL_S, MAX_SCAN_PERIOD_S);
         // An update of a slow scan waits for the next list, which its scan period already allows for.
         let list_wait_s = (scan_period_s - LIST_INTERVAL_S).min(LIST_INTERVAL_S);

@@ -9,8 +9,8 @@ const MISSED_INTERVAL_LIMIT: f64 = 3.0;
 #[derive(Default)]
 pub struct StatedDescription {
     pub value: Description,
-    /// When a statement last changed `value`.
-    pub change_time: UnixTime,
+    /// The track has coasted for too long to state it.
+    pub is_outdated: bool,
     /// The times of the last observations that stated them.
     squawk_time: UnixTime,
     callsign_time: UnixTime,
@@ -22,9 +22,6 @@ impl StatedDescription {
     pub fn add_statement(&mut self, time: UnixTime, stated: &Description) {
         let previous = self.value.clone();
         self.value.update_from(stated);
-        if self.value != previous {
-            self.change_time = time;
-        }
         if stated.squawk.is_some() {
             self.squawk_time = time;
         }

@@ -5,14 +5,21 @@ use std::ops::RangeInclusive;
 use serde::Deserialize;
 use trackmesh_types::{Covariance, Domain, GeoPoint, LocalPlane};
 
-use crate::profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S};
+use crate::{
+    clock::TimeBase,
+    profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S},
+};
+
+const MISSED_SCAN_LIMIT: f64 = 3.0;
+/// Allows for the jitter of a sensor that scans much faster than the cycle.
+const MIN_TIMEOUT_S: f64 = 1.5;
 use trackmesh_formats::asterix::DataSource;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SensorConfig {
     pub range_km: f64,
-    /// The time between two updates of one track.
+    /// The time between two updates of one track, at the slowest scan.
     pub scan_period_s: f64,
     /// The least time from an observation to its arrival. A longer one is observed.
     #[serde(default)]
@@ -28,7 +35,7 @@ pub struct SensorConfig {
     /// The domain of a track that has neither an altitude nor the surface flag.
     pub domain: Option<Domain>,
     #[serde(default)]
-    pub clock: TrackClock,
+    pub clock: TimeBase,
     #[serde(default)]
     pub relative_course_from: CourseReference,
     /// The only CAT062 sender to accept. Without it, all.
@@ -44,16 +51,25 @@ pub struct SensorConfig {
     pub navigation_is_heartbeat: bool,
     #[serde(default)]
     pub errors: ErrorModel,
+    #[serde(default)]
+    pub manual_position: ManualPosition,
+    /// Whether a CAT062 tracker has a primary radar. Without it, once a record has stated so.
+    pub primary_radar: Option<bool>,
+    /// The radar sends TTM status L for a target that it tracks, and range 0 for a lost one.
+    #[serde(default)]
+    pub lost_status_is_tracked: bool,
 }
 
-/// What dates an update.
+/// When a manual position is used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum TrackClock {
-    /// Its time stamp, if it has one.
+pub enum ManualPosition {
+    Never,
+    /// While there is no measured position, unless the last measurements contradict it.
     #[default]
-    Sensor,
-    Arrival,
+    Fallback,
+    /// In preference to measured positions.
+    Always,
 }
 
 /// The zero direction of the course of a relative motion in TTM.
@@ -83,6 +99,8 @@ pub enum ConfigError {
         "feed.sensor.domains is empty or lists \"unknown\"; expected \"surface\", \"air\" or both"
     )]
     NoDomains,
+    #[error("feed.sensor.domains holds \"unknown\"; expected \"surface\", \"air\" or both")]
+    UnknownDomain,
 }
 
 fn check_values<const N: usize>(
@@ -100,7 +118,7 @@ pub struct NativeConfig {
     pub latency_s: Option<f64>,
     pub domains: Option<Vec<Domain>>,
     pub measures_altitude: Option<bool>,
-    pub clock: TrackClock,
+    pub clock: TimeBase,
 }
 
 impl NativeConfig {
@@ -120,6 +138,9 @@ fn check_profile(
 ) -> Result<(), ConfigError> {
     if domains.is_some_and(|list| list.is_empty() || list.contains(&Domain::Unknown)) {
         return Err(ConfigError::NoDomains);
+    }
+    if domains.is_some_and(|domains| domains.contains(&Domain::Unknown)) {
+        return Err(ConfigError::UnknownDomain);
     }
     check_values([
         ("scan_period_s", scan_period_s, 0.05..=MAX_SCAN_PERIOD_S),
@@ -143,11 +164,13 @@ impl SensorConfig {
         ])
     }
 
-    /// Returns the domain of a track that does not state one.
-    pub fn get_track_domain(&self) -> Domain {
-        let watches_surface =
-            self.domains.as_ref().is_none_or(|list| list.contains(&Domain::Surface));
-        self.domain.unwrap_or(if watches_surface { Domain::Surface } else { Domain::Air })
+    pub(crate) fn convert_scans_to_s(&self, scan_count: f64) -> f64 {
+        (scan_count * self.scan_period_s).max(MIN_TIMEOUT_S)
+    }
+
+    /// Returns the time after which a track that no message mentions may have ended.
+    pub(crate) fn compute_track_timeout_s(&self) -> f64 {
+        self.convert_scans_to_s(MISSED_SCAN_LIMIT)
     }
 
     pub fn get_position(&self) -> Option<GeoPoint> {

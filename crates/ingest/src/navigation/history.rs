@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use trackmesh_types::UnixTime;
 
-use super::senders::NmeaSender;
+use crate::message::SenderKey;
 
 /// A value that is further from the time of a target would put it at a wrong position.
 pub const NAVIGATION_TIMEOUT_S: f64 = 5.0;
@@ -20,17 +20,43 @@ const MAX_PORT_COUNT: usize = 4;
 /// This many successive values that alternate between two levels come from two senders.
 const ALTERNATION_LENGTH: usize = 6;
 
+/// A step that no motion explains is in doubt once it is repeated after the first time, and replaces
+/// the history after the second. The sentences of one wrong fix arrive together.
+const STEP_REPETITION_S: f64 = 0.5;
+const STEP_CONFIRMATION_S: f64 = 2.5;
+
+/// What the motion of a platform can do to a quantity, in its unit and in seconds.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Two values of one time that are further apart than this disagree.
+    pub tolerance: f64,
+    pub max_rate: f64,
+    /// The largest difference between the last rate and the next.
+    pub max_rate_change: f64,
+}
+
+/// Values that agree with each other, and not with the samples.
+struct Step<const N: usize> {
+    start_time: UnixTime,
+    last_time: UnixTime,
+    last_value: [f64; N],
+}
+
+fn measure_distance<const N: usize>(first: [f64; N], second: [f64; N]) -> f64 {
+    first.iter().zip(second).map(|(a, b)| (a - b).powi(2)).sum::<f64>().sqrt()
+}
+
 /// Where a value comes from. A sender with a higher `rank` displaces one with a lower.
 #[derive(Clone, Copy)]
 pub struct Origin<'a> {
-    pub sender: &'a NmeaSender,
+    pub sender: &'a SenderKey,
     pub port: u16,
     pub rank: u8,
     pub arrival: UnixTime,
 }
 
 struct Selection {
-    sender: NmeaSender,
+    sender: SenderKey,
     rank: u8,
     last_arrival: UnixTime,
     /// The newest source ports, each with its first arrival.
@@ -57,8 +83,8 @@ impl Selection {
 }
 
 pub struct History<const N: usize> {
-    /// Two values that are further apart than this disagree.
-    tolerance: f64,
+    limits: Limits,
+    step: Option<Step<N>>,
     selection: Option<Selection>,
     /// Sorted by time.
     samples: VecDeque<(UnixTime, [f64; N])>,
@@ -67,12 +93,19 @@ pub struct History<const N: usize> {
 }
 
 impl<const N: usize> History<N> {
-    pub fn new(tolerance: f64) -> Self {
-        Self { tolerance, selection: None, samples: VecDeque::new(), last_values: VecDeque::new() }
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            limits,
+            step: None,
+            selection: None,
+            samples: VecDeque::new(),
+            last_values: VecDeque::new(),
+        }
     }
 
-    /// Ignores the value while another sender of at least the same rank is active.
-    pub fn add_value(&mut self, origin: Origin<'_>, time: UnixTime, value: [f64; N]) {
+    /// Returns whether the value is used. It is not while another sender of at least the same rank
+    /// is active, or while it is an unconfirmed step.
+    pub fn add_value(&mut self, origin: Origin<'_>, time: UnixTime, value: [f64; N]) -> bool {
         let Origin { sender, rank, arrival, .. } = origin;
         let is_replaced = |selection: &mut Selection| {
             let is_silent =
@@ -81,7 +114,7 @@ impl<const N: usize> History<N> {
                 || (is_silent && (rank, sender) != (selection.rank, &selection.sender))
         };
         if self.selection.take_if(is_replaced).is_some() {
-            *self = Self::new(self.tolerance);
+            *self = Self::new(self.limits);
         }
         let selection = self.selection.get_or_insert_with(|| Selection {
             sender: sender.clone(),
@@ -91,10 +124,13 @@ impl<const N: usize> History<N> {
             fixed_port: None,
         });
         if selection.sender != *sender || selection.rank != rank || !selection.accept_port(origin) {
-            return;
+            return false;
         }
         self.last_values.push_front(value);
         self.last_values.truncate(ALTERNATION_LENGTH);
+        if !self.accept_step(time, value) {
+            return false;
+        }
         self.samples.truncate(self.samples.partition_point(|sample| sample.0 < time));
         self.samples.push_back((time, value));
         while time.seconds_since(self.samples[0].0) > HISTORY_LENGTH_S
@@ -102,29 +138,64 @@ impl<const N: usize> History<N> {
         {
             self.samples.pop_front();
         }
+        true
+    }
+
+    /// Returns whether `value` continues the samples, or confirms a step, which removes them.
+    fn accept_step(&mut self, time: UnixTime, value: [f64; N]) -> bool {
+        let Limits { tolerance, max_rate, max_rate_change } = self.limits;
+        let is_reachable = |earlier: [f64; N], elapsed_s: f64, rate: f64| {
+            measure_distance(earlier, value) <= 2.0 * tolerance + rate * elapsed_s.abs()
+        };
+        let step = self.step.take();
+        let Some((newest_time, newest)) = self.get_newest_sample() else { return true };
+        let elapsed_s = time.seconds_since(newest_time);
+        let is_continuous = match self.compute_rate().filter(|_| elapsed_s <= NAVIGATION_TIMEOUT_S)
+        {
+            Some(rate) => {
+                [newest, std::array::from_fn(|index| newest[index] + rate[index] * elapsed_s)]
+                    .into_iter()
+                    .any(|expected| is_reachable(expected, elapsed_s, max_rate_change))
+            }
+            None => is_reachable(newest, elapsed_s, max_rate),
+        };
+        if is_continuous {
+            return true;
+        }
+        let step = step.filter(|step| {
+            is_reachable(step.last_value, time.seconds_since(step.last_time), max_rate)
+        });
+        let start_time = step.map_or(time, |step| step.start_time);
+        if time.seconds_since(start_time) >= STEP_CONFIRMATION_S {
+            self.samples.clear();
+            return true;
+        }
+        self.step = Some(Step { start_time, last_time: time, last_value: value });
+        false
     }
 
     /// Returns whether senders that cannot be told apart disagree.
     pub fn is_ambiguous(&self) -> bool {
         let measure_distance = |first: usize, second: usize| {
-            let pairs = self.last_values[first].iter().zip(self.last_values[second]);
-            pairs.map(|(a, b)| (a - b).powi(2)).sum::<f64>().sqrt()
+            measure_distance(self.last_values[first], self.last_values[second])
         };
         self.last_values.len() == ALTERNATION_LENGTH
             && (2..ALTERNATION_LENGTH).all(|index| {
                 let step = measure_distance(index - 1, index);
-                step > self.tolerance && measure_distance(index - 2, index) < step / 3.0
+                step > self.limits.tolerance && measure_distance(index - 2, index) < step / 3.0
             })
     }
 
-    pub fn get_newest_value(&self) -> Option<[f64; N]> {
-        self.samples.back().map(|sample| sample.1)
+    pub fn get_newest_sample(&self) -> Option<(UnixTime, [f64; N])> {
+        self.samples.back().copied()
     }
 
     /// Returns the value at `time` and 0, if samples enclose it. Otherwise returns the nearest
     /// sample, and the seconds from it to `time`.
     pub fn find_value(&self, time: UnixTime) -> Option<([f64; N], f64)> {
-        if self.is_ambiguous() {
+        let is_repeated =
+            |step: &Step<N>| step.last_time.seconds_since(step.start_time) >= STEP_REPETITION_S;
+        if self.is_ambiguous() || self.step.as_ref().is_some_and(is_repeated) {
             return None;
         }
         let get_sample = |index: usize| {
@@ -142,12 +213,26 @@ impl<const N: usize> History<N> {
         }
     }
 
-    /// Returns the mean change per second over the `interval_s` before the newest value.
-    pub fn compute_mean_rate(&self, interval_s: f64) -> Option<[f64; N]> {
-        let &(newest_time, newest) = self.samples.back()?;
-        let mut ages = self.samples.iter().rev().map(|s| (newest_time.seconds_since(s.0), s.1));
-        let (age_s, value) = ages.find(|&(age_s, _)| age_s >= interval_s)?;
-        Some(std::array::from_fn(|index| (newest[index] - value[index]) / age_s))
+    /// Returns the median change per second in up to `interval_count` of the last intervals.
+    pub fn compute_median_rate(&self, interval_count: usize) -> Option<[f64; N]> {
+        let (mut later, mut rates) = (self.get_newest_sample()?, Vec::<[f64; N]>::new());
+        for &(time, value) in self.samples.iter().rev() {
+            let interval_s = later.0.seconds_since(time);
+            if rates.len() == interval_count {
+                break;
+            } else if interval_s >= 2.0 * MIN_RATE_INTERVAL_S {
+                rates.push(std::array::from_fn(|index| {
+                    (later.1[index] - value[index]) / interval_s
+                }));
+                later = (time, value);
+            }
+        }
+        (!rates.is_empty()).then(|| {
+            std::array::from_fn(|index| {
+                rates.sort_by(|a, b| a[index].total_cmp(&b[index]));
+                rates[rates.len() / 2][index]
+            })
+        })
     }
 
     /// Returns the change per second that leads to the newest value.

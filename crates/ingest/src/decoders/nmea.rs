@@ -1,0 +1,120 @@
+//! NMEA 0183 sentences of a radar, a GNSS receiver and a compass.
+
+use std::collections::BTreeMap;
+
+use trackmesh_formats::nmea::{self, Framer, Line, Sentence, Target};
+use trackmesh_types::{FeedFault, UnixTime};
+
+use super::Decoder;
+use crate::{
+    chunk::Chunk,
+    config::SensorConfig,
+    error::SensorError,
+    message::{Content, Message, Motion, Observation, Position, SenderKey},
+};
+
+const RADAR_TALKER: &str = "RA";
+const SIGN_OF_LIFE: Content = Content::Status { is_nogo: None, renumbering_bit: None };
+/// A target with status L that has moved this often is still being tracked.
+const MIN_LOST_MOVE_COUNT: u8 = 3;
+
+pub struct NmeaDecoder {
+    framer: Framer,
+    is_lost_status_tracked: bool,
+    /// The last state of each target with status L, and how often it has changed since status T.
+    lost_targets: BTreeMap<u16, ([f64; 2], u8)>,
+}
+
+fn convert_target(target: Target) -> Content {
+    let Target { number, range_m, bearing_deg, speed_mps, course_deg, time_of_day_s, .. } = target;
+    let position =
+        Position::Polar { range_m, bearing_deg, is_from_heading: target.is_bearing_relative };
+    let motion = Motion::Polar { speed_mps, course_deg, is_relative: target.is_motion_relative };
+    Content::Observation(
+        Observation { time_of_day_s, ..Observation::new(number, position, motion) }.into(),
+    )
+}
+
+impl NmeaDecoder {
+    pub fn new(config: &SensorConfig) -> Self {
+        Self {
+            framer: Framer::default(),
+            is_lost_status_tracked: config.lost_status_is_tracked,
+            lost_targets: BTreeMap::new(),
+        }
+    }
+
+    fn decode_line(&mut self, line: &Line, messages: &mut Vec<Message>) {
+        let names = nmea::read_sender_names(&line.bytes);
+        let is_radar_talker = names.talker == RADAR_TALKER;
+        let sender = SenderKey::Nmea { host: line.address.map(|address| address.ip()), names };
+        let (port, arrival) = (line.address.map_or(0, |address| address.port()), line.arrival);
+        let mut emit =
+            |content| messages.push(Message { sender: sender.clone(), port, arrival, content });
+        match nmea::parse_sentence(&line.bytes) {
+            Ok(Sentence::Target(target)) => {
+                self.lost_targets.remove(&target.number);
+                emit(convert_target(target));
+            }
+            Ok(Sentence::TargetLost { state: Some(target), .. }) if self.is_lost_status_tracked => {
+                emit(convert_target(target))
+            }
+            Ok(Sentence::TargetLost { number, state }) => {
+                emit(Content::End { number });
+                if state.is_some_and(|target| self.count_lost_moves(target) >= MIN_LOST_MOVE_COUNT)
+                {
+                    emit(Content::Error(SensorError::LostTargetMoves { number }));
+                }
+            }
+            Ok(Sentence::UnsupportedTarget) => {
+                emit(Content::Invalid { number: None, error: SensorError::UnsupportedTarget })
+            }
+            Ok(Sentence::RadarStatus) => emit(SIGN_OF_LIFE),
+            Ok(Sentence::OwnShip { navigation, water_motion }) => {
+                // The velocity of OSD can be a sum of a log and a guess of the current.
+                emit(Content::Navigation { navigation, rank: 0 });
+                emit(Content::Stabilization(water_motion));
+            }
+            Ok(Sentence::Navigation(navigation)) => {
+                emit(Content::Navigation { navigation, rank: 1 });
+                if is_radar_talker {
+                    emit(SIGN_OF_LIFE);
+                }
+            }
+            Ok(Sentence::Other) => emit(Content::Ignored { cause: FeedFault::UnsupportedData }),
+            Err(error) if nmea::is_target_line(&line.bytes) => {
+                emit(Content::Invalid {
+                    number: nmea::read_tracked_number(&line.bytes),
+                    error: error.into(),
+                });
+            }
+            Err(error) => {
+                emit(Content::Ignored { cause: FeedFault::UndecodableData });
+                emit(Content::Error(error.into()));
+            }
+        }
+    }
+
+    fn count_lost_moves(&mut self, target: Target) -> u8 {
+        let position = [target.range_m, target.bearing_deg];
+        let (last_position, move_count) =
+            self.lost_targets.entry(target.number).or_insert((position, 0));
+        *move_count = move_count
+            .saturating_add((std::mem::replace(last_position, position) != position).into());
+        *move_count
+    }
+}
+
+impl Decoder for NmeaDecoder {
+    fn decode_chunk(&mut self, now: UnixTime, chunk: Chunk<'_>, messages: &mut Vec<Message>) {
+        for line in self.framer.add_bytes(now, chunk.address, chunk.bytes) {
+            self.decode_line(&line, messages);
+        }
+    }
+
+    fn flush_input(&mut self, now: UnixTime, messages: &mut Vec<Message>) {
+        for line in self.framer.take_expired_lines(now) {
+            self.decode_line(&line, messages);
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Passes each message of a track feed to the own position or to the sensor that has sent it.
+
+use trackmesh_types::{FeedFault, UnixTime};
+
+use crate::{
+    chunk::Chunk,
+    clock::Clock,
+    config::SensorConfig,
+    decoders::{Decoder, NmeaDecoder},
+    error::SensorError,
+    message::{Content, Message, SenderKey},
+    navigation::{Origin, OwnShip},
+    profile::MAX_SCAN_INTERVAL_S,
+    senders::{MAX_SENSOR_COUNT, Senders},
+    sensor::{Sensor, SensorOutput, Surroundings},
+};
+
+/// After a longer pause, no prediction can tell whether a number still names the same target.
+const MAX_PAUSE_S: f64 = 600.0;
+/// Exceeds the time for which a decoder waits for the rest of a message.
+const FLUSH_ALL_S: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Tracks,
+    /// A separate source of own position and heading.
+    Navigation,
+}
+
+/// The sensors of one platform. All times are steady ones of `clock`.
+pub struct TrackFeed {
+    pub clock: Clock,
+    config: SensorConfig,
+    /// One for each `Channel`, with whether its last chunk was backlog.
+    decoders: [(Box<dyn Decoder>, bool); 2],
+    own_ship: OwnShip,
+    senders: Senders,
+    /// Never empty, and never shorter than before.
+    sensors: Vec<Sensor>,
+}
+
+impl TrackFeed {
+    pub fn new(config: SensorConfig, decoder: Box<dyn Decoder>) -> Self {
+        Self {
+            clock: Clock::default(),
+            decoders: [(decoder, false), (Box::new(NmeaDecoder::new(&config)), false)],
+            own_ship: OwnShip::new(&config),
+            senders: Senders::default(),
+            sensors: vec![Sensor::new(config.clone())],
+            config,
+        }
+    }
+
+    /// Applies each usable message of `chunk`, and returns the first error.
+    pub fn add_chunk(
+        &mut self,
+        now: UnixTime,
+        channel: Channel,
+        chunk: Chunk<'_>,
+    ) -> Result<(), SensorError> {
+        if !chunk.is_backlog {
+            self.end_backlog(now, channel);
+        }
+        let (decoder, is_in_backlog) = &mut self.decoders[channel as usize];
+        let mut messages = Vec::new();
+        decoder.decode_chunk(now, chunk, &mut messages);
+        *is_in_backlog = chunk.is_backlog;
+        self.apply_messages(channel, chunk.is_backlog, messages)
+    }
+
+    /// Applies the messages that lack their end. Call it after the input of each poll.
+    pub fn flush_input(&mut self, now: UnixTime) -> Result<(), SensorError> {
+        let results = [Channel::Navigation, Channel::Tracks].map(|channel| {
+            self.end_backlog(now, channel);
+            let mut messages = Vec::new();
+            self.decoders[channel as usize].0.flush_input(now, &mut messages);
+            self.apply_messages(channel, false, messages)
+        });
+        results.into_iter().collect()
+    }
+
+    /// Records that the input of the last `duration_s` was not read, which is no silence of a sensor.
+    pub fn record_pause(&mut self, now: UnixTime, duration_s: f64) {
+        for sensor in &mut self.sensors {
+            sensor.record_lost_input(now);
+            sensor.record_pause(if duration_s <= MAX_PAUSE_S { duration_s } else { 0.0 });
+        }
+    }
+
+    /// Records that track input can be missing, and with it the end of any track.
+    pub fn record_lost_input(&mut self, now: UnixTime) {
+        self.sensors.iter_mut().for_each(|sensor| sensor.record_lost_input(now));
+    }
+
+    pub fn count_sensors(&self) -> usize {
+        self.sensors.len()
+    }
+
+    /// Ends the tracks that have timed out, and returns the state of each sensor.
+    pub fn take_outputs(&mut self, now: UnixTime) -> Vec<SensorOutput> {
+        let surroundings =
+            Surroundings { clock: &self.clock, own_ship: &self.own_ship, senders: &self.senders };
+        let sensors = self.sensors.iter_mut().enumerate();
+        sensors.map(|(index, sensor)| sensor.take_output(now, index, surroundings)).collect()
+    }
+
+    /// The start of the last message of a backlog must not join the first live bytes.
+    fn end_backlog(&mut self, now: UnixTime, channel: Channel) {
+        let (decoder, is_in_backlog) = &mut self.decoders[channel as usize];
+        if std::mem::take(is_in_backlog) {
+            let mut messages = Vec::new();
+            decoder.flush_input(now.add_seconds(FLUSH_ALL_S), &mut messages);
+            let _ = self.apply_messages(channel, true, messages);
+        }
+    }
+
+    fn apply_messages(
+        &mut self,
+        channel: Channel,
+        is_backlog: bool,
+        messages: Vec<Message>,
+    ) -> Result<(), SensorError> {
+        let mut outcome = Ok(());
+        for message in messages {
+            match (is_backlog, channel) {
+                (false, _) => outcome = outcome.and(self.apply_message(channel, message)),
+                (true, Channel::Tracks) => self.apply_lasting_statements(&message),
+                (true, Channel::Navigation) => {}
+            }
+        }
+        outcome
+    }
+
+    /// Applies what holds whenever it was sent. An observation of unknown age is of no use, but an
+    /// end is, because only that shows that a number has been reused.
+    fn apply_lasting_statements(&mut self, Message { sender, arrival, content, .. }: &Message) {
+        let Some(sender) = self.senders.find_sender(sender) else { return };
+        let tracks = sender.sensor_index.map(|index| &mut self.sensors[index].tracks);
+        match (content, tracks) {
+            (Content::End { number }, Some(tracks)) => tracks.end_track(*number),
+            (Content::Observation(state), Some(tracks)) if state.is_first => {
+                tracks.end_track(state.number)
+            }
+            (&Content::Status { is_nogo, renumbering_bit }, tracks) => {
+                sender.nogo_time =
+                    is_nogo.map_or(sender.nogo_time, |is_nogo| is_nogo.then_some(*arrival));
+                if renumbering_bit
+                    .is_some_and(|bit| sender.renumbering_bit.replace(bit) == Some(!bit))
+                {
+                    tracks.into_iter().for_each(|tracks| tracks.end_all_tracks());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn apply_message(&mut self, channel: Channel, message: Message) -> Result<(), SensorError> {
+        let (now, key) = (message.arrival, &message.sender);
+        if let Content::Navigation { navigation, rank } = &message.content {
+            let origin = Origin { sender: key, port: message.port, rank: *rank, arrival: now };
+            self.own_ship.add_navigation(&self.clock, &self.config, origin, navigation);
+        }
+        let is_accepted = key.matches_name(self.config.sender.as_deref())
+            && !matches!((key, self.config.source), (SenderKey::Asterix(own), Some(only)) if *own != only);
+        let timeout_s = self.sensors[0].compute_feed_timeout_s();
+        match message.content {
+            Content::Error(error) if is_accepted || channel == Channel::Navigation => {
+                return Err(error);
+            }
+            _ if channel == Channel::Navigation => {}
+            _ if !is_accepted => self.record_ignored_input(now, FeedFault::OtherSenderOnly),
+            Content::Ignored { cause } => self.record_ignored_input(now, cause),
+            Content::Navigation { .. } if self.config.navigation_is_heartbeat => {
+                self.senders.record_message(now, key, timeout_s).is_heartbeat = true;
+            }
+            Content::Navigation { .. } => {
+                self.record_ignored_input(now, FeedFault::OtherSenderOnly)
+            }
+            Content::Stabilization(motion) => {
+                self.senders.record_message(now, key, timeout_s).stabilization =
+                    Some((now, motion));
+            }
+            Content::Status { .. } | Content::End { .. } => {
+                self.senders.record_message(now, key, timeout_s);
+                self.apply_lasting_statements(&message);
+            }
+            Content::Invalid { number: None, error } => {
+                let index = self.senders.find_sender(key).and_then(|sender| sender.sensor_index);
+                let sensors = index.map_or(0..self.sensors.len(), |index| index..index + 1);
+                self.sensors[sensors]
+                    .iter_mut()
+                    .for_each(|sensor| sensor.record_rejection(now, &error));
+                return Err(error);
+            }
+            _ => return self.apply_target(timeout_s, message),
+        }
+        Ok(())
+    }
+
+    fn apply_target(&mut self, timeout_s: f64, message: Message) -> Result<(), SensorError> {
+        let Message { sender: key, arrival: now, content, .. } = message;
+        let sender = self.senders.record_message(now, &key, timeout_s);
+        let (is_nogo, index) = (sender.is_nogo(now), sender.sensor_index);
+        let is_observation = matches!(content, Content::Observation(_));
+        let Some(index) = index.or_else(|| self.assign_sensor(now, &key, is_observation)) else {
+            return match content {
+                Content::Observation(_) => {
+                    self.sensors[0].health.record_excess_sender(now);
+                    Err(SensorError::Capacity)
+                }
+                Content::Invalid { error, .. } => Err(error),
+                _ => Ok(()),
+            };
+        };
+        if let Content::Observation(observation) = &content {
+            self.own_ship.record_target_stamp(
+                &self.clock,
+                &self.config,
+                now,
+                observation.time_of_day_s,
+            );
+        }
+        let surroundings =
+            Surroundings { clock: &self.clock, own_ship: &self.own_ship, senders: &self.senders };
+        self.sensors[index].apply_target(now, &key, content, is_nogo, surroundings)
+    }
+
+    /// Gives `key` the first sensor whose sender has stopped, or with `may_add` a new one.
+    fn assign_sensor(&mut self, now: UnixTime, key: &SenderKey, may_add: bool) -> Option<usize> {
+        let timeout_s = self.sensors[0].compute_feed_timeout_s().max(MAX_SCAN_INTERVAL_S);
+        let is_free = |&index: &usize| {
+            self.senders.measure_silence_s(now, index).is_none_or(|silence_s| silence_s > timeout_s)
+        };
+        let index = (0..self.sensors.len()).find(is_free).or_else(|| {
+            (may_add && self.sensors.len() < MAX_SENSOR_COUNT).then(|| {
+                self.sensors.push(Sensor::new(self.config.clone()));
+                self.sensors.len() - 1
+            })
+        })?;
+        self.senders.assign_sensor(key, index);
+        self.sensors[index].tracks.end_all_tracks();
+        Some(index)
+    }
+
+    fn record_ignored_input(&mut self, now: UnixTime, cause: FeedFault) {
+        self.sensors.iter_mut().for_each(|sensor| sensor.health.record_ignored_input(now, cause));
+    }
+}

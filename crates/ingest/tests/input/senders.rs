@@ -1,0 +1,100 @@
+//! Each sender of targets on one feed is a sensor of its own.
+
+use trackmesh_ingest::{MAX_SENSOR_COUNT, SensorError};
+use trackmesh_types::FeedFault;
+
+use crate::{record::Record, support::*};
+
+/// Returns the track numbers and the fault of each sensor.
+fn list_sensors(sensor: &mut Sensor, seconds: f64) -> Vec<(Vec<u16>, Option<FeedFault>)> {
+    let outputs = sensor.feed.take_outputs(get_time(seconds)).into_iter();
+    outputs
+        .map(|output| {
+            (output.list.unwrap().tracks.iter().map(|t| t.number).collect(), output.fault)
+        })
+        .collect()
+}
+
+/// The two tracks are of one target or of two, which only the root merge can tell.
+#[test]
+fn every_track_of_two_senders_is_listed_in_its_first_scan() {
+    for (offset_m, altitude_ft) in
+        [([0, 0], None), ([0, 350], None), ([850, 0], None), ([0, 0], Some(500))]
+    {
+        let mut sensor = create_fixed_sensor();
+        Record { number: 7, ..Record::default() }.add_to(&mut sensor, 0);
+        Record { sic: 1, number: 7, position_m: offset_m, altitude_ft, ..Record::default() }
+            .add_to(&mut sensor, 0);
+        assert_eq!(list_sensors(&mut sensor, 0.0), [(vec![7], None), (vec![7], None)]);
+    }
+}
+
+#[test]
+fn a_tag_block_or_an_address_tells_two_radars_apart() {
+    for (pair, expected) in [
+        (
+            [("127.0.0.1:1", "\\s:RA0001*40\\"), ("127.0.0.1:1", "\\s:RA0002*43\\")],
+            vec![vec![7], vec![7]],
+        ),
+        ([("127.0.0.1:1", ""), ("127.0.0.2:1", "")], vec![vec![7], vec![7]]),
+        ([("127.0.0.1:1", ""), ("127.0.0.1:2", "")], vec![vec![7, 65_535]]),
+    ] {
+        let mut sensor = create_fixed_sensor();
+        for seconds in [0.0, 2.0, 4.0, 6.0, 8.0] {
+            for ((address, tag), bearing_deg) in pair.into_iter().zip([90.0, 0.0]) {
+                let line =
+                    [tag.as_bytes(), &build_line(&build_target(7, 3.0, bearing_deg))].concat();
+                add_bytes(&mut sensor, seconds, address, &line).unwrap();
+            }
+            assert_eq!(
+                Vec::from_iter(list_sensors(&mut sensor, seconds + 1.0).into_iter().map(|s| s.0)),
+                expected
+            );
+            assert_eq!(list_positions(&mut sensor, seconds + 1.0)[0], (7, [3000, 0]));
+        }
+    }
+}
+
+#[test]
+fn a_sender_that_stops_has_its_own_fault_and_leaves_its_sensor_to_a_new_one() {
+    let mut sensor = create_fixed_sensor();
+    let add_record = |sensor: &mut Sensor, sic: u8, seconds| {
+        Record { sic, number: sic.into(), ..Record::default() }.add_to(sensor, seconds)
+    };
+    add_record(&mut sensor, 1, 0);
+    (0..=20).step_by(2).for_each(|seconds| add_record(&mut sensor, 2, seconds));
+    assert_eq!(
+        list_sensors(&mut sensor, 20.0),
+        [(vec![], Some(FeedFault::OtherSenderOnly)), (vec![2], None)]
+    );
+    add_record(&mut sensor, 3, 21);
+    assert_eq!(list_sensors(&mut sensor, 21.0), [(vec![3], None), (vec![2], None)]);
+}
+
+#[test]
+fn a_sender_without_a_valid_target_is_no_further_sensor() {
+    let mut sensor = create_fixed_sensor();
+    add_sentences(&mut sensor, 0.0, &[TARGET]).unwrap();
+    for line in [
+        &b"$IITTM,1,1,0,T,0,0,T,,,N,,T*00"[..],
+        &build_line("IITTM,1,x,,,,,,,,,,T"),
+        &build_line("IITTM,1,,,,,,,,,,,L"),
+    ] {
+        let _ = add_bytes(&mut sensor, 0.0, "127.0.0.2:1", line);
+    }
+    assert_eq!(list_sensors(&mut sensor, 0.0), [(vec![107], None)]);
+}
+
+#[test]
+fn a_sender_beyond_the_limit_raises_an_alarm() {
+    let mut sensor = create_fixed_sensor();
+    for sic in 0..100 {
+        let result = sensor.add_asterix_datagram(MIDNIGHT, &build_datagram(sic, 0.0, CONFIRMED));
+        assert_eq!(
+            result.err(),
+            (usize::from(sic) >= MAX_SENSOR_COUNT).then_some(SensorError::Capacity)
+        );
+    }
+    let sensors = list_sensors(&mut sensor, 0.0);
+    assert_eq!((sensors.len(), sensors[0].1), (MAX_SENSOR_COUNT, Some(FeedFault::AmbiguousSender)));
+}
