@@ -9,8 +9,13 @@ use crate::{
     history::{History, Step},
     options::VerifyOptions,
     promises::{
-        PartitionChecker, Promises, TrackCheckers, balance::BalanceChecker, coverage, delivery,
-        kinematics::KinematicsChecker, saved_cycles,
+        PartitionChecker, Promises, TrackCheckers,
+        balance::BalanceChecker,
+        coverage, delivery,
+        hints::HintCounts,
+        kinematics::KinematicsChecker,
+        saved_cycles,
+        statements::{self, EpochChecker},
     },
     recording::PictureStore,
     report::{CrashReport, CycleReport, Report},
@@ -77,6 +82,8 @@ pub fn check_run(
         partitions: BTreeMap::new(),
         global_kinematics: KinematicsChecker::default(),
         partial_kinematics: KinematicsChecker::default(),
+        hint_counts: HintCounts::default(),
+        epochs: EpochChecker::default(),
         balance: BalanceChecker::new(history, &connectivity),
         quality: QualityMeter::new(&history.scenario),
         track_age: TrackAgeMeter::default(),
@@ -109,6 +116,8 @@ struct Checker<'a> {
     partitions: BTreeMap<NodeId, PartitionChecker>,
     global_kinematics: KinematicsChecker,
     partial_kinematics: KinematicsChecker,
+    hint_counts: HintCounts,
+    epochs: EpochChecker,
     balance: BalanceChecker,
     quality: QualityMeter,
     track_age: TrackAgeMeter,
@@ -144,6 +153,7 @@ impl Checker<'_> {
         checkers.transponders.observe_scene(&scene);
         checkers.self_reports.observe_scene(&scene);
         if let Some(matched) = &matched {
+            self.epochs.check_global_picture(history, scene.step, &matched.picture, promises);
             checkers.self_reports.check_ages(matched, &mut promises.no_silent_drop);
             checkers.observation_ages.check_picture(
                 matched,
@@ -166,6 +176,8 @@ impl Checker<'_> {
                     );
                     checkers.not_watching.check_picture(matched, tally);
                     checkers.transponders.check_picture(matched, tally);
+                    checkers.hints.check_picture(matched, &mut self.hint_counts, tally);
+                    statements::check_tracks(matched, tally);
                     self.global_kinematics.check_picture(matched, tally);
                 });
                 checkers.exactly_once.check_picture(matched, &mut promises.exactly_once);
@@ -221,7 +233,14 @@ impl Checker<'_> {
                     Scene::new(history, connectivity, truth, Vantage::Partition(server), radars);
                 let is_judged = PartitionChecker::is_judged(connectivity, server, step);
                 let (kinematics, promises) = (&mut self.partial_kinematics, &mut self.promises);
-                partition.check_step(&scene, picture, is_judged, kinematics, promises);
+                partition.check_step(
+                    &scene,
+                    picture,
+                    is_judged,
+                    kinematics,
+                    &mut self.hint_counts,
+                    promises,
+                );
             }
         }
         Ok(())
@@ -231,6 +250,7 @@ impl Checker<'_> {
         let (history, promises) = (self.history, &mut self.promises);
         self.global_kinematics.check_run(history, "global", &mut promises.true_picture);
         self.partial_kinematics.check_run(history, "partial", &mut promises.true_picture);
+        self.hint_counts.check_run(history, &mut promises.true_picture);
         saved_cycles::check_run(history, options.clock_tolerance_ms / 1e3, promises);
         let has_due_targets: Vec<_> = self
             .cycles
@@ -269,6 +289,8 @@ impl Checker<'_> {
                 with_picture().map(|(_, track_count)| track_count).sum(),
             ),
             violation_share: promises.compute_violation_share(),
+            hinted_share: self.hint_counts.compute_hinted_share(),
+            hint_recall: self.hint_counts.compute_recall(),
             formation_cycles: self.quality.formation_step,
             resources: history.resources.compute_figures(history, self.saved_track_count),
             siap: self.quality.compute_siap(),

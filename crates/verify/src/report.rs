@@ -37,6 +37,10 @@ pub struct Report {
     pub root_input_per_target: Option<f64>,
     /// The violations of `exactly_once` and `stable_ids` over their checks.
     pub violation_share: Option<f64>,
+    /// The share of the fresh tracks that name another in `possibly`.
+    pub hinted_share: Option<f64>,
+    /// The share of the unrecognized targets without a rival that name their stale track.
+    pub hint_recall: Option<f64>,
     pub formation_cycles: Option<Step>,
     #[serde(flatten)]
     pub resources: ResourceFigures,

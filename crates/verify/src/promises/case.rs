@@ -14,6 +14,7 @@ pub enum ViolationKind {
     NotReadBack,
     CycleNotIncreasing,
     WrongCycleOffset,
+    UnexpectedEpoch,
 
     MissingTarget,
     TrackTooOld,
@@ -55,6 +56,12 @@ pub enum ViolationKind {
     WrongMark,
     TransponderIdChanged,
     UntrueTransponder,
+    IdLeftTransmitter,
+    WrongDomain,
+    FalseUnknown,
+    InvalidHint,
+    HintedShare,
+    MissingHint,
 
     HeadOverloaded,
     TooFewHeads,
@@ -70,6 +77,8 @@ pub struct Case {
     /// The cycle, counted from the start of the run.
     pub step: Step,
     pub ambiguous: bool,
+    /// The picture states its doubt in `possibly`, which excuses nothing.
+    pub hinted: bool,
     /// Identifies the target, track, node or client, so that it gets only one example of a kind.
     #[serde(skip)]
     pub subject: u64,
@@ -77,6 +86,6 @@ pub struct Case {
 
 impl Case {
     pub fn new(kind: ViolationKind, step: Step, subject: impl Into<u64>) -> Self {
-        Self { kind, step, ambiguous: false, subject: subject.into() }
+        Self { kind, step, ambiguous: false, hinted: false, subject: subject.into() }
     }
 }

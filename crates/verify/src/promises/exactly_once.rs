@@ -4,10 +4,10 @@ use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::Track;
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity};
+use super::{Case, Example, Tally, ViolationKind, ambiguity, hints::has_hint};
 use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
 
-const DUPLICATE_PICTURE_COUNT: u32 = 4;
+pub const DUPLICATE_PICTURE_COUNT: u32 = 4;
 pub const GHOST_CYCLES: Step = 8;
 
 /// The numbers of successive pictures in which one target has had an extra track.
@@ -122,7 +122,11 @@ fn add_case(
         .map(|index| matched.get_update_step(&matched.picture.tracks[index]));
     let update_step = update_steps.min().unwrap_or(scene.step);
     let unresolved = ambiguity::find_unresolved(scene, target_index, update_step);
-    let case = Case { ambiguous: unresolved.is_some(), ..Case::new(kind, scene.step, id) };
+    let case = Case {
+        ambiguous: unresolved.is_some(),
+        hinted: has_hint(matched, target_index, None),
+        ..Case::new(kind, scene.step, id)
+    };
     tally.add_case(case, |case| {
         let message = format!("due target {id} {problem}");
         let example = Example::in_scene(scene, case, message).with_target(matched, id);

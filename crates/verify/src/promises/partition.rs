@@ -3,7 +3,9 @@
 use trackmesh_types::NodeId;
 
 use super::{
+    hints::HintCounts,
     kinematics::KinematicsChecker,
+    statements,
     verdicts::{Promises, TrackCheckers},
 };
 use crate::{
@@ -46,6 +48,7 @@ impl PartitionChecker {
         picture: Option<DeliveredPicture>,
         is_judged: bool,
         kinematics: &mut KinematicsChecker,
+        hint_counts: &mut HintCounts,
         promises: &mut Promises,
     ) {
         self.checkers.stable_ids.observe_scene(scene);
@@ -53,6 +56,8 @@ impl PartitionChecker {
         self.checkers.self_reports.observe_scene(scene);
         let Some(matched) = self.matcher.match_picture(scene, picture) else { return };
         kinematics.check_picture(&matched, &mut promises.true_picture);
+        statements::check_tracks(&matched, &mut promises.true_picture);
+        self.checkers.hints.check_picture(&matched, hint_counts, &mut promises.true_picture);
         let mut discarded = Promises::new(0);
         let Promises { partial_label, true_picture, .. } =
             if is_judged { promises } else { &mut discarded };

@@ -111,8 +111,9 @@ impl SelfReportChecker {
         }
     }
 
-    /// Checks that a track without sources ends 8 cycles after the timeout of its transponder.
-    /// After an outage, the root cannot tell silence from a lost report, so the stale limit applies.
+    /// Checks that a track without sources is stale and silent, or has ended, 8 cycles after the timeout
+    /// of its transponder, and has ended after the stale limit. After an outage, the root cannot tell
+    /// silence from a lost report, so only the stale limit applies.
     pub fn check_ghosts(&self, matched: &MatchedPicture, tally: &mut Tally) {
         if matched.scene.is_overloaded() {
             return;
@@ -120,7 +121,8 @@ impl SelfReportChecker {
         for track in matched.picture.tracks.iter().filter(|track| track.sources.is_empty()) {
             let target = find_transponder_target(matched.scene.truth, track);
             let Some(record) = target.and_then(|id| self.records.get(&id)) else { continue };
-            let timeout_s = match record.has_outage {
+            let timeout_s = match record.has_outage || track.is_stale() && !track.is_transmitting()
+            {
                 true => record.fix.compute_coasting_age_s() + STALE_LIMIT_CYCLES as f64,
                 false => record.fix.compute_timeout_s(),
             };

@@ -24,6 +24,8 @@ fn is_ambiguous_allowance_exceeded(ambiguous_count: u64, check_count: u64) -> bo
 pub struct KindTally {
     pub violations: u64,
     pub ambiguous: u64,
+    /// The violations whose tracks name each other in `possibly`.
+    pub hinted: u64,
     /// The number of violations in each step that has any.
     pub by_step: BTreeMap<Step, u64>,
 }
@@ -86,6 +88,7 @@ impl Tally {
         } else {
             self.violations += 1;
             kind.violations += 1;
+            kind.hinted += u64::from(case.hinted);
             *kind.by_step.entry(case.step).or_default() += 1;
         }
         let peers = (self.examples.iter().map(|example| &example.case))

@@ -9,7 +9,8 @@ use trackmesh_types::{Description, EndReason, NodeId, Track, TrackId, Transponde
 
 use super::{
     Case, Example, Tally, ViolationKind, ambiguity, ends,
-    transponder_truth::find_transponder_target,
+    transmitter_ids::TransmitterIdChecker,
+    transponder_truth::{find_status, find_transponder_target},
 };
 use crate::{
     history::Step,
@@ -28,6 +29,8 @@ const MAX_HEARD_CYCLES: Step = 190;
 /// What a self-reported position may be off by, beyond what its target's fastest turn explains.
 const POSITION_TOLERANCE_M: f64 = 60.0;
 const LATENCY_TOLERANCE_S: f64 = 1.0;
+/// Another target within this distance can keep a binding probable.
+const RIVAL_RADIUS_M: f64 = 1000.0;
 
 /// What is known of the transponder of one target.
 #[derive(Default)]
@@ -60,6 +63,7 @@ struct Reception {
 #[derive(Default)]
 pub struct TransponderChecker {
     records: FxHashMap<TargetId, Record>,
+    ids: TransmitterIdChecker,
     /// Those of the last steps. They count once their nodes have stayed connected for 3 cycles.
     receptions: VecDeque<(Step, Vec<Reception>)>,
 }
@@ -103,6 +107,7 @@ impl TransponderChecker {
 
     pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
         let (scene, transponders) = (matched.scene, matched.scene.truth.world.get_transponders());
+        self.ids.check_picture(matched, tally);
         let mut tracks = FxHashMap::<TargetId, SmallVec<[usize; 1]>>::default();
         for (index, track) in matched.picture.tracks.iter().enumerate() {
             let target = find_transponder_target(scene.truth, track);
@@ -188,8 +193,10 @@ impl Subject<'_> {
         let is_false = self.spec.is_false_at(scene.step);
         Some(match status {
             Silent => (MissingTransponder, "is shown as silent"),
-            Confirmed if is_false && is_own => (WrongMark, "is false, and shown as confirmed"),
-            Confirmed | Disagrees if !is_own => {
+            Confirmed | Probable if is_false && is_own => {
+                (WrongMark, "is false, and shown as agreeing")
+            }
+            Confirmed | Probable | Disagrees if !is_own => {
                 (WrongIdentity, "is on the track of another target")
             }
             Disagrees if !is_false => (WrongMark, "is true, and marked as disagreeing"),
@@ -198,6 +205,9 @@ impl Subject<'_> {
             }
             _ if record.description_reception.is_some() && identity.description.is_empty() => {
                 (MissingTransponder, "lacks its description")
+            }
+            Probable if is_held && is_isolated(scene, target_index) => {
+                (WrongMark, "is true and has no rival, but is not confirmed")
             }
             _ => return None,
         })
@@ -208,8 +218,12 @@ impl Subject<'_> {
         let matched = self.matched;
         let is_heard = |&&index: &&usize| matched.picture.tracks[index].is_transmitting();
         let track = self.tracks.first().filter(is_heard).map(|&i| &matched.picture.tracks[i]);
-        let current =
-            track.filter(|_| self.tracks.len() == 1).map(|t| (t.id, t.sources.is_empty()));
+        // A first binding that is only probable gives the transponder no ID yet.
+        let has_id = |track: &&Track| {
+            record.track.is_some() || find_status(track) != Some(TransponderStatus::Probable)
+        };
+        let track = track.filter(|_| self.tracks.len() == 1).filter(has_id);
+        let current = track.map(|track| (track.id, track.sources.is_empty()));
         let (old_id, was_alone) = std::mem::replace(&mut record.track, current)?;
         let (new_id, is_alone) = current.filter(|_| matched.previous.is_some())?;
         let is_kept = || {
@@ -242,6 +256,12 @@ impl Subject<'_> {
             tracks.fold(example, |example, track| example.with_track(matched, track))
         });
     }
+}
+
+fn is_isolated(scene: &Scene, target_index: usize) -> bool {
+    let frame = scene.truth.get_frame();
+    let target = &frame.targets[target_index].state;
+    frame.list_near(target, RIVAL_RADIUS_M).all(|other| other.id == target.id)
 }
 
 /// Tests what `track` states of its transponder, which needs no time to become true.

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::{
-    coverage, exactly_once, no_silent_drop, observation_ages, self_reports, stable_ids,
+    coverage, exactly_once, hints, no_silent_drop, observation_ages, self_reports, stable_ids,
     tally::Tally, transponders,
 };
 
@@ -59,6 +59,7 @@ pub struct TrackCheckers {
     pub stable_ids: stable_ids::StableIdChecker,
     pub no_silent_drop: no_silent_drop::NoSilentDropChecker,
     pub observation_ages: observation_ages::ObservationAgeChecker,
+    pub hints: hints::HintChecker,
     pub not_watching: coverage::NotWatchingChecker,
     pub transponders: transponders::TransponderChecker,
     pub self_reports: self_reports::SelfReportChecker,

@@ -13,5 +13,6 @@ mod partitions;
 mod recordings;
 mod self_reports;
 mod sensors;
+mod statements;
 mod transponders;
 mod true_picture;

@@ -72,6 +72,18 @@ fn a_track_without_sources_is_a_ghost_eight_cycles_after_its_timeout() {
 }
 
 #[test]
+fn a_track_without_sources_may_stay_until_the_stale_limit_if_it_is_stale_and_silent() {
+    let (mut run, steps) = create_distant_run(80);
+    run.edit_track(UNUSED_ID, steps, |track| {
+        let transponder = Arc::make_mut(track.identity.as_mut().unwrap()).transponder.as_mut();
+        if track.observation_age_s > 60 {
+            transponder.unwrap().status = TransponderStatus::Silent;
+        }
+    });
+    assert_violations(&run.verify(), &[]);
+}
+
+#[test]
 fn the_outage_of_a_receiver_extends_the_timeout() {
     let (mut run, _) = create_distant_run(80);
     run.add_fault(FaultAction::Partition { one_way: false }, &[NodeId(8)], 40..120);

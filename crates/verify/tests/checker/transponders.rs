@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use trackmesh_scenario::World;
-use trackmesh_types::{Identity, Track, TrackId, Transponder, TransponderStatus};
+use trackmesh_types::{EndReason, Identity, Track, TrackId, Transponder, TransponderStatus};
 use trackmesh_verify::ViolationKind::{self, *};
 
-use crate::ideal::*;
+use crate::{
+    defects::{UNUSED_ID, add_end},
+    ideal::*,
+};
 
 type TrackEdit = fn(&mut Track);
 
@@ -48,7 +51,7 @@ fn each_wrong_statement_about_a_transponder_is_a_violation() {
     let (run, [id, _]) = create_run();
     assert_violations(&run.clone().verify(), &[]);
     let defects: [(TrackEdit, ViolationKind); 5] = [
-        (|track| track.identity = None, MissingTransponder),
+        (|track| set_status(track, TransponderStatus::Probable), WrongMark),
         (|track| set_status(track, TransponderStatus::Silent), MissingTransponder),
         (|track| get_identity(track).description = Default::default(), MissingTransponder),
         (|track| set_status(track, TransponderStatus::Disagrees), WrongMark),
@@ -68,7 +71,53 @@ fn exchanged_identities_are_a_violation() {
         let identity = run.pictures[0].find_track(other).unwrap().identity.clone();
         run.edit_track(id, FAULTY_STEPS, |track| track.identity = identity.clone());
     }
-    assert_violations(&run.verify(), &[("true_picture", WrongIdentity)]);
+    let expected = [("true_picture", WrongIdentity), ("true_picture", IdLeftTransmitter)];
+    assert_violations(&run.clone().verify(), &expected);
+    for id in [first, second] {
+        run.edit_track(id, 0..STEP_COUNT, |track| set_status(track, TransponderStatus::Probable));
+    }
+    assert!(run.verify().promises.true_picture.kinds.contains_key(&WrongIdentity));
+}
+
+#[test]
+fn an_id_stays_with_its_transmitter_once_that_is_confirmed() {
+    for status in [TransponderStatus::Confirmed, TransponderStatus::Probable] {
+        let (mut run, [id, _]) = create_run();
+        run.edit_track(id, 0..20, |track| set_status(track, status));
+        run.edit_track(id, FAULTY_STEPS, |track| track.identity = None);
+        let mut expected = vec![("true_picture", MissingTransponder)];
+        expected.extend(
+            (status == TransponderStatus::Confirmed).then_some(("true_picture", IdLeftTransmitter)),
+        );
+        assert_violations(&run.verify(), &expected);
+    }
+}
+
+#[test]
+fn the_tracks_of_two_transmitters_never_merge() {
+    let (mut run, [first, second]) = create_run();
+    run.pictures[30..].iter_mut().for_each(|picture| picture.tracks.retain(|t| t.id != second));
+    add_end(&mut run.pictures[30], second, EndReason::Merged { into: first });
+    assert!(run.verify().promises.true_picture.kinds[&IdLeftTransmitter].by_step.keys().eq(&[30]));
+}
+
+#[test]
+fn only_a_probable_first_binding_may_leave_for_a_new_id() {
+    for status in [TransponderStatus::Confirmed, TransponderStatus::Probable] {
+        let (mut run, [id, _]) = create_run();
+        run.pictures.truncate(21);
+        run.edit_track(id, 0..20, |track| set_status(track, status));
+        let tracks = &mut run.pictures[20].tracks;
+        let mut track = Track { id: UNUSED_ID, sources: [].into(), ..tracks[0].clone() };
+        set_status(&mut track, TransponderStatus::Unverified);
+        tracks[0].identity = None;
+        tracks.push(track);
+        let kinds = run.verify().promises.true_picture.kinds;
+        assert_eq!(
+            kinds.contains_key(&TransponderIdChanged),
+            status == TransponderStatus::Confirmed
+        );
+    }
 }
 
 #[test]
