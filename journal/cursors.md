@@ -28,6 +28,8 @@ Only the client knows its last picture, so it states it. A cursor holds the epoc
 |---|---|---|
 | `after` without a cursor | Always reset | Right in every case, but `reset` would mean nothing to every existing client, also in a healthy network. |
 | | **Reset unless every radar and replica was heard** | Chosen. Each such reset lists every end, so it loses nothing. One watermark in the change log replaces a flag in each entry. It misses a radar's own picture while the roots hear that radar, if the client then changes nodes. |
+| `after` on an unconfirmed node | Wait for the next picture, and list only its ends | The first version. A client that polled every 2 s lost ends. |
+| | **Remember which pictures had each number** | Chosen. Two clients can share a number, so the answer lists the ends since the older picture, and is a reset. |
 | The first cycle of a new client on an unconfirmed node | The node's clock | That is the bug. |
 | | **The age of the partition** | Chosen. It also increases for a client that polls without a cursor. |
 | A new epoch with lower cycles | Renumber global pictures | An epoch and a cycle would no longer name one picture. |

@@ -15,7 +15,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 use trackmesh_types::{
-    Area, BoundingBox, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Scope, covers_area, unite_areas,
+    Area, BoundingBox, Cursor, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, PictureId, Scope,
+    covers_area, unite_areas,
 };
 
 use crate::{
@@ -23,6 +24,7 @@ use crate::{
     backlog::{Backlog, lock_mutex},
     encodings::TiledPicture,
     error::ApiError,
+    position::ServedNumbers,
     snapshot::Snapshot,
 };
 
@@ -51,6 +53,7 @@ pub enum Priority {
 pub struct Hub {
     pub config: ApiConfig,
     pub history: Option<Arc<dyn History>>,
+    pub served_numbers: Mutex<ServedNumbers>,
     /// Held while changes are read from the archive for the node.
     pub restore_mutex: tokio::sync::Mutex<()>,
     request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
@@ -90,6 +93,7 @@ impl Hub {
         Self {
             config,
             history,
+            served_numbers: Mutex::default(),
             restore_mutex: Default::default(),
             request_sender,
             newest: Mutex::default(),
@@ -158,6 +162,13 @@ impl Hub {
             recent.clear();
         }
         recent.iter().find(|tiled| tiled.picture.cycle == cycle).cloned()
+    }
+
+    /// Call it for each live picture that a client gets, with the cursor after it.
+    pub fn record_answer(&self, id: PictureId, cursor: Cursor) {
+        if id.is_renumbered() {
+            lock_mutex(&self.served_numbers).record_answer(cursor);
+        }
     }
 
     pub fn count_subscriptions(&self) -> usize {

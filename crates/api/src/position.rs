@@ -1,6 +1,48 @@
 //! What a request states about the last picture of its client, and what follows from that.
 
-use trackmesh_types::{ChangeLog, Cursor, Cycle, PictureId, Scope};
+use std::collections::BTreeMap;
+
+use trackmesh_types::{ChangeLog, Cursor, Cycle, MAX_SKIPPED_CYCLES, PictureId, Scope};
+
+/// Leaves room for eight numberings in each cycle that a client may skip.
+const MAX_NUMBER_COUNT: usize = 8 * MAX_SKIPPED_CYCLES as usize;
+
+/// The oldest and the newest picture of one partition that this node has served under one number.
+#[derive(Clone, Copy)]
+pub struct ServedRange {
+    pub scope: Scope,
+    first: Cycle,
+    pub last: Cycle,
+}
+
+/// The numbers of the renumbered answers, by which a request with `after` gets every end.
+#[derive(Default)]
+pub struct ServedNumbers(BTreeMap<Cycle, ServedRange>);
+
+impl ServedNumbers {
+    pub fn record_answer(&mut self, Cursor { scope, sequence, cycle, .. }: Cursor) {
+        let is_other = |(_, range): (_, &ServedRange)| range.scope != scope;
+        if self.0.first_key_value().is_some_and(is_other) {
+            self.0.clear();
+        } else if self.0.len() >= MAX_NUMBER_COUNT {
+            self.0.retain(|_, range| sequence.cycles_since(range.last) < 2);
+            while self.0.len() >= MAX_NUMBER_COUNT / 2 {
+                self.0.pop_last();
+            }
+        }
+        let new = ServedRange { scope, first: sequence, last: sequence };
+        let range = self.0.entry(cycle).or_insert(new);
+        // The changes since an older picture are no longer known.
+        if sequence.cycles_since(range.first) >= MAX_SKIPPED_CYCLES {
+            *range = new;
+        }
+        range.last = sequence;
+    }
+
+    pub fn find_range(&self, cycle: Cycle) -> Option<ServedRange> {
+        self.0.get(&cycle).copied()
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum Position {
@@ -10,6 +52,7 @@ pub enum Position {
     After {
         cycle: Cycle,
         scope: Option<Scope>,
+        served: Option<ServedRange>,
     },
     Cursor(Cursor),
 }
@@ -38,10 +81,13 @@ impl Position {
         }
     }
 
-    /// Returns the cycle after which the client needs the changes of its scope.
-    pub fn get_sequence(self) -> Option<Cycle> {
+    /// Returns the cycle after which the client needs the changes, while the node serves `scope`.
+    pub fn get_sequence(self, scope: Option<Scope>) -> Option<Cycle> {
         match self {
             Self::Cursor(cursor) => Some(cursor.sequence),
+            Self::After { served: Some(range), .. } if Some(range.scope) == scope => {
+                Some(range.first)
+            }
             _ => self.get_client_cycle(),
         }
     }
@@ -60,7 +106,12 @@ impl Position {
             Self::Cursor(cursor) if (cursor.epoch, cursor.scope) == (id.epoch, id.scope) => {
                 (cursor.sequence, false)
             }
-            Self::After { cycle, scope }
+            Self::After { served: Some(range), .. }
+                if range.scope == id.scope && range.first < id.cycle =>
+            {
+                (range.first, true)
+            }
+            Self::After { cycle, scope, .. }
                 if scope.is_none_or(|scope| scope == id.scope) && !id.is_renumbered() =>
             {
                 let ambiguous = log.ambiguous_cycles;

@@ -97,7 +97,7 @@ impl LiveQuery {
         let scope = stated_scope.or(is_global.then_some(Scope::Global));
         match (&self.cursor, self.after) {
             (None, None) => Ok(Position::Start),
-            (None, Some(after)) => Ok(Position::After { cycle: Cycle(after), scope }),
+            (None, Some(after)) => Ok(Position::After { cycle: Cycle(after), scope, served: None }),
             (Some(text), None) if stated_scope.is_none() => {
                 Ok(Position::Cursor(text.parse().map_err(ApiError::from_bad_request)?))
             }
@@ -148,6 +148,7 @@ async fn get_picture(
         if selection.is_global_only && snapshot.picture.scope != Scope::Global {
             return Err(ApiError::from_unavailable("this node has only a partial picture"));
         }
+        hub.record_answer(snapshot.get_id(), Cursor::from_first_picture(snapshot.get_id()));
         let changes = snapshot.encodings.get_own_changes().clone();
         let view = View { format, area, changes, base: None };
         let answer = snapshot.encodings.prepare_answer(view).await?;

@@ -17,7 +17,7 @@ use trackmesh_types::{Area, Changes, Cursor, Cycle, Scope, covers_area};
 use trackmesh_wire::stream::{MAX_LIVE_AGE, StreamFrame, StreamHeader};
 
 use crate::{
-    backlog::{Answer, Slot},
+    backlog::{Answer, Slot, lock_mutex},
     changes::collect_changes,
     encodings::{Format, TiledPicture, View},
     error::ApiError,
@@ -57,8 +57,8 @@ pub struct PictureStream {
     max_age: Duration,
     /// The picture that the client holds differs from that of this node for the same cycle.
     has_base_mismatch: bool,
-    /// The newest picture at the time of a request with `after`. If that picture is renumbered,
-    /// nothing shows whether the client has it, so the client waits for the next one.
+    /// The newest picture at the time of a request with `after`. If that picture is renumbered
+    /// and the client may have it, the client waits for the next one.
     initial_snapshot: Weak<Snapshot>,
     /// For a client without a picture, this read has to complete before the first global picture is sent.
     confirmation: Option<BoxFuture<'static, ()>>,
@@ -67,7 +67,15 @@ pub struct PictureStream {
 impl PictureStream {
     /// Starts after `selection.position`. `base` is the cycle and the checksum of a global picture that
     /// the client holds.
-    pub fn new(hub: Arc<Hub>, selection: Selection, base: Option<(Cycle, u32)>) -> Self {
+    pub fn new(hub: Arc<Hub>, mut selection: Selection, base: Option<(Cycle, u32)>) -> Self {
+        let mut initial_snapshot = None;
+        if let Position::After { cycle, served, .. } = &mut selection.position {
+            let newest = hub.get_newest();
+            *served = (lock_mutex(&hub.served_numbers).find_range(*cycle))
+                .filter(|range| newest.as_ref().is_some_and(|it| it.picture.scope == range.scope));
+            initial_snapshot =
+                newest.filter(|it| served.is_none_or(|range| range.last >= it.picture.cycle));
+        }
         let slot = hub.backlog.create_slot();
         let (base_cycle, checksum) = base.unzip();
         let mut base = base_cycle.and_then(|cycle| hub.find_recent_picture(cycle));
@@ -83,9 +91,7 @@ impl PictureStream {
             slot,
             max_age: MAX_LIVE_AGE,
             has_base_mismatch,
-            initial_snapshot: (hub.get_newest())
-                .filter(|_| matches!(selection.position, Position::After { .. }))
-                .map_or_else(Weak::new, |newest| Arc::downgrade(&newest)),
+            initial_snapshot: initial_snapshot.as_ref().map_or_else(Weak::new, Arc::downgrade),
             hub,
         }
     }
@@ -99,7 +105,8 @@ impl PictureStream {
     pub async fn wait_for_picture(
         &mut self,
     ) -> Result<Option<(Answer, Arc<TiledPicture>)>, ApiError> {
-        self.subscription.renew(self.selection.position.get_sequence());
+        let scope = self.hub.get_newest().map(|newest| newest.picture.scope);
+        self.subscription.renew(self.selection.position.get_sequence(scope));
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
             self.pictures.mark_unchanged();
@@ -162,6 +169,7 @@ impl PictureStream {
         };
         changes.reset |= std::mem::take(&mut self.has_base_mismatch);
         changes.cursor = Some(cursor);
+        self.hub.record_answer(snapshot.get_id(), cursor);
         let base = (self.slot.take_base()).filter(|base| {
             (base.picture.epoch, base.picture.scope) == (picture.epoch, picture.scope)
         });

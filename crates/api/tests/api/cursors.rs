@@ -196,6 +196,22 @@ fn after_gets_each_unconfirmed_picture_at_most_once() {
 }
 
 #[test]
+fn after_gets_every_end_of_the_unconfirmed_pictures_that_it_skips() {
+    let pictures = generate_pictures(7, 50);
+    let node = TestNode::start_root(&[]);
+    node.start_confirming_reads();
+    node.publish_picture(&convert_to_unconfirmed(&pictures[0]));
+    let mut body = fetch_next(&node, "");
+    for skipped in pictures[1..].chunks(3) {
+        skipped.iter().for_each(|picture| node.publish_picture(&convert_to_unconfirmed(picture)));
+        let after = body["cycle"].as_u64().unwrap();
+        body = fetch_next(&node, &format!("after={after}"));
+        assert_eq!(json!([body["cycle"], body["reset"]]), json!([after + 1, true]));
+        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(skipped));
+    }
+}
+
+#[test]
 fn the_client_library_follows_an_unconfirmed_partition_back_to_the_global_picture() {
     let pictures = generate_pictures(8, 50);
     let node = TestNode::start_radar();
