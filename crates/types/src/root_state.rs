@@ -13,6 +13,7 @@ pub enum StateTableId {
     RecentTracks = 3,
     StaleTracks = 4,
     Vacancies = 5,
+    MarkedAddresses = 6,
 }
 
 /// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.

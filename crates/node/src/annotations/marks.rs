@@ -74,7 +74,7 @@ pub fn follow_tracks(annotations: &mut Annotations, previous: &Picture, picture:
 }
 
 /// The mark of `into` takes each field that it lacks from `mark`, which remains if another differs.
-fn merge_mark(annotations: &mut Annotations, mark: &Mark, into: TrackId, sighting: Sighting) {
+pub fn merge_mark(annotations: &mut Annotations, mark: &Mark, into: TrackId, sighting: Sighting) {
     fn select_stated<T: Default + PartialEq + Clone>(preferred: &T, fallback: &T) -> T {
         if *preferred == T::default() { fallback } else { preferred }.clone()
     }

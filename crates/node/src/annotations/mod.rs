@@ -12,6 +12,7 @@ mod alarms;
 mod distress;
 mod edit;
 mod marks;
+mod returns;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -50,6 +51,7 @@ impl Evaluation {
     pub fn run(&self) -> &Annotations {
         self.result.get_or_init(|| {
             let mut annotations = self.picture.annotations.clone();
+            returns::move_returned_marks(&mut annotations, &self.picture);
             alarms::follow_merges(&mut annotations, &self.picture);
             distress::detect_distress_signals(&mut annotations, &self.picture);
             zones::detect_entries(&mut annotations, &self.picture);
@@ -65,6 +67,7 @@ impl Evaluation {
         marks::follow_tracks(&mut annotations, &self.picture, picture);
         picture.annotations = annotations;
         marks::record_skipped_cycles(&self.picture, picture);
+        returns::record_addresses(&self.picture, picture);
         edit::record_merges(&self.picture, picture);
         zones::record_crossings(&self.picture, picture);
     }

@@ -1,6 +1,7 @@
 mod distress;
 mod edit_targets;
 mod paths;
+mod returns;
 
 use std::sync::Arc;
 
