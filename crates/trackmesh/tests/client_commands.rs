@@ -52,6 +52,8 @@ fn watch_status_and_export_agree_about_a_running_network() {
     assert_eq!(features[0]["geometry"]["coordinates"][1], tracks[0]["lat"]);
     let id = tracks[0]["id"].as_str().unwrap();
     assert_eq!(export(&format!("--id {id} --id {id}")).lines().count(), 2);
+    let (code, message) = run("export run --id 257000001").unwrap_err();
+    assert!(code == Some(2) && message.contains("not an MMSI"), "{message}");
     let (code, message) = run("export run --to 2001-01-01").unwrap_err();
     assert!(code == Some(2) && message.contains("the saved cycles are"), "{message}");
     for arguments in [["watch", "run"], ["export", "run"]] {

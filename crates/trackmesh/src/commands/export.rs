@@ -126,6 +126,7 @@ fn visit_selection(
         row_count += picture.tracks.len();
         write(picture)
     };
+    let mut unsaved_count = 0;
     if arguments.ids.is_empty() {
         for cycle in ranges.iter().flat_map(|range| range.start().0..=range.end().0).map(Cycle) {
             let picture = client
@@ -133,19 +134,24 @@ fn visit_selection(
                 .with_context(|| format!("cannot read cycle {cycle}"))?;
             match picture {
                 Some(picture) => visit(&picture)?,
-                None => check_retention(client, cycle)?,
+                None => {
+                    check_retention(client, cycle)?;
+                    unsaved_count += 1;
+                }
             }
         }
     }
     // Two IDs that have merged have the same history from then on.
     let mut written_rows = HashSet::new();
-    for mut id in arguments.ids.iter().copied() {
+    for &requested_id in &arguments.ids {
+        let (mut id, mut is_found) = (requested_id, false);
         for cycles in ranges.iter().flat_map(split_range) {
             let pictures = client
                 .fetch_track(id, cycles.clone())
                 .with_context(|| format!("cannot read track {id}"))?;
             check_retention(client, *cycles.start())?;
             for picture in pictures {
+                is_found |= !picture.tracks.is_empty();
                 let mut rows =
                     arguments.bbox.map_or((*picture).clone(), |area| picture.crop_to(&area));
                 rows.tracks.retain(|track| written_rows.insert((picture.cycle, track.id)));
@@ -156,6 +162,15 @@ fn visit_selection(
                 }
             }
         }
+        anyhow::ensure!(
+            is_found,
+            "no saved cycle of the range holds track {requested_id}; --id takes a track ID, not an MMSI"
+        );
+    }
+    if unsaved_count > 0 {
+        print_diagnostic!(
+            "warning: {unsaved_count} cycles have no saved picture, in gaps too short for the timeline"
+        );
     }
     Ok(row_count)
 }
