@@ -22,6 +22,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut picture = add_rare_values(plain.clone(), index);
         if let Some(Picture { annotations, .. }) = base.as_ref().filter(|_| index != 9) {
             picture.annotations = generate_sample_annotations(annotations, cycle);
+            let alarm = *picture.annotations.alarms.last().ok_or("the sample has no alarm")?;
+            let cause = AlarmCause::Distress { signal: DistressSignal::Epirb, is_ongoing: true };
+            let track = picture.tracks[0].id;
+            picture.annotations.alarms.insert_record(Alarm { id: 1 << 40, cause, track, ..alarm });
         }
         let cursor = Some(Cursor::from_first_picture(PictureId::from_picture(&picture)));
         let changes = Changes { cursor, ..Changes::from_picture(&picture) };

@@ -10,8 +10,6 @@ import { applyEdit, type BitReader } from "./bits";
 import { decodeIdentity } from "./identity";
 import { formatTrackId } from "./track-id";
 
-export { formatTrackId };
-
 /** A node encodes every picture that it serves in this version, also one saved in an earlier. */
 const VERSION = 3;
 const TRACKS_PER_BLOCK = 256;

@@ -2,8 +2,9 @@
 
 import type { Domain, Picture, Radar, RadarState, Track, TrackEnd } from "../api";
 import { BitReader } from "./bits";
-import { decodePicture, formatTrackId } from "./delta";
+import { decodePicture } from "./delta";
 import type { EncodedPicture, EncodedRadar, EncodedTrack } from "./delta";
+import { formatTrackId } from "./track-id";
 
 const VERSION = 2;
 const LENGTH_BYTES = 4;
