@@ -2,7 +2,9 @@
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{BiasSolver, BiasStatistics, Combiner, LabelTable, Registry};
+use trackmesh_fusion::{
+    BiasSolver, BiasStatistics, Combiner, LabelTable, Registry, get_bias_prior,
+};
 use trackmesh_types::*;
 
 const CYCLE: Cycle = Cycle(100);
@@ -57,12 +59,63 @@ fn a_duplicate_report_counts_once() {
 }
 
 #[test]
-fn new_sources_form_a_proposal_only_if_they_have_no_rival() {
+fn new_sources_with_a_doubtful_assignment_go_singly() {
     let boats = [(1, 1e3), (2, 1e3), (3, 4e3)].map(|(number, x)| (TrackKey::Unlabelled(number), x));
     let tracks = combine_reports(&[1, 2, 3].map(|radar| create_report(radar, &boats)));
     let sizes: Vec<_> = tracks.iter().map(|track| track.members.len()).collect();
     assert_eq!(sizes, [3, 1, 1, 1, 1, 1, 1]);
     assert_eq!(list_members(&tracks[0]), [1, 2, 3].map(|radar| (radar, Some(3))));
+}
+
+#[test]
+fn new_sources_form_proposals_in_a_crowd() {
+    // Each boat is within the gates of its neighbours, and each radar holds all of them.
+    let boats: Vec<_> =
+        (0..30).map(|n| (TrackKey::Unlabelled(n), 1e3 + 130.0 * f64::from(n))).collect();
+    let tracks = combine_reports(&[1, 2, 3, 4].map(|radar| create_report(radar, &boats)));
+    let mut groups: Vec<_> = tracks.iter().map(list_members).collect();
+    groups.sort();
+    let expected: Vec<_> = (0..30).map(|n| [1, 2, 3, 4].map(|radar| (radar, Some(n)))).collect();
+    assert_eq!(groups, expected);
+}
+
+/// Returns a report with one new source, which its radar has held for `held_cycles`.
+fn create_new_report(radar: u16, east_m: f64, held_cycles: u32) -> RadarReport {
+    let mut report = create_report(radar, &[(TrackKey::Unlabelled(9), east_m)]);
+    report.tracks[0].ages.held_cycles = held_cycles;
+    report
+}
+
+#[test]
+fn a_new_source_is_proposed_for_a_label_unless_it_is_young_or_has_two_candidates() {
+    let other_label = TrackKey::Labelled(TrackId(8));
+    let find_label = |(other_m, east_m, held_cycles)| {
+        let labelled = create_report(1, &[(LABEL, 1e3), (other_label, other_m)]);
+        let tracks = combine_reports(&[labelled, create_new_report(2, east_m, held_cycles)]);
+        tracks.iter().find(|track| list_members(track) == [(2, Some(9))]).unwrap().label
+    };
+    let labels =
+        [(2e3, 1010.0, 5), (2e3, 1990.0, 5), (2e3, 1010.0, 1), (1040.0, 1010.0, 5)].map(find_label);
+    assert_eq!(labels, [LABEL.get_label(), other_label.get_label(), None, None]);
+}
+
+#[test]
+fn the_root_binds_a_proposal_to_its_label_only_if_that_track_fits_and_lacks_its_radar() {
+    let count_sources = |(radar, east_m)| {
+        let mut registry = Registry::new(Scope::Global, None, 600);
+        let mut add_rows = |cycle, tracks| {
+            registry.begin_cycle(cycle);
+            registry.add_report(&ClusterReport { cycle, origin: FixedPoint::default(), tracks });
+            registry.build_picture(cycle)
+        };
+        let boats = [(TrackKey::Unlabelled(1), 1e3)];
+        let first_rows = combine_reports(&[1, 2, 3].map(|radar| create_report(radar, &boats)));
+        let label = add_rows(CYCLE, first_rows).tracks[0].id;
+        let mut rows = combine_reports(&[create_new_report(radar, east_m, 5)]);
+        rows[0].label = Some(label);
+        add_rows(CYCLE + 1, rows).find_track(label).unwrap().sources.len()
+    };
+    assert_eq!([(4, 1010.0), (4, 3e3), (3, 1010.0)].map(count_sources), [4, 3, 3]);
 }
 
 #[test]
@@ -204,7 +257,14 @@ fn arbitrary_reports_never_give_a_source_to_two_tracks() {
 fn mutated_statistics_never_give_an_estimate_that_is_not_finite() {
     let mut rng = Pcg64::seed_from_u64(1);
     let (mut combiner, mut solver) = (Combiner::default(), BiasSolver::new());
-    (0..6).for_each(|radar| combiner.add_report(&mut draw_report(&mut rng, CYCLE, radar)));
+    let boats: Vec<_> =
+        (1..20).map(|n| (TrackKey::Labelled(TrackId(n)), 300.0 * n as f64)).collect();
+    for radar in 0..6 {
+        combiner.add_report(&mut RadarReport {
+            bias: get_bias_prior(),
+            ..create_report(radar, &boats)
+        });
+    }
     combiner.flush(CYCLE);
     let original = postcard::to_stdvec(&combiner.take_bias_statistics(CYCLE)).unwrap();
     let mut estimate_count = 0;

@@ -164,6 +164,7 @@ pub struct Member {
 /// |---|---|---|
 /// | an ID | none | several confirmed sources of that track |
 /// | an ID | one | that source alone |
+/// | an ID | one or more, with `held_cycles` | new sources, which the head proposes for that track |
 /// | none | one or more | new sources, which the head proposes as one target |
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterTrack {

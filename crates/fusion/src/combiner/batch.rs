@@ -9,7 +9,7 @@ use trackmesh_types::{
 
 use super::{
     entries::{Entries, Indexes, recycle_buffer},
-    proposals::find_isolated_groups,
+    new_sources::write_new_sources,
 };
 use crate::{
     BiasStatistics,
@@ -104,13 +104,22 @@ impl Batch {
     }
 
     /// Returns the cluster tracks of the new sources since the last call. Call `take_tracks` first.
-    pub fn take_proposals(&mut self) -> Vec<ClusterTrack> {
-        let mut tracks = Vec::new();
+    pub fn take_proposals(&mut self, cycle: Cycle) -> Vec<ClusterTrack> {
         let unsent = std::mem::replace(&mut self.first_unproposed, self.first_unsent);
         let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();
         let new_entries: Vec<u32> = (unsent..self.first_unsent).filter(is_new).collect();
-        self.write_proposals(&new_entries, &mut tracks);
-        tracks
+        let labels = (self.groups.iter()).filter_map(|group| {
+            Some((self.get_track(group.entries[0]).key.get_label()?, &group.entries))
+        });
+        let rows = write_new_sources(&self.entries, &new_entries, labels, cycle);
+        let add_group = |(track, entries): (ClusterTrack, Indexes)| {
+            // A new target shows the errors of its radars.
+            if track.label.is_none() && entries.len() > 1 {
+                self.groups.push(Group { entries, sent: Content::Position });
+            }
+            track
+        };
+        rows.into_iter().map(add_group).collect()
     }
 
     /// Returns the statistics of each radar's errors, if they are due in `cycle`.
@@ -169,46 +178,5 @@ impl Batch {
             }
         }
         confirmed.map(|position| Content::find(get_track(position))).fold(group.sent, Content::max)
-    }
-
-    fn write_proposals(&mut self, new_entries: &[u32], tracks: &mut Vec<ClusterTrack>) {
-        let sources: Vec<_> = (new_entries.iter())
-            .map(|&index| {
-                (self.entries.get_entry(index).radar, self.entries.list_measurements(&[index])[0])
-            })
-            .collect();
-        let mut is_proposed = vec![false; sources.len()];
-        for mut positions in find_isolated_groups(&sources) {
-            positions.retain(|position| {
-                self.get_track(new_entries[*position]).ages.coasting_cycles == 0
-            });
-            let entries: Indexes =
-                positions.iter().map(|&position| new_entries[position]).collect();
-            if entries.len() < 2 {
-                continue;
-            }
-            let (fusion, outliers) = self
-                .entries
-                .fuse_consistent(&self.entries.list_measurements(&entries), REASSOCIATION_GATE);
-            if !fusion.is_combined() {
-                continue;
-            }
-            let kept = (0..entries.len()).filter(|offset| !outliers.contains(offset));
-            kept.clone().for_each(|offset| is_proposed[positions[offset]] = true);
-            let mut members: Vec<_> =
-                kept.map(|offset| self.entries.to_member(entries[offset])).collect();
-            // Sorted members take fewer bits.
-            members.sort_unstable();
-            tracks.push(ClusterTrack { label: None, estimate: fusion.fused.estimate, members });
-            self.groups.push(Group { entries, sent: Content::Position });
-        }
-        for position in (0..sources.len()).filter(|&position| !is_proposed[position]) {
-            let members = vec![self.entries.to_member(new_entries[position])];
-            tracks.push(ClusterTrack {
-                label: None,
-                estimate: sources[position].1.estimate,
-                members,
-            });
-        }
     }
 }

@@ -1,13 +1,14 @@
 //! A head's step: fuses the confirmed sources of each label, and tests each against the others.
 //!
 //! A head changes no binding and keeps nothing from one cycle to the next. A source that is
-//! tentative or does not fit goes to the root with its own estimate. New sources go there as one
-//! proposal if nothing else is near them, and otherwise singly.
+//! tentative or does not fit goes to the root with its own estimate. The new sources of one target
+//! go there as one proposal, and singly if their assignment is doubtful.
 
 mod batch;
 mod entries;
+mod grouping;
 mod headings;
-mod proposals;
+mod new_sources;
 
 use std::collections::BTreeMap;
 
@@ -58,7 +59,7 @@ impl Combiner {
     pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
         self.take_report(cycle, |batch| {
             let mut tracks = batch.take_tracks();
-            tracks.extend(batch.take_proposals());
+            tracks.extend(batch.take_proposals(cycle));
             tracks
         })
     }

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     estimate::{Measurement, PlaneTransform},
-    model::motion::predict_straight,
+    model::{fuse::REASSOCIATION_GATE, motion::predict_straight, score::compute_rough_distance},
 };
 
 /// A head does not know which radars see nothing, so a smaller proposal may be two false tracks.
@@ -70,8 +70,10 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
                     store.add_input(track, cycle, Input { source: None, measurement });
                 }
             }
-            (Some(label), [member, ..]) => _ = row.add_labelled_source(store, label, member),
-            (None, members) => new_count += row.add_new_sources(store, members),
+            (Some(label), [member]) if member.ages.held_cycles == 0 => {
+                row.add_labelled_source(store, label, member);
+            }
+            (label, members) => new_count += row.add_new_sources(store, label, members),
         }
     }
     store.fuse_changed_tracks();
@@ -187,8 +189,23 @@ impl Row {
             .map(|source| self.add_input(store, track, source))
     }
 
-    /// Returns how many of `members` were not bound yet.
-    fn add_new_sources(&self, store: &mut Store, members: &[Member]) -> usize {
+    /// Returns the track of `label`, if it has current data that fits this row.
+    fn find_proposed_track(&self, store: &Store, label: TrackId) -> Option<Handle> {
+        let handle = store.tracks.resolve_label(label)?;
+        let track = &store.tracks[handle];
+        let data = track.data.filter(|_| track.is_published && !track.is_coasting(self.cycle))?;
+        let distance = compute_rough_distance(&data.predict_to(self.cycle), &self.measurement);
+        (distance < REASSOCIATION_GATE).then_some(handle)
+    }
+
+    /// Binds `members` to the track of `label`, which their head proposes, or else to a new track.
+    /// Returns how many of them were not bound yet.
+    fn add_new_sources(
+        &self,
+        store: &mut Store,
+        label: Option<TrackId>,
+        members: &[Member],
+    ) -> usize {
         let mut new_sources = SmallVec::<[(Source, LogTime); 16]>::new();
         let mut tracks = SmallVec::<[Handle; 2]>::new();
         let mut last_source = None;
@@ -216,7 +233,16 @@ impl Row {
             }
             last_source = Some(source);
         }
-        if !new_sources.is_empty() {
+        let has_vacancies = |&track: &Handle| {
+            let mut radars = new_sources.iter().map(|(source, _)| source.radar);
+            radars.all(|radar| store.tracks[track].find_live_source(radar).is_none())
+        };
+        let label = label.filter(|_| !new_sources.is_empty());
+        let proposed = label.and_then(|label| self.find_proposed_track(store, label));
+        if let Some(track) = proposed.filter(has_vacancies) {
+            tracks.extend((!tracks.contains(&track)).then_some(track));
+            store.bind_sources(track, &new_sources);
+        } else if !new_sources.is_empty() {
             tracks.push(store.tracks.create_track(self.report_cycle, None));
             store.bind_sources(tracks[tracks.len() - 1], &new_sources);
             if new_sources.len() < MIN_CONFIRMED_PROPOSAL_COUNT {

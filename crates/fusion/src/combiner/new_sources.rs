@@ -1,0 +1,77 @@
+//! Writes the rows of a head's new sources: one for each proposal, and one for each other source.
+
+use trackmesh_types::{ClusterTrack, Cycle, TrackId};
+
+use super::{
+    entries::{Entries, Indexes},
+    grouping::{Item, Proposal, propose_groups},
+};
+use crate::model::{fuse::REASSOCIATION_GATE, slant::SlantPlot};
+
+/// A source that has been held for fewer cycles is proposed for no label. It may be clutter, or the
+/// restart of an ended track, which only the root can judge.
+const MIN_JOINING_CYCLES: u32 = 3;
+
+/// Returns the rows of `new_entries`, each with the entries that it holds. `labels` has the entries
+/// of each label.
+pub fn write_new_sources<'a>(
+    entries: &Entries,
+    new_entries: &[u32],
+    labels: impl Iterator<Item = (TrackId, &'a Indexes)>,
+    cycle: Cycle,
+) -> Vec<(ClusterTrack, Indexes)> {
+    let get_ages = |index: u32| entries.get_entry(index).track.ages;
+    let may_join = |&index: &u32| get_ages(index).held_cycles >= MIN_JOINING_CYCLES;
+    let is_current = |&index: &u32| get_ages(index).coasting_cycles == 0;
+    let needs_labels = new_entries.iter().any(may_join);
+    let (labels, tracks): (Vec<_>, Vec<_>) = (labels.take_while(|_| needs_labels))
+        .filter(|(_, indexes)| indexes.iter().all(is_current))
+        .map(|(label, indexes)| (label, create_item(entries, indexes)))
+        .unzip();
+    let sources: Vec<_> = new_entries.iter().map(|&index| create_item(entries, &[index])).collect();
+    let (mut rows, mut is_proposed) = (Vec::new(), vec![false; sources.len()]);
+    for Proposal { track, sources: mut positions } in propose_groups(&sources, &tracks, cycle) {
+        positions.retain(|&mut position| {
+            is_current(&new_entries[position])
+                && SlantPlot::find(&sources[position].measurement).is_none()
+                && (track.is_none() || may_join(&new_entries[position]))
+        });
+        let estimate = match positions[..] {
+            [position] if track.is_some() => sources[position].measurement.estimate,
+            [] | [_] => continue,
+            _ => {
+                let indexes: Indexes = positions.iter().map(|&p| new_entries[p]).collect();
+                let measurements = entries.list_measurements(&indexes);
+                let (fusion, outliers) = entries.fuse_consistent(&measurements, REASSOCIATION_GATE);
+                if !fusion.is_combined() {
+                    continue;
+                }
+                let offsets = (0..positions.len()).filter(|offset| !outliers.contains(offset));
+                positions = offsets.map(|offset| positions[offset]).collect();
+                fusion.fused.estimate
+            }
+        };
+        positions.iter().for_each(|&position| is_proposed[position] = true);
+        let indexes: Indexes = positions.iter().map(|&position| new_entries[position]).collect();
+        let mut members: Vec<_> = indexes.iter().map(|&index| entries.to_member(index)).collect();
+        // Sorted members take fewer bits.
+        members.sort_unstable();
+        rows.push((ClusterTrack { label: track.map(|i| labels[i]), estimate, members }, indexes));
+    }
+    for position in (0..sources.len()).filter(|&position| !is_proposed[position]) {
+        let (index, estimate) = (new_entries[position], sources[position].measurement.estimate);
+        let members = vec![entries.to_member(index)];
+        rows.push((ClusterTrack { label: None, estimate, members }, Indexes::from_slice(&[index])));
+    }
+    rows
+}
+
+/// Fuses the entries of one target.
+fn create_item(entries: &Entries, indexes: &[u32]) -> Item {
+    let radars = indexes.iter().map(|&index| entries.to_member(index).reporter.radar);
+    let measurement = match &entries.list_measurements(indexes)[..] {
+        [measurement] => *measurement,
+        measurements => entries.fuse_consistent(measurements, REASSOCIATION_GATE).0.fused,
+    };
+    Item { radars: radars.collect(), measurement }
+}
