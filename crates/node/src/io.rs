@@ -7,7 +7,7 @@ use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
     Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
     Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
-    TrackDescription, TrackList,
+    TrackDescription, TrackList, TrackNumber,
 };
 
 use crate::{Evaluation, Job};
@@ -40,6 +40,8 @@ pub enum Input<'a> {
     },
     /// Its times are true ones on the wall clock, as `trackmesh_ingest` gives them.
     TrackList(TrackList),
+    /// In place of a list, until the position of the sensor is known: the numbers that it holds.
+    UnlocatedTracks(Vec<TrackNumber>),
     /// Why the input of the feed is unusable from now on, or `None` once it is usable again.
     FeedFault(Option<FeedFault>),
     /// The feed collects its first scan. The radar stays silent `until` then, because the news of its

@@ -116,6 +116,10 @@ impl Node {
             Input::TrackList(list) => roles.drive_feed(&mut context, |feed, network_time| {
                 feed.add_list(now, network_time, list)
             }),
+            Input::UnlocatedTracks(numbers) => roles
+                .radar
+                .iter_mut()
+                .for_each(|radar| radar.hold_unlocated_tracks(context.get_cycle(), &numbers)),
             Input::FeedFault(fault) => {
                 roles.radar.iter_mut().for_each(|radar| radar.feed.set_driver_fault(fault))
             }

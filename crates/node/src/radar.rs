@@ -12,7 +12,7 @@ use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, FeedFault, GeoPoint, Instant,
     LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Shedding,
-    SourceState, TrackList, UnixTime,
+    SourceState, TrackList, TrackNumber, UnixTime,
 };
 
 use crate::{
@@ -192,6 +192,11 @@ impl Radar {
         }
         let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
         self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
+    }
+
+    /// Lets the root merge keep the tracks of the last boot while no list can be built.
+    pub fn hold_unlocated_tracks(&mut self, cycle: Cycle, numbers: &[TrackNumber]) {
+        self.labels.record_list(cycle, numbers.iter().map(create_unlocated_source));
     }
 
     fn record_rejected_tracks(&mut self, list: &TrackList, rejected_count: usize) {
@@ -478,8 +483,10 @@ fn list_sources(list: &TrackList, cycle_start: UnixTime) -> impl Iterator<Item =
         };
         ListedSource { number: track.number, generation: track.generation, state }
     });
-    let create_unlocated =
-        |&number| ListedSource { number, generation: 0, state: SourceState::Unlocated };
     // Of two sources with one number, the log keeps the first.
-    located.chain(list.unobserved_numbers.iter().map(create_unlocated))
+    located.chain(list.unobserved_numbers.iter().map(create_unlocated_source))
+}
+
+fn create_unlocated_source(&number: &TrackNumber) -> ListedSource {
+    ListedSource { number, generation: 0, state: SourceState::Unlocated }
 }

@@ -4,7 +4,8 @@ mod geometry;
 mod health;
 
 use trackmesh_types::{
-    Domain, DomainSet, FeedFault, LocalTrack, SensorProfile, TrackDescription, TrackList, UnixTime,
+    Domain, DomainSet, FeedFault, LocalTrack, SensorProfile, TrackDescription, TrackList,
+    TrackNumber, UnixTime,
 };
 
 use self::health::Health;
@@ -36,6 +37,8 @@ pub struct Surroundings<'a> {
 pub struct SensorOutput {
     /// `None` until the position of the sensor is known.
     pub list: Option<TrackList>,
+    /// Without a `list`: the sorted numbers that the sensor holds.
+    pub unlocated_numbers: Vec<TrackNumber>,
     /// Unless it is a warning, `list` says nothing about its area.
     pub fault: Option<FeedFault>,
     pub descriptions: Vec<TrackDescription>,
@@ -200,8 +203,11 @@ impl Sensor {
         let position = own_ship.find_position(now);
         let liveness = senders.find_liveness(now, index, feed_timeout_s);
         let is_scan_slow = self.observer.estimate_scan_period_s() > Some(timeouts.displaced_s);
+        let last_position = position.or(own_ship.get_last_position());
         SensorOutput {
-            list: position.or(own_ship.get_last_position()).map(|sensor_position| TrackList {
+            unlocated_numbers: last_position
+                .map_or_else(|| self.tracks.list_unobserved_numbers(), |_| Vec::new()),
+            list: last_position.map(|sensor_position| TrackList {
                 time: clock.to_wall_time(now),
                 sensor_position,
                 sensor_range_m: self.config.range_km * 1e3,

@@ -267,3 +267,11 @@ fn a_sensor_is_watching_after_its_first_latency_or_its_first_target() {
         assert_eq!((15..30).find(is_watching), Some(expected_s));
     }
 }
+
+#[test]
+fn a_restart_holds_a_track_in_a_gnss_outage() {
+    let mut sensor = create_sensor(json!({}));
+    add_sentences(&mut sensor, 6.0, &[&build_target(7, 2.0, 90.0)]).unwrap_err();
+    let output = sensor.take_output(get_time(6.0));
+    assert_eq!((output.list, output.unlocated_numbers), (None, vec![7]));
+}

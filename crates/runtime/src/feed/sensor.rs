@@ -133,11 +133,14 @@ impl Feed for SensorFeed {
         }
         if self.schedule.record_poll(now.monotonic, network_time) {
             let outputs = self.feed.take_outputs(time).into_iter().enumerate();
-            for (index, SensorOutput { list, fault, descriptions }) in
+            for (index, SensorOutput { list, unlocated_numbers, fault, descriptions }) in
                 outputs.filter(|(index, _)| now.monotonic >= self.warmup_deadlines[*index])
             {
                 inputs.push((index, Input::FeedFault(fault)));
-                inputs.extend(list.map(|list| (index, Input::TrackList(list))));
+                inputs.push((
+                    index,
+                    list.map_or(Input::UnlocatedTracks(unlocated_numbers), Input::TrackList),
+                ));
                 inputs.push((index, Input::TrackDescriptions(descriptions)));
             }
         }
