@@ -83,7 +83,7 @@ impl SelfReportChecker {
 
     /// Returns the step of the newest fix of `target` that can have reached the root merge.
     pub fn find_deliverable_step(&self, target: TargetId) -> Option<Step> {
-        Some(self.records.get(&target)?.deliverable_step)
+        self.records.get(&target).map(|record| record.deliverable_step).or(self.first_step)
     }
 
     /// Checks that no self-reported track claims newer data than it can have.

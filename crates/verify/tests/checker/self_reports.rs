@@ -162,3 +162,24 @@ fn a_transponder_excuses_only_an_observation_age_that_a_fix_or_a_source_had() {
         }
     }
 }
+
+#[test]
+fn a_partial_picture_may_hold_a_fix_from_before_its_partition() {
+    let scenario = create_run("area_km = [2, 3, 3, 4]").scenario;
+    let mut world = World::new(&scenario);
+    let has_fix = |_: &usize| {
+        world.advance();
+        world.get_transponders().get_transmissions().iter().any(|sent| sent.fix.is_some())
+    };
+    let fix_step = (0..100).filter(has_fix).find(|&step| step > 20).unwrap();
+    let partition = Partition { nodes: vec![NodeId(4)], steps: fix_step + 1..120 };
+    let mut run = Run::from_scenario(scenario, &partition, usize::MAX);
+    // Its radar data is older than that fix, and no later fix is sent until it is judged.
+    run.partial_pictures.truncate(7);
+    run.partial_pictures.drain(..6);
+    let track = &mut run.partial_pictures[0].tracks[0];
+    (track.age_cycles, track.observation_age_s) = (12, 7);
+    track.identity = create_identity(&world);
+    let tally = run.verify().promises.partial_label;
+    assert!(tally.checked > 120 && !tally.kinds.contains_key(&WrongObservationAge), "{tally:?}");
+}
