@@ -53,6 +53,10 @@ fn neither_a_radar_nor_a_replica_without_a_majority_passes_for_the_whole_history
     let (code, message) = run_command(directory.path(), &format!("export {root}")).unwrap_err();
     assert!(code == Some(2) && message.contains("503"), "{message}");
     run_command(directory.path(), &format!("export {root} --to {cycle}")).unwrap();
+    let time = connect(&[root]).fetch_picture(cycle).unwrap().unwrap().time.to_seconds();
+    wait_until("the replica confirms no time", || {
+        (!connect(&[root]).is_time_confirmed(time).ok()?).then_some(())
+    });
 }
 
 /// Answers the next request to `server`.

@@ -87,6 +87,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         Some(path) => write_new_file(path, write)?,
         None => write_stdout(write)?,
     }
+    if let (Some(Bound::Time(time)), None) = (arguments.to, arguments.epoch)
+        && client.is_time_confirmed(time).is_ok_and(|is_confirmed| !is_confirmed)
+    {
+        print_diagnostic!(
+            "warning: no majority confirms these times; if the clocks were ahead, the majority may \
+             have saved other pictures for them"
+        );
+    }
     Ok(Outcome::Success)
 }
 

@@ -49,16 +49,6 @@ pub fn fetch_timeline_up_to(
         Bound::Cycle(cycle) => cycle <= newest.last_cycle,
         Bound::Time(time) => time <= newest.get_last_time() && covers_times(&timeline, from, time),
     });
-    if let Bound::Time(time) = to
-        && is_complete
-        && client.epoch.is_none()
-        && client.is_time_confirmed(time).is_ok_and(|is_confirmed| !is_confirmed)
-    {
-        print_diagnostic!(
-            "warning: no majority confirms these times; if the clocks were ahead, the majority may \
-             have saved other pictures for them"
-        );
-    }
     if is_complete { Ok(timeline) } else { client.fetch_approximate_timeline(false) }
 }
 
