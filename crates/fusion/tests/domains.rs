@@ -2,6 +2,8 @@
 
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
+#[path = "domains/shared_site.rs"]
+mod shared_site;
 
 use sector::{ListFilter, Sector, Target};
 use trackmesh_fusion::Registry;

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     estimate::Measurement,
     model::{
+        domain::may_hide_vessel,
         score::{Fit, Shares, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
@@ -231,6 +232,9 @@ fn compute_domain_cost<'a>(
     mut members: impl Iterator<Item = &'a Element>,
 ) -> Option<f64> {
     let (own, other) = (&element.measurement.estimate, &fused.estimate);
+    if may_hide_vessel(&element.measurement, fused) {
+        return None;
+    }
     let (is_uncertain, altitude_m) = match (own.domain, other.domain) {
         (Domain::Surface, Domain::Air) => (element.is_domain_uncertain, other.altitude_m),
         (Domain::Air, Domain::Surface) => (members.all(|m| m.is_domain_uncertain), own.altitude_m),

@@ -2,13 +2,15 @@
 
 use trackmesh_types::{Cycle, Domain, Estimate};
 
-use crate::estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract};
+use crate::estimate::{CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract};
 
 /// No surface target is faster.
 pub const MAX_SURFACE_SPEED_MPS: f64 = 40.0;
 /// A track keeps its domain for this long after the last evidence, since only some of its sources
 /// report in each cycle. It is not kept for good, because a wrong binding can have supplied it.
 const DOMAIN_HOLD_CYCLES: u64 = 30;
+/// Two sensors within this distance see a target from one direction.
+const MAX_SITE_SIZE_M: f64 = 100.0;
 /// A displacement proves a speed only beyond this many sigmas of its two positions.
 const DISPLACEMENT_SIGMA_COUNT: f64 = 4.0;
 
@@ -25,6 +27,19 @@ pub fn derive_domain(domains: impl IntoIterator<Item = Domain>) -> Domain {
 #[inline]
 pub fn are_domains_compatible(a: Domain, b: Domain) -> bool {
     a == b || a == Domain::Unknown || b == Domain::Unknown
+}
+
+/// Returns whether a surface source and an air source can be a vessel with an aircraft above it, and
+/// their sensors stand at one site, so that no parallax can tell that from one aircraft.
+pub fn may_hide_vessel(a: &Measurement, b: &Measurement) -> bool {
+    let velocity_mps = match [a, b].map(|measurement| measurement.estimate.domain) {
+        [Domain::Surface, Domain::Air] => a.estimate.velocity_mps,
+        [Domain::Air, Domain::Surface] => b.estimate.velocity_mps,
+        _ => return false,
+    };
+    let sites_m = a.radar_position_m.zip(b.radar_position_m);
+    assume_domain(Domain::Unknown, velocity_mps) == Domain::Surface
+        && sites_m.is_some_and(|(a, b)| split_vector(subtract(a, b)).0 <= MAX_SITE_SIZE_M)
 }
 
 /// Returns the domain whose models apply to a target. It is never `Unknown`, and never published.
