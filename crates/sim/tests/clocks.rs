@@ -23,8 +23,6 @@ const HOUR_S: f64 = 3600.0;
 const YEAR_S: f64 = 365.0 * 24.0 * HOUR_S;
 /// Within this time of a correction, the picture is live with its true time.
 const RECOVERY_TIMEOUT_S: f64 = 10.0;
-/// A partition with a clock error can cause the first, and a suspend the second.
-const OPEN_KINDS: [&str; 2] = ["balance/headless_tracks", "balance/loads_unaccounted"];
 const ALL_ROOTS: &str = "select = 'root'\ncount = 9";
 const FIRST_ROOT: &str = "area_km = [-0.01, -0.01, 0.01, 0.01]";
 const LAST_ROOT: &str = "area_km = [1.99, -0.01, 2.01, 0.01]";
@@ -58,7 +56,7 @@ fn create_scenario(root_count: usize, duration_s: f64, faults: &str) -> Scenario
     Scenario::parse(&text, Path::new("clocks.toml")).unwrap()
 }
 
-/// Returns what each client received. Asserts every promise, apart from `OPEN_KINDS`.
+/// Returns what each client received. Asserts every promise.
 fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
     run_network_except(root_count, faults, &[])
 }
@@ -80,8 +78,7 @@ fn run_network_filtered(
     assert_eq!(outcome.problems, [""; 0]);
     let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
     let mut failures = list_broken_promises(&report);
-    failures
-        .retain(|failure| ![&OPEN_KINDS, ignored_kinds].concat().contains(&failure.kind.as_str()));
+    failures.retain(|failure| !ignored_kinds.contains(&failure.kind.as_str()));
     assert_eq!(failures, [], "{faults}");
     read_receipts(directory.path(), is_included)
 }

@@ -13,7 +13,7 @@ use super::{
 };
 
 /// Under this p-value, a budget is exceeded.
-const FAILURE_P_VALUE: f64 = 1e-4;
+const FAILURE_P_VALUE: f64 = 2e-5;
 /// Under this p-value, an excess needs further seeds.
 const SUSPICION_P_VALUE: f64 = 0.05;
 /// Under this p-value, a budget falls. The minimum of noisy samples would fall below the true rate.
@@ -157,7 +157,11 @@ pub fn list_pooled_excesses(scenarios: &[(&Budget, &[Measurement])]) -> Vec<Exce
         for (index, ordinal) in ["first", "second"].into_iter().enumerate() {
             let compare_scenario = |&(budget, sample): &(&Budget, &[Measurement])| {
                 let limits = budget.get_limits(metric);
-                Some(budget.compare_limit(sample, metric, *limits.get(index).or(limits.last())?))
+                let &(threshold, count) = limits.get(index).or(limits.last())?;
+                // A positive threshold is the value of one seed. Without that seed, each count is too
+                // low, and the sum over many scenarios fails equally good builds.
+                let count = (count + usize::from(threshold > 0)).min(budget.seed_count);
+                Some(budget.compare_limit(sample, metric, (threshold, count)))
             };
             let strata: Vec<_> = scenarios.iter().filter_map(compare_scenario).collect();
             let count: usize = strata.iter().map(|(_, measured)| measured.count).sum();
@@ -233,6 +237,16 @@ mod tests {
             let excesses = list_pooled_excesses(&vec![(&budget, &sample[..]); scenario_count]);
             assert_eq!(excesses.iter().any(Excess::is_significant), expected);
         }
+    }
+
+    #[test]
+    fn the_expected_number_of_new_maxima_stays_within_the_pooled_budget() {
+        // Each seed exceeds the maximum of 40 others with a probability of 1 in 41.
+        let budget = create_budget(KIND, &[10; 40]);
+        let mut samples = vec![create_sample(KIND, &[10; 4], 4); 82];
+        samples[..8].fill(create_sample(KIND, &[10, 10, 10, 20], 4));
+        let scenarios: Vec<_> = samples.iter().map(|sample| (&budget, &sample[..])).collect();
+        assert!(list_pooled_excesses(&scenarios).is_empty());
     }
 
     #[test]
