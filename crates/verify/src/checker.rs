@@ -102,6 +102,11 @@ pub fn check_run(
         checker.check_global_step(&truth, picture?);
         checker.check_partitions(&truth)?;
     }
+    statements::check_partial_times(
+        history,
+        &mut checker.store,
+        &mut checker.promises.partial_label,
+    )?;
     Ok(checker.build_report(&truth, options))
 }
 

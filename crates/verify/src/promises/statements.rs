@@ -1,13 +1,19 @@
 //! What a picture states about its epoch, its time and its domains, and what it calls unknown.
 
-use trackmesh_types::{Domain, EpochId, Picture, Source, Track};
+use std::io;
+
+use trackmesh_types::{Domain, EpochId, Picture, Scope, Source, Track};
 
 use super::{Case, Example, Tally, ViolationKind, verdicts::Promises};
 use crate::{
     history::{History, Step},
     matching::ResolvedTrack,
+    recording::PictureStore,
     view::MatchedPicture,
 };
+
+/// A confirmed `time` may be this far ahead of the receipt of its picture.
+const MAX_LEAD_S: f64 = 1.0;
 
 /// Checks that no track has a wrong domain, or calls unknown what one of its sensors states.
 pub fn check_tracks(matched: &MatchedPicture, tally: &mut Tally) {
@@ -75,4 +81,33 @@ impl EpochChecker {
             add_case(&mut promises.true_picture, ViolationKind::FalseUnknown, message);
         }
     }
+}
+
+/// Checks that a partial picture with a `time` in the future states that it is unconfirmed.
+pub fn check_partial_times(
+    history: &History,
+    store: &mut PictureStore,
+    tally: &mut Tally,
+) -> io::Result<()> {
+    for delivery in history.clients.values().flat_map(|client| &client.deliveries) {
+        let lead_s = delivery.start_s - delivery.time_s;
+        if delivery.scope != Scope::Global
+            && lead_s > MAX_LEAD_S
+            && !history.is_time_wrong_at(delivery.time_s)
+            && store.load(delivery.digest)?.is_time_confirmed
+        {
+            let step = delivery.time_s as Step;
+            tally.add_case(
+                Case::new(ViolationKind::PictureEarly, step, delivery.server.0),
+                |case| {
+                    let message = format!(
+                        "node {} calls a time confirmed that is {lead_s:.1} s ahead",
+                        delivery.server
+                    );
+                    Example::new(history, case, message)
+                },
+            );
+        }
+    }
+    Ok(())
 }

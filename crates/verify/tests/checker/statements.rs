@@ -6,6 +6,7 @@ use trackmesh_verify::ViolationKind::{self, *};
 use crate::{
     defects::{END_STEP, UNUSED_ID, add_duplicate},
     ideal::*,
+    partitions::make_partitioned_run,
 };
 
 #[test]
@@ -101,8 +102,7 @@ fn create_unrecognized_run(size_km: u32, hinted_count: usize) -> Run {
 
 #[test]
 fn most_unrecognized_targets_without_a_rival_name_their_stale_track() {
-    for (size_km, hinted_count, is_violation) in
-        [(200, 370, false), (200, 270, true), (5, 0, false)]
+    for (size_km, hinted_count, is_violation) in [(200, 370, false), (200, 270, true), (5, 0, false)]
     {
         let report = create_unrecognized_run(size_km, hinted_count).verify();
         assert!(report.promises.exactly_once.unrecognized >= 50);
@@ -126,5 +126,17 @@ fn global_pictures_have_one_epoch_and_a_confirmed_time() {
         let mut run = run.clone();
         run.pictures[40..END_STEP].iter_mut().for_each(edit);
         assert_violations(&run.verify(), &[expected]);
+    }
+}
+
+#[test]
+fn a_partial_picture_with_a_future_time_states_that_it_is_unconfirmed() {
+    for is_time_confirmed in [false, true] {
+        let mut run = make_partitioned_run();
+        let picture = &mut run.partial_pictures[10];
+        picture.time = picture.time.add_seconds(CLOCK_ERROR_S);
+        picture.is_time_confirmed = is_time_confirmed;
+        let kinds = run.verify().promises.partial_label.kinds;
+        assert_eq!(kinds.contains_key(&PictureEarly), is_time_confirmed);
     }
 }
