@@ -397,7 +397,9 @@ fn a_radar_that_restarts_out_of_contact_confirms_no_time_until_it_rejoins() {
     let faults = format_fault("partition", "select = 'radar'\ncount = 9", 12.5, 37.0)
         + &format_fault("kill", "select = 'radar'\ncount = 9", 26.0, 0.2);
     // Ages that count from a clock that is ahead are too low, which `time_confirmed` states.
-    let age_kinds = ["partial_label/not_fresh", "partial_label/wrong_age"];
+    // The budget of `subsecond_clock_error` limits `loads_unaccounted`.
+    let age_kinds =
+        ["partial_label/not_fresh", "partial_label/wrong_age", "balance/loads_unaccounted"];
     for (start_s, end_s, offset_s, kinds) in
         [(19.5, 29.5, 0.4, &age_kinds[..]), (29.5, 45.0, -0.4, &[])]
     {

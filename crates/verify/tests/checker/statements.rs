@@ -4,7 +4,7 @@ use trackmesh_types::{Domain, EpochId, NodeId, Picture, Track, TrackId};
 use trackmesh_verify::ViolationKind::{self, *};
 
 use crate::{
-    defects::{END_STEP, UNUSED_ID, add_duplicate},
+    defects::{UNUSED_ID, add_duplicate},
     ideal::*,
     partitions::make_partitioned_run,
 };
@@ -102,7 +102,8 @@ fn create_unrecognized_run(size_km: u32, hinted_count: usize) -> Run {
 
 #[test]
 fn most_unrecognized_targets_without_a_rival_name_their_stale_track() {
-    for (size_km, hinted_count, is_violation) in [(200, 370, false), (200, 270, true), (5, 0, false)]
+    for (size_km, hinted_count, is_violation) in
+        [(200, 370, false), (200, 270, true), (5, 0, false)]
     {
         let report = create_unrecognized_run(size_km, hinted_count).verify();
         assert!(report.promises.exactly_once.unrecognized >= 50);
@@ -115,6 +116,7 @@ fn most_unrecognized_targets_without_a_rival_name_their_stale_track() {
 fn global_pictures_have_one_epoch_and_a_confirmed_time() {
     let mut run = Run::new(BUSY_SECTOR);
     run.pictures.iter_mut().for_each(|picture| picture.epoch = EpochId(7));
+    run.pictures[20..23].iter_mut().for_each(|picture| picture.is_time_confirmed = false);
     assert_violations(&run.clone().verify(), &[]);
     type PictureEdit = fn(&mut Picture);
     let edits: [(PictureEdit, _); 3] = [
@@ -124,7 +126,7 @@ fn global_pictures_have_one_epoch_and_a_confirmed_time() {
     ];
     for (edit, expected) in edits {
         let mut run = run.clone();
-        run.pictures[40..END_STEP].iter_mut().for_each(edit);
+        run.pictures[40..44].iter_mut().for_each(edit);
         assert_violations(&run.verify(), &[expected]);
     }
 }
