@@ -105,7 +105,6 @@ fn assert_no_id_moves_after_long_cut(turn_angles_deg: [f64; 2]) {
 
 /// After the turns the ships are 1.1 km apart, and each is about 600 m from the other's prediction.
 #[test]
-#[should_panic(expected = "an ID has moved with turn_angles_deg [-50.0, 80.0]")]
 fn ships_that_turn_during_a_long_cut_exchange_no_ids_after_a_reboot() {
     assert_no_id_moves_after_long_cut([0.0; 2]);
     assert_no_id_moves_after_long_cut([-50.0, 80.0]);

@@ -23,8 +23,6 @@ use crate::model::score::Shares;
 pub const CONFIRMATION_MARGIN: f64 = 6.0;
 /// What an element must gain by leaving its group.
 const HYSTERESIS: f64 = 1.5;
-/// A single source that has resumed an ended track loses it only to a group that fits better.
-const MIN_RESTART_GAIN: f64 = 0.1;
 pub const MAX_CANDIDATE_COUNT: usize = 6;
 const MAX_ROUND_COUNT: usize = 4;
 
@@ -79,6 +77,7 @@ impl<K: Copy + PartialEq> Associator<K> {
         self.has_uncertain_domain |=
             element.is_domain_uncertain && element.measurement.estimate.domain == Domain::Surface;
         let index = self.elements.len();
+        let evidence = evidence.filter(|_| !element.is_predecessor);
         let batch_key = element.radars.first().copied().filter(|_| !element.is_coasting);
         self.elements.push(element);
         if let Some(group) = group {
@@ -126,59 +125,20 @@ impl<K: Copy + PartialEq> Associator<K> {
         }
     }
 
-    /// Assigns the ended tracks again, to the finished groups of sources that have no ID.
-    ///
-    /// In `assign_rows` one source takes an ended track, and the others follow that source. A group
-    /// shows far better which track it resumes. `has_id` tells whether an element's track has an ID.
-    pub fn reassign_ended_tracks(&mut self, has_id: impl Fn(usize) -> bool) {
-        let is_ended = |element: &Element| element.has_ended && !element.has_long_gap();
-        let is_open = |group: &Group<K>| {
-            group.elements.iter().all(|&index| !has_id(index) || is_ended(&self.elements[index]))
-        };
-        let mut ended = Vec::new();
-        for (index, group) in self.groups.iter().enumerate().filter(|(_, group)| is_open(group)) {
-            let elements = group.elements.iter().filter(|&&element| has_id(element));
-            ended.extend(elements.map(|&element| (element, index)));
-        }
-        if ended.is_empty() {
-            return;
-        }
-        let mut priors = vec![None; self.groups.len()];
-        for row in &self.rows {
-            if let Some(group) = row.group.filter(|&group| is_open(&self.groups[group])) {
-                priors[group] = Some(row.prior);
+    /// Takes each predecessor out of the group that it has attracted. It shows where a target is to
+    /// be expected, but only the finished group shows whether it is that target.
+    pub fn release_predecessors(&mut self) {
+        for index in 0..self.groups.len() {
+            let is_predecessor = |&element: &usize| self.elements[element].is_predecessor;
+            let members = &mut self.groups[index].elements;
+            if let Some(position) =
+                members.iter().position(is_predecessor).filter(|_| members.len() > 1)
+            {
+                let element = members.remove(position);
+                let track = self.groups[index].track.take();
+                let group = self.add_group(track);
+                self.groups[group].elements.push(element);
             }
-        }
-        for &(element, group) in &ended {
-            self.groups[group].elements.retain(|other| *other != element);
-            self.changed_groups.push(group);
-        }
-        self.update_summaries();
-        let mut candidates = Vec::new();
-        for (row, &(element, own_group)) in ended.iter().enumerate() {
-            let is_candidate = |group: usize, summary: &Summary| {
-                priors[group].is_some() && (group == own_group || summary.source_count > 1)
-            };
-            let nearest = self.list_candidates(element, Some(own_group), is_candidate);
-            let Some(prior) = nearest.first().and_then(|&(group, _)| priors[group]) else {
-                continue;
-            };
-            let (element, history) = (&self.elements[element], History::default());
-            let choices = self.get_context().list_choices(element, &prior, &history, &nearest);
-            for choice in choices.iter().filter(|choice| !choice.is_blocked) {
-                let summary = self.groups[choice.group].summary;
-                let is_single = summary.is_some_and(|summary| summary.source_count <= 1);
-                let gain =
-                    if is_single { choice.score.max(MIN_RESTART_GAIN) } else { choice.score };
-                candidates.push(Candidate { row: row as u32, column: choice.group as u32, gain });
-            }
-        }
-        let solution = solve_assignment(ended.len(), self.groups.len(), &candidates);
-        let lineages: Vec<_> = ended.iter().map(|&(_, g)| self.groups[g].track.take()).collect();
-        for ((&(element, _), column), lineage) in ended.iter().zip(solution).zip(lineages) {
-            let group = column.map_or_else(|| self.add_group(None), |column| column as usize);
-            self.groups[group].elements.insert(0, element);
-            self.groups[group].track = lineage;
         }
     }
 
@@ -270,21 +230,17 @@ impl<K: Copy + PartialEq> Associator<K> {
     /// Scores the groups nearest to `row`, its own among them.
     fn list_options(&self, row: usize) -> Choices {
         let Row { element, prior, history, group, .. } = &self.rows[row];
-        let candidates = self.list_candidates(*element, *group, |_, _| true);
+        let candidates = self.list_candidates(*element, *group);
         self.get_context().list_choices(&self.elements[*element], prior, history, &candidates)
     }
 
-    /// Returns `own_group` and the groups nearest to `element`, as far as `is_candidate` accepts them.
+    /// Returns `own_group` and the groups nearest to `element`.
     fn list_candidates(
         &self,
         element: usize,
         own_group: Option<usize>,
-        is_candidate: impl Fn(usize, &Summary) -> bool,
     ) -> SmallVec<[(usize, &Summary); 8]> {
-        let find_summary = |group: usize| {
-            let summary = self.groups[group].summary.as_ref()?;
-            is_candidate(group, summary).then_some((group, summary))
-        };
+        let find_summary = |group: usize| Some((group, self.groups[group].summary.as_ref()?));
         let mut candidates: SmallVec<[_; 8]> =
             own_group.and_then(find_summary).into_iter().collect();
         let find_other =
@@ -307,6 +263,7 @@ impl<K: Copy + PartialEq> Associator<K> {
             shares: self.shares,
             observed_hull_share: self.observed_hull_share,
             is_first_round: self.round == 0,
+            neighbour_share: 1.0,
         }
     }
 }

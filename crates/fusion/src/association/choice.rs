@@ -63,6 +63,8 @@ pub struct Context<'a, K> {
     pub observed_hull_share: f64,
     /// The sources of a new target may not all have had their turn yet.
     pub is_first_round: bool,
+    /// The share of the density of the other candidates that counts as further targets.
+    pub neighbour_share: f64,
 }
 
 /// Returns the factor by which other targets within a hull's length lower the prior of a long hull.
@@ -96,7 +98,7 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             true => compute_density_without_fragments(element, candidates, &fits),
             false => compute_local_density(&fits),
         };
-        let scorer = Scorer::new(prior, element, self.cycle, local_density);
+        let scorer = Scorer::new(prior, element, self.cycle, self.neighbour_share * local_density);
         let create_choice = |(&(group, summary), fit): (&(usize, &Summary), Fit)| {
             let Group { elements, track, .. } = &self.groups[group];
             let members = elements.iter().map(|&index| &self.elements[index]);
@@ -110,9 +112,9 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let domain_cost = compute_domain_cost(element, &summary.fused, members.clone())?;
             let is_coasting = element.is_coasting || summary.is_coasting;
             let is_new = |track: &Lineage<K>| self.cycle <= track.fresh_since + MAX_DOUBT_CYCLES;
-            // After a reboot, a track regains its sources radar by radar, like a new target.
+            // A track that has just resumed regains its sources radar by radar, like a new target.
             let is_resuming = |track: &Lineage<K>| {
-                fit.cost < MAX_FRAGMENT_COST && is_new(track) && track.has_reboot_vacancy(element)
+                fit.cost < MAX_FRAGMENT_COST && is_new(track) && track.has_vacancy(element)
             };
             let is_forming =
                 has_fragments || (self.is_first_round && track.as_ref().is_none_or(is_resuming));
@@ -266,6 +268,7 @@ mod tests {
             shares: Shares::default(),
             observed_hull_share: 0.0,
             is_first_round: true,
+            neighbour_share: 1.0,
         };
         let (element, history) = (create_element(1, 0.0), History::default());
         context.list_choices(&element, &create_prior(2), &history, &candidates)[0].score

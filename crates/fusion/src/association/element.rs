@@ -46,14 +46,6 @@ impl Vacancy {
     }
 }
 
-/// A track that has begun in the gap of a stale one, and may be its target.
-#[derive(Clone, Debug)]
-pub struct Rival {
-    pub measurement: Measurement,
-    /// Of `measurement`, if it is that target.
-    pub density: f64,
-}
-
 /// The data of a track on one side of a gap.
 #[derive(Debug)]
 pub struct BoundaryData {
@@ -87,6 +79,8 @@ pub struct Element {
     pub data_cycle: Cycle,
     /// Its data has stopped, so `measurement` is a prediction.
     pub is_coasting: bool,
+    /// It is coasting, and has an ID that only `resume_tracks` passes on.
+    pub is_predecessor: bool,
     /// It is coasting, and no watching radar covers its prediction.
     pub is_outside_coverage: bool,
     /// It has a long gap, and watching radars cover wherever its target is likely to be.
@@ -101,10 +95,6 @@ pub struct Element {
     pub transponder: Option<TransponderId>,
     /// Those of its track, if `is_whole_track`.
     pub vacancies: SmallVec<[Vacancy; 1]>,
-    /// The latest end of a source of its track, if one is known.
-    pub latest_source_end: Option<Cycle>,
-    /// Empty unless it has a long gap.
-    pub rivals: Vec<Rival>,
 }
 
 /// Whether two elements can be one target, whatever their states are.
@@ -226,13 +216,12 @@ pub(crate) mod tests {
             fresh_since: Cycle(1),
             data_cycle: Cycle(100),
             is_coasting: false,
+            is_predecessor: false,
             has_ended: false,
             is_domain_uncertain: false,
             is_whole_track: false,
             transponder: None,
             vacancies: SmallVec::new(),
-            latest_source_end: None,
-            rivals: Vec::new(),
         }
     }
 

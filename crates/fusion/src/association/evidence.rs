@@ -3,28 +3,21 @@
 
 use std::cmp::Reverse;
 
-use trackmesh_types::{Cycle, Estimate, NodeId};
+use trackmesh_types::{Cycle, Estimate};
 
 use super::{
-    element::{ClutterPrior, Element, Rival},
-    group::{Lineage, MAX_BREAK_CYCLES, Summary},
+    element::{ClutterPrior, Element},
+    group::{Lineage, Summary},
 };
 use crate::{
     estimate::{CovarianceExt, Measurement, split_vector, subtract},
-    model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance, slant::SlantPlot},
+    model::slant::SlantPlot,
 };
 
 /// Radars miss a small target together, so their misses add up to no more than this.
 const MAX_MISS_EVIDENCE: f64 = 16.0;
-/// A false merge hides a target, so a track is resumed after a long gap only on this much evidence.
-const RECOGNITION_MARGIN: f64 = 1.5;
-const RECOGNITION_RADIUS_M: f64 = 300.0;
-/// A target can leave the coverage in a long gap, which limits the odds that it is detected again.
-const MAX_RECOGNITION_ODDS: f64 = 2.0;
-/// The log odds that the target of live sources is detected again, if radars cover its whole reach.
+/// The log odds that the target of a stale track is detected again, if radars cover its whole reach.
 const COVERED_RECOGNITION_ODDS: f64 = 1.0;
-/// A rival within this chi-square of an element is taken for the same target.
-const MIN_RIVAL_DISTANCE: f64 = 40.0;
 /// How exactly a radar's detections end at its range, and the most that a target beyond it costs.
 const RANGE_LIMIT_SIGMA_M: f64 = 30.0;
 const MAX_RANGE_COST: f64 = 10.0;
@@ -93,8 +86,7 @@ impl<'a> Scorer<'a> {
         pair.rotate_left(usize::from(self.element.is_coasting));
         let ([coasting, current], support) = (pair, group.support + self.element.support);
         // A radar also restarts its own clutter.
-        let mut vacancies = track.iter().flat_map(|track| &track.vacancies);
-        let is_restart = vacancies.any(|vacancy| self.element.radars[..] == [vacancy.radar]);
+        let is_restart = track.is_some_and(|track| track.has_vacancy(self.element));
         let target_odds =
             if is_restart { 0.0 } else { self.compute_target_odds(support, coasting) };
         // No radar is expected to detect a target that has left the coverage.
@@ -104,41 +96,10 @@ impl<'a> Scorer<'a> {
             - libm::log(self.target_density + current.density)
     }
 
-    /// Like `score_coasting`, for a `stale` element that has had no data for a long time. Its target
-    /// is this element, one of its rivals, or unseen.
-    ///
-    /// While its sources last, a false merge hides a target, so it is recognized only near its
-    /// prediction. Once they have ended, it would be lost, so their restart is recognized anywhere in
-    /// its reach. A source that began at another time is most likely a newcomer, and must fit the prediction.
+    /// Like `score_coasting`, for a `stale` element that has had no data for a long time.
     pub fn score_recognition(&self, stale: &Element) -> f64 {
-        let is_distant = |pair: [Measurement; 2]| {
-            let [own, other] = pair.map(|measurement| measurement.estimate);
-            let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
-            let distance_m = split_vector(subtract(own.position_m, other.position_m)).0;
-            distance_m > RECOGNITION_RADIUS_M + 2.0 * sigma_m
-        };
-        // A target that appeared elsewhere only passes the prediction.
-        let is_distant = is_distant([self.element.measurement, stale.measurement])
-            || self.element.predict_to_gap_end(stale).is_some_and(is_distant);
-        let distance = compute_rough_distance(&self.element.measurement, &stale.measurement);
-        let needs_manoeuvre = is_distant || distance > REASSOCIATION_GATE;
-        if stale.has_ended && needs_manoeuvre && begins_outside_break(self.element, stale) {
-            return f64::NEG_INFINITY;
-        }
-        let (seen_odds, margin) = match stale.has_ended {
-            true => (self.prior.detection_odds.min(MAX_RECOGNITION_ODDS), 0.0),
-            false if is_distant => return f64::NEG_INFINITY,
-            false if stale.is_inside_coverage => (COVERED_RECOGNITION_ODDS, RECOGNITION_MARGIN),
-            false => (0.0, RECOGNITION_MARGIN),
-        };
-        let is_other = |rival: &&Rival| {
-            compute_rough_distance(&self.element.measurement, &rival.measurement)
-                > MIN_RIVAL_DISTANCE
-        };
-        let rival_density: f64 = stale.rivals.iter().filter(is_other).map(|r| r.density).sum();
-        let unseen_density =
-            self.target_density * libm::exp(-seen_odds) + stale.clutter.track_density;
-        -libm::log(unseen_density + rival_density) - margin
+        let seen_odds = if stale.is_inside_coverage { COVERED_RECOGNITION_ODDS } else { 0.0 };
+        -libm::log(self.target_density * libm::exp(-seen_odds) + stale.clutter.track_density)
     }
 
     /// Returns how much lower the holding odds are if `single`, the only source of `track`, is taken
@@ -202,18 +163,6 @@ impl<'a> Scorer<'a> {
     }
 }
 
-/// Returns whether `element` began too long after the end of `ended` to be its restart, or at a
-/// common radar too long before it. An end that a restore has lost is dated to its discovery.
-fn begins_outside_break(element: &Element, ended: &Element) -> bool {
-    let first_cycle = element.first_cycle.min(element.fresh_since);
-    let is_early = |&(radar, start_cycle): &(NodeId, Cycle)| {
-        let mut vacancies = ended.vacancies.iter().filter(|v| v.radar == radar && !v.is_reboot);
-        vacancies.any(|vacancy| start_cycle + MAX_BREAK_CYCLES < vacancy.earliest_end_cycle)
-    };
-    ended.latest_source_end.is_some_and(|end_cycle| end_cycle + MAX_BREAK_CYCLES < first_cycle)
-        || element.source_starts.iter().any(is_early)
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
@@ -240,30 +189,6 @@ pub(crate) mod tests {
     #[test]
     fn misses_of_covering_radars_count_against_a_pair() {
         assert!(score_pair(7, [0.0; 2]) < score_pair(2, [0.0; 2]) - 3.0);
-    }
-
-    #[test]
-    fn a_rival_counts_against_recognition_and_only_an_ended_track_is_recognized_far_away() {
-        let (prior, own) = (create_prior(1), create_element(1, 0.0));
-        let scorer = Scorer::new(&prior, &own, Cycle(100), 0.0);
-        let create_stale = |east_m, rival_m: &[f64], has_ended| {
-            let create_rival = |&east_m: &f64| Rival {
-                measurement: create_element(3, east_m).measurement,
-                density: 1e-4,
-            };
-            let rivals = rival_m.iter().map(create_rival).collect();
-            Element { rivals, has_ended, ..create_element(2, east_m) }
-        };
-        let [alone, contested, same, far, ended] = [
-            create_stale(100.0, &[], false),
-            create_stale(100.0, &[700.0], false),
-            create_stale(100.0, &[10.0], false),
-            create_stale(600.0, &[], false),
-            create_stale(600.0, &[], true),
-        ]
-        .map(|stale| scorer.score_recognition(&stale));
-        assert!(contested < alone - 4.0 && same == alone && ended > alone);
-        assert_eq!(far, f64::NEG_INFINITY);
     }
 
     #[test]

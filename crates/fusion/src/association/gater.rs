@@ -23,6 +23,8 @@ const LEVEL_COUNT: usize = 6;
 const GATE_SIGMA_COUNT: f64 = 7.0;
 const MANOEUVRE_SIGMA_COUNT: f64 = 3.5;
 const HULL_RADIUS_M: f64 = 180.0;
+/// The mean speed that a target can gain while no radar holds it.
+const MAX_SPEED_GAIN_MPS: f64 = 10.0;
 /// In a crowd a gate shrinks until it holds about this many entries, but not below that share.
 const CROWD_ENTRY_COUNT: f64 = 8.0;
 const MIN_CROWD_SHARE: f64 = 0.4;
@@ -63,6 +65,19 @@ impl Gate {
                 + MANOEUVRE_SIGMA_COUNT * variance.sqrt(),
             domain: estimate.domain,
             displacement_m,
+        }
+    }
+
+    /// Like `new`, for all states that the target can have reached by any manoeuvres.
+    pub fn create_reach(measurement: &Measurement, validity_s: f64) -> Self {
+        let gate = Self::new(measurement, validity_s);
+        let change_mps = 2.0 * split_vector(gate.velocity_mps).0 + MAX_SPEED_GAIN_MPS;
+        let reach_m = change_mps * measurement.estimate.observation_age_s;
+        Self {
+            radius_m: gate.radius_m + reach_m,
+            displacement_m: gate.displacement_m + reach_m,
+            velocity_radius_mps: (gate.velocity_radius_mps + change_mps) / MIN_CROWD_SHARE,
+            ..gate
         }
     }
 

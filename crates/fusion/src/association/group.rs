@@ -45,9 +45,9 @@ impl<K> Lineage<K> {
         Self { key, fresh_since, vacancies: vacancies.copied().collect() }
     }
 
-    /// Returns whether the only radar of `element` held this track until it rebooted.
-    pub fn has_reboot_vacancy(&self, element: &Element) -> bool {
-        self.vacancies.iter().any(|v| v.is_reboot && element.radars[..] == [v.radar])
+    /// Returns whether the only radar of `element` has held this track until lately.
+    pub fn has_vacancy(&self, element: &Element) -> bool {
+        self.vacancies.iter().any(|vacancy| element.radars[..] == [vacancy.radar])
     }
 
     /// Returns the evidence against `element` being a duplicate of this track, if it is a whole track.

@@ -9,4 +9,6 @@ pub mod evidence;
 pub mod gater;
 pub mod group;
 pub mod history;
+pub mod odds;
+pub mod resumption;
 pub mod row;

@@ -88,6 +88,16 @@ impl<K> Row<K> {
         better.map(|choice| choice.group).collect()
     }
 
+    /// Returns each other group with current data, and the log odds that it belongs there.
+    pub fn list_current_rivals(&self) -> impl Iterator<Item = (usize, f64)> {
+        let own_score = self.find_own_choice().map_or(0.0, |own| own.score);
+        let rivals = self.options.iter().filter(|c| !c.is_coasting && Some(c.group) != self.group);
+        rivals.map(move |choice| {
+            let displacement_cost = if choice.is_blocked { BLOCKER_COST } else { 0.0 };
+            (choice.group, choice.score - own_score - displacement_cost)
+        })
+    }
+
     /// Returns what it loses if it has to leave its group for one that `is_free`, or for none.
     fn compute_displacement_cost(&self, is_free: impl Fn(usize) -> bool) -> f64 {
         let (mut own_score, mut best_score) = (0.0, 0.0_f64);

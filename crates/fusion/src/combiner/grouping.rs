@@ -112,7 +112,6 @@ fn create_element(item: &Item, cycle: Cycle) -> Element {
         is_whole_track: false,
         transponder: None,
         vacancies: SmallVec::new(),
-        latest_source_end: None,
-        rivals: Vec::new(),
+        is_predecessor: false,
     }
 }

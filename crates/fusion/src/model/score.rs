@@ -82,9 +82,8 @@ fn compute_ground_distance(a: &Measurement, b: &Measurement) -> f64 {
     if !has_slant_plot {
         return compute_distance_squared(&a.estimate, &b.estimate);
     }
-    // Without an altitude, the positions say too little.
-    let (a, b) = project_to_altitude(a, b)
-        .unwrap_or((a.estimate, Estimate { position_m: a.estimate.position_m, ..b.estimate }));
+    // In a swarm all velocities agree, so two plots are ranked at the altitude that they imply.
+    let (a, b, _) = bring_to_ground(a, b);
     compute_distance_squared(&a, &b)
 }
 

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
+    hints::record_duplicate_hints,
     identity::assign_identities,
     prefetch::{prefetch_bindings, prefetch_tracks},
     problem::{Granularity, Origin, Problem},
@@ -11,11 +12,7 @@ use super::{
     survey::Survey,
     track::{Handle, Input, MeasuredAltitude},
 };
-use crate::association::{
-    associator::CONFIRMATION_MARGIN,
-    choice::{Choice, MAX_DOUBT_CYCLES},
-    row::Row,
-};
+use crate::association::{associator::CONFIRMATION_MARGIN, choice::Choice, row::Row};
 use crate::model::domain::get_model_domain;
 
 /// A source that was confirmed with a smaller margin is tested again, after this many cycles and
@@ -36,8 +33,13 @@ impl Decisions {
     pub fn new(store: &Store, mut problem: Problem) -> Self {
         let rows = std::mem::take(&mut problem.associator.rows);
         rows.iter().for_each(|row| trace_row(store, &problem, row));
-        rows.iter().for_each(|row| postpone_doubtful_resumption(store, &mut problem, row));
+        problem.associator.release_predecessors();
         Self { owners: assign_identities(store, &problem), problem, rows }
+    }
+
+    /// Makes one track of each group of `problem`.
+    pub fn create_merges(store: &Store, problem: Problem) -> Self {
+        Self { owners: assign_identities(store, &problem), problem, rows: Vec::new() }
     }
 }
 
@@ -95,6 +97,7 @@ pub fn apply_decisions(
             .iter()
             .for_each(|&track| store.tracks.merge_track(track, owners[0], problem.cycle));
     }
+    record_duplicate_hints(store, &problem, &rows, &destinations);
     for row in rows {
         let track = destinations[row.element];
         let is_ship =
@@ -123,26 +126,6 @@ pub fn apply_decisions(
     let mut changed: Vec<Handle> = moves.iter().map(|change| change.destination).collect();
     changed.dedup();
     changed
-}
-
-/// Takes a new source back out of a coasting track that is not clearly its own. A false merge hides
-/// a target, and the true restart may still come.
-fn postpone_doubtful_resumption(store: &Store, problem: &mut Problem, row: &Row<Handle>) {
-    let associator = &mut problem.associator;
-    let Some(group) = row.group.filter(|_| row.margin < CONFIRMATION_MARGIN) else { return };
-    let (members, elements) = (&associator.groups[group].elements, &associator.elements);
-    let own = &elements[row.element];
-    // The rivals for a track with a long gap are known only once all radars that return are heard.
-    let has_long_gap = members.iter().any(|&member| elements[member].has_long_gap());
-    let first_cycle = if has_long_gap { own.fresh_since } else { own.first_cycle };
-    let is_new = store.tracks[problem.origins[row.element].track].id.is_none()
-        && problem.cycle < first_cycle + MAX_DOUBT_CYCLES;
-    let is_coasting = |&other: &usize| other == row.element || elements[other].is_coasting;
-    if is_new && members.len() > 1 && members.iter().all(is_coasting) {
-        associator.groups[group].elements.retain(|other| *other != row.element);
-        let group = associator.add_group(None);
-        associator.groups[group].elements.push(row.element);
-    }
 }
 
 /// The live sources of an element and their data, between two tracks.

@@ -9,6 +9,7 @@ use super::{
     prefetch::{iterate_in_batches, prefetch_tracks},
     problem::{Granularity, Problem},
     regions::{Region, Selection, split_into_regions},
+    resumption::resume_tracks,
     store::Store,
     survey::Survey,
     track::Handle,
@@ -30,6 +31,14 @@ pub fn associate_tracks(
     let mut passes = Passes { store, survey, cycle, adds_history };
     let split_suspects = passes.run_passes(selected, Granularity::Sources);
     passes.run_passes(split_suspects, Granularity::Tracks);
+    let is_new =
+        |&&handle: &&Handle| store.tracks.states.get(handle).is_some_and(|t| t.id.is_none());
+    let mut claimants: Vec<_> = store.tracks.unpublished.iter().filter(is_new).copied().collect();
+    claimants.extend(&survey.hinted_tracks);
+    if adds_history {
+        claimants.extend(&survey.recent_tracks);
+    }
+    survey.hinted_tracks = resume_tracks(store, survey, &claimants, cycle);
 }
 
 /// Binds those of the `selected` new sources that no later report is likely to concern. Returns the
@@ -117,9 +126,6 @@ impl Passes<'_> {
             false,
         );
         problem.associator.assign_rows();
-        let has_id =
-            |element: usize| self.store.tracks[problem.origins[element].track].id.is_some();
-        problem.associator.reassign_ended_tracks(has_id);
         if self.adds_history {
             problem.associator.update_histories(self.cycle);
         }

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
+    hints::list_possibly,
     overdue::is_still_overdue,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
@@ -24,7 +25,7 @@ use crate::{
 };
 
 /// A track stays for this many cycles after its last source has ended, so that it can resume.
-const RESUMPTION_CYCLES: u64 = 5;
+pub const RESUMPTION_CYCLES: u64 = 5;
 /// The limit while a restart could not have been reported. One cycle more would make it a ghost.
 const MAX_RESUMPTION_CYCLES: u64 = 8;
 /// A radar that has been heard for this long after an end has had the time to report a restart.
@@ -191,6 +192,9 @@ fn find_end_reason(
     expiry_cycle: Cycle,
 ) -> Option<EndReason> {
     let (data_cycle, cycle) = (track.data?.cycle, store.open_cycle);
+    if track.is_superseded {
+        return Some(EndReason::Lost);
+    }
     if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle && !awaits_new_boot(store, track) {
         // After a reboot, requests precede the first reports by an unknown time.
         let could_report_restart = |source: &Source| {
@@ -283,7 +287,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         observation_age_s: (estimate.observation_age_s.round() as u32).max(age_cycles as u32),
         sources,
         origin: track.origin,
-        possibly: Box::default(),
+        possibly: list_possibly(&store.tracks, track, cycle),
         identity: None,
     })
 }

@@ -63,6 +63,21 @@ pub enum Granularity {
 }
 
 impl Problem {
+    pub fn new(survey: &Survey, cycle: Cycle, granularity: Granularity) -> Self {
+        let mut associator = Associator::new(cycle, survey.shares.compute_shares());
+        associator.observed_hull_share = survey.shares.compute_observed_hull_share();
+        let (origins, split_suspects, edge_tracks) = Default::default();
+        Self {
+            associator,
+            origins,
+            cycle,
+            granularity,
+            split_suspects,
+            edge_tracks,
+            is_early: false,
+        }
+    }
+
     /// The tentative sources of the `selected` tracks are movable. So is the rest of such a track
     /// if its flag is set. A track must not be selected twice.
     ///
@@ -75,16 +90,7 @@ impl Problem {
         granularity: Granularity,
         is_early: bool,
     ) -> Self {
-        let mut problem = Self {
-            associator: Associator::new(cycle, survey.shares.compute_shares()),
-            origins: Vec::new(),
-            cycle,
-            granularity,
-            split_suspects: Vec::new(),
-            edge_tracks: Vec::new(),
-            is_early,
-        };
-        problem.associator.observed_hull_share = survey.shares.compute_observed_hull_share();
+        let mut problem = Self { is_early, ..Self::new(survey, cycle, granularity) };
         let (mut loaded, mut neighbours) = (FxHashSet::default(), Vec::new());
         for &(handle, is_suspect) in selected {
             let parts = split_track(store, handle, cycle, granularity);
@@ -102,15 +108,21 @@ impl Problem {
             }
         }
         for handle in neighbours.into_iter().filter(|&handle| loaded.insert(handle)) {
-            let track = &store.tracks[handle];
-            if let Some(data) = track.data.filter(|_| !track.sources.is_empty()) {
-                let group = problem.add_group(handle, track);
-                let origin =
-                    Origin { track: handle, sources: track.sources[..].into(), tentative: None };
-                problem.add_element(store, survey, origin, data, Some(group), None);
-            }
+            problem.add_whole_tracks(store, survey, &[handle]);
         }
         problem
+    }
+
+    /// Adds one group of the tracks `handles`, which are not movable.
+    pub fn add_whole_tracks(&mut self, store: &Store, survey: &Survey, handles: &[Handle]) {
+        let mut group = None;
+        for &handle in handles {
+            if let Some((origin, data)) = find_whole_origin(store, handle) {
+                let group =
+                    *group.get_or_insert_with(|| self.add_group(handle, &store.tracks[handle]));
+                self.add_element(store, survey, origin, data, Some(group), None);
+            }
+        }
     }
 
     /// Adds the tracks nearest to `measurements`. Returns whether all of these lie in `region`.
@@ -191,86 +203,106 @@ impl Problem {
         group: Option<usize>,
         history: Option<History<Handle>>,
     ) {
-        let cycle = self.cycle;
-        let (track, sources) = (&store.tracks[origin.track], &origin.sources);
-        let measurement = track.predict_for_association(data, cycle);
-        // A tentative source that carries the stale sources of its track has the past of that track.
-        let tentative = origin.tentative.filter(|_| sources.len() == 1);
-        let tentative = tentative.and_then(|source| store.find_binding(source));
-        let first_cycle =
-            tentative.map_or(Cycle(0), Binding::get_earliest_cycle).max(track.known_since);
-        // The sources of an old track began too long ago to be the restart of another.
-        let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < cycle;
-        let find_start = |&s: &Source| Some((s.radar, store.find_binding(s)?.get_earliest_cycle()));
-        let source_starts: SmallVec<[_; 2]> =
-            sources.iter().take_while(|_| !is_old).filter_map(find_start).collect();
-        let lacks_air = |source: &Source| {
-            let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
-            sensor.is_some_and(|sensor| !sensor.domains.air)
-        };
-        let is_of_current_boot = |source: &&Source| {
-            !track.has_ended
-                || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
-        };
-        let oldest_cycle = source_starts.iter().map(|start| start.1).min();
-        let radar = store.radars.get(&sources[0].radar);
-        let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
-            let first_cycles =
-                [oldest_cycle.unwrap_or(track.fresh_since), track.get_earliest_cycle()];
-            survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, data.cycle)
-        });
-        let radars: SmallVec<_> =
-            sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
-        let is_whole_track = track.id.is_some() && sources.len() == track.sources.len();
-        let is_coasting = track.is_coasting(cycle);
-        let (position_m, domain) =
-            (measurement.estimate.position_m, get_model_domain(&measurement.estimate));
-        let mut element = Element {
-            boundary_data: match is_coasting {
-                true => Some(data.to_boundary_data()),
-                false => track.first_data.clone(),
-            },
-            source_starts,
-            is_outside_coverage: is_coasting
-                && survey.coverage.list_radars(position_m, domain).next().is_none(),
-            clutter: clutter.unwrap_or_default(),
-            measurement,
-            radar_mask: compute_radar_mask(&radars),
-            radars,
-            support: survey.sum_support(sources, &measurement.estimate),
-            first_cycle: oldest_cycle.unwrap_or(Cycle(0)),
-            known_since: first_cycle,
-            absent_since: if first_cycle > track.absent_since {
-                Cycle(0)
-            } else {
-                track.absent_since
-            },
-            fresh_since: first_cycle.max(track.fresh_since),
-            data_cycle: data.cycle,
-            is_coasting,
-            has_ended: track.has_ended,
-            is_domain_uncertain: measurement.estimate.domain == Domain::Unknown
-                || (survey.has_uncertain_domain && sources.iter().any(lacks_air)),
-            is_whole_track,
-            transponder: (track.transponder)
-                .filter(|&(_, confirmed_cycle)| {
-                    is_whole_track && confirmed_cycle + MAX_LATE_CYCLES >= cycle
-                })
-                .map(|(id, _)| id),
-            vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
-            latest_source_end: track.latest_source_end,
-            rivals: Vec::new(),
-            is_inside_coverage: false,
-        };
-        if element.has_long_gap() {
-            element.is_inside_coverage = survey.covers_reach(&measurement.estimate);
-            element.rivals = survey.list_rivals(store, &element, cycle);
-        }
-        let evidence = (history.zip(radar))
-            .map(|(history, radar)| (survey.compute_prior(radar, &measurement.estimate), history));
+        let element = create_element(store, survey, &origin, data, self.cycle);
+        let evidence =
+            (history.zip(store.radars.get(&origin.sources[0].radar))).map(|(history, radar)| {
+                (survey.compute_prior(radar, &element.measurement.estimate), history)
+            });
         self.associator.add_element(element, group, evidence);
         self.origins.push(origin);
     }
+}
+
+fn find_whole_origin(store: &Store, handle: Handle) -> Option<(Origin, TrackData)> {
+    let track = &store.tracks[handle];
+    let data = track.data.filter(|_| !track.sources.is_empty())?;
+    Some((Origin { track: handle, sources: track.sources[..].into(), tentative: None }, data))
+}
+
+/// Returns the element of all sources of a track, if it has data.
+pub fn create_whole_element(
+    store: &Store,
+    survey: &Survey,
+    handle: Handle,
+    cycle: Cycle,
+) -> Option<Element> {
+    find_whole_origin(store, handle)
+        .map(|(origin, data)| create_element(store, survey, &origin, data, cycle))
+}
+
+fn create_element(
+    store: &Store,
+    survey: &Survey,
+    origin: &Origin,
+    data: TrackData,
+    cycle: Cycle,
+) -> Element {
+    let (track, sources) = (&store.tracks[origin.track], &origin.sources);
+    let measurement = track.predict_for_association(data, cycle);
+    // A tentative source that carries the stale sources of its track has the past of that track.
+    let tentative = origin.tentative.filter(|_| sources.len() == 1);
+    let tentative = tentative.and_then(|source| store.find_binding(source));
+    let first_cycle =
+        tentative.map_or(Cycle(0), Binding::get_earliest_cycle).max(track.known_since);
+    // The sources of an old track began too long ago to be the restart of another.
+    let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < cycle;
+    let find_start = |&s: &Source| Some((s.radar, store.find_binding(s)?.get_earliest_cycle()));
+    let source_starts: SmallVec<[_; 2]> =
+        sources.iter().take_while(|_| !is_old).filter_map(find_start).collect();
+    let lacks_air = |source: &Source| {
+        let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
+        sensor.is_some_and(|sensor| !sensor.domains.air)
+    };
+    let is_of_current_boot = |source: &&Source| {
+        !track.has_ended || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
+    };
+    let oldest_cycle = source_starts.iter().map(|start| start.1).min();
+    let radar = store.radars.get(&sources[0].radar);
+    let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
+        let first_cycles = [oldest_cycle.unwrap_or(track.fresh_since), track.get_earliest_cycle()];
+        survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, data.cycle)
+    });
+    let radars: SmallVec<_> =
+        sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
+    let is_whole_track = track.id.is_some() && sources.len() == track.sources.len();
+    let is_coasting = track.is_coasting(cycle);
+    let (position_m, domain) =
+        (measurement.estimate.position_m, get_model_domain(&measurement.estimate));
+    let mut element = Element {
+        boundary_data: match is_coasting {
+            true => Some(data.to_boundary_data()),
+            false => track.first_data.clone(),
+        },
+        source_starts,
+        is_outside_coverage: is_coasting
+            && survey.coverage.list_radars(position_m, domain).next().is_none(),
+        clutter: clutter.unwrap_or_default(),
+        measurement,
+        radar_mask: compute_radar_mask(&radars),
+        radars,
+        support: survey.sum_support(sources, &measurement.estimate),
+        first_cycle: oldest_cycle.unwrap_or(Cycle(0)),
+        known_since: first_cycle,
+        absent_since: if first_cycle > track.absent_since { Cycle(0) } else { track.absent_since },
+        fresh_since: first_cycle.max(track.fresh_since),
+        data_cycle: data.cycle,
+        is_coasting,
+        has_ended: track.has_ended,
+        is_domain_uncertain: measurement.estimate.domain == Domain::Unknown
+            || (survey.has_uncertain_domain && sources.iter().any(lacks_air)),
+        is_whole_track,
+        transponder: (track.transponder)
+            .filter(|&(_, confirmed_cycle)| {
+                is_whole_track && confirmed_cycle + MAX_LATE_CYCLES >= cycle
+            })
+            .map(|(id, _)| id),
+        vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
+        is_predecessor: track.is_predecessor(cycle),
+        is_inside_coverage: false,
+    };
+    element.is_inside_coverage =
+        element.has_long_gap() && survey.covers_reach(&measurement.estimate);
+    element
 }
 
 /// Returns one part for each tentative source with its own estimate, and one for the rest.

@@ -10,6 +10,7 @@ use trackmesh_types::{
 use super::{
     alignment_state::AlignmentState,
     atlas::Atlas,
+    hints::Hints,
     radar::{Binding, RadarState},
     saved_state::{DataQuality, SavedState},
     store::Store,
@@ -130,6 +131,7 @@ fn prepare_chunk(store: &Store, saved: &Picture, tracks: &[Track]) -> Chunk {
             has_ended: ending.is_some(),
             end_cycle: ending.map_or(Cycle(0), |index| saved.ending[index].1),
             data: Some(data),
+            hints: Hints::restore(&track.possibly, saved.cycle),
             domain_evidence: DomainEvidence::new(track.domain, data.cycle),
             ..TrackState::default()
         };

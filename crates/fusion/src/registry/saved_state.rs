@@ -136,8 +136,12 @@ fn encode_stale_data(atlas: &Atlas, data: &TrackData) -> Option<[i64; 7]> {
 /// A track that has no current data keeps its vacancies, since the restarts may not have arrived.
 fn encode_vacancies(track: &TrackState, cycle: Cycle) -> Option<Vec<i64>> {
     let is_stale = track.data.is_some_and(|data| data.cycle < cycle);
-    let last_end =
-        track.latest_source_end.filter(|&end| is_stale || end + MAX_BREAK_CYCLES > cycle)?;
+    let last_end = track
+        .vacancies
+        .iter()
+        .map(|v| v.end_cycle)
+        .max()
+        .filter(|&end| is_stale || end + MAX_BREAK_CYCLES > cycle)?;
     let encode_vacancy = |vacancy: &Vacancy| -> [i64; VACANCY_FIELD_COUNT] {
         let cycles = [vacancy.first_cycle, vacancy.end_cycle, vacancy.earliest_end_cycle];
         let [first, end, earliest_end] = cycles.map(|cycle| encode_cycle(cycle, last_end));
@@ -236,7 +240,7 @@ impl<'a> SavedState<'a> {
                 earliest_end_cycle: decode_cycle(earliest_end, last_end),
                 is_reboot: flag != 0,
             });
-            (track.vacancies, track.latest_source_end) = (vacancies.collect(), Some(last_end));
+            track.vacancies = vacancies.collect();
         }
     }
 

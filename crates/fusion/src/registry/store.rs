@@ -183,8 +183,6 @@ impl Store {
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(ended);
-        let held_until = if ended.is_reusable { end_cycle } else { cycle };
-        track.latest_source_end = track.latest_source_end.max(Some(held_until));
         let radar = source.radar;
         track.vacancies.retain(|v| v.radar != radar && v.end_cycle + MAX_BREAK_CYCLES > cycle);
         track.vacancies.push(Vacancy {

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     association::{
-        element::{ClutterPrior, Element, Rival},
+        element::ClutterPrior,
         evidence::Prior,
         gater::{Gate, Gater},
         group::MAX_BREAK_CYCLES,
@@ -23,7 +23,7 @@ use crate::{
     estimate::{add_scaled, split_vector},
     model::{
         domain::{get_domain_index, get_model_domain},
-        score::{MAX_MANOEUVRE_GAP_S, Shares, compute_fit},
+        score::MAX_MANOEUVRE_GAP_S,
     },
     scene::{ClutterModel, ShareModel},
     sensor::{Coverage, CoverageMap},
@@ -49,6 +49,11 @@ pub struct Survey {
     /// The gates hold from this cycle to the next.
     pub cycle: Option<Cycle>,
     pub gater: Gater<Handle>,
+    /// The reach of each track with a long gap.
+    pub reach_gater: Gater<Handle>,
+    /// The tracks that have hints, and those whose data has begun or resumed lately.
+    pub hinted_tracks: Vec<Handle>,
+    pub recent_tracks: Vec<Handle>,
     /// The tracks that may be duplicates.
     pub suspects: Vec<Handle>,
     /// The tracks with live sources and without data for over `MAX_BREAK_CYCLES`.
@@ -69,6 +74,9 @@ struct Findings {
     counts: DetectionCounts,
     stale_sources: Vec<Source>,
     gates: Vec<(Gate, Handle)>,
+    reach_gates: Vec<(Gate, Handle)>,
+    hinted_tracks: Vec<Handle>,
+    recent_tracks: Vec<Handle>,
     /// Like `targets`, each with the age of its track in cycles.
     clutter: Vec<(u64, Estimate)>,
     targets: Vec<(u64, Domain)>,
@@ -107,6 +115,9 @@ impl Survey {
         self.update_coverage(store, cycle);
         (self.cycle, store.has_new_coordinates) = (Some(cycle), false);
         self.gater.clear();
+        self.reach_gater.clear();
+        self.hinted_tracks.clear();
+        self.recent_tracks.clear();
         self.suspects.clear();
         self.stale_tracks.clear();
         while let Some(&(_, source)) = self.retests.first().filter(|(due, _)| *due <= cycle) {
@@ -139,6 +150,9 @@ impl Survey {
             for (age_cycles, domain) in findings.targets {
                 self.clutter[get_domain_index(domain)].count_target(age_cycles);
             }
+            findings.reach_gates.into_iter().for_each(|(g, h)| self.reach_gater.insert_gate(g, h));
+            self.hinted_tracks.append(&mut findings.hinted_tracks);
+            self.recent_tracks.append(&mut findings.recent_tracks);
             self.suspects.append(&mut findings.suspects);
             self.stale_tracks.append(&mut findings.stale_tracks);
             young_tracks.append(&mut findings.young_tracks);
@@ -163,9 +177,17 @@ impl Survey {
             if is_associated {
                 findings.gates.push((Gate::new(&measurement, 1.0), handle));
             }
+            findings.hinted_tracks.extend((!track.hints.is_empty()).then_some(handle));
+            let is_recent = track.fresh_since.max(track.known_since) + MAX_BREAK_CYCLES >= cycle;
+            findings.recent_tracks.extend(is_recent.then_some(handle));
             if track.is_coasting(cycle) {
                 let age_s = measurement.estimate.observation_age_s;
-                let is_suspect = !track.has_ended && age_s <= MAX_MANOEUVRE_GAP_S;
+                if age_s > MAX_MANOEUVRE_GAP_S {
+                    findings.reach_gates.push((Gate::create_reach(&measurement, 1.0), handle));
+                }
+                let is_suspect = !track.is_predecessor(cycle)
+                    && !track.has_ended
+                    && age_s <= MAX_MANOEUVRE_GAP_S;
                 findings.suspects.extend(is_suspect.then_some(handle));
                 if track.is_published && !track.has_ended && data.cycle + MAX_BREAK_CYCLES < cycle {
                     findings.stale_tracks.push(handle);
@@ -229,23 +251,6 @@ impl Survey {
                 self.coverage.list_radars(position_m, get_model_domain(predicted)).next().is_some()
             },
         )
-    }
-
-    /// Returns the tracks with current data that have begun since the last data of `stale`.
-    pub fn list_rivals(&self, store: &Store, stale: &Element, cycle: Cycle) -> Vec<Rival> {
-        let mut handles = Vec::new();
-        self.gater.visit_candidates(&Gate::new(&stale.measurement, 0.0), |h| handles.push(h));
-        handles.sort_unstable();
-        handles.dedup();
-        let to_rival = |handle| {
-            let track = store.tracks.states.get(handle).filter(|track| {
-                !track.is_coasting(cycle) && track.get_earliest_cycle() > stale.data_cycle
-            })?;
-            let measurement = track.data?.predict_to(cycle);
-            let fit = compute_fit(&measurement, &stale.measurement, Shares::default());
-            Some(Rival { measurement, density: libm::exp(fit.log_density) })
-        };
-        handles.into_iter().filter_map(to_rival).collect()
     }
 
     /// Returns the sum of the detection weights of the radars of `sources` that cover `estimate`.

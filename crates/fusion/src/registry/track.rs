@@ -7,7 +7,7 @@ use trackmesh_types::{
     Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin, TransponderId,
 };
 
-use super::atlas::Atlas;
+use super::{atlas::Atlas, hints::Hints};
 use crate::{
     association::{
         element::{BoundaryData, Vacancy},
@@ -162,8 +162,9 @@ pub struct TrackState {
     pub absent_since: Cycle,
     /// The last source of some radars that has ended.
     pub vacancies: SmallVec<[Vacancy; 1]>,
-    /// The latest `end_cycle` of any of its sources. A reboot counts with the cycle in which it became known.
-    pub latest_source_end: Option<Cycle>,
+    pub hints: Hints,
+    /// It has ended, and a new track that may be its target has failed to prove that.
+    pub is_superseded: bool,
     /// The evidence that its confirmed sources belong to other tracks.
     pub history: History<Handle>,
     /// The cycle for which a radar was asked to send its data directly.
@@ -186,6 +187,14 @@ impl TrackState {
 
     pub fn is_coasting(&self, cycle: Cycle) -> bool {
         self.has_ended || self.data.is_none_or(|data| data.cycle + MAX_LATE_CYCLES < cycle)
+    }
+
+    /// Returns whether it has an ID, and its data has stopped. A track whose first report was already
+    /// coasting has yet to be compared with the current tracks, like any new one.
+    pub fn is_predecessor(&self, cycle: Cycle) -> bool {
+        let was_current =
+            self.data.is_some_and(|data| self.has_ended || data.cycle >= self.known_since);
+        self.id.is_some() && self.is_coasting(cycle) && was_current && !self.sources.is_empty()
     }
 
     /// Predicts `data` to `cycle` for an association. If a transponder carries the track, its target
@@ -219,7 +228,7 @@ impl TrackState {
         sources.extend_from_slice(added);
         sources.sort_unstable();
         debug_assert!(sources.windows(2).all(|pair| pair[0].radar != pair[1].radar));
-        (self.sources, self.has_ended) = (sources[..].into(), false);
+        (self.sources, self.has_ended, self.is_superseded) = (sources[..].into(), false, false);
     }
 
     pub fn remove_sources(&mut self, removed: &[Source]) {

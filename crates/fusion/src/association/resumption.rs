@@ -1,0 +1,82 @@
+//! Scores a whole track against the tracks whose data stopped before its own began.
+
+use smallvec::{SmallVec, smallvec};
+use trackmesh_types::Cycle;
+
+use super::{
+    choice::{Choice, Context},
+    element::Element,
+    evidence::Prior,
+    group::{Group, Lineage, Summary},
+    history::History,
+};
+use crate::{
+    estimate::{CovarianceExt, Measurement, split_vector, subtract},
+    model::score::Shares,
+};
+
+/// After a long gap, a target that is farther from its straight prediction has manoeuvred unseen.
+const RECOGNITION_RADIUS_M: f64 = 300.0;
+/// The share of the targets near a track that no track represents. The others are explicit rivals.
+const NEWCOMER_SHARE: f64 = 0.1;
+/// A radar that still holds the target of a stale track has seen its neighbours too, so a newcomer is
+/// less likely by these log odds. See journal/resumption-and-doubt.md for the calibration.
+const HELD_TARGET_ODDS: f64 = 1.5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Resumption {
+    /// Of the predecessor.
+    pub index: usize,
+    /// The log-likelihood ratio that both are one target, against a newcomer or clutter.
+    pub score: f64,
+    /// No score proves the match otherwise: one radar holds both, or only an unseen manoeuvre, which
+    /// could explain any newcomer, explains it.
+    pub can_merge: bool,
+}
+
+/// Scores each of `predecessors` whose target `element` can be.
+pub fn score_resumptions(
+    element: &Element,
+    prior: &Prior,
+    predecessors: &[Element],
+    cycle: Cycle,
+    shares: Shares,
+) -> SmallVec<[Resumption; 4]> {
+    let create_group = |(index, other): (usize, &Element)| Group {
+        track: Some(Lineage::new((), other.fresh_since, &other.vacancies, cycle)),
+        elements: smallvec![index],
+        summary: Summary::compute([other].into_iter()),
+    };
+    let groups: Vec<_> = predecessors.iter().enumerate().map(create_group).collect();
+    let candidates: SmallVec<[_; 8]> = groups.iter().flat_map(|g| &g.summary).enumerate().collect();
+    let context = Context {
+        elements: predecessors,
+        groups: &groups,
+        cycle,
+        shares,
+        observed_hull_share: shares.long_hull,
+        is_first_round: false,
+        neighbour_share: NEWCOMER_SHARE,
+    };
+    let choices = context.list_choices(element, prior, &History::default(), &candidates);
+    let to_resumption = |choice: &Choice| Resumption {
+        index: choice.group,
+        score: choice.score
+            + if predecessors[choice.group].has_ended { 0.0 } else { HELD_TARGET_ODDS },
+        can_merge: !choice.is_blocked && is_recognizable(element, &predecessors[choice.group]),
+    };
+    choices.iter().map(to_resumption).collect()
+}
+
+/// Returns whether the gap of `predecessor` is short, or `element` began and lies near its prediction.
+fn is_recognizable(element: &Element, predecessor: &Element) -> bool {
+    let is_near = |pair: [Measurement; 2]| {
+        let [own, other] = pair.map(|measurement| measurement.estimate);
+        let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
+        let distance_m = split_vector(subtract(own.position_m, other.position_m)).0;
+        distance_m <= RECOGNITION_RADIUS_M + 2.0 * sigma_m
+    };
+    !predecessor.has_long_gap()
+        || (is_near([element.measurement, predecessor.measurement])
+            && element.predict_to_gap_end(predecessor).is_none_or(is_near))
+}

@@ -1,0 +1,235 @@
+//! Decides which new tracks continue the IDs of tracks whose data has stopped.
+//!
+//! It compares whole tracks, after the associator has formed them. An ID passes only to a match
+//! without a plausible rival. Any other match is a hint, and both tracks stay as they are.
+
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+use trackmesh_types::Cycle;
+
+use super::{
+    decisions::{Decisions, apply_decisions},
+    hints::{Hint, Lead, is_current},
+    picture::RESUMPTION_CYCLES,
+    problem::{Granularity, Problem, create_whole_element},
+    store::Store,
+    survey::Survey,
+    track::Handle,
+};
+use crate::{
+    association::{
+        assignment::Candidate,
+        associator::MAX_CANDIDATE_COUNT,
+        gater::Gate,
+        odds::compute_pair_odds,
+        resumption::{Resumption, score_resumptions},
+    },
+    estimate::Measurement,
+    model::score::{Shares, compute_fit},
+};
+
+/// A pair with these log odds is merged at once.
+const CERTAIN_ODDS: f64 = 5.0;
+/// A pair that has been mutually best for `LEAD_CYCLES` further cycles needs these log odds. Errors
+/// are correlated in time, so those of each earlier cycle count only with a small weight.
+const LEAD_ODDS: f64 = 1.5;
+const LEAD_CYCLES: u64 = 2;
+const EARLIER_CYCLE_WEIGHT: f32 = 0.2;
+/// A pair with lower log odds is no hint.
+const HINT_ODDS: f64 = -3.0;
+/// A track that has had data for at most this long is compared with the tracks that can have reached
+/// it by any manoeuvre. So are only this many in one pass, which bounds its time.
+const REACH_SEARCH_CYCLES: u64 = 3;
+const MAX_REACH_SEARCH_COUNT: usize = 256;
+
+/// The match of a claimant, which is a track with new data, and of a track whose data has stopped.
+struct Match {
+    claimant: Handle,
+    predecessor: Handle,
+    resumption: Resumption,
+}
+
+/// Merges each of `claimants` with the track that it continues, or gives it hints. Returns those
+/// that have hints.
+pub fn resume_tracks(
+    store: &mut Store,
+    survey: &mut Survey,
+    claimants: &[Handle],
+    cycle: Cycle,
+) -> Vec<Handle> {
+    let is_claimant = |handle: &Handle| {
+        let track = store.tracks.states.get(*handle);
+        track.is_some_and(|track| track.data.is_some() && !track.get_live_sources().is_empty())
+    };
+    let mut claimants: Vec<_> = claimants.iter().copied().filter(is_claimant).collect();
+    claimants.sort_unstable();
+    claimants.dedup();
+    let matches = list_matches(store, survey, &claimants, cycle);
+    let odds = compute_match_odds(&matches);
+    let mut scored = matches.iter().zip(odds).peekable();
+    let (mut problem, mut merged) =
+        (Problem::new(survey, cycle, Granularity::Tracks), FxHashSet::default());
+    for &claimant in &claimants {
+        let mut hints = SmallVec::<[Hint; 4]>::new();
+        while let Some((pair, log_odds)) = scored.next_if(|(pair, _)| pair.claimant == claimant) {
+            let Some(hint) = create_hint(store, pair, log_odds, cycle) else { continue };
+            let is_final = is_last_chance(store, pair, &hint);
+            let handles = [pair.predecessor, claimant];
+            if pair.resumption.can_merge
+                && is_proved(&hint, is_final)
+                && handles.iter().all(|handle| !merged.contains(handle))
+            {
+                merged.extend(handles);
+                problem.add_whole_tracks(store, survey, &handles);
+            }
+            store.tracks[pair.predecessor].is_superseded |= is_final;
+            hints.push(hint);
+        }
+        record_hints(store, claimant, &hints, cycle);
+    }
+    let decisions = Decisions::create_merges(store, problem);
+    for handle in apply_decisions(store, survey, decisions) {
+        survey.index_track(store, handle);
+    }
+    claimants
+        .retain(|&handle| store.tracks.states.get(handle).is_some_and(|t| !t.hints.is_empty()));
+    claimants
+}
+
+/// Returns whether the pair of `hint` has no plausible rival. With `is_final` no further scan can count.
+fn is_proved(hint: &Hint, is_final: bool) -> bool {
+    let Some(lead) = hint.lead else { return false };
+    let has_led = is_final || lead.first_cycle + LEAD_CYCLES <= hint.cycle;
+    let total_odds = hint.log_odds + EARLIER_CYCLE_WEIGHT * lead.earlier_odds;
+    f64::from(hint.log_odds) >= CERTAIN_ODDS || (has_led && f64::from(total_odds) >= LEAD_ODDS)
+}
+
+/// Returns whether the predecessor of `pair` has waited for a restart for long enough, and its best
+/// claimant has had a second scan or a picture. Keeping both would then only show one target twice.
+fn is_last_chance(store: &Store, pair: &Match, hint: &Hint) -> bool {
+    let (predecessor, claimant) = (&store.tracks[pair.predecessor], &store.tracks[pair.claimant]);
+    predecessor.has_ended
+        && predecessor.data.is_some_and(|data| data.cycle + RESUMPTION_CYCLES < hint.cycle)
+        && hint.lead.is_some_and(|lead| lead.first_cycle < hint.cycle || claimant.is_published)
+}
+
+/// Returns the matches of `claimants`, in their order.
+fn list_matches(store: &Store, survey: &Survey, claimants: &[Handle], cycle: Cycle) -> Vec<Match> {
+    let is_new =
+        |&&handle: &&Handle| cycle <= store.tracks[handle].fresh_since + REACH_SEARCH_CYCLES;
+    let new_claimants = claimants.iter().filter(is_new);
+    let period = new_claimants.clone().count().div_ceil(MAX_REACH_SEARCH_COUNT).max(1);
+    let searching: FxHashSet<_> =
+        new_claimants.skip(cycle.0 as usize % period).step_by(period).collect();
+    let match_claimant = |claimant: &Handle| {
+        let predecessors =
+            list_predecessors(store, survey, *claimant, searching.contains(claimant), cycle);
+        score_claimant(store, survey, *claimant, &predecessors, cycle).unwrap_or_default()
+    };
+    claimants.par_iter().with_min_len(64).flat_map_iter(match_claimant).collect()
+}
+
+/// Returns the predecessors near `claimant`, and those of its hints.
+fn list_predecessors(
+    store: &Store,
+    survey: &Survey,
+    claimant: Handle,
+    searches_reach: bool,
+    cycle: Cycle,
+) -> SmallVec<[Handle; 8]> {
+    let predict = |handle: Handle| -> Option<Measurement> {
+        let track = store.tracks.states.get(handle).filter(|track| track.is_predecessor(cycle))?;
+        Some(track.data.filter(|_| handle != claimant)?.predict_to(cycle))
+    };
+    let track = &store.tracks[claimant];
+    let Some(own) = track.data.map(|data| data.predict_to(cycle)) else { return SmallVec::new() };
+    let nearest =
+        survey.gater.list_nearest(&own, survey.has_uncertain_domain, MAX_CANDIDATE_COUNT, predict);
+    let hinted = track.hints.iter().filter_map(|hint| store.tracks.resolve_label(hint.id));
+    let mut handles: SmallVec<[Handle; 8]> =
+        nearest.chain(hinted.filter(|&handle| predict(handle).is_some())).collect();
+    if searches_reach {
+        let mut ranked = Vec::new();
+        survey.reach_gater.visit_candidates(&Gate::new(&own, 0.0), |handle| {
+            let fit = predict(handle).map(|other| compute_fit(&own, &other, Shares::default()));
+            ranked.extend(fit.map(|fit| (fit.log_density, handle)));
+        });
+        ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
+        handles.extend(ranked.iter().take(MAX_CANDIDATE_COUNT).map(|&(_, handle)| handle));
+    }
+    handles.sort_unstable();
+    handles.dedup();
+    handles
+}
+
+fn score_claimant(
+    store: &Store,
+    survey: &Survey,
+    claimant: Handle,
+    predecessors: &[Handle],
+    cycle: Cycle,
+) -> Option<Vec<Match>> {
+    predecessors.first()?;
+    let create_element = |&handle: &Handle| create_whole_element(store, survey, handle, cycle);
+    let element = create_element(&claimant)?;
+    let elements: Vec<_> = predecessors.iter().map(create_element).collect::<Option<_>>()?;
+    let radar = store.radars.get(&store.tracks[claimant].sources[0].radar)?;
+    let prior = survey.compute_prior(radar, &element.measurement.estimate);
+    let resumptions =
+        score_resumptions(&element, &prior, &elements, cycle, survey.shares.compute_shares());
+    let create_match = |resumption: Resumption| Match {
+        claimant,
+        predecessor: predecessors[resumption.index],
+        resumption,
+    };
+    Some(resumptions.into_iter().map(create_match).collect())
+}
+
+fn compute_match_odds(matches: &[Match]) -> Vec<f64> {
+    let (mut columns, mut candidates) = (FxHashMap::default(), Vec::with_capacity(matches.len()));
+    for (row, matches) in (0..).zip(matches.chunk_by(|a, b| a.claimant == b.claimant)) {
+        for Match { predecessor, resumption, .. } in matches {
+            let column_count = columns.len() as u32;
+            let column = *columns.entry(*predecessor).or_insert(column_count);
+            candidates.push(Candidate { row, column, gain: resumption.score });
+        }
+    }
+    compute_pair_odds(columns.len(), &candidates, HINT_ODDS)
+}
+
+/// Returns `None` if `pair` is too unlikely for a hint.
+fn create_hint(store: &Store, pair: &Match, log_odds: f64, cycle: Cycle) -> Option<Hint> {
+    let (claimant, id) = (&store.tracks[pair.claimant], store.tracks[pair.predecessor].id?);
+    tracing::trace!(
+        %cycle, scope = %store.scope, claimant = ?(claimant.id, &claimant.sources), %id,
+        predecessor = ?store.tracks[pair.predecessor].sources, resumption = ?pair.resumption, log_odds,
+        ended = store.tracks[pair.predecessor].has_ended, age = cycle.cycles_since(store.tracks[pair.predecessor].data?.cycle), "resumption"
+    );
+    let earlier = claimant.hints.iter().find(|hint| hint.id == id);
+    let lead = (log_odds > 0.0).then(|| match earlier.and_then(|hint| Some((hint, hint.lead?))) {
+        Some((hint, lead)) if hint.cycle < cycle => {
+            Lead { earlier_odds: lead.earlier_odds + hint.log_odds, ..lead }
+        }
+        Some((_, lead)) => lead,
+        None => Lead { first_cycle: cycle, earlier_odds: 0.0 },
+    });
+    (log_odds >= HINT_ODDS).then_some(Hint { id, log_odds: log_odds as f32, cycle, lead })
+}
+
+/// Replaces the hints of `claimant` to predecessors.
+fn record_hints(store: &mut Store, claimant: Handle, hints: &[Hint], cycle: Cycle) {
+    let tracks = &mut store.tracks;
+    if hints.is_empty() && tracks[claimant].hints.is_empty() {
+        return;
+    }
+    let mut own = std::mem::take(&mut tracks[claimant].hints);
+    own.replace_hints(hints.iter().copied(), |hint| {
+        let other = tracks.resolve_label(hint.id);
+        !is_current(tracks, hint, cycle)
+            || other.is_some_and(|other| other == claimant || tracks[other].is_predecessor(cycle))
+    });
+    // Its first picture waits, since a merge before that issues no second ID.
+    tracks[claimant].is_doubtful |= !hints.is_empty();
+    tracks[claimant].hints = own;
+}
