@@ -3,6 +3,8 @@
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
+#[path = "transponders/beacons.rs"]
+mod beacons;
 #[path = "transponders/descriptions.rs"]
 mod descriptions;
 #[path = "transponders/encounters.rs"]
@@ -23,6 +25,7 @@ use trackmesh_types::{TransponderStatus::*, *};
 const SEEDS: Range<u64> = 0..10;
 const MMSI: u32 = 257_000_001;
 const INTERVAL_S: u8 = 10;
+const STALE_LIMIT_CYCLES: usize = 600;
 
 /// The transponder of the target with the same index.
 #[derive(Clone, Copy)]
@@ -180,8 +183,8 @@ fn a_ship_keeps_one_id_while_radars_find_it_lose_it_and_find_it_again() {
         assert_eq!(harbour.run_single_track(12), (id, Unseen, 0));
         for _ in 0..2 {
             harbour.set_visible(true);
-            assert_eq!(harbour.run_single_track(4), (id, Confirmed, 2), "seed {seed}");
-            assert_eq!(harbour.run_single_track(20), (id, Confirmed, 2));
+            assert_eq!(harbour.run_single_track(2), (id, Probable, 2), "seed {seed}");
+            assert_eq!(harbour.run_single_track(22), (id, Confirmed, 2));
             harbour.set_visible(false);
             assert_eq!(harbour.run_single_track(4).1, Unverified);
             assert!(!harbour.picture.tracks[0].is_stale());
@@ -189,7 +192,7 @@ fn a_ship_keeps_one_id_while_radars_find_it_lose_it_and_find_it_again() {
         }
         harbour.transmitters[0].is_on = false;
         assert!(harbour.run_cycles(25)[0].is_stale());
-        assert_eq!(harbour.run_cycles(40), []);
+        assert_eq!(harbour.run_single_track(40), (id, Silent, 0));
     }
 }
 

@@ -63,15 +63,18 @@ impl Fix {
         (6.0 * f64::from(self.interval_s)).max(30.0)
     }
 
+    /// Returns how far from `position` the transmitter can report itself after `elapsed_s`.
+    pub fn compute_reach_m(&self, elapsed_s: f64) -> f64 {
+        let index = usize::from(self.domain == Domain::Air);
+        let speed_mps =
+            self.get_velocity_mps().map_or(UNKNOWN_SPEEDS_MPS[index], |[x, y]| libm::hypot(x, y));
+        POSITION_MARGINS_M[index] + (speed_mps + SPEED_MARGINS_MPS[index]) * elapsed_s.abs()
+    }
+
     /// Returns the distance to `other`, if one transmitter can cover it in `elapsed_s`.
     pub fn measure_reachable_distance_m(&self, other: &Self, elapsed_s: f64) -> Option<f64> {
-        let domain = self.domain as usize;
         let [first, second] = [self, other].map(|fix| GeoPoint::from(fix.position).to_ecef());
-        let [first_mps, second_mps] = [self, other].map(|fix| {
-            fix.get_velocity_mps().map_or(UNKNOWN_SPEEDS_MPS[domain], |[x, y]| libm::hypot(x, y))
-        });
-        let speed_mps = first_mps.max(second_mps) + SPEED_MARGINS_MPS[domain];
-        let reach_m = POSITION_MARGINS_M[domain] + speed_mps * elapsed_s.abs();
+        let reach_m = self.compute_reach_m(elapsed_s).max(other.compute_reach_m(elapsed_s));
         Some(first.distance_m(second)).filter(|&distance_m| distance_m <= reach_m)
     }
 }

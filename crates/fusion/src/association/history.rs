@@ -59,15 +59,6 @@ impl<K: Copy + PartialEq> History<K> {
         self.cycles = Some((self.cycles.map_or(cycle, |(first, _)| first), cycle));
     }
 
-    /// Returns whether it has a cycle, and `track` was no candidate in the last one.
-    pub fn excludes_track(&self, track: K) -> bool {
-        self.cycles.is_some() && self.scores.iter().all(|(key, _)| *key != track)
-    }
-
-    pub fn get_first_cycle(&self) -> Option<Cycle> {
-        self.cycles.map(|(first, _)| first)
-    }
-
     /// Returns the cycles since the last that it holds.
     pub fn count_idle_cycles(&self, cycle: Cycle) -> u64 {
         self.cycles.map_or(0, |(_, last)| cycle.cycles_since(last))

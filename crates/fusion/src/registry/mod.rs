@@ -21,6 +21,7 @@ mod log_prefix;
 mod overdue;
 mod passes;
 mod picture;
+mod pin;
 mod prefetch;
 mod problem;
 mod radar;
@@ -106,6 +107,7 @@ impl Registry {
             restore::restore_picture(&mut store, picture);
             alignment::restore_alignments(&mut store, picture);
         }
+        let transponders = Transponders::new(&mut store, saved, stale_limit_cycles);
         let mut registry = Self {
             expected_count: store.tracks.count_awaited(),
             store,
@@ -113,7 +115,7 @@ impl Registry {
             early_passes: EarlyPasses::default(),
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
-            transponders: Transponders::new(scope, saved, stale_limit_cycles),
+            transponders,
             expiry_clock: ExpiryClock::new(stale_limit_cycles),
             max_tentative_count: usize::MAX,
             root_position: None,
@@ -209,14 +211,10 @@ impl Registry {
         backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
         self.expiry_clock.record_picture(cycle);
         let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
-        let first_new_id = self.store.tracks.next_id;
+        self.transponders.update_tracks(&mut self.store, &mut self.survey, expiry_cycle);
         let mut picture =
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
-        self.transponders.complete_picture(
-            (&mut self.store, &self.survey),
-            &mut picture,
-            first_new_id,
-        );
+        self.transponders.describe_tracks(&mut self.store, &mut picture);
         saved_state::save_state(&mut self.store, &mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
@@ -239,9 +237,8 @@ impl Registry {
         }
         let mut selected: Vec<_> = selected.into_iter().collect();
         selected.sort_unstable();
-        self.transponders.restore_confirmations(&mut self.store, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
-        self.transponders.reassociate(&mut self.store, &self.survey, cycle);
+        self.transponders.reassociate(&mut self.store, &mut self.survey, cycle);
         if self.has_backlog(cycle) {
             self.forming_cycle = cycle;
         }
@@ -301,7 +298,7 @@ impl Registry {
         node: NodeId,
         report: &TransponderReport,
     ) -> Option<TransponderReply> {
-        self.transponders.handle_report(node, report)
+        self.transponders.handle_report(&mut self.store, node, report)
     }
 
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.

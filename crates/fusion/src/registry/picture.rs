@@ -95,10 +95,13 @@ pub fn build_picture(
                 picture.tracks.push(track);
                 store.tracks.set_awaited(handle, is_awaited);
                 store.tracks.published.push((id, handle));
+                continue;
             }
             Some(Outcome::Ended(reason)) => end_track(store, handle, reason, expiry_cycle),
             None => {}
         }
+        // `Transponders::describe_tracks` lists a pinned track without radar data.
+        store.tracks.published.extend(is_pinned(store, handle).then_some((id, handle)));
     }
     picture.ended = store.tracks.take_ended_tracks(|source| {
         let radar = store.radars.get(&source.radar).filter(|radar| radar.boot == source.boot)?;
@@ -115,17 +118,23 @@ pub fn build_picture(
     picture
 }
 
+fn is_pinned(store: &Store, handle: Handle) -> bool {
+    store.tracks.states.get(handle).is_some_and(|track| track.pin.is_some())
+}
+
 /// Returns how many sources of each radar stay unpublished.
 fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeId, usize> {
     let (cycle, mut unpublished_counts) = (store.open_cycle, FxHashMap::default());
     for handle in std::mem::take(&mut store.tracks.unpublished) {
-        let Some(track) = store.tracks.states.get(handle) else { continue };
+        let track = store.tracks.states.get(handle).filter(|track| !track.is_published);
+        let Some(track) = track else { continue };
         let data_cycle = track.data.map_or(track.end_cycle, |data| data.cycle);
         let is_abandoned = track.get_live_sources().is_empty()
             && (track.has_ended && track.id.is_none()
                 || data_cycle + MAX_RESUMPTION_CYCLES < cycle);
         if is_abandoned || data_cycle < expiry_cycle {
             end_track(store, handle, EndReason::Lost, expiry_cycle);
+            store.tracks.unpublished.extend(is_pinned(store, handle).then_some(handle));
         } else if is_publishable(store, track) {
             let id = store.tracks.publish_track(handle);
             store.label_sources(handle, id);
@@ -156,7 +165,7 @@ fn is_being_confirmed(store: &Store, source: Source) -> bool {
     })
 }
 
-fn is_publishable(store: &Store, track: &TrackState) -> bool {
+pub fn is_publishable(store: &Store, track: &TrackState) -> bool {
     let Some(data) = track.data.filter(|_| !track.sources.is_empty()) else { return false };
     if track.id.is_some() {
         // An ended one is kept only so that a restart can resume it. New data must be that of a

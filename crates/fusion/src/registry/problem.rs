@@ -9,7 +9,7 @@ use super::{
     regions::{Region, Selection},
     store::Store,
     survey::Survey,
-    track::{Handle, Input, MAX_LATE_CYCLES, TrackData, TrackState},
+    track::{Handle, Input, TrackData, TrackState},
 };
 use crate::{
     association::{
@@ -117,7 +117,7 @@ impl Problem {
     pub fn add_whole_tracks(&mut self, store: &Store, survey: &Survey, handles: &[Handle]) {
         let mut group = None;
         for &handle in handles {
-            if let Some((origin, data)) = find_whole_origin(store, handle) {
+            if let Some((origin, data)) = find_whole_origin(store, handle, self.cycle) {
                 let group =
                     *group.get_or_insert_with(|| self.add_group(handle, &store.tracks[handle]));
                 self.add_element(store, survey, origin, data, Some(group), None);
@@ -213,9 +213,9 @@ impl Problem {
     }
 }
 
-fn find_whole_origin(store: &Store, handle: Handle) -> Option<(Origin, TrackData)> {
+fn find_whole_origin(store: &Store, handle: Handle, cycle: Cycle) -> Option<(Origin, TrackData)> {
     let track = &store.tracks[handle];
-    let data = track.data.filter(|_| !track.sources.is_empty())?;
+    let data = track.data.filter(|_| track.is_associable(cycle))?;
     Some((Origin { track: handle, sources: track.sources[..].into(), tentative: None }, data))
 }
 
@@ -226,7 +226,7 @@ pub fn create_whole_element(
     handle: Handle,
     cycle: Cycle,
 ) -> Option<Element> {
-    find_whole_origin(store, handle)
+    find_whole_origin(store, handle, cycle)
         .map(|(origin, data)| create_element(store, survey, &origin, data, cycle))
 }
 
@@ -238,7 +238,7 @@ fn create_element(
     cycle: Cycle,
 ) -> Element {
     let (track, sources) = (&store.tracks[origin.track], &origin.sources);
-    let measurement = track.predict_for_association(data, cycle);
+    let measurement = data.predict_to(cycle);
     // A tentative source that carries the stale sources of its track has the past of that track.
     let tentative = origin.tentative.filter(|_| sources.len() == 1);
     let tentative = tentative.and_then(|source| store.find_binding(source));
@@ -291,11 +291,7 @@ fn create_element(
         is_domain_uncertain: measurement.estimate.domain == Domain::Unknown
             || (survey.has_uncertain_domain && sources.iter().any(lacks_air)),
         is_whole_track,
-        transponder: (track.transponder)
-            .filter(|&(_, confirmed_cycle)| {
-                is_whole_track && confirmed_cycle + MAX_LATE_CYCLES >= cycle
-            })
-            .map(|(id, _)| id),
+        transponder: track.find_veto_address().filter(|_| is_whole_track),
         vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
         is_predecessor: track.is_predecessor(cycle),
         is_inside_coverage: false,
@@ -313,7 +309,7 @@ fn split_track(
     granularity: Granularity,
 ) -> SmallVec<[(Origin, TrackData); 2]> {
     let track: &TrackState = &store.tracks[handle];
-    let Some(data) = track.data.filter(|_| !track.sources.is_empty()) else { return smallvec![] };
+    let Some(data) = track.data.filter(|_| track.is_associable(cycle)) else { return smallvec![] };
     let find_tentative = |input: &Input| {
         let source = input.source.filter(|source| track.sources.contains(source))?;
         let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number);

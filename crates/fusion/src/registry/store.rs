@@ -297,7 +297,10 @@ impl Store {
         let mut live_count = 0;
         for (handle, track) in &self.tracks.states {
             assert!(track.sources.windows(2).all(|pair| pair[0].radar < pair[1].radar));
-            assert!(!track.is_published || (track.data.is_some() && !track.sources.is_empty()));
+            let has_radar_data = track.data.is_some() && !track.sources.is_empty();
+            assert!(!track.is_published || has_radar_data || track.pin.is_some());
+            let pinned = track.pin.map(|pin| self.tracks.find_pinned_track(pin.transmitter));
+            assert!(pinned.is_none_or(|pinned| pinned == Some(handle)));
             assert!(track.id.is_none_or(|id| self.tracks.resolve_label(id) == Some(handle)));
             for &source in track.get_live_sources() {
                 let binding = self.find_binding(source);

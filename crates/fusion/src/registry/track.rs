@@ -4,24 +4,23 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin, TransponderId,
+    Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin,
 };
 
-use super::{atlas::Atlas, hints::Hints};
+use super::{atlas::Atlas, hints::Hints, pin::Pin};
 use crate::{
     association::{
         element::{BoundaryData, Vacancy},
         history::History,
     },
-    estimate::{CovarianceExt, Measurement, split_vector, subtract},
+    estimate::{CovarianceExt, Measurement},
     model::{
         domain::DomainEvidence,
         fuse::{
             Fusion, Measurements, REASSOCIATION_GATE, fuse_consistent, fuse_measurements,
             project_plot,
         },
-        motion::{CLIMB_RATE_SIGMA_MPS, add_acceleration_error, predict_straight},
-        score::MAX_MANOEUVRE_GAP_S,
+        motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
         slant::SquaredAltitude,
     },
 };
@@ -59,15 +58,6 @@ impl TrackData {
         let seconds = cycle.0 as f64 - self.cycle.0 as f64;
         Measurement { estimate: predict_straight(&self.fused.estimate, seconds), ..self.fused }
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct CarryingFix {
-    /// Predicted to the cycle in which it steered the track.
-    pub fix: TrackData,
-    /// The cycle of the steered data, and its velocity as the radars measured it.
-    pub data_cycle: Cycle,
-    pub radar_velocity_mps: [f64; 2],
 }
 
 /// An altitude that a radar has measured.
@@ -125,6 +115,8 @@ pub struct TrackState {
     pub aliases: Vec<(TrackId, Cycle)>,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
+    /// Its transmitter, with which it needs neither `sources` nor `data`.
+    pub pin: Option<Pin>,
     /// It may be a duplicate, so its first picture waits for more evidence.
     pub is_doubtful: bool,
     /// Several of its sources are still under way, so its first picture waits for them.
@@ -140,10 +132,6 @@ pub struct TrackState {
     pub label_cycle: Cycle,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
-    /// The fix of the transponder that last steered `data`.
-    pub carrying_fix: Option<Box<CarryingFix>>,
-    /// The address of the transponder that last confirmed it, and the cycle in which it did.
-    pub transponder: Option<(TransponderId, Cycle)>,
     /// The data of `fresh_since`, once `data` is newer.
     pub first_data: Option<Arc<BoundaryData>>,
     pub domain_evidence: DomainEvidence,
@@ -194,33 +182,7 @@ impl TrackState {
     pub fn is_predecessor(&self, cycle: Cycle) -> bool {
         let was_current =
             self.data.is_some_and(|data| self.has_ended || data.cycle >= self.known_since);
-        self.id.is_some() && self.is_coasting(cycle) && was_current && !self.sources.is_empty()
-    }
-
-    /// Predicts `data` to `cycle` for an association. If a transponder carries the track, its target
-    /// can have manoeuvred unseen only since the last fix.
-    pub fn predict_for_association(&self, data: TrackData, cycle: Cycle) -> Measurement {
-        let mut measurement = data.predict_to(cycle);
-        let estimate = &mut measurement.estimate;
-        // After a longer gap, `score_recognition` limits the distance from the steered prediction.
-        if let Some(&CarryingFix { fix, radar_velocity_mps, .. }) = self.carrying_fix.as_deref()
-            && fix.cycle + 1 >= cycle
-            && self.is_coasting(cycle)
-            && estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
-        {
-            let fix = fix.predict_to(cycle).estimate;
-            if fix.observation_age_s < estimate.observation_age_s {
-                // A manoeuvre between the radars' data and the fix can have continued since.
-                let change_mps = split_vector(subtract(fix.velocity_mps, radar_velocity_mps)).0;
-                let interval_s = (estimate.observation_age_s - fix.observation_age_s).max(1.0);
-                add_acceleration_error(estimate, change_mps / interval_s, fix.observation_age_s);
-                estimate.observation_age_s = fix.observation_age_s;
-                estimate.position_covariance =
-                    estimate.position_covariance.add(fix.position_covariance);
-                estimate.velocity_variance += fix.velocity_variance;
-            }
-        }
-        measurement
+        self.id.is_some() && self.is_coasting(cycle) && was_current && self.is_associable(cycle)
     }
 
     pub fn add_sources(&mut self, added: &[Source]) {

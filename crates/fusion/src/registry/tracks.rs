@@ -10,7 +10,10 @@ use slotmap::{SecondaryMap, SlotMap};
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, Source, TrackId, TrackOrigin};
 
-use super::track::{Handle, TrackState};
+use super::{
+    pin::TransmitterKey,
+    track::{Handle, TrackState},
+};
 
 /// More new tracks than this share mean that the last picture does not predict this cycle.
 const MAX_NEW_SHARE: f64 = 0.05;
@@ -43,6 +46,8 @@ pub struct TrackManager {
     /// The IDs that have ended without a successor, each with the cycle of its end.
     retired_ids: FxHashMap<TrackId, Cycle>,
     pub next_id: TrackId,
+    /// The inverse of `TrackState::pin`.
+    pub(super) pinned: SecondaryMap<TransmitterKey, Handle>,
     /// The tracks of the last picture, sorted by ID. Like the next, it may name deleted tracks.
     pub published: Vec<(TrackId, Handle)>,
     pub unpublished: Vec<Handle>,
@@ -77,6 +82,7 @@ impl TrackManager {
             handles: FxHashMap::default(),
             retired_ids: FxHashMap::default(),
             next_id,
+            pinned: SecondaryMap::default(),
             published: Vec::new(),
             unpublished: Vec::new(),
             ended: Vec::new(),
@@ -138,17 +144,6 @@ impl TrackManager {
         handle
     }
 
-    /// Returns whether `id` is that of a published track, an alias of one, or has ended in this scope.
-    pub fn is_id_used(&self, id: TrackId) -> bool {
-        self.retired_ids.contains_key(&id)
-            || self.resolve_label(id).is_some_and(|handle| self.states[handle].is_published)
-    }
-
-    /// Records the end of the `id` of a transponder's track.
-    pub fn retire_id(&mut self, id: TrackId, cycle: Cycle) {
-        self.retired_ids.insert(id, cycle);
-    }
-
     pub fn add_alias(&mut self, handle: Handle, label: TrackId, cycle: Cycle) {
         self.states[handle].aliases.push((label, cycle));
         self.handles.insert(label, handle);
@@ -163,7 +158,7 @@ impl TrackManager {
         id
     }
 
-    pub fn issue_id(&mut self) -> TrackId {
+    fn issue_id(&mut self) -> TrackId {
         // A partition root that restarts within a cycle can adopt IDs of its own range.
         while self.handles.contains_key(&self.next_id) {
             self.next_id.0 += 1;
@@ -172,30 +167,12 @@ impl TrackManager {
         TrackId(self.next_id.0 - 1)
     }
 
-    /// Gives a published track the `id` of a transponder's track, unless another track has that ID.
-    /// Its old ID stays as an alias.
-    pub fn rename_track(&mut self, handle: Handle, id: TrackId, cycle: Cycle) -> bool {
-        if let Some(holder) = self.resolve_label(id) {
-            // An unpublished `holder` gets its data only through `id`.
-            if self.states[holder].id == Some(id) || !self.states[holder].is_published {
-                return false;
-            }
-            self.states[holder].aliases.retain(|&(label, _)| label != id);
-        }
-        let old_id = self.states[handle].id.replace(id);
-        self.states[handle].aliases.extend(old_id.map(|old_id| (old_id, cycle)));
-        self.handles.insert(id, handle);
-        self.retired_ids.remove(&id);
-        self.published
-            .iter_mut()
-            .rfind(|entry| entry.1 == handle)
-            .into_iter()
-            .for_each(|entry| entry.0 = id);
-        true
-    }
-
-    /// Deletes a track that has lost its sources to `survivor`, which inherits its labels.
+    /// Deletes a track that has lost its sources to `survivor`, which inherits its labels and
+    /// its pin. If both tracks are pinned, it stays without radar sources.
     pub fn merge_track(&mut self, handle: Handle, survivor: Handle, cycle: Cycle) {
+        if self.survives_merge(handle, survivor) {
+            return;
+        }
         // `take_ended_tracks` resolves this ID to that of the last survivor.
         let into = self.states[handle].id.unwrap_or(TrackId(0));
         for (label, since) in self.remove_track(handle, EndReason::Merged { into }, cycle) {
@@ -203,8 +180,11 @@ impl TrackManager {
         }
     }
 
-    /// Deletes a track that is lost or has expired.
+    /// Deletes a track that is lost or has expired, unless its transmitter continues it.
     pub fn end_track(&mut self, handle: Handle, reason: EndReason, cycle: Cycle) {
+        if self.survives_end(handle) {
+            return;
+        }
         let was_published = self.states[handle].is_published;
         for (label, _) in self.remove_track(handle, reason, cycle) {
             self.handles.remove(&label);
@@ -308,18 +288,6 @@ mod tests {
     }
 
     #[test]
-    fn a_rename_takes_no_label_from_a_track_that_is_not_published_yet() {
-        let (label, cycle) = (TrackId(1), Cycle(1));
-        let mut tracks = TrackManager::new(Scope::Global, TrackId(2));
-        let (adopted, other) = (tracks.adopt_label(label, cycle), tracks.create_track(cycle, None));
-        tracks.publish_track(other);
-        assert!(!tracks.rename_track(other, label, cycle));
-        assert_eq!(tracks.resolve_label(label), Some(adopted));
-        tracks.publish_track(adopted);
-        assert!(tracks.rename_track(other, label, cycle));
-    }
-
-    #[test]
     fn a_partition_does_not_adopt_an_id_that_has_long_ended_in_it() {
         let (label, cycle) = (TrackId(1), Cycle(1));
         let scope = Scope::Partial { root: NodeId(1), since: cycle };
@@ -331,7 +299,7 @@ mod tests {
         let adopted = tracks.adopt_label(label, Cycle(1000));
         assert_ne!(tracks.publish_track(adopted), label);
 
-        (0..=MAX_RETIRED_IDS as u64).for_each(|id| tracks.retire_id(TrackId(id), cycle));
+        tracks.retired_ids.extend((0..=MAX_RETIRED_IDS as u64).map(|id| (TrackId(id), cycle)));
         tracks.remove_old_labels(Cycle(1000));
         assert!(tracks.retired_ids.len() <= MAX_RETIRED_IDS);
     }

@@ -38,6 +38,8 @@ pub struct ReportedFix {
     pub fix: Fix,
     /// From the fix to the end of the report's cycle, in units of 0.1 s.
     pub age_ds: u16,
+    /// From the fix to its arrival at the node, in whole seconds.
+    pub delay_s: u16,
     pub description_digest: u16,
     /// As in the last `TransponderReply::labels` of any scope.
     pub label: Option<TrackId>,

@@ -238,6 +238,7 @@ impl TransponderOutbox {
                 id,
                 fix: Fix { interval_s: held.fix.interval_s.saturating_add(delay_s), ..held.fix },
                 age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u16,
+                delay_s: 0,
                 description_digest: compute_description_digest(&description.fields),
                 label,
             });

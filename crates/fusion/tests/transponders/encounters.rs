@@ -2,12 +2,11 @@
 
 use super::*;
 
-const BEACON: TransponderId = TransponderId::Mmsi(972_000_001);
 const HELICOPTER: TransponderId = TransponderId::Icao(1);
 
 impl Harbour {
     /// Lets the receiver hear `id` with the state of `target`.
-    fn add_fix(&mut self, id: TransponderId, target: Target, interval_s: u8) {
+    pub fn add_fix(&mut self, id: TransponderId, target: Target, interval_s: u8) {
         let position = self.sector.plane.unproject(target.position_m).to_geo_point().into();
         let is_aircraft = id == HELICOPTER;
         let fix = Fix {
@@ -25,7 +24,7 @@ impl Harbour {
     }
 
     #[track_caller]
-    fn get_track_of(&self, id: TransponderId) -> &Track {
+    pub fn get_track_of(&self, id: TransponderId) -> &Track {
         let mut tracks = self.picture.tracks.iter();
         tracks.find(|t| t.identity.is_some() && get_transponder(t).id == id).expect("a track")
     }
@@ -36,128 +35,6 @@ impl Harbour {
             radar.filter = Box::new(|list| list.profile.domains.air = false);
         }
         harbour
-    }
-
-    /// Runs one cycle, in which a beacon on `target` may send one of its 8 messages of a minute.
-    fn run_beacon_cycle(&mut self, cycle_index: u32, target: Target) {
-        if cycle_index % 60 < 16 && cycle_index.is_multiple_of(2) {
-            self.add_fix(BEACON, target, 60);
-        }
-        self.run_cycles(1);
-    }
-}
-
-#[test]
-fn a_distress_beacon_does_not_stay_on_the_boat_that_sails_on() {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [2.0, 0.0])], 0);
-        let boat_id = harbour.run_cycles(20)[0].id;
-        let casualty = Target::new([20.0, 1000.0], [0.0; 2]);
-        for cycle_index in 0..190 {
-            harbour.run_beacon_cycle(cycle_index, casualty);
-            if cycle_index >= 5 {
-                let track = harbour.get_track_of(BEACON);
-                let position = GeoPoint::from(track.position).to_ecef();
-                let error_m =
-                    position.distance_m(harbour.sector.plane.unproject(casualty.position_m));
-                let is_marked = get_transponder(track).status == Disagrees && cycle_index < 125;
-                assert!(error_m <= 200.0 || is_marked, "seed {seed}: {error_m:.0} m off");
-            }
-        }
-        assert_eq!(harbour.picture.find_track(boat_id).unwrap().identity, None);
-    }
-}
-
-#[test]
-#[should_panic(expected = "is confirmed at")]
-fn one_radar_does_not_confirm_a_beacon_200_m_from_the_boat() {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[], 0);
-        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0; 2], [3.0, 0.0])]);
-        harbour.run_cycles(20);
-        for cycle_index in 0..120 {
-            harbour.run_beacon_cycle(cycle_index, Target::new([15.0, 0.0], [0.0; 2]));
-            let distance_m = harbour.sector.targets[0].position_m[0] - 15.0;
-            assert!(
-                distance_m <= 200.0
-                    || get_transponder(harbour.get_track_of(BEACON)).status != Confirmed,
-                "seed {seed}: the beacon is confirmed at {distance_m} m"
-            );
-        }
-    }
-}
-
-#[test]
-fn a_vessel_with_a_distress_beacon_aboard_is_one_track() {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [3.0, 0.0])], 0);
-        let id = harbour.run_cycles(20)[0].id;
-        for cycle_index in 0..300 {
-            harbour.sector.targets[0].turn_by(1.0);
-            harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
-            assert!(cycle_index < 8 || harbour.run_single_track(0) == (id, Confirmed, 2));
-        }
-    }
-}
-
-#[test]
-fn a_distress_beacon_that_has_left_a_vessel_keeps_its_id_when_that_returns() {
-    for seed in SEEDS {
-        let casualty = Target::new([0.0, 1000.0], [0.0; 2]);
-        let mut harbour = Harbour::new(seed, &[casualty], 0);
-        harbour.run_cycles(20);
-        let ids = [0.0, 5.0, 0.0, -5.0, 0.0].map(|east_mps| {
-            harbour.sector.targets[0].velocity_mps[0] = east_mps;
-            (0..60).for_each(|cycle_index| harbour.run_beacon_cycle(cycle_index, casualty));
-            harbour.get_track_of(BEACON).id
-        });
-        assert!(ids[2] != ids[0] && ids[4] == ids[2], "seed {seed}: {ids:?}");
-    }
-}
-
-#[test]
-fn a_rescuer_that_stops_at_a_distress_beacon_does_not_end_its_track() {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[Target::new([-1500.0, 1000.0], [10.0, 0.0])], 0);
-        for cycle_index in 0..260 {
-            if cycle_index == 150 {
-                harbour.sector.targets[0].velocity_mps = [0.0; 2];
-            }
-            harbour.run_beacon_cycle(cycle_index, Target::new([0.0, 1000.0], [0.0; 2]));
-            assert!(cycle_index < 5 || harbour.picture.tracks.len() == 2, "seed {seed}");
-        }
-    }
-}
-
-#[test]
-fn a_radio_cut_does_not_merge_a_distress_beacon_with_its_rescuer() {
-    for cut_cycles in [85..88, 110..115, 118..123] {
-        check_rescuer(0, cut_cycles);
-    }
-}
-
-#[test]
-#[should_panic(expected = "merged at")]
-fn a_rescuer_that_is_acquired_between_two_bursts_does_not_merge_with_the_beacon() {
-    check_rescuer(20, 0..0);
-}
-
-/// The rescuer covers the 350 m to the beacon in cycles 20 to 55, between two bursts.
-fn check_rescuer(acquisition_cycle: u32, cut_cycles: Range<u32>) {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[], 0);
-        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0, -350.0], [0.0; 2])]);
-        for cycle_index in 0..200 {
-            harbour.set_visible(cycle_index >= acquisition_cycle);
-            harbour.sector.radars[0].is_silent = cut_cycles.contains(&cycle_index);
-            let north_mps = if (20..55).contains(&cycle_index) { 10.0 } else { 0.0 };
-            harbour.sector.targets[0].velocity_mps[1] = north_mps;
-            harbour.run_beacon_cycle(cycle_index, Target::new([0.0; 2], [0.0; 2]));
-            assert!(
-                cycle_index < 5 || harbour.get_track_of(BEACON).sources.is_empty(),
-                "seed {seed}: merged at {cycle_index} s"
-            );
-        }
     }
 }
 
@@ -180,38 +57,17 @@ fn a_radio_cut_does_not_merge_a_hovering_helicopter_with_a_vessel() {
 }
 
 #[test]
-fn a_distress_beacon_that_starts_around_a_radio_cut_joins_its_vessel() {
-    for seed in SEEDS {
-        for start_cycle in (20..52).step_by(3) {
-            let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [5.0, 0.0])], 0);
-            harbour.sector.radars[0].hidden_targets.insert(0);
-            for cycle_index in 0..130_u32 {
-                harbour.sector.radars[1].is_silent = (30..45).contains(&cycle_index);
-                harbour.sector.targets[0].turn_by(1.0);
-                match cycle_index.checked_sub(start_cycle) {
-                    Some(index) => harbour.run_beacon_cycle(index, harbour.sector.targets[0]),
-                    None => _ = harbour.run_cycles(1),
-                }
-            }
-            assert_eq!(harbour.picture.tracks.len(), 1, "seed {seed}, start_cycle {start_cycle}");
-        }
-    }
-}
-
-#[test]
 fn a_helicopter_that_hovers_over_a_vessel_keeps_its_track() {
     check_hovering_helicopter(50, None);
 }
 
 #[test]
-#[should_panic(expected = "merged at")]
 fn a_new_leader_keeps_a_hovering_helicopter_apart() {
     check_hovering_helicopter(50, Some(100));
 }
 
 /// The approach of 20 s starts 200 m from the vessel.
 #[test]
-#[should_panic(expected = "merged at")]
 fn a_helicopter_that_is_first_heard_near_a_vessel_keeps_its_track() {
     check_hovering_helicopter(20, None);
 }
@@ -263,7 +119,6 @@ fn a_moving_track_takes_the_identity_of_a_moored_ship_only_with_a_new_fix() {
 }
 
 #[test]
-#[should_panic(expected = "the boat has the identity")]
 fn a_slow_boat_that_appears_beside_a_moored_ship_does_not_take_its_identity() {
     check_boat_beside_moored_ship(2.0);
 }
@@ -279,104 +134,12 @@ fn check_boat_beside_moored_ship(speed_mps: f64) {
         harbour.set_visible(true);
         assert_eq!(harbour.run_cycles(100).len(), 2, "seed {seed}: the boat has the identity");
         harbour.add_fix(id, harbour.sector.targets[0], INTERVAL_S);
-        assert_eq!(harbour.run_single_track(4), (ship_id, Confirmed, 2), "seed {seed}");
+        let (id, _, source_count) = harbour.run_single_track(4);
+        assert_eq!((id, source_count), (ship_id, 2), "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the boat stands twice")]
-fn a_boat_that_a_radar_finds_after_its_departure_is_one_track() {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [0.0; 2])], 0);
-        harbour.set_visible(false);
-        harbour.add_fix(TransponderId::Mmsi(MMSI), harbour.sector.targets[0], 180);
-        harbour.run_cycles(20);
-        harbour.sector.targets[0].velocity_mps[0] = 4.0;
-        harbour.run_cycles(20);
-        harbour.set_visible(true);
-        assert_eq!(harbour.run_cycles(30).len(), 1, "seed {seed}: the boat stands twice");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the vessel stands twice")]
-fn a_distress_beacon_rejoins_its_vessel_after_a_short_error() {
-    check_beacon_after_radar_error(61..65, |position| {
-        position.lat_deg += 250.0 / METRES_PER_DEGREE
-    });
-}
-
-#[test]
-#[should_panic(expected = "the vessel stands twice")]
-fn a_distress_beacon_rejoins_its_vessel_after_a_long_bearing_error() {
-    check_beacon_after_radar_error(61..110, |position| {
-        position.lon_deg += 220.0 / METRES_PER_DEGREE / position.lat_deg.to_radians().cos()
-    });
-}
-
-fn check_beacon_after_radar_error(error_cycles: Range<u32>, add_error: fn(&mut GeoPoint)) {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[], 0);
-        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0; 2], [3.0, 0.0])]);
-        harbour.run_cycles(20);
-        for cycle_index in 0..150 {
-            harbour.sector.radars[0].filter = match error_cycles.contains(&cycle_index) {
-                true => Box::new(move |list| add_error(&mut list.tracks[0].position)),
-                false => Box::new(|_| {}),
-            };
-            harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
-            assert!(cycle_index != 60 || harbour.run_single_track(0).1 == Confirmed);
-        }
-        assert_eq!(harbour.picture.tracks.len(), 1, "seed {seed}: the vessel stands twice");
-    }
-}
-
-#[test]
-fn outliers_of_a_rescuer_do_not_end_the_track_of_a_distress_beacon() {
-    for seed in SEEDS {
-        let mut harbour = Harbour::new(seed, &[], 0);
-        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0, -400.0], [0.0; 2])]);
-        for cycle_index in 0..200 {
-            // The first error puts the rescuer on the beacon, and the second takes it away again.
-            let error_m = if matches!(cycle_index, 10..13 | 121..125) { 400.0 } else { 0.0 };
-            harbour.sector.radars[0].filter = Box::new(move |list| {
-                list.tracks[0].position.lat_deg += error_m / METRES_PER_DEGREE
-            });
-            let north_mps = if (20..60).contains(&cycle_index) { 10.0 } else { 0.0 };
-            harbour.sector.targets[0].velocity_mps[1] = north_mps;
-            harbour.run_beacon_cycle(cycle_index, Target::new([0.0; 2], [0.0; 2]));
-            assert!(cycle_index < 5 || harbour.picture.tracks.len() == 2, "seed {seed}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "merged at")]
-fn a_radar_track_that_jumps_onto_a_distress_beacon_does_not_merge_with_it() {
-    let distances_m = [450.0, 600.0, 900.0];
-    for (seed, distance_m) in SEEDS.flat_map(|seed| distances_m.map(|d| (seed, d))) {
-        let mut harbour = Harbour::new(seed, &[], 0);
-        harbour.sector = Sector::new(seed, 1, vec![Target::new([0.0, -distance_m], [0.0; 2])]);
-        for cycle_index in 0..60 {
-            let error_m = if (20..28).contains(&cycle_index) { distance_m } else { 0.0 };
-            harbour.sector.radars[0].filter = Box::new(move |list| {
-                // The sensor input gives a new number to a track that jumps this far.
-                list.tracks[0].number +=
-                    u16::from(cycle_index >= 20) + u16::from(cycle_index >= 28);
-                list.tracks[0].position.lat_deg += error_m / METRES_PER_DEGREE
-            });
-            harbour.run_beacon_cycle(cycle_index, Target::new([0.0; 2], [0.0; 2]));
-            assert!(cycle_index != 19 || harbour.picture.tracks.len() == 2);
-            assert!(
-                cycle_index < 20 || harbour.get_track_of(BEACON).sources.is_empty(),
-                "seed {seed}: merged at {cycle_index} s"
-            );
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the helicopter stands twice")]
 fn a_helicopter_joins_its_radar_track_after_an_initial_error() {
     let helicopter = Target::new([-1000.0, 1000.0], [30.0, 0.0]);
     let mut harbour = Harbour::new(1, &[], 0);
@@ -394,21 +157,6 @@ fn a_helicopter_joins_its_radar_track_after_an_initial_error() {
 }
 
 #[test]
-#[should_panic(expected = "a true beacon disagrees")]
-fn a_beacon_on_a_vessel_that_gets_under_way_does_not_disagree() {
-    let mut harbour = Harbour::new(1, &[Target::new([0.0, 1000.0], [0.0; 2])], 0);
-    harbour.run_cycles(20);
-    for cycle_index in 0..60_u32 {
-        harbour.sector.targets[0].velocity_mps[0] = cycle_index.saturating_sub(15).min(8).into();
-        harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
-        if cycle_index >= 8 {
-            let status = get_transponder(harbour.get_track_of(BEACON)).status;
-            assert_ne!(status, Disagrees, "a true beacon disagrees");
-        }
-    }
-}
-
-#[test]
 fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
     for (seed, age_cycles) in SEEDS.flat_map(|seed| [(seed, 30), (seed, 170)]) {
         let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [0.3, 0.3])], 0);
@@ -416,7 +164,7 @@ fn a_radar_that_finds_an_anchored_ship_needs_no_new_fix() {
         harbour.add_fix(TransponderId::Mmsi(MMSI), Target::new([0.0, 1000.0], [0.0; 2]), 180);
         let (id, ..) = harbour.run_single_track(age_cycles);
         harbour.set_visible(true);
-        assert_eq!(harbour.run_single_track(4), (id, Confirmed, 2), "seed {seed}");
+        assert_eq!(harbour.run_single_track(4), (id, Probable, 2), "seed {seed}");
     }
 }
 
@@ -460,34 +208,6 @@ fn check_rendezvous(has_failover: bool) {
 }
 
 #[test]
-fn a_vessel_that_a_marine_radar_finds_below_a_helicopter_is_a_surface_track() {
-    for seed in SEEDS {
-        let vessel = Target::new([0.0, 1000.0], [8.0, 0.0]);
-        let mut harbour = Harbour::create_with_marine_radars(seed, vessel);
-        for seconds in 0..60 {
-            harbour.set_visible(seconds >= 15);
-            harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
-            let has_vessel = harbour.run_cycles(1).iter().any(|t| t.domain == Domain::Surface);
-            assert!(seconds < 22 || has_vessel, "seed {seed}: no surface track at {seconds} s");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the helicopter is a surface track")]
-fn a_slow_helicopter_stays_an_air_track_when_a_marine_radar_finds_it() {
-    let mut harbour = Harbour::create_with_marine_radars(1, Target::new([0.0, 1000.0], [8.0, 0.0]));
-    for seconds in 0..30 {
-        harbour.set_visible(seconds >= 15);
-        harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
-        harbour.run_cycles(1);
-    }
-    let domain = harbour.get_track_of(HELICOPTER).domain;
-    assert_eq!(domain, Domain::Air, "the helicopter is a surface track");
-}
-
-#[test]
-#[should_panic(expected = "is confirmed at")]
 fn a_frozen_position_is_not_confirmed_400_m_from_its_ship() {
     for seed in SEEDS {
         let mut harbour = Harbour::new(seed, &[], 0);
@@ -510,7 +230,6 @@ fn a_frozen_position_is_not_confirmed_400_m_from_its_ship() {
 }
 
 #[test]
-#[should_panic(expected = "the ship has the tug's ID")]
 fn a_tug_that_is_heard_before_its_ship_keeps_its_id() {
     let mut harbour = Harbour::new(0, &[], 0);
     harbour.sector = Sector::new(0, 1, vec![Target::new([0.0; 2], [4.0, 0.0])]);
@@ -548,7 +267,6 @@ fn two_vessels_alongside_with_one_echo_keep_their_ids() {
 }
 
 #[test]
-#[should_panic(expected = "the ship has two radar tracks")]
 fn a_radar_track_that_has_moved_from_a_boat_to_a_ship_joins_that_ship() {
     for seed in SEEDS {
         let targets =
@@ -561,18 +279,22 @@ fn a_radar_track_that_has_moved_from_a_boat_to_a_ship_joins_that_ship() {
         harbour.sector.targets[1].velocity_mps[1] = 0.0;
         harbour.run_cycles(30);
         harbour.transmitters[1].is_on = false;
-        for north_m in (1000..1100).step_by(20).map(f64::from) {
+        let addresses = [MMSI, MMSI + 1].map(TransponderId::Mmsi);
+        let expected_ids = addresses.map(|address| harbour.get_track_of(address).id);
+        // Each radar has an error of 45 m, so the boat must go well beyond that.
+        for north_m in (1000..1300).step_by(20).map(f64::from) {
             let boat = Target::new([harbour.sector.targets[0].position_m[0], north_m], [4.0, 2.0]);
             harbour.add_fix(TransponderId::Mmsi(MMSI + 1), boat, INTERVAL_S);
             harbour.run_cycles(10);
         }
         let track_count = harbour.picture.tracks.iter().filter(|t| !t.sources.is_empty()).count();
         assert!(track_count < 2, "seed {seed}: the ship has two radar tracks");
+        assert_eq!(addresses.map(|address| harbour.get_track_of(address).id), expected_ids);
+        assert_eq!(harbour.get_track_of(addresses[0]).sources.len(), 2, "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the boat has the ship's ID")]
 fn a_moored_ship_keeps_its_id_beside_a_boat_that_reports_more_often() {
     let mut harbour = Harbour::new(0, &[], 0);
     harbour.sector = Sector::new(0, 1, vec![Target::new([0.0; 2], [0.0; 2])]);
@@ -588,5 +310,71 @@ fn a_moored_ship_keeps_its_id_beside_a_boat_that_reports_more_often() {
         harbour.run_cycles(10);
         let boat_id = harbour.get_track_of(TransponderId::Mmsi(MMSI + 1)).id;
         assert_ne!(boat_id, ship_id, "the boat has the ship's ID at {seconds} s");
+    }
+}
+
+/// Until its next fix, a ship that has left its berth unheard and a boat that passes a ship which no
+/// radar sees give the same input.
+#[test]
+fn a_track_that_appears_near_a_berth_joins_the_ship_only_if_its_next_fix_agrees() {
+    let (id, berth) = (TransponderId::Mmsi(MMSI), Target::new([0.0, 1000.0], [0.0; 2]));
+    for (seed, has_ship_left) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut harbour = Harbour::new(seed, &[berth], 0);
+        harbour.set_visible(false);
+        harbour.add_fix(id, berth, 180);
+        let (ship_id, ..) = harbour.run_single_track(20);
+        harbour.sector.targets[0].velocity_mps[0] = 4.0;
+        harbour.run_cycles(20);
+        harbour.set_visible(true);
+        assert_eq!(harbour.run_cycles(30).len(), 2, "seed {seed}");
+        assert!(harbour.get_track_of(id).is_self_reported(), "seed {seed}");
+        match has_ship_left {
+            true => harbour.add_fix(id, harbour.sector.targets[0], INTERVAL_S),
+            false => harbour.add_fix(id, berth, 180),
+        }
+        assert_eq!(harbour.run_cycles(4).len(), 2 - usize::from(has_ship_left), "seed {seed}");
+        assert_eq!(harbour.get_track_of(id).id, ship_id);
+    }
+}
+
+/// The echo of a slow helicopter, and that of a vessel which it escorts, give the same input.
+#[test]
+fn a_slow_helicopter_stays_an_air_track_and_names_the_surface_track_at_its_position() {
+    for seed in SEEDS {
+        let echo = Target::new([0.0, 1000.0], [8.0, 0.0]);
+        let mut harbour = Harbour::create_with_marine_radars(seed, echo);
+        for seconds in 0..60 {
+            harbour.set_visible(seconds >= 15);
+            harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
+            let domains = Vec::from_iter(harbour.run_cycles(1).iter().map(|track| track.domain));
+            assert!(seconds < 22 || domains == [Domain::Air, Domain::Surface], "seed {seed}");
+        }
+        assert_eq!(*harbour.get_track_of(HELICOPTER).possibly, [harbour.picture.tracks[1].id]);
+    }
+}
+
+#[test]
+fn an_aircraft_on_the_ground_is_not_unseen() {
+    for (is_on_ground, expected_status) in [(false, Unseen), (true, Unverified)] {
+        let mut harbour = Harbour::new(1, &[Target::new([0.0, 1000.0], [0.0; 2])], 0);
+        harbour.set_visible(false);
+        for _ in 0..30 {
+            harbour.add_message(0, |report| {
+                let (domain, is_altitude_geometric) = (Domain::Air, true);
+                report.id = HELICOPTER;
+                report.fix = (report.fix).map(|fix| Fix {
+                    domain,
+                    is_on_ground,
+                    is_altitude_geometric,
+                    ..fix
+                });
+            });
+            harbour.run_cycles(1);
+        }
+        let expected = Transponder::new(HELICOPTER, expected_status);
+        assert_eq!(
+            get_transponder(&harbour.picture.tracks[0]),
+            Transponder { is_on_ground, is_altitude_geometric: true, ..expected }
+        );
     }
 }

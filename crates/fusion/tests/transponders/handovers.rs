@@ -146,7 +146,6 @@ fn the_next_fix_of_a_moored_ship_takes_its_id_back_from_a_boat_that_the_radars_h
 }
 
 #[test]
-#[should_panic(expected = "[TrackId(1), TrackId(2)] in cycle")]
 fn an_aircraft_with_ais_and_adsb_keeps_one_id_until_their_fixes_diverge() {
     let aircraft = Target { altitude_m: Some(900.0), ..Target::new([0.0; 2], [50.0, 0.0]) };
     let mut harbour = Harbour::new(1, &[aircraft], 0);
@@ -184,7 +183,6 @@ fn a_distress_beacon_without_a_fresh_position_has_one_stale_track() {
 }
 
 #[test]
-#[should_panic(expected = "too low")]
 fn a_beacon_that_was_never_heard_with_a_valid_fix_does_not_understate_its_age() {
     // The beacon has lost its fix before the start of the network.
     const MIN_AGE_S: u32 = 300;
@@ -192,7 +190,9 @@ fn a_beacon_that_was_never_heard_with_a_valid_fix_does_not_understate_its_age() 
     (0..MIN_AGE_S).for_each(|_| assert!(harbour.run_cycles(1).is_empty()));
     add_beacon_message(&mut harbour, true);
     let track = &harbour.run_cycles(3)[0];
-    assert!(track.observation_age_s >= MIN_AGE_S, "too low: {track:?}");
+    assert_eq!(track.observation_age_s, Track::UNKNOWN_AGE_S);
+    harbour.restart_root_merge();
+    assert_eq!(harbour.run_cycles(3)[0].observation_age_s, Track::UNKNOWN_AGE_S);
 }
 
 fn create_harbour_for_beacon() -> Harbour {
@@ -228,9 +228,9 @@ fn the_repeated_position_of_an_inoperative_beacon_keeps_its_time_and_its_track()
             harbour.restart_root_merge();
         }
     }
-    // It is lost six intervals after its last message.
-    assert_eq!(harbour.run_single_track(299).0, TrackId(1));
-    assert_eq!(harbour.run_cycles(5), []);
+    // The stale limit counts from 93 s after its last message.
+    assert_eq!(harbour.run_single_track(STALE_LIMIT_CYCLES + 32), (TrackId(1), Silent, 0));
+    assert_eq!(harbour.run_cycles(3), []);
 }
 
 #[test]
@@ -328,7 +328,6 @@ fn another_aircraft_does_not_resume_a_track_that_a_transponder_carries() {
 }
 
 #[test]
-#[should_panic(expected = "the ID has left its aircraft")]
 fn another_aircraft_takes_no_id_before_a_transponder_carries_it() {
     assert_id_stays_with_transponder(2);
 }
@@ -440,7 +439,6 @@ fn keeps_id_after_stop(gap_s: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the boat has a new ID after 185 s")]
 fn a_boat_that_stops_between_two_fixes_keeps_its_id() {
     for gap_s in [175, 185] {
         assert!(keeps_id_after_stop(gap_s), "the boat has a new ID after {gap_s} s");

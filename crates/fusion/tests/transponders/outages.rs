@@ -91,7 +91,7 @@ fn an_older_fix_of_another_receiver_revives_no_ended_track() {
             harbour.add_message(0, |_| ());
             harbour.run_single_track(10);
         }
-        harbour.run_cycles(55);
+        harbour.run_cycles(STALE_LIMIT_CYCLES + 15);
         harbour.receivers.extend(absent_receiver);
         for _ in 0..2 {
             (0..40).for_each(|_| assert_eq!(harbour.run_cycles(1), []));
@@ -110,11 +110,15 @@ fn a_paused_receiver_reports_the_departure_of_a_moored_ship() {
 }
 
 #[test]
-fn a_track_is_lost_if_its_receiver_restarts_and_hears_nothing() {
-    let (mut harbour, _) = create_unseen_ship();
+fn a_track_expires_at_the_stale_limit_if_its_receiver_restarts_and_hears_nothing() {
+    let (mut harbour, id) = create_unseen_ship();
     harbour.transmitters[0].is_on = false;
     harbour.receivers[0].insert(TransponderOutbox::default()).start_heartbeats();
-    assert_eq!(harbour.run_cycles(65), []);
+    assert_eq!(harbour.run_single_track(65), (id, Silent, 0));
+    let age_cycles = harbour.picture.tracks[0].age_cycles as usize;
+    assert_eq!(harbour.run_single_track(STALE_LIMIT_CYCLES - age_cycles).0, id);
+    assert_eq!(harbour.run_cycles(1), []);
+    assert_eq!(harbour.picture.ended, [EndedTrack { id, reason: EndReason::Expired }]);
 }
 
 #[test]
@@ -187,7 +191,6 @@ fn an_aircraft_with_ais_and_adsb_is_one_track() {
 }
 
 #[test]
-#[should_panic(expected = "the aircraft stands twice")]
 fn an_aircraft_with_ais_and_adsb_that_no_radar_holds_is_one_track() {
     assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft stands twice");
 }
@@ -255,7 +258,6 @@ fn a_fix_with_a_long_interval_waits_no_longer_than_one_turn() {
 }
 
 #[test]
-#[should_panic(expected = "the departed boat has the ID of the moored ship")]
 fn a_moored_ship_regains_its_id_from_a_boat_that_the_radars_still_hold() {
     let (mut harbour, berth) = run_departure_of_boat();
     let ship_id = harbour.picture.tracks[0].id;

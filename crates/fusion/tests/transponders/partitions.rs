@@ -86,7 +86,7 @@ fn a_partition_from_an_old_picture_revives_no_ended_id() {
     harbour.run_single_track(20);
     let old_picture = harbour.picture.clone();
     harbour.transmitters[0].is_on = false;
-    assert_eq!(harbour.run_cycles(80), []);
+    assert_eq!(harbour.run_cycles(STALE_LIMIT_CYCLES + 30), []);
     harbour.transmitters[0].is_on = true;
     let expected_id = harbour.run_single_track(25).0;
     harbour.start_partition(Some(&old_picture));

@@ -3,20 +3,24 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use trackmesh_types::{Cycle, Fix, GeoPoint, NodeId, Source, TrackId, TransponderId, UnixTime};
+use trackmesh_types::{
+    Cycle, Fix, GeoPoint, NodeId, Source, TrackId, TrackOrigin, TransponderId, UnixTime,
+};
 
 use super::{
-    Transponders,
-    emitter::{Emitter, EmitterKey},
-    receiver::Receiver,
+    Transponders, evidence::MAX_PLAUSIBLE_COST, lifecycle::update_pin,
+    neighbours::compute_mutual_cost, receiver::Receiver, transmitter::Transmitter,
 };
+use crate::registry::{pin::TransmitterKey, store::Store};
 use crate::transponder::{
     DatedDescription, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
     compute_pause_cycles,
 };
 
 /// Further transmitters are refused, so a flood displaces none that has a track.
-const MAX_EMITTER_COUNT: usize = 100_000;
+const MAX_TRANSMITTER_COUNT: usize = 200_000;
+/// Only transmitters in distress can use this many more.
+const DISTRESS_RESERVE_COUNT: usize = 20_000;
 /// Two receivers date one message up to this far apart.
 const MIN_FIX_INTERVAL_S: f64 = 0.45;
 /// A fix is late once it is this much older than its interval, which allows for its way here.
@@ -30,6 +34,7 @@ impl Transponders {
     /// Takes in a report of `node`. Returns the reply, unless it would say nothing.
     pub fn handle_report(
         &mut self,
+        store: &mut Store,
         node: NodeId,
         report: &TransponderReport,
     ) -> Option<TransponderReply> {
@@ -38,17 +43,19 @@ impl Transponders {
         for (id, description) in &report.descriptions {
             let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
             for &key in keys {
-                let emitter = &mut self.emitters[key];
-                if may_describe(emitter, node, keys.len()) {
-                    add_description(emitter, description);
+                let transmitter = &mut self.transmitters[key];
+                if may_describe(transmitter, node, keys.len()) {
+                    add_description(transmitter, description);
                 }
             }
         }
-        report.fixes.iter().for_each(|reported| self.add_fix(node, cycle, reported, &mut reply));
+        for reported in &report.fixes {
+            self.add_fix(store, node, cycle, reported, &mut reply);
+        }
         for (id, age_cycles) in &report.contacts {
             // Such a message does not tell several transmitters of an address apart.
             if let Some(&[key]) = self.keys.get(id).map(|keys| &keys[..]) {
-                let time = &mut self.emitters[key].contact_time;
+                let time = &mut self.transmitters[key].contact_time;
                 *time = (cycle - u64::from(*age_cycles)).start_time().max(*time);
             }
         }
@@ -70,7 +77,7 @@ impl Transponders {
         reply.resumed.extend(paused.keys().filter(is_needed));
         paused.extend(reply.paused.iter().map(|&id| (id, cycle + compute_pause_cycles(id))));
         self.receivers.get_mut(&node)?.paused = paused;
-        reply.labels = self.take_label_changes(node, cycle).unwrap_or_default();
+        reply.labels = self.take_label_changes(store, node, cycle).unwrap_or_default();
         let is_empty = reply == TransponderReply { epoch: report.epoch, ..Default::default() };
         (!is_empty).then_some(reply)
     }
@@ -78,6 +85,7 @@ impl Transponders {
     /// Returns the labels that `node` lacks, once in a cycle. Its next fix reveals a lost reply.
     fn take_label_changes(
         &mut self,
+        store: &Store,
         node: NodeId,
         cycle: Cycle,
     ) -> Option<Vec<(TransponderId, Option<TrackId>)>> {
@@ -86,14 +94,15 @@ impl Transponders {
         let mut changes = Vec::new();
         receiver.labels.retain(|&id, label| {
             let Some(keys) = self.keys.get(&id) else { return false };
-            let emitters = keys.iter().map(|&key| &self.emitters[key]);
-            let mut tracked = emitters.filter_map(|e| Some((e, e.get_listed_id().or(e.label)?)));
-            let Some((emitter, track_id)) = tracked.next() else { return true };
+            let mut tracked = keys.iter().filter_map(|&key| {
+                let track = &store.tracks[store.tracks.find_pinned_track(key)?];
+                Some((&self.transmitters[key], track.id.filter(|_| track.is_published)?))
+            });
+            let Some((transmitter, track_id)) = tracked.next() else { return true };
             let is_unique = tracked.next().is_none();
-            let expected = (is_unique && !emitter.disagrees()).then_some(track_id);
+            let expected = (is_unique && !transmitter.disagrees()).then_some(track_id);
             // Beside a wild position the label stays, but the node may hold only that position.
             if (keys.len() == 1 || expected.is_none())
-                && emitter.foreign_id.is_none()
                 && *label != expected
                 && changes.len() < MAX_LABELS_PER_REPLY
             {
@@ -103,17 +112,6 @@ impl Transponders {
             true
         });
         Some(changes)
-    }
-
-    /// Takes in the `label` that `node` holds. Only its first of a transmitter can be from another root merge.
-    fn record_label(&mut self, node: NodeId, key: EmitterKey, label: Option<TrackId>) {
-        let emitter = &mut self.emitters[key];
-        let receiver = self.receivers.get_mut(&node);
-        let is_first = receiver.is_some_and(|r| r.labels.insert(emitter.id, label).is_none());
-        if is_first || emitter.fix_count == 0 {
-            let ids = emitter.foreign_id.into_iter().chain(label);
-            emitter.foreign_id = ids.min_by_key(|id| id.get_issue_order());
-        }
     }
 
     /// Returns the epoch of `node`, unless a later report or boot has replaced this one.
@@ -142,7 +140,6 @@ impl Transponders {
             backlog_cycles,
             has_repeated_statements: false,
             heard_cycle: cycle,
-            contact_cycle: cycle,
             paused,
             labels: FxHashMap::default(),
             label_cycle: Cycle(0),
@@ -154,12 +151,13 @@ impl Transponders {
 
     fn add_fix(
         &mut self,
+        store: &mut Store,
         node: NodeId,
         cycle: Cycle,
         reported: &ReportedFix,
         reply: &mut TransponderReply,
     ) {
-        let ReportedFix { id, fix, description_digest, .. } = *reported;
+        let ReportedFix { id, fix, label, .. } = *reported;
         let time = reported.compute_time(cycle);
         let is_older = |newest: UnixTime| newest.seconds_since(time) > LATE_MARGIN_S;
         if !self.keys.contains_key(&id)
@@ -167,123 +165,218 @@ impl Transponders {
         {
             return reply.superseded.push((id, time));
         }
-        let Some(key) = self.find_or_create_emitter(id, fix, time, cycle) else { return };
-        self.record_label(node, key, reported.label);
-        let (emitter_count, needs_receiver) =
-            (self.keys[&id].len(), self.needs_other_receiver(key, cycle));
-        let emitter = &mut self.emitters[key];
-        let is_first = emitter.fix_count == 0;
-        // A fix that was restored from a radar track has the time of the radars.
-        let has_radar_time =
-            is_first && emitter.own_id.is_none() && emitter.radar_observation.is_some();
-        let is_superseded = is_older(emitter.time) && !has_radar_time;
-        // The node would hold this fix for longer than the root holds the newer one.
-        if is_superseded && fix.interval_s > emitter.fix.interval_s {
-            reply.superseded.push((id, time));
-        }
-        let is_newer = time.seconds_since(emitter.time) >= MIN_FIX_INTERVAL_S;
-        // The radars' last observation stays on the track, but this fix shows who hears the emitter.
-        let is_before_radars = emitter.radar_observation.is_some() && !is_older(emitter.heard_time);
-        if (!is_superseded || is_before_radars)
-            && (emitter.receiver.is_none() || (is_newer && needs_receiver))
+        let Some(key) = self.find_or_create_transmitter(id, fix, time, cycle) else { return };
+        // Only the first label of a node for a transmitter can be from another root merge.
+        let receiver = self.receivers.get_mut(&node);
+        let is_first_label = receiver.is_some_and(|r| r.labels.insert(id, label).is_none());
+        if let Some(label) =
+            label.filter(|_| is_first_label || self.transmitters[key].fix_count == 0)
         {
-            emitter.receiver = Some(node);
+            self.adopt_label(store, key, label);
+        }
+        if !self.test_second_address(store, key, Transmitter::new(id, fix, time), cycle) {
+            self.add_position(key, node, cycle, reported, reply);
+        }
+        update_pin(store, key, &self.transmitters[key], self.stale_limit_cycles);
+        self.instruct_receiver(key, node, cycle, reported, reply);
+    }
+
+    fn add_position(
+        &mut self,
+        key: TransmitterKey,
+        node: NodeId,
+        cycle: Cycle,
+        reported: &ReportedFix,
+        reply: &mut TransponderReply,
+    ) {
+        let (fix, time) = (reported.fix, reported.compute_time(cycle));
+        let heard_time = time.add_seconds(reported.delay_s.into());
+        let is_older = |newest: UnixTime| newest.seconds_since(time) > LATE_MARGIN_S;
+        let needs_receiver = self.needs_other_receiver(key, cycle);
+        let transmitter = &mut self.transmitters[key];
+        let is_first = transmitter.fix_count == 0;
+        // A fix that was restored from a radar track has the time of the radars.
+        let has_radar_time = is_first
+            && transmitter.evidence.bond.is_some()
+            && transmitter.radar_observation.is_some();
+        let is_superseded = is_older(transmitter.time) && !has_radar_time;
+        // The node would hold this fix for longer than the root holds the newer one.
+        if is_superseded && fix.interval_s > transmitter.fix.interval_s {
+            reply.superseded.push((reported.id, time));
+        }
+        let is_newer = time.seconds_since(transmitter.time) >= MIN_FIX_INTERVAL_S;
+        // The radars' last observation stays on the track, but this fix shows who hears the transmitter.
+        let is_before_radars = transmitter.radar_observation.is_some()
+            && transmitter.heard_time.seconds_since(heard_time) <= LATE_MARGIN_S;
+        if (!is_superseded || is_before_radars)
+            && (transmitter.receiver.is_none() || (is_newer && needs_receiver))
+        {
+            transmitter.receiver = Some(node);
         }
         if fix.is_inoperative {
             // It shows that the transmitter is heard, and leaves the time of its position as it is.
-            if is_first || time.seconds_since(emitter.heard_time) >= MIN_FIX_INTERVAL_S {
-                emitter.heard_time = emitter.heard_time.max(time);
-                emitter.fix_count += 1;
-                emitter.fix = if emitter.radar_observation.is_some() { emitter.fix } else { fix };
+            if is_first || heard_time.seconds_since(transmitter.heard_time) >= MIN_FIX_INTERVAL_S {
+                transmitter.heard_time = transmitter.heard_time.max(heard_time);
+                transmitter.fix_count += 1;
+                if transmitter.radar_observation.is_none() {
+                    transmitter.fix = fix;
+                }
             }
         } else if (is_first && !is_superseded) || is_newer {
-            (emitter.fix, emitter.time, emitter.heard_time) = (fix, time, time);
-            emitter.fix_count += 1;
-            emitter.radar_observation = None;
+            transmitter.set_fix(fix, time, heard_time);
         } else if is_before_radars {
-            emitter.heard_time = emitter.heard_time.max(time);
+            transmitter.heard_time = transmitter.heard_time.max(heard_time);
         }
+        // A message without a position repeats the last fix with its own distress state.
+        if !is_superseded || is_before_radars {
+            transmitter.fix.distress = fix.distress;
+        }
+    }
+
+    /// Returns whether `heard` is the AIS of an aircraft whose ADS-B is current, and thus only tests
+    /// that both are one target. After two fixes that fail, the second address leaves the track.
+    fn test_second_address(
+        &mut self,
+        store: &Store,
+        key: TransmitterKey,
+        mut heard: Transmitter,
+        cycle: Cycle,
+    ) -> bool {
+        let transmitter = &mut self.transmitters[key];
+        let has_current_adsb = transmitter.fix.interval_s < heard.fix.interval_s
+            && transmitter.fix_count > 0
+            && !transmitter.is_coasting(cycle);
+        let is_tested = has_current_adsb && matches!(heard.id, TransponderId::Mmsi(_));
+        let Some(other_address) = transmitter.other_address.filter(|_| is_tested) else {
+            return false;
+        };
+        if compute_mutual_cost(&heard, transmitter, cycle) <= MAX_PLAUSIBLE_COST {
+            transmitter.partner_misfit_time = None;
+        } else if *transmitter.partner_misfit_time.get_or_insert(heard.time)
+            < heard.time.add_seconds(-MIN_FIX_INTERVAL_S)
+        {
+            if heard.id != other_address {
+                std::mem::swap(&mut heard.fix, &mut transmitter.fix);
+                std::mem::swap(&mut heard.time, &mut transmitter.time);
+            }
+            (transmitter.other_address, transmitter.partner_misfit_time) = (None, None);
+            let id = store.tracks.find_pinned_track(key).and_then(|track| store.tracks[track].id);
+            let origin = id.map(TrackOrigin::SplitFrom);
+            self.remove_address(other_address, key);
+            self.insert_transmitter(Transmitter {
+                id: other_address,
+                fix_count: 1,
+                origin,
+                ..heard
+            });
+        }
+        true
+    }
+
+    /// Asks `node` for a description that is unknown, and pauses it if another node reports the address.
+    fn instruct_receiver(
+        &mut self,
+        key: TransmitterKey,
+        node: NodeId,
+        cycle: Cycle,
+        reported: &ReportedFix,
+        reply: &mut TransponderReply,
+    ) {
+        let ReportedFix { id, description_digest, .. } = *reported;
+        let transmitter_count = self.keys.get(&id).map_or(0, |keys| keys.len());
+        let transmitter = &mut self.transmitters[key];
         let is_equal =
-            description_digest == compute_description_digest(&emitter.description.fields);
-        emitter.is_description_restored &= !is_equal;
+            description_digest == compute_description_digest(&transmitter.description.fields);
+        transmitter.is_description_restored &= !is_equal;
         let is_known = is_equal
             || description_digest == 0
-            || emitter.known_digests.contains(&description_digest);
-        let is_contested = emitter.has_hidden_field && description_digest != 0;
-        let is_needed = (!is_known || is_contested) && may_describe(emitter, node, emitter_count);
-        let (request_cycle, requested_digest) = emitter.request;
+            || transmitter.known_digests.contains(&description_digest);
+        let is_contested = transmitter.has_hidden_field && description_digest != 0;
+        let is_needed =
+            (!is_known || is_contested) && may_describe(transmitter, node, transmitter_count);
+        let (request_cycle, requested_digest) = transmitter.request;
         if is_needed
             && (request_cycle + REQUEST_CYCLES <= cycle || requested_digest != description_digest)
         {
-            emitter.request = (cycle, description_digest);
+            transmitter.request = (cycle, description_digest);
             reply.requested_descriptions.push(id);
         }
-        let is_chosen = emitter.receiver == Some(node);
-        if !is_chosen && !is_needed && emitter_count == 1 && !self.needs_other_receiver(key, cycle)
+        // A receiver of one address of an aircraft need not hear the other.
+        let is_chosen = transmitter.receiver == Some(node) || transmitter.other_address.is_some();
+        if !is_chosen
+            && !is_needed
+            && transmitter_count == 1
+            && !self.needs_other_receiver(key, cycle)
         {
             reply.paused.push(id);
         }
     }
 
-    /// Returns whether the fix of the emitter is late, or its receiver is out of contact.
-    fn needs_other_receiver(&self, key: EmitterKey, cycle: Cycle) -> bool {
-        let emitter = &self.emitters[key];
-        let receiver = emitter.receiver.and_then(|id| self.receivers.get(&id));
-        emitter.compute_age_s(cycle) > f64::from(emitter.fix.interval_s) + LATE_MARGIN_S
+    /// Returns whether the fix of the transmitter is late, or its receiver is out of contact.
+    fn needs_other_receiver(&self, key: TransmitterKey, cycle: Cycle) -> bool {
+        let transmitter = &self.transmitters[key];
+        let receiver = transmitter.receiver.and_then(|id| self.receivers.get(&id));
+        transmitter.compute_age_s(cycle) > f64::from(transmitter.fix.interval_s) + LATE_MARGIN_S
             || !receiver.is_some_and(|receiver| receiver.is_in_contact(cycle))
     }
 
-    /// Returns the nearest emitter of `id` that can have reached `fix`, or else a new one.
-    fn find_or_create_emitter(
+    /// Returns the nearest transmitter of `id` that can have reached `fix`, or else a new one.
+    fn find_or_create_transmitter(
         &mut self,
         id: TransponderId,
         fix: Fix,
         time: UnixTime,
         cycle: Cycle,
-    ) -> Option<EmitterKey> {
+    ) -> Option<TransmitterKey> {
         if !GeoPoint::from(fix.position).is_valid() {
             return None;
         }
         let keys = self.keys.get(&id).map_or(&[][..], |keys| keys);
-        let measure_distance = |&key: &EmitterKey| {
-            let emitter = &self.emitters[key];
+        let measure_distance = |&key: &TransmitterKey| {
+            let transmitter = &self.transmitters[key];
             // Since its last fix, the radars may have followed another target.
-            let elapsed_s = [emitter.time, emitter.heard_time].map(|t| time.seconds_since(t).abs());
+            let elapsed_s =
+                [transmitter.time, transmitter.heard_time].map(|t| time.seconds_since(t).abs());
             let elapsed_s = elapsed_s[0].max(elapsed_s[1]);
-            Some((emitter.fix.measure_reachable_distance_m(&fix, elapsed_s)?, key))
+            Some((transmitter.fix.measure_reachable_distance_m(&fix, elapsed_s)?, key))
         };
         let nearest = keys.iter().filter_map(measure_distance).min_by(|a, b| a.0.total_cmp(&b.0));
         // A picture holds the position of the radars, and not the one that disagrees with it.
-        let is_restored = |key: &EmitterKey| {
-            self.emitters[*key].fix_count == 0 && self.emitters[*key].disagrees()
+        let is_restored = |key: &TransmitterKey| {
+            self.transmitters[*key].fix_count == 0 && self.transmitters[*key].disagrees()
         };
         if let Some(key) = nearest.map(|(_, key)| key).or(keys.iter().copied().find(is_restored)) {
             return Some(key);
         }
         // A receiver repeats the last fix from before a jump.
-        let is_obsolete = keys.iter().any(|&key| self.emitters[key].disagrees())
+        let is_obsolete = keys.iter().any(|&key| self.transmitters[key].disagrees())
             && cycle.start_time().seconds_since(time) > f64::from(fix.interval_s);
+        let is_distress = id.is_distress_beacon() || fix.distress.is_some();
+        let max_count =
+            MAX_TRANSMITTER_COUNT + if is_distress { DISTRESS_RESERVE_COUNT } else { 0 };
         let has_room =
-            keys.len() < Fix::MAX_TRANSMITTER_COUNT && self.emitters.len() < MAX_EMITTER_COUNT;
-        (has_room && !is_obsolete).then(|| self.insert_emitter(Emitter::new(id, fix, time)))
+            keys.len() < Fix::MAX_TRANSMITTER_COUNT && self.transmitters.len() < max_count;
+        (has_room && !is_obsolete).then(|| self.insert_transmitter(Transmitter::new(id, fix, time)))
     }
 }
 
-/// A description has no position, so among several emitters of an address it is of the node's own.
-fn may_describe(emitter: &Emitter, node: NodeId, emitter_count: usize) -> bool {
-    emitter_count == 1 || emitter.receiver == Some(node) || emitter.description.fields.is_empty()
+/// A description has no position, so among several transmitters of an address it is of the node's own.
+fn may_describe(transmitter: &Transmitter, node: NodeId, transmitter_count: usize) -> bool {
+    transmitter_count == 1
+        || transmitter.receiver == Some(node)
+        || transmitter.description.fields.is_empty()
 }
 
-fn add_description(emitter: &mut Emitter, description: &DatedDescription) {
-    let old_fields = emitter.description.fields.clone();
-    emitter.description.merge_from(description);
-    if emitter.description.fields != old_fields {
-        emitter.known_digests.clear();
+fn add_description(transmitter: &mut Transmitter, description: &DatedDescription) {
+    let old_fields = transmitter.description.fields.clone();
+    transmitter.description.merge_from(description);
+    if transmitter.description.fields != old_fields {
+        transmitter.known_digests.clear();
     }
     // A node with an outdated field is asked again, because the transmitter may return to that value.
-    let outdated = description.find_differing_fields(&emitter.description);
+    let outdated = description.find_differing_fields(&transmitter.description);
     let digest = compute_description_digest(&description.fields);
-    if outdated.fields.is_empty() && !emitter.known_digests.contains(&digest) {
-        emitter.known_digests.push(digest);
+    if outdated.fields.is_empty() && !transmitter.known_digests.contains(&digest) {
+        transmitter.known_digests.push(digest);
     }
 }

@@ -1,83 +1,86 @@
-//! Transponders as further sensors of the root merge. `docs/identity.md` states the model.
+//! Transmitters as further sources of the registry's tracks. `docs/identity.md` states the model.
 //!
-//! They are associated with the radar tracks after each picture. When a cycle closes, they give
-//! those tracks their identities, and become tracks of their own where no radar holds them.
+//! Each transmitter pins the ID of one track. After each picture its fixes are tested against the
+//! radar tracks, and radar sources move accordingly. A picture shows the radars' position, or the
+//! fix where the radars have no data.
 
 mod association;
-mod emitter;
+mod binding;
+mod comparison;
+mod evidence;
 mod intake;
+mod lifecycle;
+mod neighbours;
 mod picture;
 mod receiver;
 mod saved_state;
 mod statements;
+mod transmitter;
 
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, NodeId, Picture, Scope, TransponderId, UnixTime};
+use trackmesh_types::{Cycle, EndReason, NodeId, Picture, TransponderId, UnixTime};
 
-use self::{
-    emitter::{Emitter, EmitterKey},
-    receiver::Receiver,
-    statements::Statements,
-};
-use super::{expiry::ExpiryClock, store::Store, survey::Survey};
+use self::{receiver::Receiver, statements::Statements, transmitter::Transmitter};
+use super::{pin::TransmitterKey, store::Store, survey::Survey};
 
 /// No node holds a fix for longer: six times the longest interval.
 const MAX_FIX_LIFETIME_S: f64 = 6.0 * u8::MAX as f64;
 
 #[derive(Debug)]
 pub struct Transponders {
-    emitters: SlotMap<EmitterKey, Emitter>,
+    transmitters: SlotMap<TransmitterKey, Transmitter>,
     /// Each list has one key, unless several transmitters send the address.
-    keys: FxHashMap<TransponderId, SmallVec<[EmitterKey; 1]>>,
-    /// For the addresses whose own track has ended. Another node may still hold an older fix.
+    keys: FxHashMap<TransponderId, SmallVec<[TransmitterKey; 1]>>,
+    /// For the addresses whose track has expired. Another node may still hold an older fix.
     last_fix_times: FxHashMap<TransponderId, UnixTime>,
     receivers: FxHashMap<NodeId, Receiver>,
     statements: Statements,
-    /// An emitter whose receiver is out of contact, and that receiver, are kept for this long.
+    /// The track of a silent transmitter, and a receiver that is out of contact, stay for this long.
     stale_limit_cycles: u64,
     /// The cycle of the last picture, or an earlier one just after an absence of the root merge.
     listening_cycle: Cycle,
-    /// The last cycle in which `reassociate` ran.
-    association_cycle: Cycle,
-    expiry_clock: ExpiryClock,
 }
 
 impl Transponders {
-    /// Starts from the identities of `saved`, if there is one.
-    pub fn new(scope: Scope, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
+    /// Starts from the identities of `saved`, if there is one. `store` holds its radar tracks.
+    pub fn new(store: &mut Store, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
         let mut transponders = Self {
-            emitters: SlotMap::default(),
+            transmitters: SlotMap::default(),
             keys: FxHashMap::default(),
             last_fix_times: FxHashMap::default(),
             receivers: FxHashMap::default(),
             statements: Statements::default(),
             stale_limit_cycles,
             listening_cycle: Cycle(0),
-            association_cycle: Cycle(0),
-            expiry_clock: ExpiryClock::new(stale_limit_cycles),
         };
-        let Some(saved) = saved else { return transponders };
-        for track in saved.tracks.iter().filter(|track| track.identity.is_some()) {
-            if let Some(emitter) = Emitter::restore(track, saved, scope) {
-                transponders.insert_emitter(emitter);
-            }
-            transponders.statements.restore_track(track, saved);
-        }
+        saved.into_iter().for_each(|saved| transponders.restore_identities(store, saved));
         transponders
     }
 
-    /// Marks the confirmed radar tracks, if `reassociate` did not run in the cycle before `cycle`.
-    pub fn restore_confirmations(&self, store: &mut Store, cycle: Cycle) {
-        if self.association_cycle + 1 < cycle {
-            self.emitters.values().for_each(|e| association::record_confirmation(e, store, cycle));
+    /// Binds, publishes and ends the tracks of the transmitters. Call it before the picture of the
+    /// open cycle, which keeps data from `expiry_cycle` on.
+    pub fn update_tracks(&mut self, store: &mut Store, survey: &mut Survey, expiry_cycle: Cycle) {
+        if expiry_cycle > Cycle(0) {
+            self.listening_cycle = expiry_cycle + self.stale_limit_cycles;
         }
+        if self.transmitters.is_empty() {
+            return;
+        }
+        for transmitter in self.transmitters.values_mut() {
+            let receiver = transmitter.receiver.and_then(|id| self.receivers.get(&id));
+            let backlog_cycles = receiver.map_or(0, |receiver| receiver.backlog_cycles);
+            transmitter.listening_cycle =
+                transmitter.listening_cycle.max(self.listening_cycle - backlog_cycles);
+        }
+        self.follow_tracks(store);
+        self.bind_new_tracks(store, survey);
+        self.publish_and_expire_tracks(store);
     }
 
-    /// Associates the emitters with the radar tracks. Call it after the picture of `cycle`.
-    pub fn reassociate(&mut self, store: &mut Store, survey: &Survey, cycle: Cycle) {
-        self.association_cycle = cycle;
+    /// Associates the transmitters with the radar tracks. Call it after the picture of `cycle`.
+    pub fn reassociate(&mut self, store: &mut Store, survey: &mut Survey, cycle: Cycle) {
         self.last_fix_times
             .retain(|_, time| cycle.start_time().seconds_since(*time) < MAX_FIX_LIFETIME_S);
         let oldest_cycle = self.listening_cycle - self.stale_limit_cycles;
@@ -85,64 +88,41 @@ impl Transponders {
         {
             self.statements.remove_radar(id);
         }
-        if self.emitters.is_empty() {
+        if self.transmitters.is_empty() {
             return;
         }
         self.follow_jumps(store, cycle);
-        association::associate_emitters(&mut self.emitters, store, survey, cycle);
-        for emitter in self.emitters.values_mut() {
-            association::steer_carried_track(emitter, store, cycle);
-            association::record_confirmation(emitter, store, cycle);
-            let is_covered = || association::is_covered(emitter, store, survey, cycle);
-            let is_unseen = emitter.is_self_reported() && is_covered();
-            emitter.unseen_cycle_count = if is_unseen { emitter.unseen_cycle_count + 1 } else { 0 };
-        }
+        self.pair_aircraft(store, cycle);
+        self.follow_tracks(store);
+        self.associate_transmitters(store, survey, cycle);
+        self.link_beacons(store, survey, cycle);
+        self.follow_tracks(store);
     }
 
-    /// An emitter on a radar track that has stopped when another of its address began is that one,
-    /// after a jump of its position. One that carries an ended radar track is about to inherit it.
-    fn follow_jumps(&mut self, store: &Store, cycle: Cycle) {
-        let carries_ended_track = |emitter: &Emitter| {
-            let handle = emitter.label.and_then(|label| store.tracks.resolve_label(label));
-            emitter.is_position_shown && handle.is_some_and(|handle| store.tracks[handle].has_ended)
-        };
-        let mut jumps = Vec::new();
-        for keys in self.keys.values().filter(|keys| keys.len() > 1) {
-            let list_emitters = || keys.iter().map(|&key| (key, &self.emitters[key]));
-            let stopped = list_emitters()
-                .filter(|(_, e)| e.label.is_some() && (e.fix_count == 0 || e.is_coasting(cycle)))
-                .filter(|(_, e)| !carries_ended_track(e));
-            let Some((old_key, old)) = stopped.max_by_key(|(_, emitter)| emitter.time) else {
-                continue;
-            };
-            let is_successor = |new: &Emitter| {
-                new.label.is_none() && new.first_time > old.time && new.fix_count > 1
-            };
-            jumps.extend(list_emitters().find(|(_, e)| is_successor(e)).map(|e| (old_key, e.0)));
-        }
-        for (old_key, new_key) in jumps {
-            // Each ID of a picture needs its end, and an emitter has room for one.
-            if self.emitters[old_key].own_id.is_none()
-                && let Some(new) = self.remove_emitter(new_key)
-            {
-                self.emitters[old_key].continue_with(new);
-            }
-        }
+    fn insert_transmitter(&mut self, transmitter: Transmitter) -> TransmitterKey {
+        let addresses = transmitter.list_addresses();
+        let key = self.transmitters.insert(transmitter);
+        addresses.for_each(|address| self.keys.entry(address).or_default().push(key));
+        key
     }
 
-    fn insert_emitter(&mut self, emitter: Emitter) -> EmitterKey {
-        let keys = self.keys.entry(emitter.id).or_default();
-        keys.push(self.emitters.insert(emitter));
-        keys[keys.len() - 1]
+    /// The track of the transmitter expires with it, unless it has radar sources.
+    fn remove_transmitter(
+        &mut self,
+        store: &mut Store,
+        key: TransmitterKey,
+    ) -> Option<Transmitter> {
+        let transmitter = self.transmitters.remove(key)?;
+        store.release_pin(key, EndReason::Expired);
+        transmitter.list_addresses().for_each(|address| self.remove_address(address, key));
+        Some(transmitter)
     }
 
-    fn remove_emitter(&mut self, key: EmitterKey) -> Option<Emitter> {
-        let emitter = self.emitters.remove(key)?;
-        let keys = self.keys.get_mut(&emitter.id)?;
+    fn remove_address(&mut self, address: TransponderId, key: TransmitterKey) {
+        let Some(keys) = self.keys.get_mut(&address) else { return };
         keys.retain(|other| *other != key);
         if keys.is_empty() {
-            self.keys.remove(&emitter.id);
+            self.keys.remove(&address);
         }
-        Some(emitter)
     }
 }

@@ -19,24 +19,16 @@ pub struct Receiver {
     /// The node has sent all of its statements in `epoch`.
     pub(super) has_repeated_statements: bool,
     pub heard_cycle: Cycle,
-    /// Since when it has been in contact.
-    pub(super) contact_cycle: Cycle,
     /// Each address with the cycle in which its pause ends.
     pub(super) paused: FxHashMap<TransponderId, Cycle>,
     /// The label that the node has last stated or been sent, for each address that it has reported.
     pub(super) labels: FxHashMap<TransponderId, Option<TrackId>>,
-    /// When `labels` was last compared with the emitters.
+    /// When `labels` was last compared with the transmitters.
     pub(super) label_cycle: Cycle,
 }
 
 impl Receiver {
     pub(super) fn is_in_contact(&self, cycle: Cycle) -> bool {
         cycle <= self.heard_cycle + MAX_MISSED_HEARTBEAT_COUNT * HEARTBEAT_CYCLES
-    }
-
-    /// Returns whether it has had the time to report every fix that it holds.
-    pub fn is_up_to_date(&self, cycle: Cycle) -> bool {
-        self.is_in_contact(cycle)
-            && self.contact_cycle + self.backlog_cycles + 2 * HEARTBEAT_CYCLES < cycle
     }
 }

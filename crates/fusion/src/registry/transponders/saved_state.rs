@@ -1,26 +1,71 @@
-//! What the next root merge needs to know of the identities in a picture.
+//! What the next root merge needs to know of the identities in a picture, and how it restores them.
 
-use trackmesh_types::{Picture, SavedStatements, SavedTransponder, StatementPeriod, Table};
+use trackmesh_types::{
+    Cycle, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope, StatementPeriod, Table,
+    Track, TrackId, Transponder, TransponderId, TransponderStatus, UnixTime,
+};
 
-use super::statements::Statements;
+use super::{
+    Transponders,
+    evidence::{Bond, Evidence, MIN_MISFIT_COUNT},
+    statements::Statements,
+    transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
+};
+use crate::{
+    registry::{store::Store, track::TrackState},
+    transponder::DatedDescription,
+};
 
-/// The emitter that a track shows, and the periods of its shown callsign and squawk.
-pub type ShownEmitter = (SavedTransponder, [Option<StatementPeriod>; 2]);
+/// The reporting intervals of ADS-B, and then of AIS. They serve a picture without control state.
+const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];
+/// The longest interval of a ship under way.
+const RESTORED_AIS_INTERVAL_S: u8 = 30;
+/// A picture omits the time of a fix while fixes are this frequent and this new, which is no older
+/// than radar data can be on its arrival.
+const MAX_UNSAVED_FIX_AGE_S: f64 = 3.0;
 
-/// Of several `emitters` of one track, the last one counts.
+/// The transmitter that a track shows.
+pub struct ShownTransmitter {
+    record: SavedTransponder,
+    /// Of its shown callsign and squawk.
+    periods: [Option<StatementPeriod>; 2],
+}
+
+impl ShownTransmitter {
+    pub fn new(
+        transmitter: &Transmitter,
+        track: TrackId,
+        periods: [Option<StatementPeriod>; 2],
+        cycle: Cycle,
+    ) -> Self {
+        let Transmitter { fix, is_position_shown, .. } = *transmitter;
+        let heard_time = match is_position_shown {
+            true => transmitter.heard_time,
+            false => transmitter.heard_time.max(transmitter.contact_time),
+        };
+        let age_s = cycle.start_time().seconds_since(heard_time);
+        let is_time_needed = match is_position_shown {
+            true => transmitter.radar_observation.is_some() || heard_time != transmitter.time,
+            false => f64::from(fix.interval_s).max(age_s) > MAX_UNSAVED_FIX_AGE_S,
+        };
+        let fix_cycle = is_time_needed.then(|| heard_time.to_cycle());
+        Self { record: SavedTransponder { track, interval_s: fix.interval_s, fix_cycle }, periods }
+    }
+}
+
 pub fn save_identities(
     picture: &mut Picture,
-    mut emitters: Vec<ShownEmitter>,
+    mut transmitters: Vec<ShownTransmitter>,
     statements: &Statements,
 ) {
-    emitters.sort_by_key(|(saved, _)| saved.track);
-    let mut emitters = emitters.into_iter().peekable();
+    transmitters.sort_unstable_by_key(|shown| shown.record.track);
+    let mut transmitters = transmitters.into_iter().peekable();
     let (mut transponders, mut records) = (Vec::new(), Vec::new());
     for track in &picture.tracks {
-        let emitter = std::iter::from_fn(|| emitters.next_if(|e| e.0.track == track.id)).last();
         let Some(identity) = &track.identity else { continue };
-        transponders.extend(emitter.map(|(saved, _)| saved));
-        let transponder_periods = emitter.map_or([None; 2], |(_, periods)| periods);
+        let shown = transmitters.next_if(|shown| shown.record.track == track.id);
+        transponders.extend(shown.as_ref().map(|shown| shown.record));
+        let transponder_periods = shown.map_or([None; 2], |shown| shown.periods);
         let radar_periods = (statements.find_description(track.id))
             .map_or([None; 2], |stated| stated.list_shown_periods(&identity.description));
         if [transponder_periods, radar_periods] != [[None; 2]; 2] {
@@ -29,4 +74,108 @@ pub fn save_identities(
     }
     picture.control_state.transponders = Table::from_sorted(transponders).unwrap_or_default();
     picture.control_state.statements = Table::from_sorted(records).unwrap_or_default();
+}
+
+impl Transponders {
+    /// Pins the tracks of `saved` that show a transponder, and adds those without radar sources.
+    pub(super) fn restore_identities(&mut self, store: &mut Store, saved: &Picture) {
+        for track in saved.tracks.iter().filter(|track| track.identity.is_some()) {
+            self.statements.restore_track(track, saved);
+            let Some(transmitter) = restore_transmitter(track, saved) else { continue };
+            let handle = store.tracks.resolve_label(track.id).unwrap_or_else(|| {
+                let (id, is_published) = (Some(track.id), store.scope == Scope::Global);
+                store.tracks.insert_track(TrackState { id, is_published, ..Default::default() })
+            });
+            let key = self.insert_transmitter(transmitter);
+            store.tracks.pin_track(handle, key);
+        }
+        self.follow_tracks(store);
+    }
+}
+
+fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
+    use TransponderStatus::*;
+    let (identity, cycle) = (track.identity.as_ref()?, saved.cycle);
+    let transponder = identity.transponder?;
+    let record = saved.control_state.transponders.find_record(track.id.0);
+    let mut fix = Fix {
+        domain: if track.domain == Domain::Air { Domain::Air } else { Domain::Surface },
+        position: track.position,
+        velocity_dm_s: None,
+        altitude_m: None,
+        interval_s: 0,
+        is_inoperative: false,
+        is_on_ground: transponder.is_on_ground,
+        is_altitude_geometric: transponder.is_altitude_geometric,
+        distress: transponder.distress,
+    };
+    fix.interval_s =
+        record.map_or_else(|| infer_interval_s(track, transponder, fix), |r| r.interval_s);
+    let observation_age_s = saved.find_observation_age_s(track);
+    let (fix, time) =
+        compute_last_observation(&Track { observation_age_s, ..track.clone() }, cycle, fix);
+    let is_silent = transponder.status == Silent && !track.sources.is_empty();
+    let fix_cycle = record.and_then(|record| record.fix_cycle);
+    let is_position_shown = track.sources.is_empty()
+        || identity.is_self_reported()
+        || (is_silent && record.is_some() && fix_cycle.is_none());
+    let heard_time = match fix_cycle {
+        Some(fix_cycle) => fix_cycle.start_time(),
+        None if is_silent && !is_position_shown => time.add_seconds(-fix.compute_timeout_s() - 1.0),
+        None => time,
+    };
+    let description = match saved.control_state.statements.find_record(track.id.0) {
+        Some(r) => DatedDescription::restore_fields(&identity.description, r.transponder_periods),
+        None => DatedDescription::new(identity.description.clone(), Cycle(0)),
+    };
+    let count_if = |status, count| if transponder.status == status { count } else { 0 };
+    let bond = (!track.sources.is_empty()).then(|| Bond {
+        is_confirmed: transponder.status != Probable,
+        misfit_count: count_if(Disagrees, MIN_MISFIT_COUNT),
+        offset_m: transponder.offset_m,
+        ..Bond::new((cycle + 1).start_time())
+    });
+    Some(Transmitter {
+        other_address: transponder.other_address,
+        is_time_known: track.find_known_observation_age_s().is_some(),
+        radar_observation: (!is_position_shown || fix_cycle.is_some())
+            .then(|| RadarObservation::new(track, cycle)),
+        heard_time,
+        is_position_shown,
+        first_time: UnixTime(0),
+        listening_cycle: cycle,
+        description,
+        is_description_restored: record.is_none(),
+        owns_id: true,
+        has_jumped: transponder.status == Disagrees,
+        evidence: Evidence {
+            bond,
+            tested_cycles: Some((Cycle(0), cycle)),
+            scored_time: time,
+            first_cycle: Some(Cycle(0)),
+            ..Evidence::default()
+        },
+        unseen_cycle_count: count_if(Unseen, MIN_UNSEEN_CYCLES),
+        identity: Some(identity.clone()),
+        ..Transmitter::new(transponder.id, fix, time)
+    })
+}
+
+/// Returns an interval with which `fix` is never fresher than the one behind `track`.
+fn infer_interval_s(track: &Track, transponder: Transponder, fix: Fix) -> u8 {
+    let is_ais = matches!(transponder.id, TransponderId::Mmsi(_));
+    let intervals_s = &STANDARD_INTERVALS_S[usize::from(is_ais)..];
+    let compute_coasting_age_s =
+        |&interval_s: &u8| Fix { interval_s, ..fix }.compute_coasting_age_s();
+    let fresh_age_s = f64::from(track.observation_age_s.saturating_sub(track.age_cycles));
+    let interval_s = if !track.sources.is_empty() && !track.is_self_reported() {
+        // The ages are those of the radars, so the interval only decides when it falls silent.
+        is_ais.then_some(RESTORED_AIS_INTERVAL_S)
+    } else if track.is_stale() {
+        (1..=u8::MAX).rfind(|interval_s| compute_coasting_age_s(interval_s) <= fresh_age_s)
+    } else {
+        let mut candidates_s = intervals_s.iter().copied().chain(180..=u8::MAX);
+        candidates_s.find(|interval_s| compute_coasting_age_s(interval_s).round() >= fresh_age_s)
+    };
+    interval_s.unwrap_or(intervals_s[0])
 }

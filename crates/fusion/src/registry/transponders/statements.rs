@@ -10,7 +10,7 @@ use trackmesh_types::{
     Cycle, Description, Identity, NodeId, Picture, Source, Track, TrackId, TrackNumber,
 };
 
-use super::{emitter::Emitter, receiver::Receiver};
+use super::{receiver::Receiver, transmitter::Transmitter};
 use crate::{
     registry::store::Store,
     transponder::{DatedDescription, DatedField, FIELD_COUNT},
@@ -120,39 +120,40 @@ impl Statements {
         });
     }
 
-    /// Combines what radars state of `track`, if anything, with what `emitter` has `transmitted`.
+    /// Combines what radars state of `track`, if anything, with what `transmitter` has sent.
     ///
     /// Of two values the one that began later is shown, until the other is observed after its end.
     /// Repeats do not cross the radio, so the sender of a hidden value is asked for its last one.
     pub fn combine_descriptions(
         &mut self,
         track: &Track,
-        emitter: &Emitter,
-        transmitted: &DatedDescription,
+        transmitter: &Transmitter,
         listening_cycle: Cycle,
     ) -> Option<DatedDescription> {
         let statement = self.by_track.get(&track.id)?;
-        let combined = statement.description.combine_fields(transmitted, |index, stated, own| {
-            let (stated, own) = match (stated, own) {
-                (Some(stated), Some(own)) if stated.value != own.value => (stated, own),
-                (stated, own) => return own.or(stated),
-            };
-            // A radar's first value can be of any age, so each later transmission is newer.
-            let stated_until = match stated.period.is_change {
-                true => Some(statement.get_deadline(index))
-                    .filter(|&cycle| statement.is_complete && cycle < listening_cycle),
-                false => Some(stated.period.first_cycle),
-            };
-            let is_own_newer = own.period.first_cycle >= stated.period.first_cycle
-                || stated_until.is_some_and(|cycle| own.period.get_last_cycle() > cycle);
-            let has_own_ended =
-                emitter.is_silent() && emitter.has_timed_out(stated.period.get_last_cycle());
-            if !is_own_newer || has_own_ended {
-                return Some(stated);
-            }
-            self.hidden_sources.extend(track.sources.iter().filter(|_| emitter.is_silent()));
-            Some(own)
-        });
+        let combined =
+            statement.description.combine_fields(&transmitter.description, |index, stated, own| {
+                let (stated, own) = match (stated, own) {
+                    (Some(stated), Some(own)) if stated.value != own.value => (stated, own),
+                    (stated, own) => return own.or(stated),
+                };
+                // A radar's first value can be of any age, so each later transmission is newer.
+                let stated_until = match stated.period.is_change {
+                    true => Some(statement.get_deadline(index))
+                        .filter(|&cycle| statement.is_complete && cycle < listening_cycle),
+                    false => Some(stated.period.first_cycle),
+                };
+                let is_own_newer = own.period.first_cycle >= stated.period.first_cycle
+                    || stated_until.is_some_and(|cycle| own.period.get_last_cycle() > cycle);
+                let has_own_ended = transmitter.is_silent()
+                    && transmitter.has_timed_out(stated.period.get_last_cycle());
+                if !is_own_newer || has_own_ended {
+                    return Some(stated);
+                }
+                self.hidden_sources
+                    .extend(track.sources.iter().filter(|_| transmitter.is_silent()));
+                Some(own)
+            });
         Some(combined)
     }
 }

@@ -1,0 +1,159 @@
+//! Relates transmitters to each other: the two of one aircraft, and a distress beacon to a vessel.
+
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, Domain, Estimate, Fix, GeoPoint, LocalPlane, TransponderId};
+
+use super::{
+    Transponders,
+    comparison::predict_in_plane,
+    evidence::{MAX_CLEAR_COST, MIN_MISFIT_COUNT},
+    transmitter::Transmitter,
+};
+use crate::{
+    association::gater::Gate,
+    estimate::{split_vector, subtract},
+    model::score::{Shares, compute_fit},
+    registry::{pin::TransmitterKey, store::Store, survey::Survey, track::Handle},
+};
+
+/// A distress beacon can be aboard a vessel within this distance of it.
+const MAX_VESSEL_DISTANCE_M: f64 = 300.0;
+/// The variance of the velocity of a vessel at a beacon, which may drift beside it.
+const VESSEL_VELOCITY_VARIANCE: f64 = 25.0;
+/// The last fixes of a ship, or of an aircraft, lie within this many `FixedPoint` units of latitude
+/// of its position.
+const SEARCH_BAND_E5: i32 = 3000;
+/// It bounds the time of one search in any crowd.
+const MAX_EXAMINED_COUNT: usize = 4096;
+
+/// Some transmitters, sorted by the latitude of their fixes.
+struct LatitudeIndex(Vec<(i32, TransmitterKey)>);
+
+impl LatitudeIndex {
+    fn new<'a>(transmitters: impl Iterator<Item = (TransmitterKey, &'a Transmitter)>) -> Self {
+        let mut entries: Vec<_> = transmitters.map(|(k, t)| (t.fix.position.lat_e5, k)).collect();
+        entries.sort_unstable();
+        Self(entries)
+    }
+
+    fn list_nearby(&self, fix: &Fix) -> impl Iterator<Item = TransmitterKey> {
+        let count_below = |lat_e5| self.0.partition_point(|entry| entry.0 < lat_e5);
+        let [start, middle, end] = [-SEARCH_BAND_E5, 0, SEARCH_BAND_E5]
+            .map(|offset_e5| count_below(fix.position.lat_e5 + offset_e5));
+        let start = start.max(middle.saturating_sub(MAX_EXAMINED_COUNT / 2));
+        self.0[start..end].iter().take(MAX_EXAMINED_COUNT).map(|entry| entry.1)
+    }
+}
+
+impl Transponders {
+    /// Makes one transmitter of the AIS and the ADS-B of an aircraft.
+    pub(super) fn pair_aircraft(&mut self, store: &mut Store, cycle: Cycle) {
+        let list_single = |is_ais: bool| {
+            self.transmitters.iter().filter(move |(_, transmitter)| {
+                transmitter.fix.domain == Domain::Air
+                    && matches!(transmitter.id, TransponderId::Mmsi(_)) == is_ais
+                    && transmitter.other_address.is_none()
+                    && transmitter.fix_count > 0
+                    && !transmitter.is_coasting(cycle)
+            })
+        };
+        if list_single(true).next().is_none() {
+            return;
+        }
+        let (index, mut findings) = (LatitudeIndex::new(list_single(false)), Vec::new());
+        for (key, ais) in list_single(true) {
+            let fits = |&other: &TransmitterKey| {
+                compute_mutual_cost(ais, &self.transmitters[other], cycle) <= MAX_CLEAR_COST
+            };
+            let partners: SmallVec<[_; 2]> = index.list_nearby(&ais.fix).filter(fits).collect();
+            findings.push((key, partners.first().copied().filter(|_| partners.len() == 1)));
+        }
+        for (key, partner) in findings {
+            let Some(ais) = self.transmitters.get_mut(key) else { continue };
+            let first_count = ais.partner_fix_count.unwrap_or(ais.fix_count);
+            ais.partner_fix_count = partner.map(|_| first_count);
+            let is_corroborated = ais.fix_count + 1 >= first_count + MIN_MISFIT_COUNT;
+            let is_single = |&other: &TransmitterKey| {
+                self.transmitters.get(other).is_some_and(|other| other.other_address.is_none())
+            };
+            let Some(partner) = partner.filter(is_single) else { continue };
+            let keys = match [partner, key].map(|key| store.tracks.find_pinned_track(key)) {
+                [Some(_), Some(_)] if !is_corroborated => continue,
+                [Some(first), Some(second)]
+                    if store.order_by_seniority([first, second])[0] == second =>
+                {
+                    [key, partner]
+                }
+                [None, Some(_)] => [key, partner],
+                _ => [partner, key],
+            };
+            if let Some(other) = self.merge_transmitters(store, keys[0], keys[1]) {
+                self.keys.entry(other.id).or_default().push(keys[0]);
+                self.transmitters[keys[0]].other_address = Some(other.id);
+            }
+        }
+    }
+
+    /// Notes the vessels near each distress beacon. It can be aboard or in the water beside one, so
+    /// it never joins their tracks.
+    pub(super) fn link_beacons(&mut self, store: &Store, survey: &Survey, cycle: Cycle) {
+        let is_beacon = |transmitter: &Transmitter| transmitter.id.is_distress_beacon();
+        let beacons: Vec<_> =
+            self.transmitters.iter().filter(|(_, t)| is_beacon(t)).map(|(key, _)| key).collect();
+        if beacons.is_empty() {
+            return;
+        }
+        let is_unheld_ship = |(_, t): &(TransmitterKey, &Transmitter)| {
+            t.fix.domain == Domain::Surface && !is_beacon(t) && t.is_position_shown
+        };
+        let index = LatitudeIndex::new(self.transmitters.iter().filter(is_unheld_ship));
+        for key in beacons {
+            let beacon = &self.transmitters[key];
+            let mut vessels = list_radar_vessels(beacon, store, survey, cycle);
+            let plane = LocalPlane::new(beacon.fix.position.into());
+            let position_m = beacon.predict_estimate(&plane, cycle).position_m;
+            vessels.extend(index.list_nearby(&beacon.fix).filter_map(|other| {
+                let other_m = self.transmitters[other].predict_estimate(&plane, cycle).position_m;
+                let distance_m = split_vector(subtract(other_m, position_m)).0;
+                Some((distance_m, store.tracks.find_pinned_track(other)?))
+            }));
+            vessels.retain(|&(distance_m, _)| distance_m <= MAX_VESSEL_DISTANCE_M);
+            vessels.sort_by(|a, b| a.0.total_cmp(&b.0));
+            self.transmitters[key].nearby_vessels = vessels.into_iter().map(|v| v.1).collect();
+        }
+    }
+}
+
+/// Returns the cost of the fit of two transmitters in `cycle`.
+pub fn compute_mutual_cost(first: &Transmitter, second: &Transmitter, cycle: Cycle) -> f64 {
+    let [first_point, second_point] = [first, second].map(|t| GeoPoint::from(t.fix.position));
+    let elapsed_s = first.time.seconds_since(second.time);
+    if first_point.to_ecef().distance_m(second_point.to_ecef())
+        > first.fix.compute_reach_m(elapsed_s)
+    {
+        return f64::INFINITY;
+    }
+    let plane = LocalPlane::new(first_point);
+    let [first, second] = [first, second].map(|t| t.predict_estimate(&plane, cycle).into());
+    compute_fit(&first, &second, Shares::default()).cost
+}
+
+/// Returns the radar tracks around `beacon`, each with its distance.
+fn list_radar_vessels(
+    beacon: &Transmitter,
+    store: &Store,
+    survey: &Survey,
+    cycle: Cycle,
+) -> Vec<(f64, Handle)> {
+    let Some(estimate) = predict_in_plane(beacon, store, cycle) else { return Vec::new() };
+    let search = Estimate { velocity_variance: VESSEL_VELOCITY_VARIANCE, ..estimate };
+    let mut vessels = Vec::new();
+    survey.gater.visit_candidates(&Gate::new(&search.into(), 0.0), |handle| {
+        let data = store.tracks.states.get(handle).and_then(|track| track.data);
+        vessels.extend(data.map(|data| {
+            let position_m = data.predict_to(cycle).estimate.position_m;
+            (split_vector(subtract(position_m, estimate.position_m)).0, handle)
+        }));
+    });
+    vessels
+}
