@@ -57,6 +57,7 @@ pub enum ViolationKind {
     TransponderIdChanged,
     UntrueTransponder,
     IdLeftTransmitter,
+    ConfirmedEarly,
     WrongDomain,
     FalseUnknown,
     InvalidHint,

@@ -3,6 +3,7 @@
 mod ambiguity;
 pub mod balance;
 mod case;
+mod confirmations;
 pub mod coverage;
 mod dead_reckoning;
 pub mod delivery;

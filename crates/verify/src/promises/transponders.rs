@@ -8,7 +8,9 @@ use trackmesh_scenario::{TargetId, TransponderSpec};
 use trackmesh_types::{Description, EndReason, NodeId, Track, TrackId, TransponderStatus};
 
 use super::{
-    Case, Example, Tally, ViolationKind, ambiguity, ends,
+    Case, Example, Tally, ViolationKind, ambiguity,
+    confirmations::ConfirmationChecker,
+    ends,
     transmitter_ids::TransmitterIdChecker,
     transponder_truth::{find_status, find_transponder_target},
 };
@@ -64,6 +66,7 @@ struct Reception {
 pub struct TransponderChecker {
     records: FxHashMap<TargetId, Record>,
     ids: TransmitterIdChecker,
+    confirmations: ConfirmationChecker,
     /// Those of the last steps. They count once their nodes have stayed connected for 3 cycles.
     receptions: VecDeque<(Step, Vec<Reception>)>,
 }
@@ -108,6 +111,9 @@ impl TransponderChecker {
     pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
         let (scene, transponders) = (matched.scene, matched.scene.truth.world.get_transponders());
         self.ids.check_picture(matched, tally);
+        let sent_steps =
+            self.records.iter().filter_map(|(&id, record)| Some((id, record.sent_step?)));
+        self.confirmations.check_picture(matched, &sent_steps.collect(), tally);
         let mut tracks = FxHashMap::<TargetId, SmallVec<[usize; 1]>>::default();
         for (index, track) in matched.picture.tracks.iter().enumerate() {
             let target = find_transponder_target(scene.truth, track);

@@ -144,3 +144,26 @@ fn the_age_of_a_track_can_jump_only_to_radar_data_that_is_no_older_than_its_fix(
         assert_eq!(kinds.contains_key(&WrongAge), is_violation);
     }
 }
+
+#[test]
+fn a_binding_is_confirmed_only_after_a_later_fix() {
+    let (run, [id, _]) = create_run();
+    let mut world = World::new(&run.scenario);
+    let has_fix = |_: &usize| {
+        world.advance();
+        let mut transmissions = world.get_transponders().get_transmissions().iter();
+        transmissions.any(|sent| sent.target == 0 && sent.fix.is_some())
+    };
+    let fix_steps: Vec<_> = (0..STEP_COUNT).filter(has_fix).collect();
+    let binding_step = fix_steps[0] + 1;
+    for (confirmed_step, is_violation) in
+        [(binding_step, true), (fix_steps[1] - 1, true), (fix_steps[1] + 1, false)]
+    {
+        let mut run = run.clone();
+        run.edit_track(id, 0..binding_step, |track| track.identity = None);
+        let probable_steps = binding_step..confirmed_step;
+        run.edit_track(id, probable_steps, |track| set_status(track, TransponderStatus::Probable));
+        let kinds = run.verify().promises.true_picture.kinds;
+        assert_eq!(kinds.contains_key(&ConfirmedEarly), is_violation, "step {confirmed_step}");
+    }
+}
