@@ -33,7 +33,8 @@ impl TrackState {
     pub fn is_associable(&self, cycle: Cycle) -> bool {
         let has_newer_fix =
             self.pin.is_some_and(|pin| pin.fix_cycle >= self.data.map(|data| data.cycle));
-        !self.sources.is_empty() && !(has_newer_fix && self.is_coasting(cycle))
+        let is_carried = has_newer_fix && self.is_coasting(cycle);
+        !self.sources.is_empty() && !is_carried
     }
 
     /// Two tracks for which this returns different addresses are two targets.

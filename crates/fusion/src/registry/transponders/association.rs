@@ -21,7 +21,9 @@ use crate::{
 
 /// The offset of a transmitter that disagrees is shown in these steps, so that it rarely changes.
 const OFFSET_STEP_M: f64 = 100.0;
-/// A confirmed bond ends once frequent fixes have differed in position and velocity for this long.
+/// A bond is established once a fix agrees this long after its start.
+const MIN_ESTABLISHED_S: f64 = 40.0;
+/// Such a bond ends once frequent fixes have differed in position and velocity for this long.
 /// A tracker can trail a sharp turn for several scans.
 const MAX_DEPARTURE_S: f64 = 18.0;
 /// A pairing has a rival if another one has a mean cost below its own plus this.
@@ -226,6 +228,7 @@ fn test_bond(bond: &mut Bond, own: Comparison, step: Step, has_jumped: &mut bool
     if pairing.fits(step.kind) {
         (bond.misfit_count, bond.offset_m, bond.departure_time) = (0, 0, None);
         *has_jumped = false;
+        bond.is_established |= fix_time.seconds_since(bond.since) >= MIN_ESTABLISHED_S;
         return;
     }
     if step.kind == FixKind::Late && distance_m <= reach_m {
@@ -236,8 +239,10 @@ fn test_bond(bond: &mut Bond, own: Comparison, step: Step, has_jumped: &mut bool
         bond.offset_m = round_offset_m(distance_m);
     }
     // A false position leaves the velocity as evidence of the bond, unless the ship is at rest.
-    let is_false_position =
-        *has_jumped || (step.kind == FixKind::Frequent && own.velocity_cost <= MAX_CLEAR_COST);
+    let is_false_position = *has_jumped
+        || (bond.is_established
+            && step.kind == FixKind::Frequent
+            && own.velocity_cost <= MAX_CLEAR_COST);
     bond.departure_time = bond.departure_time.or(Some(fix_time)).filter(|_| !is_false_position);
 }
 
@@ -251,7 +256,7 @@ fn has_lost_bond(transmitter: &Transmitter, step: Step) -> bool {
                 && !transmitter.has_jumped
                 && bond.pairing.is_some_and(|pairing| pairing.is_passing())
         }
-        (_, Some(time)) if bond.is_confirmed => {
+        (_, Some(time)) if bond.is_established => {
             bond.disagrees() && transmitter.time.seconds_since(time) >= MAX_DEPARTURE_S
         }
         (_, departure_time) => departure_time.is_some() && bond.disagrees(),

@@ -9,7 +9,7 @@ use super::{
     Transponders,
     association::find_echo,
     comparison::{FixKind, has_radar_data},
-    evidence::{Bond, MAX_PLAUSIBLE_COST, Pairing, Step},
+    evidence::{Bond, Pairing, Step},
 };
 use crate::{
     association::{
@@ -100,12 +100,12 @@ impl Transponders {
             transmitter.evidence.bond.filter(|_| find_echo(store, key, cycle).is_some())
         {
             let is_exchanged = bond.disagrees()
-                && !transmitter.has_jumped
                 && transmitter.time.seconds_since(pairing.fit_since) >= MIN_EXCHANGE_S;
             let is_better = bond.disagrees()
                 || !bond.is_confirmed
                     && bond.pairing.is_some_and(|own| is_much_better(pairing, &own));
-            return pairing.is_corroborated()
+            return !transmitter.has_jumped
+                && pairing.is_corroborated()
                 && pairing.fits_clearly(step.kind)
                 && (is_exchanged || (is_better && pairing.balance_s >= 0.0));
         }
@@ -128,7 +128,7 @@ impl Transponders {
             // address may be a false one that has jumped onto another target.
             return self.keys[&transmitter.id].len() == 1
                 && match step.kind {
-                    FixKind::Frequent => pairing.last.cost <= MAX_PLAUSIBLE_COST,
+                    FixKind::Frequent => pairing.fits_clearly(step.kind) && !pairing.is_crossing(),
                     FixKind::Rare => pairing.fits_clearly(step.kind),
                     FixKind::Late => has_margin,
                 };
@@ -221,10 +221,8 @@ impl Transponders {
         };
         survey.index_track(store, own_track);
         let transmitter = &mut self.transmitters[key];
-        let is_confirmed = pairing.is_corroborated();
-        transmitter.owns_id |= is_confirmed;
         (pairing.last.track, pairing.balance_s) = (own_track, pairing.balance_s.max(0.0));
-        let bond = Bond { pairing: Some(pairing), is_confirmed, ..Bond::new(step.now) };
+        let bond = Bond { pairing: Some(pairing), ..Bond::new(step.now) };
         transmitter.replace_bond(Some(bond));
         transmitter.evidence.candidates.retain(|other| other.last.track != track);
     }

@@ -98,9 +98,12 @@ impl Comparer<'_> {
         let mut handles: SmallVec<[Handle; 8]> = nearest.chain(own_track).collect();
         handles.sort_unstable();
         handles.dedup();
+        // The errors of a fix include a stated length, which rules out a longer hull.
+        let shares =
+            if transmitter.get_length_m() > 0.0 { Shares::default() } else { Shares::PRIOR };
         let fit_track = |handle| {
             let other = find_measurement(handle)?;
-            Some(((handle, other), compute_fit(&own, &other, Shares::PRIOR)))
+            Some(((handle, other), compute_fit(&own, &other, shares)))
         };
         let (tracks, fits): (SmallVec<[_; 2]>, SmallVec<[Fit; 2]>) =
             handles.into_iter().filter_map(fit_track).unzip();

@@ -32,7 +32,7 @@ const MEAN_VELOCITY_GATE: f64 = 4.0;
 const MIN_MEAN_COUNT: u32 = 3;
 /// Above this chi-square of one comparison, a track that fits may only be crossing. That is no
 /// evidence either way.
-const CROSSING_VELOCITY_GATE: f64 = 12.0;
+const CROSSING_VELOCITY_GATE: f64 = 9.0;
 /// The limits of the mean chi-square and of the mean cost, for a track that joins a ship at rest. The
 /// test is repeated in each cycle, so the first applies to each repetition.
 const REST_VELOCITY_GATE: f64 = 3.0;
@@ -91,8 +91,7 @@ impl Pairing {
         self.mean_velocity_offset_mps =
             add_scaled(self.mean_velocity_offset_mps, weight, change_mps);
         if self.fits(step.kind) {
-            let Comparison { velocity_offset_mps: offset_mps, velocity_variance, .. } = comparison;
-            if dot(offset_mps, offset_mps) > CROSSING_VELOCITY_GATE * velocity_variance {
+            if self.is_crossing() {
                 return;
             }
             let speed_mps = if comparison.is_cross_domain { 0.0 } else { comparison.speed_mps };
@@ -144,6 +143,12 @@ impl Pairing {
         self.last.score > 0.0 && (self.last.cost <= MAX_PLAUSIBLE_COST || self.agreeing_count > 0)
     }
 
+    /// Returns whether the track may fit only because it is crossing the path of the transmitter.
+    pub fn is_crossing(&self) -> bool {
+        let Comparison { velocity_offset_mps: offset_mps, velocity_variance, .. } = self.last;
+        dot(offset_mps, offset_mps) > CROSSING_VELOCITY_GATE * velocity_variance
+    }
+
     /// Returns whether the track moves steadily past a rare fix, by its velocity and its positions.
     pub fn is_passing(&self) -> bool {
         let direction = split_vector(self.mean_velocity_offset_mps).1;
@@ -191,6 +196,8 @@ pub struct Bond {
     /// The start of the first cycle whose picture shows it.
     pub since: UnixTime,
     pub is_confirmed: bool,
+    /// Fixes have agreed for so long that no chance encounter explains it.
+    pub is_established: bool,
     /// Another transmitter fits the radar sources better.
     pub is_contested: bool,
     /// The successive fixes that do not fit, and the rounded distance of the last.

@@ -194,9 +194,8 @@ pub fn update_pin(
     pin.continues_track = !transmitter.disagrees() && !transmitter.has_expired(stale_limit_cycles);
     let is_own_fix = transmitter.radar_observation.is_none() && !transmitter.has_jumped;
     pin.fix_cycle = (is_own_fix && transmitter.is_trusted()).then(|| transmitter.time.to_cycle());
-    let agrees_closely = |bond: Bond| bond.misfit_count == 0 && !bond.is_contested;
     let is_vetoing =
-        !transmitter.is_silent() && transmitter.evidence.bond.is_some_and(agrees_closely);
+        transmitter.evidence.bond.is_some_and(|bond| bond.misfit_count == 0 && !bond.is_contested);
     pin.veto_address = is_vetoing.then_some(transmitter.id);
 }
 

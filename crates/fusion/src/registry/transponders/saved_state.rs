@@ -131,6 +131,7 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
     let count_if = |status, count| if transponder.status == status { count } else { 0 };
     let bond = (!track.sources.is_empty()).then(|| Bond {
         is_confirmed: transponder.status != Probable,
+        is_established: transponder.status != Probable,
         misfit_count: count_if(Disagrees, MIN_MISFIT_COUNT),
         offset_m: transponder.offset_m,
         ..Bond::new((cycle + 1).start_time())
