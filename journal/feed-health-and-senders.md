@@ -20,7 +20,7 @@ whose feed has never worked is in the picture.
 | Take the first sender | hides the targets that only the second has, with `feed_ok` true |
 | Refuse both with an alarm | a normal bridge has two radars on one group, and would give nothing |
 | Read both | every shared target is a duplicate, because fusion never joins two tracks of one node |
-| Read both, and list a shared target once (chosen) | costs one gate. Its first version swapped two ships 30 m apart in each list, so a pair now keeps priority |
+| Read both, and list a shared target once (chosen, until [each sender became a radar](sensor-input.md)) | costs one gate. Its first version swapped two ships 30 m apart in each list, so a pair now keeps priority |
 
 **A UDP port is no identity.** Some senders use a new one for each datagram. So senders can be
 indistinguishable, and track numbers need a test of their own: an update that cannot be of the held

@@ -24,6 +24,8 @@ const ALTERNATION_LENGTH: usize = 6;
 /// the history after the second. The sentences of one wrong fix arrive together.
 const STEP_REPETITION_S: f64 = 0.5;
 const STEP_CONFIRMATION_S: f64 = 2.5;
+/// After a longer gap, the last rate says nothing about the next value.
+const MAX_PREDICTION_S: f64 = 2.0 * NAVIGATION_TIMEOUT_S;
 
 /// What the motion of a platform can do to a quantity, in its unit and in seconds.
 #[derive(Clone, Copy)]
@@ -150,15 +152,15 @@ impl<const N: usize> History<N> {
         let step = self.step.take();
         let Some((newest_time, newest)) = self.get_newest_sample() else { return true };
         let elapsed_s = time.seconds_since(newest_time);
-        let is_continuous = match self.compute_rate().filter(|_| elapsed_s <= NAVIGATION_TIMEOUT_S)
-        {
-            Some(rate) => {
-                [newest, std::array::from_fn(|index| newest[index] + rate[index] * elapsed_s)]
-                    .into_iter()
-                    .any(|expected| is_reachable(expected, elapsed_s, max_rate_change))
-            }
-            None => is_reachable(newest, elapsed_s, max_rate),
-        };
+        let is_continuous =
+            match self.compute_median_rate(1).filter(|_| elapsed_s <= MAX_PREDICTION_S) {
+                Some(rate) => {
+                    [newest, std::array::from_fn(|index| newest[index] + rate[index] * elapsed_s)]
+                        .into_iter()
+                        .any(|expected| is_reachable(expected, elapsed_s, max_rate_change))
+                }
+                None => is_reachable(newest, elapsed_s, max_rate),
+            };
         if is_continuous {
             return true;
         }

@@ -70,7 +70,8 @@ impl AddressMemory {
             if declared == Some(Distress::Active) { declared } else { Option::or(status, declared) }
         };
         if let Some(fix) = &mut report.fix {
-            fix.distress = combine(status);
+            // A beacon transmits only in distress or in a test, whichever message it uses.
+            fix.distress = combine(status).or(id.is_distress_beacon().then_some(Distress::Active));
             fix.velocity_dm_s =
                 fix.velocity_dm_s.or(get_recent(entry.velocity_dm_s, time, VELOCITY_LIFETIME_S));
             if entry.newest_fix.is_none_or(|(newest_time, _)| newest_time <= time) {

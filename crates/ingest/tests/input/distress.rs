@@ -156,3 +156,12 @@ fn message_9_states_its_altitude_sensor() {
         assert_eq!(fix.unwrap().is_altitude_geometric, expected);
     }
 }
+
+#[test]
+fn a_class_b_position_of_a_beacon_is_a_distress_signal() {
+    for (mmsi, expected) in [(972_000_001, Some(Active)), (SHIP, None)] {
+        let fields =
+            [(18, 6), (0, 2), (mmsi, 30), (0, 19), (2_400_000, 28), (37_800_000, 27), (0, 56)];
+        assert_eq!(read_distress(&build_ais_sentence(&fields)), expected);
+    }
+}

@@ -2,6 +2,7 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::json;
+use trackmesh_ingest::Chunk;
 
 use crate::support::*;
 
@@ -56,5 +57,83 @@ proptest! {
             let _ = add_sentences(&mut sensor, 0.0, &[body, &parts.concat()]);
         }
         assert_valid_list(&mut sensor);
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Target { sender: u8, number: u16, range_km: f64, status: char, is_backlog: bool },
+    Record { sic: u8, status: Vec<u8>, stamp_offset_s: f64 },
+    Fix { minutes: f64, mode: char },
+    Pause(f64),
+    LostInput,
+    List,
+}
+
+fn create_step() -> impl Strategy<Value = Step> {
+    let status = prop::sample::select(vec!['T', 'T', 'T', 'L', 'Q', 'X']);
+    let flags = prop::sample::select(vec![CONFIRMED, FIRST, LAST, COASTING]);
+    prop_oneof![
+        6 => (1..12u8, prop_oneof![0..3u16, 65_533..=65_535u16], 0.0..3.0, status, prop::bool::weighted(0.1))
+            .prop_map(|(sender, number, range_km, status, is_backlog)| Step::Target { sender, number, range_km, status, is_backlog }),
+        2 => (0..3u8, flags, -9.0..9.0).prop_map(|(sic, status, stamp_offset_s)| Step::Record { sic, status: status.to_vec(), stamp_offset_s }),
+        3 => (0.0..0.3, prop::sample::select(vec!['A', 'A', 'M'])).prop_map(|(minutes, mode)| Step::Fix { minutes, mode }),
+        1 => prop_oneof![(0.0..700.0).prop_map(Step::Pause), Just(Step::LostInput)],
+        2 => Just(Step::List),
+    ]
+}
+
+fn apply_step(sensor: &mut Sensor, seconds: &mut f64, step: Step) {
+    match step {
+        Step::Target { sender, number, range_km, status, is_backlog } => {
+            let bytes = &build_line(&format!("RATTM,{number},{range_km},90,T,0,0,T,,,K,,{status}"));
+            let address = Some(([127, 0, 0, sender], 1).into());
+            let _ = sensor.add_chunk(get_time(*seconds), Chunk { address, bytes, is_backlog });
+        }
+        Step::Record { sic, status, stamp_offset_s } => {
+            let datagram = build_datagram(sic, *seconds + stamp_offset_s, &status);
+            let _ = sensor.add_asterix_datagram(get_time(*seconds), &datagram);
+        }
+        Step::Fix { minutes, mode } => {
+            let fix = format!("GPRMC,,A,{},N,00430.0,W,0,0,160127,,,{mode}", 6300.0 + minutes);
+            add_sentences(sensor, *seconds, &[&fix]).unwrap();
+        }
+        Step::Pause(duration_s) => {
+            *seconds += duration_s;
+            sensor.record_pause(*seconds, duration_s);
+        }
+        Step::LostInput => sensor.feed.record_lost_input(get_time(*seconds)),
+        Step::List => {
+            for list in sensor
+                .feed
+                .take_outputs(get_time(*seconds))
+                .into_iter()
+                .filter_map(|output| output.list)
+            {
+                assert!(list.tracks.is_sorted_by(|a, b| a.number < b.number), "{list:?}");
+                assert!(list.unobserved_numbers.is_sorted_by(|a, b| a < b), "{list:?}");
+                for track in &list.tracks {
+                    assert!(
+                        track.position.is_valid() && track.time <= list.time.add_seconds(1.0),
+                        "{track:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(450), ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_sequence_of_input_gives_lists_of_unique_numbers(
+        steps in prop::collection::vec((0.0..1.0, create_step()), 0..300),
+    ) {
+        let (mut sensor, mut seconds) = (create_sensor(json!({})), 0.0);
+        for (interval_s, step) in steps {
+            seconds += interval_s;
+            apply_step(&mut sensor, &mut seconds, step);
+        }
     }
 }

@@ -181,3 +181,14 @@ fn an_aircraft_in_a_tight_turn_keeps_its_own_position() {
         assert!((60.0 * (latitude_deg - 63.0) - 10.0 - 0.27 * sine).abs() < 1e-3, "at {seconds} s");
     }
 }
+
+#[test]
+fn a_wrong_fix_among_rare_ones_is_ignored() {
+    let mut sensor = create_sensor(json!({}));
+    for (seconds, latitude) in [(0.0, 6300.0), (5.1, 6300.0), (10.2, 6300.5)] {
+        add_sentences(&mut sensor, seconds, &[&format!("GPGLL,{latitude},N,00430.0,W,,A")])
+            .unwrap();
+    }
+    let position = sensor.take_list(get_time(10.2)).unwrap().sensor_position;
+    assert!(position.to_ecef().distance_m(SITE.to_ecef()) < 1.0, "{position:?}");
+}

@@ -242,3 +242,21 @@ fn the_position_of_an_inoperative_aid_to_navigation_is_no_fix() {
     ];
     assert_eq!(lines.map(|line| decode_text(Ais, line).0[0].fix.is_some()), [true, false]);
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 5000, rng_seed: RngSeed::Fixed(450), ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_time_stamp_panics_or_dates_a_fix_outside_the_last_hour(
+        tags in prop::collection::vec("1800057[0-9]{0,9}(\\.[0-9]{0,3})?|[0-9e.-]{0,22}|inf|NaN", 1..4),
+        times in prop::collection::vec("(2027/01/1[56]|[0-9]{1,5}/[0-9]{2}/[0-9]{2}),[0-2][0-9]:[0-6][0-9]:[0-6][0-9]", 1..6),
+    ) {
+        let ais = tags.iter().map(|tag| format!("\\c:{tag}*00\\{POSITION}\n"));
+        let aircraft = times.iter().map(|time| AIRCRAFT.replace("2027/01/16,00:00:00", time) + "\n");
+        for (format, text) in [(Ais, String::from_iter(ais)), (BaseStation, aircraft.collect())] {
+            for report in Receiver::new(format, TimeBase::Unknown).add_text(0.0, &text).0 {
+                prop_assert!((0.0..=3660.0).contains(&MIDNIGHT.seconds_since(report.time)));
+            }
+        }
+    }
+}

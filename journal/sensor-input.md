@@ -1,0 +1,93 @@
+# One path for sensor input
+
+## The problem
+
+25 known issues came from two assumptions: that a stream reveals its clock, scan period and
+navigation mode, and that one node is one sensor. Their fixes had spread. The reuse of a number was
+gated in three crates, time stamps were judged in six files, and a feed had a private associator of
+370 lines that dropped tracks without a trace. Trials as a user added more: one wrong GNSS fix
+duplicated every target, an AIS fix that was tagged an hour old was fresh, and nothing decoded distress.
+
+## The design
+
+A decoder emits `Message`s and knows no clock, table or own position. `clock/` measures one lag for
+any stamp on any time base. `tracks/` is the only place that decides whether a number still names its
+target, from one of four kinds of evidence. The simulator passes its lists through the same code.
+
+A list used to end a source only by omitting its number once. It now states a generation, and the
+numbers that it holds without an observation.
+
+| property | was | is |
+|---|---|---|
+| time base | inferred | `utc`, `gps` or `node` date exactly. Undeclared, both readings lie within the stated error |
+| scan period | the longer of declared and measured, stored across restarts | declared; a longer one raises `slow_scan` and delays only the irreversible timeout |
+| primary radar | inferred | declared, or stated by a record |
+| manual position | five rules on rates and contradictions | a setting, and one test against the last measured fix |
+| domain | speeds and a filter with three counters | a height, a flag or the sensor's domains; else unknown |
+
+The latency is still measured when it is undeclared. Without that, a released configuration with a
+latency of two scans would have only stale tracks.
+
+## Several senders
+
+| option | result |
+|---|---|
+| A sensor index in every source | Not built. Report keys, labels, the combiner, bias and the checker all assume one source of a radar in a track |
+| One `Radar` role for each sender inside a node | Not built. Resend requests, replies and detours address a radar as a node |
+| Require `sender`, and one process for each | Released configurations would lose a radar |
+| A second `Node` in the daemon, whose only neighbour is the first (chosen) | 85 lines, and no change to fusion or to any message |
+
+With two TTM senders of 6 ships, 4 of them shared, the picture had 6 tracks through a restart, a lost
+root and a stopped sender. A sender that appears later enters the picture after about 4 s, which its
+node needs to find a route.
+
+The costs:
+
+- The old gate joined ships up to 355 m apart in range, whether they were one or two. The root merge
+  lists two ships at 350 m as two, and joins a range bias of 250 m but not of 300 m: its bias model
+  has no range term.
+- **Wrong guess:** that the root merge would keep a ship apart from a drone 200 m away. With its
+  priors for new radars that is 2.5 sigma, and the ship was missing in 25 of 25 pictures. Removing
+  the outlier term changed nothing. A slow surface source now never joins an air source of its site.
+- The sensors share their navigation errors and their clock, but count as independent witnesses.
+
+## Whole lists in the simulator
+
+The simulator had never run the daemon's 2 km gate. With it, a heading step of 90° ended every distant
+source, and two misalignment tests failed. The daemon had always done that. Several jumps that keep
+their ranges now continue their sources.
+
+Moving the list's age out of the node also moved the moment at which a standstill is noticed, from
+its detection to the next list. That list was punctual and was dropped, which failed
+`suspended_radars_repeat_no_reports`. The feed now reads its clocks when a standstill is detected.
+
+The table takes 9 µs for a list of 170 tracks and 0.65 ms for 8,000, in the development profile.
+
+## A wrong fix
+
+A second fix is not enough to confirm a step: RMC, GGA and GLL of one epoch all carry the error. A
+step is ignored at first, makes the value unknown when it is repeated 0.5 s later, and is accepted
+after 2.5 s. Targets are then stale, and not misplaced, in both worlds. Headings and velocities take
+the same filter, since one wrong heading duplicates every target with a relative bearing.
+
+## Late transponder messages
+
+An AIS tag is UTC. BaseStation lines have local time without a zone, so a lag can be a delay, a zone or
+a wrong clock.
+
+| lag | reading | wrong if |
+|---|---|---|
+| up to 61 minutes | a delay | the zone is UTC−1, or the clock is behind. Tracks are then stale |
+| a whole hour plus up to 5 minutes | a zone and a delay | the first lines are hours old. `clock = "utc"` decides |
+| any other | a wrong clock; only growth of the lag is a delay | the same |
+
+Zones in steps of 30 minutes took one wrong clock in six for a delay, and whole hours take one in twelve.
+
+A line takes 2 µs to decode. The rate limit therefore applies after decoding, where it can spare
+distress signals, and only a flood of four times that rate is dropped unread.
+
+## TCP
+
+One unanswered keepalive probe closed a connection, so that no retransmitted line could pass as
+fresh. Two probes survive an isolated loss, and admit lines of up to 3 s. Reading `TCP_INFO` to keep the
+connection through an outage was rejected: the next burst must be discarded either way.
