@@ -146,6 +146,10 @@ paths:
       summary: One saved cycle. Roots only
       parameters:
         - $ref: "#/components/parameters/epoch"
+        - name: unconfirmed
+          in: query
+          description: With an earlier `epoch`, also reads its last pictures, which may be unsaved.
+          schema: { type: boolean, default: false }
         - { name: cycle, in: path, required: true, schema: { $ref: "#/components/schemas/Cycle" } }
         - $ref: "#/components/parameters/bbox"
         - $ref: "#/components/parameters/format"

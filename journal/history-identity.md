@@ -15,40 +15,44 @@ Released archives have consecutive terms, and every tier began with term 2 at in
 
 ## Which side continues
 
-No single criterion works:
+Until commit 4375386 the replicas inferred it, from the lengths and last cycles of their logs, the origin of their disks, their `replicas`, and what each remembered of the other (`forks.rs` of that commit). No single criterion works:
 
-- The higher epoch fails after a restore from before a `recover`.
+- The higher generation fails after a restore from before a `recover`.
 - The majority fails if the abandoned backup is restored on two of three.
-- The later cycle fails for a former only member that leads beside the running tier.
+- The later cycle fails for a former only member that leads beside the running tier, and for clocks that were ahead.
 
-So `forks.rs` asks in turn: did a minority resume without an operator, does a current `root recover` override the other side, and which side has a leader. Without a leader it weighs which side resumed, which votes and which saved last ([why](bugs/stale-fork-stops-majority.md)). A recovery also needs a majority of the members on the winning side. Otherwise an operator decides.
+Nor does any combination, because three pairs of runs give every process the same input. R is the side that `root recover` created on station X, and M the side that it left out.
 
-### A side that `root recover` created
+1. In run A, X recovers, is backed up and loses its disk. In run B, X then also rejoins M, and loses its disk again. In both, M restarts and X is restored. Retention can have deleted the return.
+2. In run A, the operator forgets to update `replicas`. In run B, the operator regrets the recovery and restarts X to rejoin M.
+3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, `root replace` put 1 and 2 in the place of 3 and 4, and X's file was never updated.
 
-R is the recovered side, on station X. M is the side that it left out, which lists X as a member, has saved later cycles and has not recovered since. Three rounds of fixes ranked R and M by their own properties: length, last cycle, origin of the disk. None can work, because a discarded R and a current R are the same bytes. They differ in what X did afterwards. **A station holds one history at a time, and the one that it held last is the operator's choice.** So each replica remembers the newest cycle of its history that each member has reported, and X reports the cycle on which it started. M also [reads the last return of X from its log](bugs/fork-rules-stop-a-healthy-tier.md), which only keeps R from winning. So does the remembered cycle, [unless the recovery ran on a voter](bugs/current-recovery-is-set-aside.md).
+Rounds of fixes (`bugs/`) ended with 13 open cases, two of which made saved cycles unreadable, and a table of seven outcomes in the manual. The first table on this page had rejected epochs because a rollback runs no command. That was the wrong conclusion: random terms detect a rollback, and only the choice between histories needs the operator.
 
-| Case | What the replicas know | Result | Test |
-|---|---|---|---|
-| X rejoined M, then returns with a backup or an image of R | M saw X after R's last cycle | M, without a stop | `a_recovery_is_discarded_once`, `a_long_backup_of_a_discarded` |
-| R leads, has continued since its start, and no return was seen | R is in use | R | `only_one_side_of_a_forced_recovery` |
-| X restarts on its disk, configured for R | Disk and configuration agree | R | `a_restarted_recovered_tier` |
-| X is restored and configured for R; M ran on | M saw X leave, and not return | R | `a_restored_recovery_precedes` |
-| The same, but M restarted | Proof 1 | Operator | `an_operator_decides_on_a_recovery` |
-| X restarts on its disk, configured for M | Proof 2 | Operator | The same, and `with_its_old_configuration` |
-| X is restored and configured for M; no return was seen | Proof 1 or 2 | Operator if R is longer, else M, and [X keeps its archive](bugs/restored-recovery-is-set-aside.md) | The same, and `a_backup_of_a_discarded_forced_recovery` |
-| X is no member of M | A test on a spare | M | `a_spare_with_a_tested_backup` |
-| X has an empty or older disk, configured for R; only M is reachable | Proof 3 | X waits | `does_not_follow_the_leader_of`, `with_an_empty_disk_names` |
-| The same, and R's other members start | They are ahead of X, and list it | R | `does_not_join_the_abandoned`, `resumes_beside_the_abandoned_leader` |
+## Epochs that the operator pins
 
-1. In run A, X recovers, is backed up and loses its disk. In run B, X is then also emptied, rejoins M, and loses its disk again. In both, M restarts and X is restored. M's log shows the return in run B, unless retention has deleted it. So a return that is not found proves nothing.
-2. In run A, the operator forgets step 4 of the procedure. In run B, the operator regrets the recovery and restarts X to rejoin M. Every input of every process is the same.
-3. In run A, `root recover` left 1 and 2 out, and added 3 and 4. In run B, the tier began as 0, 3 and 4, `root replace` put 1 and 2 in their place, and X's file was never updated. X hears a leader of 0, 1 and 2 in both. Waiting costs one replica in run B; following loses R in run A. X [cannot tell with its own disk either](bugs/old-replicas-keep-member-out.md).
+| Question | Options | Choice and reason |
+|---|---|---|
+| Who chooses | The highest epoch wins; each station pins one | The pin. In a model, the image of a discarded recovery stops the chosen tier in 5 steps if the highest wins |
+| Where the pin is | The data disk; a key of the configuration; a file beside it | The file. A lost or old data disk must need no operator, and `fleet` or a template rewrites the configuration |
+| The first epoch | Random, from `root init`; the constant 0 | 0. Each station runs `init` alone, so a random ID would need a further step. Random terms still tell two tiers apart |
+| A change of the pin | Swap the storage of a running replica; `exec` the process | `exec`. The old `set_aside` had to reset 9 fields and wait for two kinds of jobs. Now no state can cross epochs |
+| Inherited history | Relabel the directory; refill from peers; hard links | Links. Relabelling changes the parent, and a refill doubles each disk. A resize after 900 cycles sends under a third of one archive's bytes, live traffic included |
+| The number of members | Grow within an epoch; a new epoch | A new epoch. With growth, one rollback of the former only member forks the epoch (`weaker_rules_fork_an_epoch`) |
+| The start of an epoch | All members; any majority; any majority for the founding process only | The last. A dead station must not block it. If the log alone gave that right, an image of the founder and a member that never joined would fork the epoch (same test) |
+| Ending a side | `join` on a majority of it; an entry in its log | The entry: one command, and it also makes a resize lose nothing |
+| A member in another epoch, during a restart of all | Always wait; always count it as a lost disk; count it if the log lists its epoch as superseded | The last. Waiting lets a machine image stop the tier. Counting always lets the replicas that a recovery left out resume beside it |
+| An old `replicas` | Wait if half of it is absent; ignore it; wait only for stations that the log has never had | The last. The first kept a member out after two replacements. The second lets two replaced stations and one empty disk revive an old history |
+| Radars between two epochs | An epoch in each gateway route; no link between their nodes | No link. With routes alone, relays retarget reports, and heads fuse the labels of both |
 
-In cases 1 and 2 both sides stop, set nothing aside and name neither as abandoned. The exception is a shorter backup under M's configuration: every file and the operator's last action then point to M, and one restored backup must not block a restart of all.
+`recovery/epoch_model.rs` runs the real `Survey` on four stations, with recoveries, replacements, joins, a lost disk, and images of a disk or a machine. With two epochs, three entries, one disk fault and two joins, its 9.6 million states have no fork, no lost entry and no tier that an image stops (140 s; the default has one entry fewer). Commits are atomic there; `model.rs` checks their messages.
 
-### Two stopped sides that both resumed
+Wrong guesses:
 
-They have no order but their cycles, and the abandoned one looks later if its clocks were ahead. If it is only in restored backups, while all members are present and a majority has the other side on disks that were not restored, the majority continues: otherwise more than a minority would have lost the current history (`an_abandoned_backup_with_future_cycles`). A disk image has no such mark. One image with future cycles equals abandoned images on two of three, so the replicas wait, and the message of the majority says how to keep its side.
+- "No image stops a tier" was false as first written. A member that has joined but has no log yet counts as a lost disk, so an image on a second one leaves no majority. That is the fault budget, and the property now excludes it.
+- The former members first included the default membership of an empty log, which is only the configuration. A station that had never been a member then counted as replaced.
+- A recovery that copied the best log from a read-only disk left the history on that disk, in the old epoch. It now waits for the refill.
+- The last commit marks are not synced. After a loss of power, a station that has left an epoch cannot tell whether its last pictures were saved, so it states that instead of answering 404.
 
 ## What failed
 

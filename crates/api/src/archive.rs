@@ -6,14 +6,39 @@ use std::{
     sync::Arc,
 };
 
-use trackmesh_archive::{ArchiveError, ArchiveReader};
-use trackmesh_types::{Cycle, Picture, Timeline, TrackId};
+use trackmesh_archive::{Archive, ArchiveError, ArchiveReader, StoredEpochs};
+use trackmesh_types::{Cycle, EpochId, Picture, Timeline, TrackId};
 
 use crate::{History, HistorySummary, TrackHistory};
 
-impl History for ArchiveReader {
+/// One epoch of a station.
+pub struct ArchiveHistory {
+    reader: ArchiveReader,
+    epoch: EpochId,
+    stored_epochs: StoredEpochs,
+}
+
+impl ArchiveHistory {
+    pub fn new(archive: &Archive) -> Self {
+        let (epoch, stored_epochs) = (archive.get_epoch(), archive.get_stored_epochs());
+        Self { reader: archive.create_reader(), epoch, stored_epochs }
+    }
+
+    fn wrap_reader(
+        &self,
+        epoch: EpochId,
+        reader: Result<Option<ArchiveReader>, ArchiveError>,
+    ) -> io::Result<Option<Arc<dyn History>>> {
+        let stored_epochs = self.stored_epochs.clone();
+        Ok(reader
+            .map_err(convert_error)?
+            .map(|reader| Arc::new(Self { reader, epoch, stored_epochs }) as _))
+    }
+}
+
+impl History for ArchiveHistory {
     fn read_summary(&self) -> HistorySummary {
-        let statistics = self.get_statistics();
+        let statistics = self.reader.get_statistics();
         let cycles = statistics.oldest_cycle.zip(statistics.newest_cycle);
         HistorySummary {
             cycles: cycles.map(|(oldest, newest)| oldest..=newest),
@@ -23,16 +48,24 @@ impl History for ArchiveReader {
         }
     }
 
-    fn get_generation(&self) -> u64 {
-        ArchiveReader::get_generation(self)
+    fn open_epoch(&self, epoch: EpochId) -> io::Result<Option<Arc<dyn History>>> {
+        self.wrap_reader(epoch, self.stored_epochs.open_epoch(epoch))
+    }
+
+    fn open_epoch_with_tail(&self, epoch: EpochId) -> io::Result<Option<Arc<dyn History>>> {
+        self.wrap_reader(epoch, self.stored_epochs.open_epoch_with_tail(epoch))
+    }
+
+    fn get_epoch(&self) -> EpochId {
+        self.epoch
     }
 
     fn read_timeline(&self, spans_gaps: bool, exact_cycles: Range<Cycle>) -> io::Result<Timeline> {
-        self.read_timeline_for(spans_gaps, exact_cycles).map_err(convert_error)
+        self.reader.read_timeline_for(spans_gaps, exact_cycles).map_err(convert_error)
     }
 
     fn subtract_saved_cycles(&self, end: Cycle, cycle_count: u64) -> io::Result<Cycle> {
-        ArchiveReader::subtract_saved_cycles(self, end, cycle_count).map_err(convert_error)
+        self.reader.subtract_saved_cycles(end, cycle_count).map_err(convert_error)
     }
 
     fn visit_pictures(
@@ -43,16 +76,16 @@ impl History for ArchiveReader {
         let (from, to) = cycles.into_inner();
         let result = if from == to {
             // Unlike the iterator, this continues from the previous request.
-            self.read_picture(from).map(|picture| picture.into_iter().for_each(visit))
+            self.reader.read_picture(from).map(|picture| picture.into_iter().for_each(visit))
         } else {
-            self.iterate_pictures(from, to).try_for_each(|picture| picture.map(&mut *visit))
+            self.reader.iterate_pictures(from, to).try_for_each(|picture| picture.map(&mut *visit))
         };
         result.map_err(convert_error)
     }
 
     fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory> {
         let (from, to) = cycles.into_inner();
-        let history = self.read_track_history(id, from, to).map_err(convert_error)?;
+        let history = self.reader.read_track_history(id, from, to).map_err(convert_error)?;
         Ok(TrackHistory { points: history.points, ended: history.ends, times: history.times })
     }
 }

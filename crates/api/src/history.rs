@@ -28,14 +28,14 @@ use crate::encodings::Format;
 pub trait History: Send + Sync {
     fn read_summary(&self) -> HistorySummary;
 
-    /// Increases when the pictures are replaced by those of another history.
-    fn get_generation(&self) -> u64 {
-        0
-    }
-
     /// Returns the read-only history of `epoch`, if this replica holds one beside its own.
     fn open_epoch(&self, _epoch: EpochId) -> io::Result<Option<Arc<dyn History>>> {
         Ok(None)
+    }
+
+    /// Like `open_epoch`, with the last pictures of its log, which may or may not have been saved.
+    fn open_epoch_with_tail(&self, epoch: EpochId) -> io::Result<Option<Arc<dyn History>>> {
+        self.open_epoch(epoch)
     }
 
     /// Returns the epoch in which this replica saves.

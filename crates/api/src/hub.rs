@@ -61,8 +61,6 @@ pub struct Hub {
     /// Indexed by [`Priority`].
     wake_ups: [watch::Sender<()>; 3],
     recent_pictures: Mutex<VecDeque<Arc<TiledPicture>>>,
-    /// The generation of `history` to which `recent_pictures` belong.
-    recent_generation: AtomicU64,
     next_request_id: AtomicU64,
     pending_reads: Mutex<BTreeMap<u64, watch::Sender<Option<Arc<Snapshot>>>>>,
     subscriptions: Mutex<Subscriptions>,
@@ -99,7 +97,6 @@ impl Hub {
             newest: Mutex::default(),
             wake_ups: Default::default(),
             recent_pictures: Mutex::default(),
-            recent_generation: AtomicU64::new(0),
             next_request_id: AtomicU64::new(1),
             pending_reads: Mutex::default(),
             subscriptions: Mutex::default(),
@@ -156,11 +153,8 @@ impl Hub {
     }
 
     pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<TiledPicture>> {
-        let generation = self.history.as_ref()?.get_generation();
-        let mut recent = lock_mutex(&self.recent_pictures);
-        if self.recent_generation.fetch_max(generation, Ordering::Relaxed) < generation {
-            recent.clear();
-        }
+        self.history.as_ref()?;
+        let recent = lock_mutex(&self.recent_pictures);
         recent.iter().find(|tiled| tiled.picture.cycle == cycle).cloned()
     }
 

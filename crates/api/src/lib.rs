@@ -30,6 +30,7 @@ mod tiles;
 mod timeline;
 mod tls;
 
+pub use archive::ArchiveHistory;
 pub use config::{ApiConfig, Tour};
 pub use console::get_console_requirement;
 pub use error::StartError;

@@ -32,6 +32,8 @@ const MAX_TRACK_CYCLES: u64 = 86_400;
 #[serde(deny_unknown_fields)]
 pub struct SavedQuery {
     epoch: Option<String>,
+    #[serde(default)]
+    unconfirmed: bool,
     base: Option<u64>,
     base_checksum: Option<u32>,
     bbox: Option<String>,
@@ -130,7 +132,8 @@ pub async fn get_saved_picture(
     let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
     let base = query.base.filter(|_| format == Format::Binary).map(Cycle).zip(query.base_checksum);
     connection.lower_priority().await;
-    let saved = SavedEpoch::open(&hub, query.epoch.as_deref()).await?;
+    let saved =
+        SavedEpoch::open_for_cycle(&hub, query.epoch.as_deref(), cycle, query.unconfirmed).await?;
     let encode = || encode_saved_picture(&saved, cycle, base, format, area);
     let (answer, checksum) = require_cycle(&saved, cycle, encode).await?;
     let headers = checksum.map(|checksum| [(CHECKSUM_HEADER, checksum)]);

@@ -54,19 +54,54 @@ impl SavedEpoch {
         Ok(Self { hub: hub.clone(), history, is_current: false })
     }
 
-    /// Fails if the archive holds an abandoned or disputed history.
+    /// Like `open`, for the picture of `cycle`. An earlier epoch can have it as well as the present
+    /// one, which inherits cycles. With `accepts_unconfirmed`, it may be one that no majority saved.
+    pub async fn open_for_cycle(
+        hub: &Arc<Hub>,
+        epoch: Option<&str>,
+        cycle: Cycle,
+        accepts_unconfirmed: bool,
+    ) -> Result<Self, ApiError> {
+        let current = Self::open(hub, None).await?;
+        let id: Option<EpochId> =
+            epoch.map(str::parse).transpose().map_err(ApiError::from_bad_request)?;
+        let Some(id) = id.filter(|&id| id != current.history.get_epoch()) else {
+            return Ok(current);
+        };
+        let find_holder = move || {
+            let read_epoch = |history: &Arc<dyn History>| {
+                let mut epoch = None;
+                let _ = history.visit_pictures(cycle..=cycle, &mut |it| epoch = Some(it.epoch));
+                epoch
+            };
+            let own = current.history;
+            let confirmed = (own.open_epoch(id)?.filter(|it| read_epoch(it).is_some()))
+                .or_else(|| (read_epoch(&own) == Some(id)).then(|| own.clone()));
+            Ok(match confirmed {
+                Some(history) => Some((history, true)),
+                None => own
+                    .open_epoch_with_tail(id)?
+                    .filter(|it| read_epoch(it).is_some())
+                    .zip(Some(false)),
+            })
+        };
+        match hub.run_slow_job(find_holder).await? {
+            Some((_, false)) if !accepts_unconfirmed => Err(ApiError::from_unavailable(
+                "this replica cannot tell whether the cycle was saved; add unconfirmed=true to read it",
+            )),
+            Some((history, _)) => Ok(Self { hub: hub.clone(), history, is_current: false }),
+            None => Self::open(hub, epoch).await,
+        }
+    }
+
+    /// Fails if the log of the replica conflicts with another of its epoch.
     pub async fn fetch_replica_status(&self) -> Result<Option<ReplicaStatus>, ApiError> {
         if !self.is_current {
             return Ok(None);
         }
         match self.hub.fetch_status().await?.replica {
-            Some(ReplicaStatus { partial_history: Some(PartialHistory::Abandoned), .. }) => {
-                Err(ApiError::from_unavailable("the history of this replica was abandoned"))
-            }
-            Some(ReplicaStatus { partial_history: Some(PartialHistory::Disputed), .. }) => {
-                Err(ApiError::from_unavailable(
-                    "the replicas hold two histories, and need `root recover`",
-                ))
+            Some(ReplicaStatus { partial_history: Some(PartialHistory::Conflicting), .. }) => {
+                Err(ApiError::from_unavailable("the log of this replica conflicts with another"))
             }
             replica => Ok(replica),
         }

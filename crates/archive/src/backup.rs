@@ -14,7 +14,7 @@ use crate::{
     },
     markers::{RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore},
     retention::read_pending_retention,
-    segment::{Segment, Span, is_unfinished_record},
+    segment::{Segment, Span, contains_commit_mark, is_unfinished_record},
 };
 
 /// A backup starts again if the running replica renames a file before it is read.
@@ -83,6 +83,35 @@ pub fn restore_archive(
     Ok(summary)
 }
 
+/// Like `back_up_archive`, for an epoch that no longer grows. `backup` can have more of it.
+pub(crate) fn back_up_inactive_archive(
+    source: &dyn FileSystem,
+    backup: &dyn FileSystem,
+) -> Result<CopySummary, ArchiveError> {
+    Ok(copy_archive(source, backup, ReadMode::Inactive)?.0)
+}
+
+/// Like `restore_archive`, for an epoch that no replica is about to run. Damage does not delay its
+/// end. `destination` has the marker of an unfinished restore.
+pub(crate) fn restore_inactive_archive(
+    backup: &dyn FileSystem,
+    destination: &dyn FileSystem,
+) -> Result<CopySummary, ArchiveError> {
+    let (summary, last_index) = copy_archive(backup, destination, ReadMode::Restore)?;
+    destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
+    Ok(summary)
+}
+
+/// Returns the segment that reaches furthest, which can be empty, and a damaged file of the log.
+pub(crate) fn read_newest_log(
+    file_system: &dyn FileSystem,
+) -> Result<(Segment, Option<String>), ArchiveError> {
+    let Source { mut logs, damaged_paths, .. } = Source::read_files(file_system, ReadMode::Live)?;
+    let log_paths = list_log_paths(file_system)?;
+    let damaged_path = damaged_paths.into_iter().find(|path| log_paths.contains(path));
+    Ok((logs.pop().map(|log| log.segment).unwrap_or_default(), damaged_path))
+}
+
 fn require_archive(file_system: &dyn FileSystem) -> Result<(), ArchiveError> {
     refuse_interrupted_restore(file_system)?;
     contains_archive(file_system)?.then_some(()).ok_or(ArchiveError::NotFound)
@@ -92,6 +121,8 @@ fn require_archive(file_system: &dyn FileSystem) -> Result<(), ArchiveError> {
 enum ReadMode {
     /// The source of a backup. A write may be running.
     Live,
+    /// The source of a backup, of an epoch that the station does not pin. Its last write can be torn.
+    Inactive,
     /// The source of a restore. A read error fails it, since a finished restore cannot be repeated.
     Restore,
     Destination,
@@ -130,7 +161,7 @@ fn copy_archive(
         match attempt_copy() {
             Err(ArchiveError::Io(error))
                 if error.kind() == io::ErrorKind::NotFound
-                    && read_mode == ReadMode::Live
+                    && read_mode != ReadMode::Restore
                     && attempt_count < COPY_ATTEMPT_COUNT =>
             {
                 attempt_count += 1;
@@ -161,7 +192,7 @@ impl LoadedFile {
                     ReadMode::Restore => {
                         Err(ArchiveError::UnreadableBackup { path: path.to_owned(), error })
                     }
-                    ReadMode::Live | ReadMode::Destination => Ok(None),
+                    _ => Ok(None),
                 };
             }
             result => result?,
@@ -300,8 +331,10 @@ fn read_logs(
     for path in paths {
         let log = LoadedFile::read_file(file_system, &path, read_mode)?;
         let tail = log.as_ref().map(|log| log.split_bytes().1);
-        if !tail.is_some_and(|tail| {
-            tail.is_empty() || (read_mode == ReadMode::Live && is_unfinished_record(tail))
+        if !tail.is_some_and(|tail| match read_mode {
+            ReadMode::Live => is_unfinished_record(tail),
+            ReadMode::Inactive => !contains_commit_mark(tail),
+            ReadMode::Restore | ReadMode::Destination => tail.is_empty(),
         }) {
             damaged_paths.insert(path);
         }
@@ -354,7 +387,9 @@ impl<'a> Destination<'a> {
         let [progress, found_progress] =
             [source, &self.found].map(|it| it.logs.last().map(LoadedFile::compute_progress));
         let is_behind = progress < found_progress;
-        if (is_behind && source.damaged_paths.is_empty()) || source.conflicts_with(&self.found)? {
+        let may_be_behind =
+            source.read_mode == ReadMode::Inactive || !source.damaged_paths.is_empty();
+        if (is_behind && !may_be_behind) || source.conflicts_with(&self.found)? {
             return Err(ArchiveError::ForeignBackup);
         }
         self.summary.damaged_paths.clone_from(&source.damaged_paths);

@@ -184,8 +184,6 @@ pub struct Catalog {
     pub expired_before: Cycle,
     /// The old and the new path of the segment that the writer is renaming.
     pub running_rename: Option<(String, String)>,
-    /// Increases when the archive is set aside, which invalidates the caches of the readers.
-    pub generation: u64,
     /// No segment has more entries.
     pub max_entry_count: u64,
     /// Oldest first.
@@ -203,10 +201,6 @@ impl Catalog {
 
     pub fn is_listed(&self) -> bool {
         self.unlisted_shards.is_empty()
-    }
-
-    pub fn clear_segments(&mut self) {
-        *self = Self { generation: self.generation + 1, ..Self::default() };
     }
 }
 

@@ -122,7 +122,13 @@ impl History {
         }
     }
 
-    pub fn delete_expired(&mut self, log_index: u64, expired_before: Cycle) {
+    /// Calls `remove_copies` with the path of each segment before it deletes that.
+    pub fn delete_expired(
+        &mut self,
+        log_index: u64,
+        expired_before: Cycle,
+        remove_copies: impl Fn(&str),
+    ) {
         self.deletion_limit = expired_before;
         let pop_expired = |files: &mut BTreeMap<u64, SegmentFile>| {
             let oldest = files.first_entry().filter(|oldest| *oldest.key() < log_index)?;
@@ -142,6 +148,7 @@ impl History {
             };
             catalog.unchecked.remove(&file.span.first_index);
             drop(catalog);
+            remove_copies(&file.path);
             self.remove_redundant_file(&file.path);
         }
     }

@@ -1,4 +1,4 @@
-//! The empty files that tell how an archive came to be, and the setting aside of an archive.
+//! The empty files that tell how an archive came to be.
 
 use std::io;
 
@@ -7,15 +7,13 @@ use trackmesh_types::UnixTime;
 
 use crate::{
     ArchiveError, FileSystem,
-    catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY, MARKER_PATH, list_unreadable_logs},
-    retention::{NO_PENDING_PATH, PENDING_PREFIX},
+    catalog::{LOG_DIRECTORY, MARKER_PATH, list_unreadable_logs},
 };
 
 /// Present from the start of a restore to its end.
 pub const RESTORING_PATH: &str = "restoring";
 const RESTORED_PREFIX: &str = "restored-";
 const INITIALIZATION_TIME_PREFIX: &str = "initialized-";
-const ABANDONED_DIRECTORY: &str = "abandoned";
 
 /// `last_index` is that of the last entry of the restored log, committed or not.
 pub fn format_restored_path(last_index: u64) -> String {
@@ -39,7 +37,7 @@ pub fn has_marker(file_system: &dyn FileSystem, path: &str) -> io::Result<bool> 
     Ok(file_system.list_directory("")?.iter().any(|entry| entry.name == path))
 }
 
-/// After an interrupted `move_archive_aside`, the marker is in `LOG_DIRECTORY`.
+/// A release that was interrupted while it abandoned the archive left the marker in `LOG_DIRECTORY`.
 fn has_restored_marker(file_system: &dyn FileSystem, last_index: u64) -> io::Result<bool> {
     let name = format_restored_path(last_index);
     Ok(has_marker(file_system, &name)?
@@ -65,34 +63,4 @@ pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<
     } else {
         StorageOrigin::Unmarked
     })
-}
-
-/// Moves the archive into a subdirectory, the log last. After an error, the next call continues.
-pub fn move_archive_aside(file_system: &dyn FileSystem) -> io::Result<()> {
-    // The marker of a restore affects which side of a fork continues, so the rename that moves the
-    // log must also move the marker.
-    for entry in file_system.list_directory("")? {
-        if entry.name.starts_with(RESTORED_PREFIX) {
-            file_system.rename_file(&entry.name, &format!("{LOG_DIRECTORY}/{}", entry.name))?;
-        }
-    }
-    let mut entries = file_system.list_directory("")?;
-    // Each start creates this file, so a moved one would look like that of an earlier archive.
-    entries.retain(|entry| entry.name != NO_PENDING_PATH);
-    let prefixes = [MARKER_PATH, PENDING_PREFIX, HISTORY_DIRECTORY, LOG_DIRECTORY];
-    let list_names = |prefix| {
-        entries.iter().map(|entry| &entry.name).filter(move |name| name.starts_with(prefix))
-    };
-    let names: Vec<&String> = prefixes.into_iter().flat_map(list_names).collect();
-    let mut number = 0;
-    let directory = loop {
-        number += 1;
-        let directory = format!("{ABANDONED_DIRECTORY}/{number}");
-        let present = file_system.list_directory(&directory)?;
-        if !present.iter().any(|entry| entry.name == LOG_DIRECTORY || names.contains(&&entry.name))
-        {
-            break directory;
-        }
-    };
-    names.iter().try_for_each(|name| file_system.rename_file(name, &format!("{directory}/{name}")))
 }

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use trackmesh_types::{Cycle, Picture, SECONDS_PER_DAY, Timeline, TrackId};
+use trackmesh_types::{Cycle, EpochId, Picture, SECONDS_PER_DAY, Timeline, TrackId};
 use trackmesh_wire::decode_picture;
 
 use crate::{
@@ -18,6 +18,9 @@ use crate::{
     track_history::{TrackHistory, read_track_history},
 };
 
+/// A query for the timeline of an epoch without a writer reads up to this many unchecked segments.
+const MAX_COUNTED_SEGMENT_COUNT: usize = 1024;
+
 /// Clones share one cache.
 #[derive(Clone)]
 pub struct ArchiveReader {
@@ -25,6 +28,10 @@ pub struct ArchiveReader {
     /// The last query for a picture, from which one for a later cycle continues.
     last_replay: Arc<Mutex<Option<Replay>>>,
     timeline_cache: Arc<Mutex<TimelineCache>>,
+    /// No writer checks the segments.
+    is_unmaintained: bool,
+    /// Replaces the epoch of each picture.
+    epoch_label: Option<EpochId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -43,8 +50,6 @@ pub struct ArchiveStatistics {
 
 /// A position in the pictures of one segment.
 struct Replay {
-    /// That of the catalog, before `segment` was read.
-    generation: u64,
     segment: Segment,
     decoded_count: usize,
     picture: Option<Arc<Picture>>,
@@ -71,17 +76,35 @@ impl Replay {
 
 impl ArchiveReader {
     pub(crate) fn new(store: Store) -> Self {
-        Self { store, last_replay: Arc::default(), timeline_cache: Arc::default() }
+        Self {
+            store,
+            last_replay: Arc::default(),
+            timeline_cache: Arc::default(),
+            is_unmaintained: false,
+            epoch_label: None,
+        }
     }
 
     /// Opens an archive or a backup without changing it. Later writes by others stay invisible.
     pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self, ArchiveError> {
+        Self::open_with_tail(file_system, false)
+    }
+
+    /// With `has_tail`, the entries of the log without a commit mark count as saved.
+    pub(crate) fn open_with_tail(
+        file_system: Arc<dyn FileSystem>,
+        has_tail: bool,
+    ) -> Result<Self, ArchiveError> {
         if !contains_archive(file_system.as_ref())? {
             return Err(ArchiveError::NotFound);
         }
         let store = Store::open(file_system)?;
-        for path in list_log_paths(store.file_system.as_ref())? {
-            let segment = store.read_segment(&path)?;
+        let mut paths = list_log_paths(store.file_system.as_ref())?.into_iter().peekable();
+        while let Some(path) = paths.next() {
+            let mut segment = store.read_segment(&path)?;
+            if has_tail && paths.peek().is_none() {
+                segment.committed_count = segment.entries.len();
+            }
             let mut catalog = store.lock_catalog();
             catalog.expired_before = catalog.expired_before.max(segment.compute_expiry());
             catalog.insert_segment(SegmentFile::describe(path, &segment));
@@ -89,9 +112,40 @@ impl ArchiveReader {
         Ok(Self::new(store))
     }
 
-    /// Increases when the archive is set aside.
-    pub fn get_generation(&self) -> u64 {
-        self.store.lock_catalog().generation
+    pub(crate) fn into_unmaintained(self, epoch_label: Option<EpochId>) -> Self {
+        Self { is_unmaintained: true, epoch_label, ..self }
+    }
+
+    /// Follows the deletion of the expired segment at `path`.
+    pub(crate) fn forget_segment(&self, path: &str) {
+        let catalog = &mut *self.store.lock_catalog();
+        for (_, file) in catalog.segments.extract_if(.., |_, file| file.path == path) {
+            catalog.expired_before = catalog.expired_before.max(file.span.last_cycle);
+        }
+    }
+
+    /// Counts the pictures of unchecked segments within `cycles`, as the check of a writer would.
+    fn count_pictures(&self, cycles: &Range<Cycle>) -> Result<(), ArchiveError> {
+        self.store.list_all_shards()?;
+        let is_needed = |SegmentFile { span, picture_count, .. }: &&SegmentFile| {
+            picture_count.is_none()
+                && span.last_cycle >= cycles.start
+                && span.first_cycle < cycles.end
+        };
+        let files: Vec<SegmentFile> = (self.store.lock_catalog().segments.values())
+            .filter(is_needed)
+            .take(MAX_COUNTED_SEGMENT_COUNT)
+            .cloned()
+            .collect();
+        for file in files {
+            let count = self.store.read_segment(&file.path)?.iterate_pictures().count() as u64;
+            let mut catalog = self.store.lock_catalog();
+            catalog
+                .segments
+                .entry(file.span.first_index)
+                .and_modify(|it| it.picture_count = Some(count));
+        }
+        Ok(())
     }
 
     pub fn read_picture(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
@@ -105,7 +159,8 @@ impl ArchiveReader {
         to: Cycle,
     ) -> impl Iterator<Item = Result<Arc<Picture>, ArchiveError>> + use<> {
         // A cache of its own keeps other queries from resetting the position.
-        let (reader, mut next_cycle) = (Self::new(self.store.clone()), Some(from));
+        let (reader, mut next_cycle) =
+            (Self { last_replay: Arc::default(), ..self.clone() }, Some(from));
         std::iter::from_fn(move || {
             let result = reader.read_first_picture_from(next_cycle.take()?, to).transpose()?;
             if let Ok(picture) = &result {
@@ -122,19 +177,20 @@ impl ArchiveReader {
         cycle: Cycle,
         to: Cycle,
     ) -> Result<Option<Arc<Picture>>, ArchiveError> {
-        let generation = self.get_generation();
-        let cached = (self.lock_replay())
-            .take_if(|replay| replay.generation == generation && replay.can_reach(cycle));
+        let cached = (self.lock_replay()).take_if(|replay| replay.can_reach(cycle));
         let mut replay = match cached {
             Some(replay) => replay,
             None => match self.store.load_segment_from(cycle, to)? {
-                Some(segment) => Replay { generation, segment, decoded_count: 0, picture: None },
+                Some(segment) => Replay { segment, decoded_count: 0, picture: None },
                 None => return Ok(None),
             },
         };
         replay.advance_to(cycle)?;
-        let picture = replay.picture.clone().filter(|picture| picture.cycle >= cycle);
+        let mut picture = replay.picture.clone().filter(|picture| picture.cycle >= cycle);
         *self.lock_replay() = Some(replay);
+        if let Some((picture, epoch)) = picture.as_mut().zip(self.epoch_label) {
+            Arc::make_mut(picture).epoch = epoch;
+        }
         Ok(picture)
     }
 
@@ -162,6 +218,9 @@ impl ArchiveReader {
         spans_gaps: bool,
         exact_cycles: Range<Cycle>,
     ) -> Result<Timeline, ArchiveError> {
+        if self.is_unmaintained {
+            self.count_pictures(&exact_cycles)?;
+        }
         let mut cache = self.timeline_cache.lock().unwrap_or_else(PoisonError::into_inner);
         cache.read_timeline(&self.store, spans_gaps, exact_cycles)
     }

@@ -8,9 +8,9 @@ use trackmesh_types::Cycle;
 use crate::{FileSystem, catalog::Catalog, segment::Span};
 
 /// An empty file with this prefix holds the fields of `PendingRetention` in its name.
-pub const PENDING_PREFIX: &str = "pending-retention-";
+const PENDING_PREFIX: &str = "pending-retention-";
 /// The name of that file while no limit is pending.
-pub const NO_PENDING_PATH: &str = "pending-retention-none";
+const NO_PENDING_PATH: &str = "pending-retention-none";
 /// The growth rate is measured over this many segments, which is about an hour.
 const GROWTH_SEGMENT_COUNT: usize = 60;
 /// A shorter history says more about its first keyframe than about its growth.

@@ -3,14 +3,14 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_replication::{Checkpoint, EncodedPicture, Entry, LogPosition};
+use trackmesh_replication::{Checkpoint, EncodedPicture, Entry, GroupState, LogPosition};
 use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES};
 
 use crate::ArchiveError;
 
 const MAGIC: [u8; 8] = *b"TMARCHIV";
-/// Version 1 differs only in lacking `Payload::Expiry` and picture encoding 2.
-const FORMAT_VERSION: u32 = 2;
+/// Each version has added payloads. Version 3 has added `GroupState::epoch`.
+const FORMAT_VERSION: u32 = 3;
 const HEADER_LENGTH: usize = 16;
 const RECORD_HEADER_LENGTH: usize = 8;
 
@@ -43,12 +43,28 @@ impl Record<'_> {
 
     /// Returns the first record of `bytes` and what follows it, unless it is torn or corrupt.
     fn split_first(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let (length, bytes) = bytes.split_first_chunk()?;
-        let (checksum, bytes) = bytes.split_first_chunk()?;
-        let (body, rest) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        (compute_checksum(length, body) == *checksum).then_some(())?;
+        let (body, rest) = split_body(bytes)?;
         Some((postcard::from_bytes(body).ok()?, rest))
     }
+}
+
+fn split_body(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, bytes) = bytes.split_first_chunk()?;
+    let (checksum, bytes) = bytes.split_first_chunk()?;
+    let (body, rest) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    (compute_checksum(length, body) == *checksum).then_some((body, rest))
+}
+
+fn decode_checkpoint(version: u32, body: &[u8]) -> Option<Checkpoint> {
+    let (0, fields) = body.split_first()? else { return None };
+    if version >= 3 {
+        return postcard::from_bytes(fields).ok();
+    }
+    let (position, membership, retention_cycles, expired_before, term_starts, picture) =
+        postcard::from_bytes(fields).ok()?;
+    let epoch = Default::default();
+    let group = GroupState { membership, retention_cycles, expired_before, term_starts, epoch };
+    Some(Checkpoint { position, group, picture })
 }
 
 pub fn append_entry_records(bytes: &mut Vec<u8>, entries: &[Entry]) {
@@ -67,14 +83,19 @@ pub fn is_unfinished_record(tail: &[u8]) -> bool {
     let mark = encode_commit_mark(u64::MAX);
     // A damaged length looks the same, but then the record is a commit mark or is followed by one.
     let is_mark = tail.get(RECORD_HEADER_LENGTH) == mark.get(RECORD_HEADER_LENGTH);
-    let has_mark_at = |offset: usize| {
-        let bytes = &tail[offset..tail.len().min(offset + mark.len())];
-        matches!(Record::split_first(bytes), Some((Record::Commit(_), _)))
-    };
     let record_length = RECORD_HEADER_LENGTH.saturating_add(u32::from_le_bytes(*length) as usize);
     tail.len() < record_length
         && !(is_mark && record_length > mark.len())
-        && !(0..tail.len()).any(has_mark_at)
+        && !contains_commit_mark(tail)
+}
+
+/// Returns whether any offset of `tail` holds a commit mark.
+pub fn contains_commit_mark(tail: &[u8]) -> bool {
+    let max_length = encode_commit_mark(u64::MAX).len();
+    (0..tail.len()).any(|offset| {
+        let bytes = &tail[offset..tail.len().min(offset + max_length)];
+        matches!(Record::split_first(bytes), Some((Record::Commit(_), _)))
+    })
 }
 
 /// Returns the first bytes of a segment that begins at `checkpoint`.
@@ -155,11 +176,9 @@ impl Segment {
         if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(ArchiveError::UnsupportedVersion { path: path.to_owned(), version });
         }
-        let Some((Record::Checkpoint(checkpoint), mut records)) = Record::split_first(records)
-        else {
-            return Err(damaged());
-        };
-        let mut segment = Self { checkpoint: checkpoint.into_owned(), ..Self::default() };
+        let (body, mut records) = split_body(records).ok_or_else(damaged)?;
+        let checkpoint = decode_checkpoint(version, body).ok_or_else(damaged)?;
+        let mut segment = Self { checkpoint, ..Self::default() };
         while let Some((record, rest)) =
             Record::split_first(records).or_else(|| segment.skip_lost_commit_marks(records))
             && segment.apply_record(record).is_some()

@@ -3,24 +3,28 @@
 use std::{io, sync::Arc, time::Duration};
 
 use trackmesh_replication::{
-    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, Incarnation, LogPosition,
-    Membership, Payload, PendingRetention, Storage, StorageOrigin, StoredLog,
+    Checkpoint, Entry, EpochPin, HistoryChunk, HistoryGap, HistoryProgress, LogPosition,
+    PendingRetention, Storage, StorageOrigin, StoredLog,
 };
-use trackmesh_types::{Cycle, UnixTime};
+use trackmesh_types::{Cycle, EpochId, UnixTime};
 
 use crate::{
-    ArchiveError, ArchiveReader, FileSystem,
-    admission::find_admission_index,
-    catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path},
+    ArchiveError, ArchiveReader, FileSystem, StoredEpochs,
+    catalog::{MARKER_PATH, SegmentFile, Store, format_log_path},
     history::History,
+    inheritance::{InheritedSegment, find_inherited_segments, share_segments},
+    layout::{format_epoch_directory, list_archive_directories, open_epoch_directory},
     markers::{
-        move_archive_aside, read_initialization_time, read_origin, refuse_interrupted_restore,
+        read_initialization_time, read_origin, refuse_interrupted_restore,
         write_initialization_time,
     },
     recovery::recover_log,
     retention::{read_pending_retention, write_pending_retention},
     segment::{Record, Segment, append_entry_records, encode_commit_mark},
 };
+
+/// A step of the maintenance takes this many segments from other epochs.
+const MAX_INHERITED_PER_STEP: usize = 256;
 
 /// A picture entry whose sync has returned.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +38,11 @@ pub struct SyncedPicture<'a> {
 pub type SyncObserver = Box<dyn FnMut(SyncedPicture) + Send>;
 
 pub struct Archive {
+    /// The epoch of `store`.
+    epoch: EpochId,
+    epochs: StoredEpochs,
+    /// What other epochs can add to the history, oldest first. `None` until it has a gap.
+    inherited_segments: Option<Vec<InheritedSegment>>,
     store: Store,
     history: History,
     /// Its length counts the synced bytes, and is 0 until the first write creates the file.
@@ -56,7 +65,7 @@ impl Archive {
     pub fn create(file_system: Arc<dyn FileSystem>) -> Result<Self, ArchiveError> {
         file_system.lock_for_writing()?;
         refuse_interrupted_restore(file_system.as_ref())?;
-        if contains_archive(file_system.as_ref())? {
+        if !list_archive_directories(&file_system)?.is_empty() {
             return Err(ArchiveError::AlreadyExists);
         }
         file_system.write_file_atomically(MARKER_PATH, &[])?;
@@ -74,14 +83,17 @@ impl Archive {
     ///
     /// Fails if the log cannot be read, because it may be the only copy and the error temporary.
     pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self, ArchiveError> {
-        Self::open_replica(file_system, false)
+        Self::open_replica(file_system, EpochPin::default(), false)
     }
 
-    /// Like `open`. With `has_peers`, which can replace it, an unreadable log counts as damaged.
+    /// Like `open`, for the epoch of `pin` within the archive directory `root`. With `has_peers`,
+    /// which can replace it, an unreadable log counts as damaged.
     pub fn open_replica(
-        file_system: Arc<dyn FileSystem>,
+        root: Arc<dyn FileSystem>,
+        pin: EpochPin,
         has_peers: bool,
     ) -> Result<Self, ArchiveError> {
+        let (epoch, file_system) = (pin.epoch, open_epoch_directory(&root, pin.epoch));
         file_system.lock_for_writing()?;
         refuse_interrupted_restore(file_system.as_ref())?;
         let store = Store::open(file_system)?;
@@ -93,6 +105,7 @@ impl Archive {
             store.lock_catalog().insert_segment(log.clone());
         }
         let found_log = StoredLog {
+            pin,
             origin: read_origin(store.file_system.as_ref(), segment.get_last_position().index)?,
             initialization_time: read_initialization_time(store.file_system.as_ref())?,
             term: segment.term,
@@ -102,6 +115,9 @@ impl Archive {
             pending_retention: read_pending_retention(store.file_system.as_ref())?,
         };
         Ok(Self {
+            epoch,
+            epochs: StoredEpochs::new(root),
+            inherited_segments: None,
             store,
             history,
             log,
@@ -111,6 +127,20 @@ impl Archive {
             found_log,
             sync_observer: None,
         })
+    }
+
+    /// Lets the replica start its epoch with any majority of the members. Only for the first start
+    /// after `StoredEpochs::begin_epoch`, which must be known without reading a disk.
+    pub fn mark_as_branched(&mut self) {
+        self.found_log.origin = StorageOrigin::Branched;
+    }
+
+    pub fn get_epoch(&self) -> EpochId {
+        self.epoch
+    }
+
+    pub fn get_stored_epochs(&self) -> StoredEpochs {
+        self.epochs.clone()
     }
 
     pub fn create_reader(&self) -> ArchiveReader {
@@ -159,6 +189,39 @@ impl Archive {
         self.append_offset = Some(log.length);
         self.store.lock_catalog().insert_segment(log.clone());
         std::mem::replace(&mut self.log, log)
+    }
+
+    /// Fills gaps with a bounded number of segments of other epochs. Returns whether it has.
+    fn inherit_segments(&mut self, expired_before: Cycle) -> Result<bool, ArchiveError> {
+        let (root, directory) = (self.epochs.get_root(), format_epoch_directory(self.epoch));
+        let segments = match &mut self.inherited_segments {
+            Some(segments) => segments,
+            None => self.inherited_segments.insert(find_inherited_segments(
+                root,
+                &directory,
+                &self.segment,
+            )?),
+        };
+        let catalog = self.store.lock_catalog();
+        let is_missing = |segment: &InheritedSegment| {
+            let span = segment.get_span();
+            span.last_cycle >= expired_before
+                && !catalog.segments.contains_key(&span.first_index)
+                && !catalog.contains_entries(span.first_index, span.last_index)
+        };
+        let newest_first = std::iter::from_fn(|| segments.pop());
+        let missing: Vec<_> =
+            newest_first.filter(is_missing).take(MAX_INHERITED_PER_STEP).collect();
+        drop(catalog);
+        if missing.is_empty() {
+            return Ok(false);
+        }
+        for file in share_segments(root, &directory, &missing)? {
+            let mut catalog = self.store.lock_catalog();
+            catalog.unchecked.insert(file.span.first_index);
+            catalog.insert_segment(file);
+        }
+        Ok(true)
     }
 
     /// Starts a new log segment at a later `checkpoint`. `seal_previous_log` must follow.
@@ -249,15 +312,8 @@ impl Storage for Archive {
     }
 
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        self.inherited_segments = None;
         self.rotate_log(checkpoint, Vec::new()).map(|()| self.seal_previous_log())
-    }
-
-    fn set_aside(&mut self) -> io::Result<()> {
-        self.store.lock_catalog().clear_segments();
-        (self.segment, self.append_offset, self.unsealed_index) = (Segment::default(), None, None);
-        self.log = SegmentFile::describe(format_log_path(0), &self.segment);
-        self.history = History::new(self.store.clone());
-        move_archive_aside(self.store.file_system.as_ref())
     }
 
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress {
@@ -265,11 +321,26 @@ impl Storage for Archive {
         if self.store.lock_catalog().unchecked.remove(&self.log.span.first_index) {
             self.append_offset = None;
         }
-        self.history.run_maintenance(self.log.span.first_index, expired_before)
+        let progress = self.history.run_maintenance(self.log.span.first_index, expired_before);
+        let has_inherited = !progress.gaps.is_empty()
+            && self.inherit_segments(expired_before).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot take history from another epoch");
+                self.inherited_segments = Some(Vec::new());
+                false
+            });
+        if has_inherited {
+            HistoryProgress { is_checking: true, ..Default::default() }
+        } else {
+            progress
+        }
     }
 
     fn delete_history_before(&mut self, cycle: Cycle) {
-        self.history.delete_expired(self.log.span.first_index, cycle);
+        self.history.delete_expired(self.log.span.first_index, cycle, |path| {
+            if let Err(error) = self.epochs.remove_copies(self.epoch, path) {
+                tracing::warn!(path, %error, "cannot delete an expired segment from another epoch");
+            }
+        });
     }
 
     fn find_expiry_cycle(&self, retention_cycles: u64) -> Cycle {
@@ -283,27 +354,6 @@ impl Storage for Archive {
 
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()> {
         write_pending_retention(self.store.file_system.as_ref(), pending)
-    }
-
-    fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64> {
-        find_admission_index(&self.store, voter)
-    }
-
-    fn find_picture_index(&mut self, cycle: Cycle) -> Option<u64> {
-        let segment = self.store.load_segment_from(cycle, cycle).ok()??;
-        let is_reached = |entry: &&Entry| entry.get_picture().is_some_and(|it| it.cycle >= cycle);
-        segment.get_committed_entries().iter().find(is_reached).map(|entry| entry.position.index)
-    }
-
-    fn find_membership(&mut self, cycle: Cycle) -> Option<Membership> {
-        let segment = self.store.load_segment_from(cycle, cycle).ok()??;
-        let is_earlier = |entry: &&Entry| entry.get_picture().is_none_or(|it| it.cycle < cycle);
-        let entries = segment.get_committed_entries().iter().take_while(is_earlier);
-        let changes = entries.filter_map(|entry| match &entry.payload {
-            Payload::Membership(membership) => Some(membership),
-            _ => None,
-        });
-        Some(changes.last().unwrap_or(&segment.checkpoint.group.membership).clone())
     }
 
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk> {

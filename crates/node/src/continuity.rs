@@ -18,8 +18,10 @@ pub struct Continuity {
     base_cycles: Option<(Cycle, Option<Cycle>)>,
     /// The term and the cycle of the last proposal.
     proposal: Option<(u64, Cycle)>,
-    /// The cycle in which this replica began to lead after a restore or `root recover`.
+    /// The cycle in which this replica began to lead in an epoch without a picture.
     resumption_cycle: Option<Cycle>,
+    /// A picture of the global merge has stated a conflict with another epoch.
+    has_stated_conflict: bool,
 }
 
 impl Continuity {
@@ -57,19 +59,18 @@ impl Continuity {
             let time = context.mesh.to_unix_time(cycle.start_time());
             skipped_count = skipped_count.max(count_offset_cycles(&base, cycle, time));
         }
-        // After a restore or a recovery, any later cycle may have been saved and lost, and the log
-        // cannot show that. Its IDs stay reserved.
+        // After a gap, any later cycle may have been saved and lost, and the log cannot show that.
+        // Its IDs stay reserved, and so do those of another epoch.
         let missing_count = context.get_cycle().cycles_since(saved_cycle + skipped_count);
-        let is_failover =
-            missing_count <= MAX_FAILOVER_CYCLES && replica.get_status().members.len() > 1;
+        let is_failover = missing_count <= MAX_FAILOVER_CYCLES
+            && replica.get_status().members.len() > 1
+            && !replica.may_lack_saved_cycles()
+            && !base.has_epoch_conflict;
         if !is_failover {
-            let reserved_count = missing_count.max(1).saturating_mul(TrackId::RESERVED_PER_CYCLE);
-            Arc::make_mut(&mut base).next_track_id.0 += reserved_count;
-        }
-        if replica.may_lack_saved_cycles()
-            || (!is_failover && base.next_track_id >= TrackId::MIN_TIME_BASED)
-        {
-            skip_to_time_based_id(Arc::make_mut(&mut base), context.get_cycle());
+            let base = Arc::make_mut(&mut base);
+            base.next_track_id.0 +=
+                missing_count.max(1).saturating_mul(TrackId::RESERVED_PER_CYCLE);
+            skip_to_time_based_id(base, context.get_cycle());
         }
         if skipped_count > 0 {
             let Picture { cycle, ending, .. } = Arc::make_mut(&mut base);
@@ -96,9 +97,13 @@ impl Continuity {
         Some(base.into())
     }
 
-    /// Returns whether the global merge must start again, because the clocks have stepped.
+    /// Returns whether the global merge must start again, because the clocks have stepped, or to skip
+    /// the IDs of another epoch that has just ended.
     pub fn needs_restart(&self, context: &Context, replica: &Replica) -> bool {
-        self.skipped_cycles != context.mesh.get_skipped_cycles() && self.is_saved(replica)
+        let has_conflict_ended = self.has_stated_conflict
+            && replica.find_conflicting_epoch(context.now.monotonic).is_none();
+        (has_conflict_ended || self.skipped_cycles != context.mesh.get_skipped_cycles())
+            && self.is_saved(replica)
     }
 
     /// Returns whether the leader `replica` has no proposal that could follow its newest saved picture.
@@ -113,7 +118,16 @@ impl Continuity {
     }
 
     /// Call it for each global picture, before its proposal.
-    pub fn link_picture(&mut self, picture: &mut Arc<Picture>) {
+    pub fn link_picture(
+        &mut self,
+        context: &Context,
+        replica: &Replica,
+        picture: &mut Arc<Picture>,
+    ) {
+        // The conflict is stated until the merge has started again.
+        self.has_stated_conflict |= replica.find_conflicting_epoch(context.now.monotonic).is_some();
+        let Picture { epoch, has_epoch_conflict, .. } = Arc::make_mut(picture);
+        (*epoch, *has_epoch_conflict) = (replica.get_epoch(), self.has_stated_conflict);
         if let Some((_, saved_cycle)) = self
             .base_cycles
             .take_if(|(given_cycle, _)| picture.previous_cycle == Some(*given_cycle))

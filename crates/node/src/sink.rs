@@ -270,7 +270,7 @@ impl Sink {
         pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base.clone());
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
-                self.continuity.link_picture(&mut picture);
+                self.continuity.link_picture(context, replica, &mut picture);
                 self.edits.apply_edits(Arc::make_mut(&mut picture), base.as_deref());
                 let cycle = picture.cycle;
                 if replica.propose(context.now.monotonic, picture).is_err() {
@@ -310,6 +310,7 @@ impl Sink {
             pictures.annotations.record_annotations(&saved);
             pictures.change_log.record_first_epoch(&saved);
         }
+        context.mesh.raise_min_cycle(context.now, replica.get_min_cycle());
         if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
             self.members = replica.get_status().members;
             context.mesh.set_replicas(&self.members);
@@ -341,9 +342,6 @@ impl Sink {
             .outputs
             .extend(std::iter::from_fn(|| replica.poll_job(now)).map(Output::ReplicaJob));
         self.edits.advance(context, replica);
-        if replica.is_history_abandoned() || replica.get_newest_saved().is_none() {
-            pictures.abandon_saved_pictures();
-        }
         let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
             SinkOffer::Global

@@ -3,24 +3,25 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{NodeId, ReplicaStatus};
 
-use crate::MAX_MEMBER_COUNT;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     GetStatus,
     /// Passes the command to the leader. Repeat it until `GroupStatus::is_command_complete`.
     Submit(Command),
-    /// Continues with the replicas that this one reaches. Loses the cycles that only others hold.
-    ForceRecovery,
+    /// Asks whether a new epoch can begin from the log of this replica. Repeat it until
+    /// `GroupStatus::is_command_complete`.
+    PrepareBranch,
 }
 
 /// A change to the replicated settings. Each is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Makes `new` a member once it has caught up, in place of `old` if that is given.
-    ReplaceMember { old: Option<NodeId>, new: NodeId },
+    /// Makes `new` a member once it has caught up, in place of `old`.
+    ReplaceMember { old: NodeId, new: NodeId },
     /// Sets the number of cycles to keep. `None` keeps all.
     SetRetention(Option<u64>),
+    /// Ends the pictures of the epoch for good.
+    Retire,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,8 +38,10 @@ pub struct GroupStatus {
     pub reachable: Vec<NodeId>,
     /// Without a leader, the members and the retention limit can be out of date.
     pub is_leader_reachable: bool,
-    /// The newest saved picture is of the current term, so it follows every earlier recovery.
-    pub has_saved_in_term: bool,
+    /// The epoch has saved a picture of its own.
+    pub has_saved_in_epoch: bool,
+    /// The log is empty, or as `root restore` wrote it, so its members may be out of date.
+    pub is_log_restored: bool,
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,
@@ -50,23 +53,17 @@ pub struct GroupStatus {
 /// Returns the sorted members after `Command::ReplaceMember`, or why it is invalid.
 pub(crate) fn replace_member(
     members: &[NodeId],
-    old: Option<NodeId>,
+    old: NodeId,
     new: NodeId,
 ) -> Result<Vec<NodeId>, String> {
-    let is_old_member = old.is_some_and(|old| members.contains(&old));
-    let mut result: Vec<NodeId> = members.iter().copied().filter(|&id| Some(id) != old).collect();
-    match (members.contains(&new), old) {
+    let mut result: Vec<NodeId> = members.iter().copied().filter(|&id| id != old).collect();
+    match (members.contains(&old), members.contains(&new)) {
+        (true, false) => result.push(new),
+        (false, true) => {}
         // A crash during the replacement of a single replica leaves both as members.
-        (true, _) if result == [new] => {}
-        (true, _) if is_old_member => return Err(format!("replica {new} is already a member")),
-        (true, _) => {}
-        (false, Some(old)) if !is_old_member => {
-            return Err(format!("replica {old} is not a member"));
-        }
-        (false, _) => result.push(new),
-    }
-    if result.len() > MAX_MEMBER_COUNT {
-        return Err(format!("the root tier has at most {MAX_MEMBER_COUNT} members"));
+        (true, true) if result == [new] => {}
+        (true, true) => return Err(format!("replica {new} is already a member")),
+        (false, false) => return Err(format!("replica {old} is not a member")),
     }
     result.sort_unstable();
     Ok(result)

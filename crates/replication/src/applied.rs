@@ -14,8 +14,6 @@ pub struct AppliedState {
     pub picture: Option<Arc<Picture>>,
     /// `picture` as its log entry holds it.
     pub encoding: Option<EncodedPicture>,
-    /// The term of the entry of `picture`. `None` if `picture` is from a checkpoint.
-    pub picture_term: Option<u64>,
 }
 
 impl AppliedState {
@@ -23,13 +21,7 @@ impl AppliedState {
         let keyframe = checkpoint.picture.as_ref();
         let picture = keyframe.map(|keyframe| decode_picture(&keyframe.bytes, None)).transpose()?;
         let (position, group) = (checkpoint.position, checkpoint.group.clone());
-        Ok(Self {
-            position,
-            group,
-            picture: picture.map(Arc::new),
-            encoding: None,
-            picture_term: None,
-        })
+        Ok(Self { position, group, picture: picture.map(Arc::new), encoding: None })
     }
 
     pub fn create_checkpoint(&self) -> Checkpoint {

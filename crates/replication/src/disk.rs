@@ -5,11 +5,8 @@ use std::{collections::VecDeque, io, mem::discriminant, time::Duration};
 use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
-    HistoryChunk, HistoryGap, HistoryProgress, Incarnation, LogPosition, PendingRetention, Storage,
-    applied::AppliedState,
-    forks::{CycleSample, DowntimeSample},
-    term::is_forced_on_voter,
-    write_queue::Write,
+    HistoryChunk, HistoryGap, HistoryProgress, PendingRetention, Storage, applied::AppliedState,
+    relation::CycleSample, write_queue::Write,
 };
 
 const MAX_TASK_COUNT: usize = 32;
@@ -28,17 +25,6 @@ pub enum Task {
         retention_cycles: u64,
     },
     SavePendingRetention(Option<PendingRetention>),
-    FindAdmission {
-        voter: Incarnation,
-    },
-    ReadDowntime {
-        requester: NodeId,
-        cycle: Cycle,
-        /// The first entry of the last `root recover`.
-        recovery_start: LogPosition,
-        /// This replica, if it is a member.
-        member: Option<NodeId>,
-    },
     ReadHistory {
         requester: NodeId,
         gap: HistoryGap,
@@ -47,6 +33,7 @@ pub enum Task {
     ReadSample {
         requester: NodeId,
         index: u64,
+        expired_before: Cycle,
     },
     WriteHistory {
         chunk: Box<HistoryChunk>,
@@ -70,21 +57,11 @@ pub struct Maintenance {
     pub progress: HistoryProgress,
 }
 
-/// The result of `Storage::find_admission_index`, and the first cycle from that index on.
-#[derive(Clone, Copy)]
-pub struct StoredAdmission {
-    pub voter: Incarnation,
-    pub index: Option<u64>,
-    pub cycle: Option<Cycle>,
-}
-
 pub enum TaskOutcome {
     CheckpointSaved { index: u64 },
     Maintained(Maintenance),
     ExpiryFound { retention_cycles: u64, expiry: Cycle },
     PendingRetentionSaved(Option<PendingRetention>),
-    AdmissionFound(StoredAdmission),
-    DowntimeRead { requester: NodeId, sample: DowntimeSample },
     HistoryRead { requester: NodeId, chunk: Option<Box<HistoryChunk>> },
     SampleRead { requester: NodeId, sample: CycleSample },
     HistoryWritten { is_stored: bool, byte_count: usize },
@@ -137,12 +114,6 @@ impl Disk {
         } else if self.tasks.len() < MAX_TASK_COUNT || !matches!(task, Task::ReadHistory { .. }) {
             self.tasks.push_back(task);
         }
-    }
-
-    /// Forgets the work on an archive that is set aside. No job may have the storage.
-    pub fn discard_work(&mut self) {
-        self.tasks.clear();
-        self.marked_index = 0;
     }
 
     pub fn cancel_checkpoint(&mut self) {
@@ -199,10 +170,9 @@ impl Batch {
 impl Task {
     fn get_key(&self) -> impl PartialEq + use<> {
         match self {
-            Self::ReadHistory { requester, .. }
-            | Self::ReadSample { requester, .. }
-            | Self::ReadDowntime { requester, .. } => (discriminant(self), Some(*requester)),
-            Self::FindAdmission { voter } => (discriminant(self), Some(voter.get_node())),
+            Self::ReadHistory { requester, .. } | Self::ReadSample { requester, .. } => {
+                (discriminant(self), Some(*requester))
+            }
             _ => (discriminant(self), None),
         }
     }
@@ -230,22 +200,17 @@ impl Task {
                 }
                 TaskOutcome::PendingRetentionSaved(pending)
             }
-            Self::FindAdmission { voter } => {
-                let index = storage.find_admission_index(voter);
-                let cycle = index.and_then(|index| find_first_cycle(storage, index..));
-                TaskOutcome::AdmissionFound(StoredAdmission { voter, index, cycle })
-            }
-            Self::ReadDowntime { requester, cycle, recovery_start, member } => {
-                let is_down = is_downtime(storage, cycle, recovery_start, member);
-                TaskOutcome::DowntimeRead { requester, sample: DowntimeSample { cycle, is_down } }
-            }
             Self::ReadHistory { requester, gap, max_bytes } => TaskOutcome::HistoryRead {
                 requester,
                 chunk: storage.read_history(gap, max_bytes).map(Box::new),
             },
-            Self::ReadSample { requester, index } => TaskOutcome::SampleRead {
+            Self::ReadSample { requester, index, expired_before } => TaskOutcome::SampleRead {
                 requester,
-                sample: CycleSample { index, cycle: find_first_cycle(storage, (1..=index).rev()) },
+                sample: CycleSample {
+                    index,
+                    cycle: find_last_cycle(storage, index),
+                    expired_before,
+                },
             },
             Self::WriteHistory { chunk, byte_count } => TaskOutcome::HistoryWritten {
                 is_stored: storage.write_history(&chunk).is_ok(),
@@ -255,38 +220,13 @@ impl Task {
     }
 }
 
-/// Computes `DowntimeSample::is_down` from the fields of `Task::ReadDowntime`.
-fn is_downtime(
-    storage: &mut dyn Storage,
-    cycle: Cycle,
-    recovery_start: LogPosition,
-    member: Option<NodeId>,
-) -> bool {
-    let Some(index) = storage.find_picture_index(cycle) else { return false };
-    let members = storage.find_membership(cycle).map(|membership| membership.list_nodes());
-    let first_index = match member.zip(members) {
-        // An operator added this replica after it held the other history.
-        Some((own, members)) if !members.contains(&own) => return false,
-        // The log of this voter had every cycle that it held before `root recover`.
-        Some((own, members)) if members == [own] && is_forced_on_voter(recovery_start.term) => 1,
-        _ => recovery_start.index,
-    };
-    index > recovery_start.index
-        && find_first_cycle(storage, index..) > Some(cycle)
-        && find_first_cycle(storage, (first_index..index).rev())
-            .is_some_and(|previous| previous < cycle)
-}
-
-/// Returns the cycle of the first picture among `indexes`, unless an entry before it is missing.
-fn find_first_cycle(
-    storage: &mut dyn Storage,
-    indexes: impl Iterator<Item = u64>,
-) -> Option<Cycle> {
+/// Returns the cycle of the last picture up to `last_index`, unless an entry after it is missing.
+fn find_last_cycle(storage: &mut dyn Storage, last_index: u64) -> Option<Cycle> {
     let read_entry = |index: u64| {
         let gap = HistoryGap { after_index: index - 1, last_index: index };
         storage.read_history(gap, 1)?.entries.pop()
     };
-    let mut entries = indexes.take(MAX_SAMPLE_ENTRY_COUNT).map_while(read_entry);
+    let mut entries = (1..=last_index).rev().take(MAX_SAMPLE_ENTRY_COUNT).map_while(read_entry);
     entries.find_map(|entry| Some(entry.get_picture()?.cycle))
 }
 

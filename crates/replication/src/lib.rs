@@ -7,6 +7,8 @@
 //! - A leader replicates to it, then exchanges it for its predecessor by joint consensus
 //!   (`membership`).
 //! - No leader can exist, so all replicas compare logs and continue from the best (`recovery`).
+//!
+//! Both lose nothing. Whatever can lose a saved entry starts a new `epoch`, on an operator's command.
 
 mod admin;
 mod applied;
@@ -15,7 +17,7 @@ mod codec;
 mod consensus;
 mod delivery_timer;
 mod disk;
-mod forks;
+mod epoch;
 mod job;
 mod limits;
 mod lineage;
@@ -26,6 +28,7 @@ mod peers;
 mod reads;
 mod recovery;
 mod refill;
+mod relation;
 mod replica;
 mod storage;
 mod term;
@@ -36,6 +39,7 @@ mod write_queue;
 
 pub use admin::{AdminRequest, AdminResponse, Command, GroupStatus};
 pub use consensus::NotReady;
+pub use epoch::{EpochBranch, EpochPin, EpochState, MAX_EARLIER_COUNT};
 pub use job::{FinishedJob, JobKind, ReplicaJob};
 pub use lineage::Lineage;
 pub use log::*;

@@ -11,7 +11,7 @@ use trackmesh_types::Cycle;
 use crate::{
     Checkpoint, Entry, LogPosition,
     log::count_earlier_starts,
-    term::{get_generation, is_forced, is_same_generation},
+    term::{is_random, is_same_generation},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,31 +48,11 @@ impl Lineage {
             || ![index_order, Ordering::Equal].contains(&cycle_order)
     }
 
-    /// Returns whether the logs conflict, and can stem from one tier.
-    pub(crate) fn is_fork_of(&self, other: &Self) -> bool {
-        (self.find_common_start(other).is_some()
-            || self.is_forked_at_start()
-            || other.is_forked_at_start())
-            && self.conflicts_with(other)
-    }
-
-    /// Returns whether the log began with `root recover` on an empty disk. It then shares no term with
-    /// the replicas that were left out.
-    pub(crate) fn is_forked_at_start(&self) -> bool {
-        self.term_starts.first().is_some_and(|start| start.index == 1 && is_forced(start.term))
-    }
-
-    /// Returns the index at which the last `root recover` began.
-    pub(crate) fn find_forced_index(&self) -> Option<u64> {
-        self.find_forced_start().map(|start| start.index)
-    }
-
-    /// Returns the first entry of the last `root recover`.
-    pub(crate) fn find_forced_start(&self) -> Option<LogPosition> {
-        let last = self.term_starts.iter().rfind(|start| is_forced(start.term))?;
-        let is_same =
-            |start: &&LogPosition| get_generation(start.term) == get_generation(last.term);
-        self.term_starts.iter().find(is_same).copied()
+    /// Returns the index up to which both logs are proven to have the same committed entries.
+    pub fn find_shared_index(&self, other: &Self) -> u64 {
+        let is_proven = self.find_common_start(other).is_some_and(|start| is_random(start.term));
+        let committed_index = self.committed_index.min(other.committed_index);
+        if is_proven { self.find_common_index(other).min(committed_index) } else { 0 }
     }
 
     /// Returns whether the committed entries end before the first term that `later` records. The
@@ -130,7 +110,6 @@ mod tests {
     use crate::{
         Payload,
         log::{EARLIER_TERM_COUNT, TERM_HISTORY_LENGTH},
-        recovery::RecoveryMode,
         term::draw_recovery_term,
     };
 
@@ -146,7 +125,7 @@ mod tests {
     }
 
     fn draw_term(last_term: u64, seed: u64) -> u64 {
-        draw_recovery_term(RecoveryMode::Unanimous, last_term, seed << 60)
+        draw_recovery_term(last_term, seed << 60)
     }
 
     #[test]

@@ -4,9 +4,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::{Cycle, EpochId, NodeId};
 
-use crate::term::is_same_generation;
+use crate::{
+    EpochBranch, EpochState,
+    epoch::push_newest,
+    term::{draw_recovery_term, is_same_generation},
+};
 
 /// The number of latest terms whose first entries a checkpoint records without omission.
 pub(crate) const TERM_HISTORY_LENGTH: usize = 64;
@@ -35,11 +39,6 @@ impl Incarnation {
     pub(crate) fn from_nonce(node: NodeId, nonce: u64) -> Self {
         let nonce = nonce >> (u64::BITS - Self::NONCE_BITS) | 1 << (Self::NONCE_BITS - 1);
         Self(u64::from(node.0) << Self::NONCE_BITS | nonce)
-    }
-
-    /// Returns false for `first` and `placeholder`, which no running replica has drawn.
-    pub(crate) fn has_nonce(self) -> bool {
-        self.0 & 1 << (Self::NONCE_BITS - 1) != 0
     }
 
     pub fn get_node(self) -> NodeId {
@@ -100,6 +99,12 @@ pub enum Payload {
     Retention(Option<u64>),
     /// Earlier cycles have passed the retention limit.
     Expiry(Cycle),
+    /// The earlier entries are inherited from the epoch that this one continues.
+    EpochStart(Box<EpochBranch>),
+    /// No picture follows in this epoch.
+    Retirement,
+    /// A member has left this epoch for that of the log.
+    Supersession(EpochId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +122,23 @@ impl Entry {
     }
 }
 
+impl EpochBranch {
+    /// Returns the entries that begin the epoch after a log that ends at `last_index` in `term`.
+    /// They count as committed, and so does every entry before them.
+    pub fn create_entries(&self, term: u64, last_index: u64) -> [Entry; 2] {
+        let term = draw_recovery_term(term, self.id.0);
+        let voters = self.members.iter().copied().map(Incarnation::placeholder).collect();
+        let create_entry = |offset, payload| Entry {
+            position: LogPosition { term, index: last_index + offset },
+            payload,
+        };
+        [
+            create_entry(1, Payload::Membership(Membership { voters, ..Default::default() })),
+            create_entry(2, Payload::EpochStart(Box::new(self.clone()))),
+        ]
+    }
+}
+
 /// The replicated state apart from the picture.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupState {
@@ -128,6 +150,7 @@ pub struct GroupState {
     /// of its own entries were committed, so that it keeps them. Before them come the first entries
     /// of some earlier terms, for the `Lineage`.
     pub term_starts: Vec<LogPosition>,
+    pub epoch: EpochState,
 }
 
 impl GroupState {
@@ -143,7 +166,18 @@ impl GroupState {
             }
             Payload::Empty | Payload::Picture(_) => {}
             Payload::Expiry(cycle) => self.expired_before = self.expired_before.max(*cycle),
-            Payload::Membership(membership) => self.membership = membership.clone(),
+            Payload::Membership(membership) => {
+                // The first incarnations can stem from a configuration, and not from the log.
+                let previous = self.membership.voters.iter();
+                let previous =
+                    previous.filter(|&&voter| voter != Incarnation::first(voter.get_node()));
+                let previous = previous.chain(&membership.outgoing_voters).map(|it| it.get_node());
+                self.epoch.record_members(&Vec::from_iter(previous), &membership.list_nodes());
+                self.membership = membership.clone();
+            }
+            Payload::EpochStart(branch) => self.epoch.start_epoch(branch),
+            Payload::Retirement => self.epoch.is_retired = true,
+            Payload::Supersession(epoch) => push_newest(&mut self.epoch.superseded, *epoch),
             Payload::Retention(cycle_count) => self.retention_cycles = *cycle_count,
         }
     }

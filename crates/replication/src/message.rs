@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Instant, NodeId};
+use trackmesh_types::{EpochId, Instant, NodeId};
 
 use crate::{
     Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
@@ -17,7 +17,7 @@ use crate::{
     window::{convert_from_raft_entry, convert_to_raft_entry},
 };
 
-const MESSAGE_FORMAT_VERSION: u8 = 3;
+const MESSAGE_FORMAT_VERSION: u8 = 4;
 
 /// The Raft messages that cross the network. `RaftMessage::kind` indexes this list.
 const RAFT_KINDS: [MessageType; 12] = [
@@ -37,6 +37,8 @@ const RAFT_KINDS: [MessageType; 12] = [
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
+    /// The epoch that the sender pins.
+    pub epoch: EpochId,
     pub sender: Incarnation,
     pub body: Body,
 }

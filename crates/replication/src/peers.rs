@@ -6,12 +6,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_types::{Cycle, EpochId, Instant, NodeId};
 
 use crate::{
     Incarnation, Membership,
-    forks::HistoryReport,
     recovery::{RoundId, Standing},
+    relation::HistoryReport,
     topology::{Distances, Topology},
 };
 
@@ -32,6 +32,9 @@ const IGNORED_OUTLIER_COUNT: usize = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
+    /// Set by the receiver, from the envelope.
+    #[serde(skip)]
+    pub epoch: EpochId,
     pub sent_at: Instant,
     pub echo: Option<Echo>,
     pub standing: Standing,
@@ -54,6 +57,12 @@ pub struct Status {
     /// From a leader that has applied the entries of all earlier terms.
     pub settings: Option<Box<LeaderSettings>>,
     pub pending_limit: Option<PendingLimit>,
+    /// See `Replica::has_majority`.
+    pub is_saving: bool,
+    /// Another saving history that the sender hears.
+    pub rival_epoch: Option<EpochId>,
+    /// The earlier pins of the sender that its log has yet to record.
+    pub earlier_epochs: Vec<EpochId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,6 +88,7 @@ pub struct LeaderSettings {
     pub is_retention_changing: bool,
     /// See `Consensus::retention_index`.
     pub retention_index: u64,
+    pub is_retired: bool,
 }
 
 /// The `PendingRetention` of the sender.
@@ -109,7 +119,7 @@ pub struct Echo {
 
 pub struct Peer {
     pub status: Status,
-    received_at: Instant,
+    pub received_at: Instant,
     /// The send time of the newest own status that the peer has echoed. It proves both directions.
     pub confirmed_at: Option<Instant>,
     round_trips: VecDeque<Duration>,
@@ -146,6 +156,8 @@ pub struct Peers {
     pub is_backbone: bool,
     /// The lower bound of `measured_round_trip`.
     pub longest_step: Duration,
+    /// When an unknown incarnation was last heard.
+    pub last_arrival_at: Instant,
 }
 
 impl Peers {
@@ -160,6 +172,7 @@ impl Peers {
             min_tick,
             is_backbone,
             longest_step: Duration::ZERO,
+            last_arrival_at: Instant(0),
         }
     }
 
@@ -185,6 +198,9 @@ impl Peers {
             peer.record_echo(now, echo);
         }
         (peer.status, peer.received_at) = (status, now);
+        if is_new {
+            self.last_arrival_at = now;
+        }
         is_new
     }
 
@@ -219,9 +235,19 @@ impl Peers {
         self.peers.keys().copied()
     }
 
+    fn get_reachability_timeout(&self) -> Duration {
+        Duration::from_millis(500) + self.get_retry_interval() * 2
+    }
+
+    /// Returns the peers that were lately heard.
+    pub fn iterate_heard(&self, now: Instant) -> impl Iterator<Item = &Peer> {
+        let timeout = self.get_reachability_timeout();
+        self.peers.values().filter(move |peer| now - peer.received_at < timeout + peer.round_trip)
+    }
+
     /// Returns the peers that were lately heard and that hear this replica.
     pub fn iterate_reachable(&self, now: Instant) -> impl Iterator<Item = &Peer> {
-        let timeout = Duration::from_millis(500) + self.get_retry_interval() * 2;
+        let timeout = self.get_reachability_timeout();
         self.peers.values().filter(move |peer| {
             let is_confirmed = |confirmed_at| now - confirmed_at < timeout + peer.round_trip;
             peer.confirmed_at.is_some_and(is_confirmed)

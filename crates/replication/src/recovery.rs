@@ -12,18 +12,20 @@
 //! does for every elected term or the one before, so no term is used twice. `model` checks this
 //! argument exhaustively.
 //!
-//! The log of another history (`forks`) counts as a lost disk.
+//! A member that is known to have lost its log need not promise, as long as a majority does: its
+//! log conflicts (`relation`), or it pins an epoch that this one has superseded. Neither need the
+//! members of a new epoch, while its founder knows that no other log exists.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::NodeId;
+use trackmesh_types::{EpochId, NodeId};
 
 use crate::{Incarnation, LogPosition, Membership, limits::MAX_COUNTER};
 
 #[cfg(test)]
+mod epoch_model;
+#[cfg(test)]
 mod model;
 pub mod plan;
-
-pub use crate::term::RecoveryMode;
 
 /// A replica votes in terms up to this far above the one on its disk, so an election waits for no
 /// sync. A recovery skips at least as many, because one of them may have had a leader.
@@ -62,8 +64,12 @@ pub struct Proposal {
     pub position: LogPosition,
     /// Includes the coordinator.
     pub participants: Vec<Incarnation>,
-    /// The participants whose last entries are not of the coordinator's history, with those entries.
+    /// The participants that lack a committed entry although their last term is later, with their last
+    /// entries.
     pub superseded: Vec<(Incarnation, LogPosition)>,
+    /// By the log of the coordinator, as is `former_members`.
+    pub members: Vec<NodeId>,
+    pub former_members: Vec<NodeId>,
 }
 
 impl Proposal {
@@ -74,7 +80,7 @@ impl Proposal {
             && !standing.knows_leader
     }
 
-    pub fn is_superseding(&self, standing: &Standing) -> bool {
+    fn is_superseding(&self, standing: &Standing) -> bool {
         self.superseded.contains(&(standing.incarnation, standing.position))
     }
 }
@@ -90,34 +96,23 @@ pub enum Obstacle {
     DiskFull(Vec<NodeId>),
     #[error(
         "`root init` (first start) or `root recover` (lost disks), because the archives of \
-         replicas {} are empty. If their logs are only unreadable, repair the disks and restart them",
+         replicas {} are empty or restored. If their logs are only unreadable, repair the disks \
+         and restart them",
         join_nodes(.0)
     )]
     Blank(Vec<NodeId>),
     #[error(
-        "a leader to admit this replica, because replicas {} have abandoned its history. If \
-         this history is the one to keep, stop them and move their archives away",
+        "a new epoch, because its log conflicts with those of replicas {}. On the side to keep, \
+         run `root resize` if it saves, and otherwise `root recover`",
         join_nodes(.0)
     )]
-    Abandoned(Vec<NodeId>),
+    Conflict(Vec<NodeId>),
     #[error(
-        "`root recover` on a replica whose history is to continue, because replicas {} hold another",
-        join_nodes(.0)
+        "`root join` on replicas {}, which pin epoch {epoch}, or else for `root join --epoch \
+         {epoch}` on this one",
+        join_nodes(.nodes)
     )]
-    Forked(Vec<NodeId>),
-    #[error(
-        "`root recover` on a replica whose history is to continue, because replicas {} hold another \
-         with other members. If they still save, this replica joins them once it is restarted \
-         with its archive moved away",
-        join_nodes(.0)
-    )]
-    Disputed(Vec<NodeId>),
-    #[error(
-        "`root recover` on a replica whose history is to continue, because replicas {} report \
-         a conflict with another",
-        join_nodes(.0)
-    )]
-    DisputedMembers(Vec<NodeId>),
+    OtherEpoch { nodes: Vec<NodeId>, epoch: EpochId },
     #[error(
         "replicas {}, which its configuration names. If its log has the present members, set \
          `replicas = [{}]`",
@@ -125,13 +120,6 @@ pub enum Obstacle {
         join_nodes(.members)
     )]
     Configuration { absent: Vec<NodeId>, members: Vec<NodeId> },
-    #[error(
-        "replicas {}, which its configuration names, because `root recover` may have abandoned the \
-         replicas that it hears. If `root replace` has removed them, set `replicas = [{}]`",
-        join_nodes(.absent),
-        join_nodes(.members)
-    )]
-    OtherTier { absent: Vec<NodeId>, members: Vec<NodeId> },
     #[error("a copy of the best log from replica {0}, which cannot lead")]
     LogCopy(NodeId),
     #[error("replica {0}, which has the best log, to coordinate the recovery")]
@@ -148,8 +136,6 @@ fn join_nodes(nodes: &[NodeId]) -> String {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Round {
     pub proposal: Proposal,
-    /// The members after the recovery.
-    members: Vec<NodeId>,
     /// The standings of the other participants after their promises.
     promises: Vec<Standing>,
 }
@@ -171,7 +157,7 @@ impl Round {
     /// Returns whether a majority has synced the term of this round.
     pub fn is_term_synced(&self, is_own_term_synced: bool) -> bool {
         let other_count = self.promises.iter().filter(|promise| promise.can_write).count();
-        usize::from(is_own_term_synced) + other_count > self.members.len() / 2
+        usize::from(is_own_term_synced) + other_count > self.proposal.members.len() / 2
     }
 
     /// Returns whether the coordinator, with the standing `own`, may now promise. It leads once
@@ -191,7 +177,10 @@ impl Round {
                 .find(|voter| voter.get_node() == node)
                 .unwrap_or(Incarnation::placeholder(node))
         };
-        Membership { voters: self.members.iter().map(find_voter).collect(), ..Default::default() }
+        Membership {
+            voters: self.proposal.members.iter().map(find_voter).collect(),
+            ..Default::default()
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, UnixTime};
 
-use crate::{Checkpoint, Entry, Incarnation, Membership};
+use crate::{Checkpoint, Entry, EpochPin};
 
 /// The log is a checkpoint and the entries after it. History is the committed entries before that.
 ///
@@ -33,10 +33,6 @@ pub trait Storage {
     /// Replaces the log with a later `checkpoint`. The committed entries become history.
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
 
-    /// Moves the log and the history out of the way without deleting them, and becomes empty and
-    /// unmarked. Can be repeated after an error.
-    fn set_aside(&mut self) -> io::Result<()>;
-
     /// Does a bounded step of checking history. Missing cycles before `expired_before` are no gap.
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress;
 
@@ -53,16 +49,6 @@ pub trait Storage {
     /// Stores or removes `pending` without using a block of the disk.
     fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()>;
 
-    /// Returns the index of the committed entry that made the present voter `voter` a voter, or an
-    /// upper bound if that entry is missing.
-    fn find_admission_index(&mut self, voter: Incarnation) -> Option<u64>;
-
-    /// Returns the index of the first committed picture at or after `cycle`, if none is missing.
-    fn find_picture_index(&mut self, cycle: Cycle) -> Option<u64>;
-
-    /// Returns the membership at the entry that `find_picture_index` returns for `cycle`.
-    fn find_membership(&mut self, cycle: Cycle) -> Option<Membership>;
-
     /// Returns the first committed entries that it holds within `gap`: at least one, and no more
     /// once they reach `max_bytes`.
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk>;
@@ -75,6 +61,8 @@ pub trait Storage {
 pub enum StorageOrigin {
     /// This process created the storage, so no earlier incarnation of the replica exists.
     Created,
+    /// An operator has just begun its epoch, and no earlier process has run on it.
+    Branched,
     /// An operator initialized it at some time. Its contents may be old.
     Initialized,
     /// An operator restored it from a backup, and its log has not grown since.
@@ -88,6 +76,8 @@ pub enum StorageOrigin {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoredLog {
+    /// Names the epoch of the log.
+    pub pin: EpochPin,
     pub origin: StorageOrigin,
     /// When an operator initialized the storage, if it states that.
     pub initialization_time: Option<UnixTime>,

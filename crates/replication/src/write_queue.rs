@@ -25,14 +25,11 @@ pub enum Write {
         checkpoint: Checkpoint,
         committed_index: u64,
     },
-    /// Moves an archive of another history aside, which leaves an empty one.
-    SetAside,
 }
 
 impl Write {
     pub fn apply_to(&self, storage: &mut dyn Storage) -> io::Result<()> {
         match self {
-            Self::SetAside => storage.set_aside(),
             Self::Sync { .. } => storage.sync_log(),
             Self::Append { term, entries } => storage.append_entries(*term, entries),
             Self::Install { checkpoint, committed_index } => {
@@ -90,10 +87,6 @@ impl WriteQueue {
         self.writes.push_back(Write::Install { checkpoint, committed_index });
     }
 
-    pub fn push_set_aside(&mut self) {
-        self.writes.push_back(Write::SetAside);
-    }
-
     /// Queues a write without entries, unless another write waits.
     pub fn push_probe(&mut self) {
         if self.is_empty() {
@@ -107,7 +100,7 @@ impl WriteQueue {
 
     pub fn is_full(&self) -> bool {
         let count_entries = |write: &Write| match write {
-            Write::Sync { .. } | Write::SetAside => 0,
+            Write::Sync { .. } => 0,
             Write::Append { entries, .. } => entries.len(),
             Write::Install { .. } => CHECKPOINT_ENTRY_COUNT,
         };
@@ -117,7 +110,6 @@ impl WriteQueue {
     /// Returns the index up to which the log in memory is on the disk, and no write replaces it.
     pub fn get_synced_index(&self) -> u64 {
         let get_kept_index = |write: &Write| match write {
-            Write::SetAside => Some(0),
             Write::Append { entries, .. } => Some(entries.first()?.position.index - 1),
             Write::Sync { committed_index, .. } | Write::Install { committed_index, .. } => {
                 Some(*committed_index)
@@ -138,7 +130,6 @@ impl WriteQueue {
         let mut has_checkpoint = false;
         for write in self.writes.drain(..synced_count) {
             match write {
-                Write::SetAside => {}
                 Write::Sync { term, .. } => self.synced_term = term,
                 Write::Append { term, entries } => {
                     let last_position = entries.last().map(|entry| entry.position);

@@ -1,5 +1,7 @@
 //! The Unix socket on which a root takes operator commands: one JSON line in, one JSON line out.
 
+mod epoch_control;
+
 use std::{
     fs::{self, Permissions},
     io::{self, BufRead, BufReader, Read, Write},
@@ -24,9 +26,10 @@ use nix::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use trackmesh_node::EDIT_TIMEOUT;
-use trackmesh_replication::{AdminRequest, AdminResponse};
+use trackmesh_replication::{AdminRequest, AdminResponse, EpochBranch};
 use trackmesh_types::{Edit, EditResult};
 
+pub(crate) use self::epoch_control::{EpochControl, is_branched_epoch};
 pub use crate::roster_report::RosterReport;
 use crate::{
     clock,
@@ -43,6 +46,8 @@ const ANSWER_TIMEOUT: Duration = EDIT_TIMEOUT.saturating_add(Duration::from_secs
 enum Operation {
     GetRoster,
     Edit(Edit),
+    BeginEpoch(EpochBranch),
+    Restart,
     #[serde(untagged)]
     Replica(AdminRequest),
 }
@@ -107,6 +112,17 @@ pub fn send_edit(data_directory: &Path, edit: Edit) -> anyhow::Result<EditResult
     send_operation(data_directory, &Operation::Edit(edit))
 }
 
+/// Has the root begin an epoch from its log. It continues in its present one until `restart_root`.
+pub fn begin_epoch(data_directory: &Path, branch: &EpochBranch) -> anyhow::Result<()> {
+    send_operation::<Result<(), String>>(data_directory, &Operation::BeginEpoch(branch.clone()))?
+        .map_err(|reason| anyhow::anyhow!("cannot begin epoch {}: {reason}", branch.id))
+}
+
+/// Has the root read its configuration and its pin again, in the same process.
+pub fn restart_root(data_directory: &Path) -> anyhow::Result<()> {
+    send_operation(data_directory, &Operation::Restart)
+}
+
 fn send_operation<T: DeserializeOwned>(
     data_directory: &Path,
     request: &Operation,
@@ -114,7 +130,9 @@ fn send_operation<T: DeserializeOwned>(
     let path = get_admin_socket_path(data_directory);
     let exchange = || {
         let stream = connect_socket(data_directory)?;
-        stream.set_read_timeout(Some(ANSWER_TIMEOUT * 2))?;
+        // A new epoch links every segment of the history.
+        let is_unbounded = matches!(request, Operation::BeginEpoch(_));
+        stream.set_read_timeout((!is_unbounded).then_some(ANSWER_TIMEOUT * 2))?;
         writeln!(&stream, "{}", serde_json::to_string(request)?)?;
         anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
     };
@@ -136,7 +154,11 @@ pub(crate) struct AdminServer {
 impl AdminServer {
     /// Replaces the socket file of a killed process. The caller has bound the ports of this node,
     /// so no other process serves it.
-    pub fn start(data_directory: &Path, sender: RequestSender) -> anyhow::Result<Self> {
+    pub fn start(
+        data_directory: &Path,
+        sender: RequestSender,
+        control: Arc<EpochControl>,
+    ) -> anyhow::Result<Self> {
         let path = get_admin_socket_path(data_directory);
         let _ = fs::remove_file(&path);
         let (listener, owner_uid) = match UnixListener::bind(&path) {
@@ -151,9 +173,9 @@ impl AdminServer {
         };
         let listener = Arc::new(listener);
         for _ in 0..THREAD_COUNT {
-            let (listener, sender) = (listener.clone(), sender.clone());
+            let (listener, sender, control) = (listener.clone(), sender.clone(), control.clone());
             let builder = thread::Builder::new().name("admin".into());
-            builder.spawn(move || serve_connections(&listener, owner_uid, &sender))?;
+            builder.spawn(move || serve_connections(&listener, owner_uid, &sender, &control))?;
         }
         Ok(Self { path })
     }
@@ -166,7 +188,12 @@ impl Drop for AdminServer {
 }
 
 /// `owner_uid` is set if `listener` has an abstract address.
-fn serve_connections(listener: &UnixListener, owner_uid: Option<u32>, sender: &RequestSender) {
+fn serve_connections(
+    listener: &UnixListener,
+    owner_uid: Option<u32>,
+    sender: &RequestSender,
+    control: &EpochControl,
+) {
     loop {
         let connection = listener.accept().map_err(anyhow::Error::from);
         if let (Ok((stream, _)), Some(owner_uid)) = (&connection, owner_uid)
@@ -174,7 +201,8 @@ fn serve_connections(listener: &UnixListener, owner_uid: Option<u32>, sender: &R
         {
             continue;
         }
-        if let Err(error) = connection.and_then(|(stream, _)| serve_stream(stream, sender)) {
+        if let Err(error) = connection.and_then(|(stream, _)| serve_stream(stream, sender, control))
+        {
             tracing::warn!("admin request failed: {error:#}");
             // Keeps a lasting error of `accept`, such as EMFILE, from using a whole core.
             thread::sleep(Duration::from_secs(1));
@@ -182,7 +210,11 @@ fn serve_connections(listener: &UnixListener, owner_uid: Option<u32>, sender: &R
     }
 }
 
-fn serve_stream(stream: UnixStream, sender: &RequestSender) -> anyhow::Result<()> {
+fn serve_stream(
+    stream: UnixStream,
+    sender: &RequestSender,
+    control: &EpochControl,
+) -> anyhow::Result<()> {
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.set_write_timeout(Some(TIMEOUT))?;
     let mut line = String::new();
@@ -199,6 +231,14 @@ fn serve_stream(stream: UnixStream, sender: &RequestSender) -> anyhow::Result<()
         }
         Operation::GetRoster => ask_node(sender, Request::Roster),
         Operation::Edit(edit) => ask_node(sender, |reply| Request::Edit(edit, reply)),
+        Operation::BeginEpoch(branch) => Ok(serde_json::to_string(&control.begin_epoch(&branch))?),
+        Operation::Restart => {
+            // The client reads to the end of the stream, which must precede that of the process.
+            writeln!(&stream, "null")?;
+            drop(stream);
+            control.request_restart();
+            return Ok(());
+        }
     }?;
     Ok(writeln!(&stream, "{response}")?)
 }
@@ -215,8 +255,16 @@ fn ask_node<T: Serialize>(
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_archive::{Archive, MemoryFileSystem};
+
     use super::*;
     use crate::request::RequestQueue;
+
+    fn start_server(data_directory: &Path, queue: &RequestQueue) -> AdminServer {
+        let archive = Archive::open(Arc::new(MemoryFileSystem::new())).unwrap();
+        let control = EpochControl::new(&archive, Arc::default());
+        AdminServer::start(data_directory, queue.create_sender(), control.into()).unwrap()
+    }
 
     #[test]
     fn a_root_that_cannot_create_its_socket_file_takes_commands() {
@@ -226,7 +274,7 @@ mod tests {
         std::mem::forget(fs::File::open(&path).unwrap());
         fs::create_dir(get_admin_socket_path(&path)).unwrap();
         assert!(is_root_stopped(&path));
-        let _server = AdminServer::start(&path, queue.create_sender()).unwrap();
+        let _server = start_server(&path, &queue);
         assert!(!is_root_stopped(&path));
         thread::spawn(move || drop(fetch_roster(&path)));
         let mut descriptors = [PollFd::new(queue.get_descriptor(), PollFlags::POLLIN)];
@@ -236,7 +284,7 @@ mod tests {
     #[test]
     fn an_unanswered_command_delays_no_other() {
         let (directory, queue) = (tempfile::tempdir().unwrap(), RequestQueue::new().unwrap());
-        let _server = AdminServer::start(directory.path(), queue.create_sender()).unwrap();
+        let _server = start_server(directory.path(), &queue);
         for _ in 0..8 {
             let path = directory.path().to_owned();
             thread::spawn(move || drop(fetch_roster(&path)));

@@ -16,11 +16,16 @@ use std::{
 use anyhow::{Context, bail};
 use signal_hook::{consts::SIGHUP, iterator::Signals};
 use trackmesh_api::ApiConfig;
-use trackmesh_archive::{Archive, ArchiveError, DiskFileSystem, reserve_pending_retention};
+use trackmesh_archive::{
+    Archive, ArchiveError, DiskFileSystem, FileSystem, StoredEpochs, open_epoch_directory,
+    reserve_pending_retention,
+};
 use trackmesh_node::NodeConfig;
+use trackmesh_replication::EpochPin;
 use trackmesh_types::Role;
 
 use crate::{
+    admin::is_branched_epoch,
     boot, clock,
     config::{BackboneConfig, Config},
     daemon::{Daemon, DaemonSetup, Platform, RoleSetup, register_reload_signal},
@@ -34,11 +39,25 @@ const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Platform for UdpLink {}
 
-fn open_archive(directory: &Path, has_peers: bool) -> Result<Archive, ArchiveError> {
+/// Fails without `epoch_file` if the archive shows that there has been one.
+fn load_pin(config: &Config) -> anyhow::Result<EpochPin> {
+    let pin = config.read_pin()?;
+    let stored = StoredEpochs::new(Arc::new(DiskFileSystem::new(config.get_archive_directory())));
+    if pin.is_none() && stored.has_later_epoch().unwrap_or(false) {
+        bail!(
+            "{} does not exist, but the archive holds an epoch after the first. Run `root join` with \
+             the epoch that `status` shows on the other roots, or one that `root epochs` lists",
+            config.epoch_file.display()
+        );
+    }
+    Ok(pin.unwrap_or_default())
+}
+
+fn open_archive(directory: &Path, pin: EpochPin, has_peers: bool) -> Result<Archive, ArchiveError> {
     let create_file_system = || Arc::new(DiskFileSystem::new(directory));
     let deadline = Instant::now() + ARCHIVE_OPEN_TIMEOUT;
     while Instant::now() < deadline {
-        match Archive::open(create_file_system()) {
+        match Archive::open_replica(create_file_system(), pin.clone(), false) {
             // The operating system reports no error as `Other`, which is the kind of a held lock.
             Err(ArchiveError::Io(error)) if error.kind() != io::ErrorKind::Other => {
                 thread::sleep(ARCHIVE_RETRY_INTERVAL);
@@ -46,7 +65,7 @@ fn open_archive(directory: &Path, has_peers: bool) -> Result<Archive, ArchiveErr
             result => return result,
         }
     }
-    Archive::open_replica(create_file_system(), has_peers)
+    Archive::open_replica(create_file_system(), pin, has_peers)
 }
 
 /// Runs the node that `config_path` configures, until SIGINT or SIGTERM.
@@ -69,8 +88,12 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         Some(feed) => RoleSetup::Radar { feed: feed::open_feed(config.id, feed)? },
         None => {
             let directory = config.get_archive_directory();
-            let archive = open_archive(&directory, config.replicas.len() > 1)
-                .with_context(|| format!("cannot open the archive {}", directory.display()))?;
+            let mut archive =
+                open_archive(&directory, load_pin(config)?, config.replicas.len() > 1)
+                    .with_context(|| format!("cannot open the archive {}", directory.display()))?;
+            if is_branched_epoch(archive.get_epoch()) {
+                archive.mark_as_branched();
+            }
             // The admin socket needs the directory, also while a failing disk has no archive yet.
             let _ = DirBuilder::new().recursive(true).mode(0o750).create(&config.data_directory);
             if let Err(error) = deny_other_users(&directory) {
@@ -78,7 +101,9 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
             }
             // The lock of an archive whose directory could not be created needs it to stay empty.
             if directory.is_dir() {
-                let _ = reserve_pending_retention(&DiskFileSystem::new(&directory));
+                let root: Arc<dyn FileSystem> = Arc::new(DiskFileSystem::new(&directory));
+                let _ =
+                    reserve_pending_retention(&*open_epoch_directory(&root, archive.get_epoch()));
             }
             RoleSetup::Root {
                 archive: Box::new(archive),
@@ -157,6 +182,9 @@ fn deny_other_users(directory: &Path) -> io::Result<()> {
 /// Checks the files that `config` names, without opening a socket or writing.
 pub fn check_files(config: &Config) -> anyhow::Result<()> {
     keys::read_key_file(&config.key_file)?;
+    if config.get_role() == Role::Root {
+        config.read_pin()?;
+    }
     load_api_config(config).map(drop)
 }
 
@@ -211,7 +239,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir_all(directory.path().join("log/000000000000.seg")).unwrap();
         let started_at = Instant::now();
-        open_archive(directory.path(), true).unwrap();
+        open_archive(directory.path(), EpochPin::default(), true).unwrap();
         assert!(started_at.elapsed() >= ARCHIVE_OPEN_TIMEOUT);
     }
 }

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use trackmesh_archive::{Archive, MemoryFileSystem, back_up_archive, restore_archive};
+use trackmesh_archive::{
+    Archive, MemoryFileSystem, StoredEpochs, back_up_archive, restore_archive,
+};
 use trackmesh_node::{Input, Node, NodeConfig, Output};
-use trackmesh_replication::{AdminRequest, Replica, ReplicaConfig};
+use trackmesh_replication::{AdminRequest, Command, EpochBranch, EpochPin, Replica, ReplicaConfig};
 use trackmesh_types::*;
 
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -16,6 +18,7 @@ const MAX_IDS_PER_CYCLE: u64 = 100_000;
 #[derive(Default)]
 struct Station {
     disk: Arc<MemoryFileSystem>,
+    pin: EpochPin,
     node: Option<Node>,
     /// The global ones.
     publications: Vec<Publication>,
@@ -81,9 +84,18 @@ impl Tier {
         self.stations[index].node = Some(Node::new_root(config, replica, self.get_now()));
     }
 
+    fn open_archive(&self, index: usize) -> Archive {
+        let Station { disk, pin, .. } = &self.stations[index];
+        Archive::open_replica(disk.clone(), pin.clone(), false).unwrap()
+    }
+
     fn restart_station(&mut self, index: usize) {
-        self.stations[index].node = None;
-        self.start_node(index, Archive::open(self.stations[index].disk.clone()).unwrap());
+        self.start_node(index, self.open_archive(index));
+    }
+
+    fn join_epoch(&mut self, index: usize, epoch: EpochId) {
+        self.stations[index].pin.move_to(epoch);
+        self.restart_station(index);
     }
 
     fn create_backup(&self) -> Arc<MemoryFileSystem> {
@@ -92,21 +104,29 @@ impl Tier {
         backup
     }
 
+    /// Restores `backup`, which is of the first epoch, and recovers all stations from it.
     fn restore_all(&mut self, backup: &Arc<MemoryFileSystem>) {
-        for index in 0..STATION_COUNT {
-            self.stations[index].disk = Arc::default();
-            restore_archive(backup.clone(), self.stations[index].disk.clone()).unwrap();
-            self.restart_station(index);
-        }
+        self.stations.iter_mut().for_each(|station| station.disk = Arc::default());
+        restore_archive(backup.clone(), self.stations[0].disk.clone()).unwrap();
+        self.stations[0].pin.move_to(EpochId::RELEASED);
+        let epoch = self.begin_epoch(0, STATION_COUNT);
+        (1..STATION_COUNT).for_each(|index| self.join_epoch(index, epoch));
     }
 
-    fn get_replica(&mut self, index: usize) -> &mut Replica {
-        self.stations[index].node.as_mut().unwrap().replica_mut().unwrap()
-    }
-
-    fn force_recovery(&mut self, index: usize) {
-        let time = self.time;
-        self.get_replica(index).handle_admin(time, AdminRequest::ForceRecovery);
+    /// `root recover` on the station at `index`, for `member_count` members from it on.
+    fn begin_epoch(&mut self, index: usize, member_count: usize) -> EpochId {
+        let (members, omitted) = (0..STATION_COUNT)
+            .map(to_node_id)
+            .partition(|&id| (to_node_id(index)..to_node_id(index + member_count)).contains(&id));
+        let id = EpochId(u64::from(self.start_count) << 56);
+        let Station { disk, pin, .. } = &mut self.stations[index];
+        let branch = EpochBranch { id, min_cycle: Cycle(0), members, omitted };
+        StoredEpochs::new(disk.clone()).begin_epoch(pin.epoch, &branch).unwrap();
+        pin.move_to(id);
+        let mut archive = self.open_archive(index);
+        archive.mark_as_branched();
+        self.start_node(index, archive);
+        id
     }
 
     fn run_for_ms(&mut self, duration_ms: u64) {
@@ -172,7 +192,9 @@ impl Tier {
         let mut pictures = BTreeMap::new();
         for Publication { picture, .. } in self.stations.iter().flat_map(|it| &it.publications) {
             let first = *pictures.entry(picture.cycle).or_insert(picture);
-            assert!(first == picture, "cycle {} has two global pictures", picture.cycle);
+            let [first_checksum, checksum] =
+                [first, picture].map(|it| trackmesh_wire::compute_picture_checksum(it));
+            assert!(first_checksum == checksum, "cycle {} has two global pictures", picture.cycle);
         }
     }
 
@@ -208,7 +230,7 @@ fn a_recovery_does_not_repeat_the_cycle_in_which_the_majority_stopped() {
     tier.run_for_ms(5000);
     tier.wait_for_publication(1);
     tier.stations[1..].iter_mut().for_each(|station| station.node = None);
-    tier.force_recovery(0);
+    tier.begin_epoch(0, 1);
     tier.wait_for_publication(0);
     tier.assert_one_picture_per_cycle();
 }
@@ -238,48 +260,50 @@ fn an_outage_as_long_as_the_gap_of_a_discarded_recovery_issues_none_of_its_ids()
             tier.restore_all(&tier.create_backup());
             tier.run_for_ms(3000);
         }
+        let epoch = tier.stations[0].pin.epoch;
         tier.isolated_index = Some(0);
         tier.run_for_ms(6000);
-        tier.force_recovery(0);
+        tier.begin_epoch(0, 1);
         tier.stations[1..].iter_mut().for_each(|station| station.node = None);
         tier.run_for_ms(outage_ms);
         let discarded_id = tier.get_last_picture(0).next_track_id.0;
         (tier.stations[0].disk, tier.isolated_index) = (Arc::default(), None);
-        (0..STATION_COUNT).for_each(|index| tier.restart_station(index));
+        (0..STATION_COUNT).for_each(|index| tier.join_epoch(index, epoch));
         let next_id = tier.wait_for_publication(1).picture.next_track_id.0;
-        assert!(next_id.abs_diff(discarded_id) >= MAX_IDS_PER_CYCLE, "{next_id} was issued twice");
-        // Only a history with a restore or a recovery has the long time-based IDs.
-        assert!(if was_restored { next_id > discarded_id } else { next_id < 2_000_000 });
+        assert!(next_id >= discarded_id + MAX_IDS_PER_CYCLE, "{next_id} was issued twice");
     }
 }
 
 #[test]
-fn a_replica_that_a_recovery_has_left_out_resets_its_streams_when_the_sides_meet() {
-    for (is_fork, area) in [(false, None), (true, None), (true, Some(BoundingBox::EMPTY))] {
+fn two_epochs_state_their_conflict_and_the_kept_one_skips_the_ids_of_the_other() {
+    for (area, retired, kept) in [(None, 0, 1), (None, 2, 0), (Some(BoundingBox::EMPTY), 0, 2)] {
         let mut tier = Tier { area, ..Tier::start_tier() };
         tier.isolated_index = Some(0);
         tier.run_for_ms(4000);
-        if is_fork {
-            tier.force_recovery(0);
-        }
+        let epoch = tier.begin_epoch(0, 1);
         tier.run_for_ms(8000);
-        let after = tier.get_last_picture(1).cycle;
+        let list_states = |tier: &Tier| {
+            [0, 1, 2]
+                .map(|index| tier.get_last_picture(index))
+                .map(|it| (it.epoch, it.has_epoch_conflict))
+        };
+        let epochs = [epoch, EpochId::RELEASED, EpochId::RELEASED];
+        assert_eq!(list_states(&tier), epochs.map(|epoch| (epoch, false)));
         tier.isolated_index = None;
-        tier.run_for_ms(4000);
-        let Publication { picture, change_log, .. } = tier.wait_for_publication(1);
-        assert_eq!(change_log.may_be_abandoned(Scope::Global, after), is_fork);
-        assert!(!change_log.may_be_abandoned(Scope::Global, picture.cycle));
-    }
-}
+        tier.run_for_ms(3000);
+        assert_eq!(list_states(&tier), epochs.map(|epoch| (epoch, true)));
 
-/// A replica that sets its archive aside continues as one with an empty disk, in the same node.
-#[test]
-fn a_replica_that_loses_its_saved_pictures_while_it_runs_resets_its_streams() {
-    let mut tier = Tier::start_tier();
-    let after = tier.get_last_picture(2).cycle;
-    let archive = Archive::open(Arc::new(MemoryFileSystem::new())).unwrap();
-    *tier.get_replica(2) = tier.create_replica(2, archive);
-    let Publication { picture, change_log, .. } = tier.wait_for_publication(2);
-    assert!(change_log.may_be_abandoned(Scope::Global, after));
-    assert!(!change_log.has_changes(after - 2, &picture));
+        let replica = tier.stations[retired].node.as_mut().unwrap().replica_mut().unwrap();
+        replica.handle_admin(tier.time, AdminRequest::Submit(Command::Retire));
+        tier.run_for_ms(7000);
+        let last = tier.stations[retired]
+            .publications
+            .iter()
+            .rfind(|it| it.picture.epoch == epochs[retired]);
+        let last = last.unwrap().picture.clone();
+        tier.expect_ids_after(kept, &last);
+        let picture = tier.get_last_picture(kept);
+        assert_eq!((picture.epoch, picture.has_epoch_conflict), (epochs[kept], false));
+        assert!(picture.cycle > last.cycle + 8);
+    }
 }

@@ -19,7 +19,6 @@ fn a_disk_from_before_the_first_picture_issues_no_id_again() {
 
 /// The second disk is from before the first rollback, and both lack equally many cycles.
 #[test]
-#[should_panic(expected = "IDs were issued twice")]
 fn two_rollbacks_with_equal_gaps_issue_no_id_again() {
     assert_ids_are_unique(30, &[31]);
 }

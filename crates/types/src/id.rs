@@ -21,19 +21,36 @@ impl fmt::Display for NodeId {
 /// Names one history of saved cycles. Only an operator's command starts an epoch.
 ///
 /// An epoch and a cycle name one global picture. It prints as 16 hexadecimal digits.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct EpochId(pub u64);
 
 impl EpochId {
-    /// The epoch of a history that was begun by a release without epochs.
+    /// The first epoch of every root tier, and that of all history from releases without epochs.
     pub const RELEASED: Self = Self(0);
 }
 
 impl fmt::Display for EpochId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// JSON has the printed form, because its numbers do not hold 64 bits everywhere.
+impl Serialize for EpochId {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => serializer.collect_str(self),
+            false => self.0.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for EpochId {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom),
+            false => u64::deserialize(deserializer).map(Self),
+        }
     }
 }
 
@@ -76,7 +93,7 @@ impl TrackId {
     pub const RESERVED_PER_CYCLE: u64 = 100_000;
     /// Time-based IDs count the cycles from 2026-01-01T00:00:00Z.
     pub const EPOCH: Cycle = Cycle(1_767_225_600);
-    /// A history that has reached this ID continues with a time-based one after every gap.
+    /// Lower IDs are from before the first gap of a history, after which they are time-based.
     pub const MIN_TIME_BASED: Self = Self(1_000_000_000_000);
     const PARTIAL_FLAG: u64 = 1 << 63;
     const SEQUENCE_BITS: u32 = 46;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Alignment, BiasEstimate, BoundingBox, Cycle, Duty, FeedFault, GeoPoint, NodeId, RadarCoverage,
-    Scope,
+    Alignment, BiasEstimate, BoundingBox, Cycle, Duty, EpochId, FeedFault, GeoPoint, NodeId,
+    RadarCoverage, Scope,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,14 +237,15 @@ pub enum PartialHistory {
     Temporary,
     /// No member can supply the missing cycles.
     Unrecoverable,
-    /// The archive holds an abandoned history, so none of its cycles counts as saved.
-    Abandoned,
-    /// The archive is one side of a fork, and `root recover` has yet to choose a side.
-    Disputed,
+    /// The log conflicts with that of other members of its epoch, so its cycles name no one picture.
+    Conflicting,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    /// The default from an earlier release.
+    #[serde(default)]
+    pub epoch: EpochStatus,
     pub state: ReplicaState,
     pub leader: Option<NodeId>,
     pub members: Vec<NodeId>,
@@ -259,6 +260,26 @@ pub struct ReplicaStatus {
     pub disk_full_in_days: Option<f64>,
     /// What this replica sees wrong with the members. `None` from an earlier release.
     pub member_faults: Option<Vec<MemberFault>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochStatus {
+    /// The epoch that the replica pins.
+    pub id: EpochId,
+    /// An operator has ended its pictures.
+    pub is_retired: bool,
+    /// The epoch of another history that saves at the same time.
+    pub conflicts_with: Option<EpochId>,
+    pub foreign_replicas: Vec<ForeignReplica>,
+}
+
+/// A replica that is heard, and that pins another epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignReplica {
+    pub id: NodeId,
+    pub epoch: EpochId,
+    pub is_saving: bool,
+    pub newest_saved_cycle: Option<Cycle>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -276,4 +297,8 @@ pub enum MemberFaultKind {
     Recovering,
     /// Two running nodes use its ID.
     DuplicateId,
+    /// It pins another epoch.
+    OtherEpoch,
+    /// Its log conflicts with that of the reporting replica.
+    ConflictingLog,
 }

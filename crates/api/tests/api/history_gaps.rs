@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use trackmesh_api::ApiConfig;
-use trackmesh_archive::{ArchiveReader, DiskFileSystem, FileSystem, MemoryFileSystem};
-use trackmesh_types::PartialHistory::{Abandoned, Disputed, Temporary, Unrecoverable};
+use trackmesh_api::{ApiConfig, ArchiveHistory};
+use trackmesh_archive::{Archive, DiskFileSystem, FileSystem, MemoryFileSystem};
+use trackmesh_replication::{
+    EncodedPicture, Entry, EpochBranch, EpochPin, LogPosition, Payload, Storage,
+};
+use trackmesh_types::PartialHistory::{Conflicting, Temporary, Unrecoverable};
+use trackmesh_types::{Cycle, EpochId, NodeId};
 
 use crate::support::{TestNode, generate_pictures};
 
@@ -19,7 +23,7 @@ fn a_gap_fails_only_the_requests_that_depend_on_it() {
     ));
     let disk = Arc::new(MemoryFileSystem::new());
     disk.write_file_atomically(LOG_PATH, &golden.read_file(LOG_PATH).unwrap()).unwrap();
-    let history = Arc::new(ArchiveReader::open(disk).unwrap());
+    let history = Arc::new(ArchiveHistory::new(&Archive::open(disk).unwrap()));
     let node = TestNode::start_with_history(ApiConfig::default(), Some(history));
     // With `None`, the status has not caught up with the archive yet.
     for (partial_history, listing_status) in
@@ -59,15 +63,13 @@ fn the_cycles_that_a_clock_step_skips_do_not_count_towards_a_track_history() {
 }
 
 #[test]
-fn an_abandoned_history_is_not_served() {
+fn a_conflicting_history_is_not_served() {
     let pictures = generate_pictures(3, 2);
     let node = TestNode::start_root(&pictures);
     let picture_path = format!("/v1/pictures/{}", pictures[1].cycle);
-    for state in [Abandoned, Disputed] {
-        node.status.lock().unwrap().replica.as_mut().unwrap().partial_history = Some(state);
-        for path in [&picture_path, "/v1/pictures", "/v1/tracks/1", "/v1/timeline?local=true"] {
-            assert_eq!(node.fetch_json(path).0, 503, "{path}");
-        }
+    node.status.lock().unwrap().replica.as_mut().unwrap().partial_history = Some(Conflicting);
+    for path in [&picture_path, "/v1/pictures", "/v1/tracks/1", "/v1/timeline?local=true"] {
+        assert_eq!(node.fetch_json(path).0, 503, "{path}");
     }
 }
 
@@ -84,5 +86,34 @@ fn a_request_waits_for_the_sync_of_an_entry_that_the_other_replicas_have_committ
         std::thread::sleep(std::time::Duration::from_millis(100));
         set_complete(true);
         assert_eq!(response.join().unwrap().status(), 200, "{path}");
+    }
+}
+
+#[test]
+fn an_earlier_epoch_answers_for_its_inherited_cycles_and_states_its_doubt_about_the_last() {
+    let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(3, 2));
+    let (mut archive, id) = (Archive::create(disk.clone()).unwrap(), EpochId(7));
+    for (index, picture) in (1..).zip(&pictures) {
+        let base = pictures[..index as usize - 1].last().map(|base| &**base);
+        let bytes = trackmesh_wire::encode_picture(picture, base).into();
+        let payload = Payload::Picture(EncodedPicture { cycle: picture.cycle, bytes });
+        let entry = Entry { position: LogPosition { term: 1, index }, payload };
+        archive.append_entries(1, &[entry]).unwrap();
+        if index == 2 {
+            let members = vec![NodeId(1)];
+            let branch = EpochBranch { id, min_cycle: Cycle(0), members, omitted: Vec::new() };
+            archive.get_stored_epochs().begin_epoch(EpochId::RELEASED, &branch).unwrap();
+        }
+    }
+    archive.mark_committed(1);
+    let pin = EpochPin { epoch: id, ..EpochPin::default() };
+    let history = ArchiveHistory::new(&Archive::open_replica(disk, pin, false).unwrap());
+    let node = TestNode::start_with_history(ApiConfig::default(), Some(Arc::new(history)));
+    let (first, epoch) = (pictures[0].cycle, EpochId::RELEASED);
+    for (offset, option, expected) in
+        [(0, "", 200), (1, "", 200), (2, "", 503), (2, "&unconfirmed=true", 200), (3, "", 404)]
+    {
+        let path = format!("/v1/pictures/{}?epoch={epoch}{option}", first + offset);
+        assert_eq!(node.fetch_json(&path).0, expected, "{path}");
     }
 }

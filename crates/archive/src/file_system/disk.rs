@@ -218,6 +218,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let name = path;
         self.access(path, |path| {
             if self.faults.is_full.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::StorageFull.into());
@@ -228,7 +229,13 @@ impl FileSystem for DiskFileSystem {
             }
             let file =
                 File::options().write(true).create(offset == 0).truncate(false).open(path)?;
-            let length = file.metadata()?.len();
+            let metadata = file.metadata()?;
+            if metadata.nlink() > 1 && offset > 0 {
+                // Another epoch shares the file.
+                self.write_file_atomically(name, &fs::read(path)?)?;
+                return self.write_tail(name, offset, bytes);
+            }
+            let length = metadata.len();
             if length < offset {
                 let message = format!("the file has {length} bytes, but {offset} were written");
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
@@ -256,6 +263,20 @@ impl FileSystem for DiskFileSystem {
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
         self.access(path, |path| self.take_deferred_lock().and_then(|()| fs::remove_file(path)))
+    }
+
+    fn link_files(&self, pairs: &[[String; 2]]) -> io::Result<()> {
+        let get_parent = |[_, to]: &[String; 2]| Path::new(to).parent().map(Path::to_owned);
+        for group in pairs.chunk_by(|a, b| get_parent(a) == get_parent(b)) {
+            self.access(&group[0][1], |first| {
+                self.create_parent(first)?;
+                for [from, to] in group {
+                    fs::hard_link(self.root.join(from), self.root.join(to))?;
+                }
+                self.sync_parent(first)
+            })?;
+        }
+        Ok(())
     }
 
     fn get_free_bytes(&self) -> Option<u64> {

@@ -33,6 +33,12 @@ pub trait FileSystem: Send + Sync {
 
     fn remove_file(&self, path: &str) -> io::Result<()>;
 
+    /// Durably gives the first file of each pair the second name too, without copying it. A later
+    /// write changes only the file that it names.
+    fn link_files(&self, _: &[[String; 2]]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     fn get_free_bytes(&self) -> Option<u64>;
 
     /// Creates or replaces a file. After a crash it is either unchanged or complete.

@@ -300,6 +300,17 @@ impl FileSystem for MemoryFileSystem {
         disk.files.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
+    /// The disk counts the bytes under each name.
+    fn link_files(&self, pairs: &[[String; 2]]) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        disk.delay_sync();
+        for [from, to] in pairs {
+            let file = disk.files.get(from).ok_or(io::ErrorKind::NotFound)?.clone();
+            disk.files.insert(to.clone(), file);
+        }
+        Ok(())
+    }
+
     fn get_free_bytes(&self) -> Option<u64> {
         self.lock_disk().count_free_bytes()
     }

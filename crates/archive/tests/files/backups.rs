@@ -213,7 +213,16 @@ fn a_restore_of_a_damaged_backup_finishes_with_one_repetition_from_any_copy() {
             let mut bytes = intact.read_file(&path).unwrap();
             bytes[offset] ^= 0xFF;
             damaged.write_file_atomically(&path, &bytes).unwrap();
-            assert!(restore_archive(damaged.clone(), disk.clone()).unwrap().is_restore_pending);
+            let summary = restore_archive(damaged.clone(), disk.clone()).unwrap();
+            // A sealed segment ends with a repetition of its last commit mark, which has 10 bytes.
+            if path.starts_with(SHARD_PATH) && offset >= bytes.len() - 10 {
+                assert!(summary.is_complete());
+                assert!(
+                    read_all_pictures(&Archive::open(disk).unwrap().create_reader()) == pictures
+                );
+                continue;
+            }
+            assert!(summary.is_restore_pending, "{path} at {offset}");
             let repaired = Arc::new(disk.copy_disk());
             accept_incomplete_restore(&damaged, &disk);
             Archive::open(disk).unwrap();
@@ -240,7 +249,7 @@ fn create_disk_with_unreadable_log(
     let disk = write_disk(pictures, 10);
     disk.set_unreadable_prefix(Some("log"));
     for _ in 0..start_count {
-        let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
+        let mut archive = Archive::open_replica(disk.clone(), Default::default(), true).unwrap();
         archive.save_checkpoint(&create_checkpoint(pictures, 20)).unwrap();
         archive.seal_previous_log();
     }
@@ -253,7 +262,7 @@ fn a_log_survives_repeated_starts_that_cannot_read_it() {
     let pictures = generate_pictures(25, 2);
     let disk = create_disk_with_unreadable_log(&pictures, 3);
     for _ in 0..2 {
-        let archive = Archive::open_replica(disk.clone(), true).unwrap();
+        let archive = Archive::open_replica(disk.clone(), Default::default(), true).unwrap();
         assert!(read_all_pictures(&archive.create_reader()) == pictures);
     }
 }
@@ -273,7 +282,7 @@ fn create_disk_with_superseded_log(pictures: &[Picture], term: u64) -> Arc<Memor
     let disk = write_disk(pictures, 10);
     Archive::open(disk.clone()).unwrap().append_entries(5, &[]).unwrap();
     disk.set_unreadable_prefix(Some("log"));
-    let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
+    let mut archive = Archive::open_replica(disk.clone(), Default::default(), true).unwrap();
     archive.save_checkpoint(&create_checkpoint(pictures, 20)).unwrap();
     archive.seal_previous_log();
     let mut entry = crate::create_entry(pictures, 21);
@@ -281,7 +290,7 @@ fn create_disk_with_superseded_log(pictures: &[Picture], term: u64) -> Arc<Memor
     archive.append_entries(term, &[entry]).unwrap();
     archive.mark_committed(21);
     drop(archive);
-    Archive::open_replica(disk.clone(), true).unwrap().sync_log().unwrap();
+    Archive::open_replica(disk.clone(), Default::default(), true).unwrap().sync_log().unwrap();
     disk.set_unreadable_prefix(None);
     disk
 }
@@ -293,13 +302,17 @@ fn of_two_logs_that_starts_could_not_read_the_later_one_continues() {
         let disk = create_disk_with_superseded_log(&pictures, term);
         for _ in 0..3 {
             expect_restore(&create_backup(disk.clone()), &pictures[..21], true);
-            let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
+            let mut archive =
+                Archive::open_replica(disk.clone(), Default::default(), true).unwrap();
             archive.sync_log().unwrap();
             let cycle_count = read_all_pictures(&archive.create_reader()).len();
             assert!(cycle_count == 21, "the abandoned log continues");
             drop(archive);
             disk.set_unreadable_prefix(Some("log"));
-            Archive::open_replica(disk.clone(), true).unwrap().sync_log().unwrap();
+            Archive::open_replica(disk.clone(), Default::default(), true)
+                .unwrap()
+                .sync_log()
+                .unwrap();
             disk.set_unreadable_prefix(None);
         }
         assert!(disk.read_file("log/000000000020.seg.1.20.unreadable").is_ok());
@@ -312,7 +325,7 @@ fn a_superseded_log_does_not_continue_while_its_successor_is_unreadable() {
     let disk = create_disk_with_superseded_log(&pictures, 2);
     disk.set_unreadable_prefix(Some("log/000000000020.seg.2."));
     assert!(!back_up_archive(disk.clone(), create_disk()).unwrap().is_complete());
-    let mut archive = Archive::open_replica(disk, true).unwrap();
+    let mut archive = Archive::open_replica(disk, Default::default(), true).unwrap();
     assert_eq!(archive.take_log().origin, StorageOrigin::Truncated);
     assert!(read_all_pictures(&archive.create_reader()) == pictures[..20]);
 }
@@ -324,11 +337,11 @@ fn logs_that_were_renamed_at_different_indexes_return_in_one_start() {
     let disk = write_disk(&pictures, 10);
     disk.set_unreadable_prefix(Some("log"));
     for _ in 0..3 {
-        Archive::open_replica(disk.clone(), true).unwrap().sync_log().unwrap();
+        Archive::open_replica(disk.clone(), Default::default(), true).unwrap().sync_log().unwrap();
     }
     disk.set_unreadable_prefix(None);
     expect_restore(&create_backup(disk.clone()), &pictures, true);
-    let archive = Archive::open_replica(disk, true).unwrap();
+    let archive = Archive::open_replica(disk, Default::default(), true).unwrap();
     assert!(read_all_pictures(&archive.create_reader()) == pictures);
 }
 
@@ -555,7 +568,7 @@ fn a_restore_fails_if_a_listed_directory_cannot_be_opened() {
 }
 
 #[test]
-fn a_backup_fails_if_the_archive_is_set_aside_during_the_copy() {
+fn a_backup_fails_if_the_archive_is_moved_during_the_copy() {
     let directory = tempfile::tempdir().unwrap();
     let source = write_disk(&generate_pictures(25, 2), 10);
     let (replica_disk, history_path) = (source.clone(), directory.path().join("history"));

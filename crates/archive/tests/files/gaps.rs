@@ -54,7 +54,12 @@ fn an_unreadable_log_is_given_up_only_if_peers_can_replace_it() {
     let disk = write_disk(&generate_pictures(25, 2), 10);
     let open_log = |prefix, has_peers| {
         disk.set_unreadable_prefix(prefix);
-        Some(Archive::open_replica(disk.clone(), has_peers).ok()?.take_log().committed_index)
+        Some(
+            Archive::open_replica(disk.clone(), Default::default(), has_peers)
+                .ok()?
+                .take_log()
+                .committed_index,
+        )
     };
     assert_eq!([open_log(Some("log"), false), open_log(Some(""), true)], [None; 2]);
     assert_eq!([open_log(None, true), open_log(Some("log"), true)], [Some(25), Some(20)]);

@@ -2,6 +2,7 @@
 
 mod backups;
 mod checkpoints;
+mod epochs;
 mod failed_syncs;
 mod gaps;
 mod overlaps;
@@ -13,10 +14,10 @@ use trackmesh_archive::{
     back_up_archive, reserve_pending_retention,
 };
 use trackmesh_replication::{
-    Checkpoint, EncodedPicture, Entry, GroupState, HistoryGap, Incarnation, LogPosition,
-    Membership, Payload, PendingRetention, Storage,
+    Checkpoint, EncodedPicture, Entry, EpochBranch, GroupState, HistoryGap, Incarnation,
+    LogPosition, Membership, Payload, PendingRetention, Storage,
 };
-use trackmesh_types::{Cycle, EndReason, Picture, SavedSpan, Timeline, TrackId};
+use trackmesh_types::{Cycle, EndReason, EpochId, NodeId, Picture, SavedSpan, Timeline, TrackId};
 use trackmesh_wire::{encode_picture, generate_sample_picture};
 
 const LOG_PATH: &str = "log/000000000000.seg";
@@ -240,19 +241,6 @@ fn an_unchecked_archive_has_an_exact_timeline_at_the_requested_cycles() {
 }
 
 #[test]
-fn an_archive_that_is_set_aside_is_empty_and_its_files_are_kept() {
-    let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(25, 2));
-    let mut archive = write_archive(disk.clone(), &pictures, 10);
-    let (reader, byte_count) = (archive.create_reader(), disk.count_bytes());
-    assert!(reader.read_picture(get_cycle(3)).unwrap().is_some());
-    disk.set_sync_faults(Some(1));
-    while archive.set_aside().is_err() {}
-    assert_eq!(reader.read_picture(get_cycle(4)).unwrap(), None);
-    assert_eq!(Archive::open(disk.clone()).unwrap().take_log(), Default::default());
-    assert_eq!((list_paths(&disk, "abandoned/1").len(), disk.count_bytes()), (3, byte_count));
-}
-
-#[test]
 fn a_changed_or_missing_byte_costs_only_what_follows_it() {
     let disk = MemoryFileSystem::new();
     let pictures = generate_pictures(4, 2);
@@ -304,11 +292,11 @@ fn a_backup_is_not_overwritten_by_an_older_archive() {
 #[test]
 fn a_later_format_version_is_refused_and_left_alone() {
     let disk = Arc::new(MemoryFileSystem::new());
-    let start = [&b"TMARCHIV"[..], &3u32.to_le_bytes()].concat();
+    let start = [&b"TMARCHIV"[..], &4u32.to_le_bytes()].concat();
     let bytes = [&start[..], &crc32fast::hash(&start).to_le_bytes()].concat();
     disk.write_tail(LOG_PATH, 0, &bytes).unwrap();
     let result = Archive::open(disk.clone());
-    assert!(matches!(result, Err(ArchiveError::UnsupportedVersion { version: 3, .. })));
+    assert!(matches!(result, Err(ArchiveError::UnsupportedVersion { version: 4, .. })));
     assert_eq!(disk.read_file(LOG_PATH).unwrap(), bytes);
 }
 
@@ -323,6 +311,14 @@ fn write_golden_archive(pictures: &[Picture]) -> Vec<(String, Vec<u8>)> {
         Payload::Membership(membership),
         Payload::Retention(Some(60)),
         Payload::Expiry(Cycle(9)),
+        Payload::EpochStart(Box::new(EpochBranch {
+            id: EpochId(0xabcd),
+            min_cycle: Cycle(11),
+            members: vec![NodeId(1), NodeId(2)],
+            omitted: vec![NodeId(3)],
+        })),
+        Payload::Retirement,
+        Payload::Supersession(EpochId(5)),
     ];
     for (index, payload) in (pictures.len() as u64 + 1..).zip(payloads) {
         let entry = Entry { position: LogPosition { term: 2, index }, payload };
@@ -393,21 +389,5 @@ fn a_pending_limit_is_stored_on_a_disk_that_creates_no_file() {
         assert_eq!(archive.take_log().pending_retention, expected);
         archive.save_pending_retention(pending).unwrap();
         expected = pending;
-    }
-}
-
-#[test]
-fn a_restart_while_the_archive_is_set_aside_keeps_it_in_one_directory() {
-    let pictures = generate_pictures(15, 2);
-    for seed in 0..100 {
-        let disk = write_disk(&pictures, 10);
-        for fault_seed in [Some(seed), None] {
-            let mut archive = Archive::open(disk.clone()).unwrap();
-            reserve_pending_retention(disk.as_ref()).unwrap();
-            disk.set_sync_faults(fault_seed);
-            let _ = archive.set_aside();
-            disk.set_sync_faults(None);
-        }
-        assert_eq!(list_paths(&disk, "abandoned"), ["abandoned/1"], "seed {seed}");
     }
 }

@@ -79,8 +79,6 @@ pub struct Pictures {
     is_behind: bool,
     /// Also covers the pictures that were not published.
     pub change_log: ChangeLog,
-    /// The cycle of the last picture from the replica of this node.
-    last_saved_cycle: Option<Cycle>,
     /// The newest global picture that is not cropped to an area, and whether it was pulled.
     last_whole_picture: Option<(Arc<Picture>, bool)>,
 }
@@ -97,7 +95,6 @@ impl Pictures {
             annotations: AnnotationKeeper::default(),
             is_behind: true,
             change_log: ChangeLog::default(),
-            last_saved_cycle: None,
             last_whole_picture: None,
         }
     }
@@ -142,18 +139,7 @@ impl Pictures {
         let publication = self.create_publication(picture.clone());
         self.offer_publication(context, publication);
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
-        if picture.scope == Scope::Global {
-            self.last_saved_cycle = Some(picture.cycle);
-        }
         self.server.add_picture(picture);
-    }
-
-    /// Call it while the history of the replica is abandoned, or has been set aside.
-    pub fn abandon_saved_pictures(&mut self) {
-        if let Some(last_cycle) = self.last_saved_cycle.take() {
-            self.change_log.abandon_history(last_cycle);
-            self.server.remove_global_pictures();
-        }
     }
 
     /// Call it in the idle half of each cycle, so that the next picture does not wait for it.

@@ -63,11 +63,6 @@ impl Server {
         }
     }
 
-    pub fn remove_global_pictures(&mut self) {
-        self.recent.retain(|picture| picture.scope != Scope::Global);
-        self.unarchived_after = Cycle(0);
-    }
-
     pub fn get_newest_picture(&self) -> Option<&Arc<Picture>> {
         self.recent.back()
     }

@@ -43,8 +43,4 @@ impl Consensus {
         self.applied.group.membership.voters == [Incarnation::first(own)]
             && self.list_members() == [own]
     }
-
-    pub fn has_codec_job(&self) -> bool {
-        self.pictures.is_decoding || !self.pictures.proposed.is_empty()
-    }
 }

@@ -13,7 +13,7 @@ use raft::{
     RawNode, ReadState, StateRole,
     eraftpb::{self, EntryType, MessageType},
 };
-use trackmesh_types::{NodeId, Picture};
+use trackmesh_types::{EpochId, NodeId, Picture};
 use trackmesh_wire::DecodeError;
 
 pub use self::{election::MAX_ROUND_TRIP_TICKS, pending_pictures::NotReady};
@@ -46,6 +46,8 @@ struct HeldAcknowledgement {
 }
 
 pub struct Consensus {
+    /// The pinned epoch. The log reaches it after the entries that it has inherited.
+    pub epoch: EpochId,
     pub node: RawNode<LogWindow>,
     pub applied: AppliedState,
     pub output: ConsensusOutput,
@@ -68,6 +70,8 @@ pub struct Consensus {
     known_commit: LogPosition,
     /// A recovery that this incarnation led supersedes the memberships before this index.
     founding_index: u64,
+    /// The term in which this replica has proposed `Payload::Retirement`.
+    retirement_term: Option<u64>,
 }
 
 impl Consensus {
@@ -81,13 +85,8 @@ impl Consensus {
         let (position, group) = (log.checkpoint.position, log.checkpoint.group.clone());
         let restored = AppliedState::restore(&log.checkpoint);
         let decode_error = restored.as_ref().err().cloned();
-        let applied = restored.unwrap_or(AppliedState {
-            position,
-            group,
-            picture: None,
-            encoding: None,
-            picture_term: None,
-        });
+        let applied =
+            restored.unwrap_or(AppliedState { position, group, picture: None, encoding: None });
         let stored_position = log.entries.last().map_or(position, |entry| entry.position);
         let mut window = LogWindow::default();
         window.reset_to(position);
@@ -95,6 +94,7 @@ impl Consensus {
         let term = log.term.max(stored_position.term);
         let commit = log.committed_index.clamp(position.index, stored_position.index);
         Self {
+            epoch: log.pin.epoch,
             node: create_node(incarnation, window, &applied.group.membership, term, commit),
             applied,
             output: ConsensusOutput::default(),
@@ -110,6 +110,7 @@ impl Consensus {
             yielded_term: 0,
             known_commit: LogPosition::default(),
             founding_index: 0,
+            retirement_term: None,
         }
     }
 
@@ -164,6 +165,30 @@ impl Consensus {
     pub fn is_ready_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
             && self.applied.position.term == self.node.raft.term
+    }
+
+    pub fn is_retired(&self) -> bool {
+        let state = &self.applied.group.epoch;
+        state.id == self.epoch && state.is_retired
+    }
+
+    /// Returns whether this leader must append no further picture.
+    pub fn is_retiring(&self) -> bool {
+        self.is_retired() || self.retirement_term == Some(self.node.raft.term)
+    }
+
+    pub fn propose_retirement(&mut self) {
+        if !self.is_retiring() {
+            self.retirement_term = Some(self.propose_payload(Payload::Retirement).term);
+        }
+    }
+
+    /// Returns whether the log has the start of the epoch, and no applied picture after it.
+    pub fn is_epoch_unused(&self) -> bool {
+        let AppliedState { group, picture, .. } = &self.applied;
+        self.epoch != EpochId::RELEASED
+            && group.epoch.id == self.epoch
+            && picture.as_ref().is_none_or(|picture| picture.epoch != self.epoch)
     }
 
     /// Returns the members by the newest membership in the log, whether committed or not. See

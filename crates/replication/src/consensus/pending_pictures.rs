@@ -19,9 +19,13 @@ pub(super) struct PendingPictures {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotReady {
-    #[error("this replica is not a leader that has applied every earlier entry")]
+    #[error(
+        "this replica is not a leader that has applied every earlier entry, or its epoch is retired"
+    )]
     NotLeader,
-    #[error("the cycle is not above that of the last proposed picture")]
+    #[error(
+        "the cycle is not above that of the last proposed picture, or is below the epoch's first"
+    )]
     CycleNotNewer,
     #[error("too many proposed pictures are not saved yet")]
     Backlog,

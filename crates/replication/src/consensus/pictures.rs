@@ -22,8 +22,8 @@ const MAX_PICTURES_IN_FLIGHT: usize = 4;
 const MIN_COPIED_TRACK_COUNT: usize = 10_000;
 
 impl Consensus {
-    pub fn propose_picture(&mut self, picture: Arc<Picture>) -> Result<(), NotReady> {
-        if !self.is_ready_leader() {
+    pub fn propose_picture(&mut self, mut picture: Arc<Picture>) -> Result<(), NotReady> {
+        if !self.is_ready_leader() || self.is_retiring() {
             return Err(NotReady::NotLeader);
         }
         let PendingPictures { proposed, decoded, .. } = &self.pictures;
@@ -32,8 +32,13 @@ impl Consensus {
         }
         let term = self.node.raft.term;
         let base = self.get_newest_proposed();
-        if base.as_ref().is_some_and(|base| base.cycle >= picture.cycle) {
+        if base.as_ref().is_some_and(|base| base.cycle >= picture.cycle)
+            || picture.cycle < self.applied.group.epoch.min_cycle
+        {
             return Err(NotReady::CycleNotNewer);
+        }
+        if picture.epoch != self.epoch {
+            Arc::make_mut(&mut picture).epoch = self.epoch;
         }
         self.pictures.proposed.push_back((term, Arc::clone(&picture)));
         self.codec_tasks.push_back(CodecTask::Encode { term, picture, base });
@@ -48,7 +53,7 @@ impl Consensus {
 
     pub fn finish_encoding(&mut self, term: u64, picture: Arc<Picture>, encoded: EncodedPicture) {
         self.pictures.proposed.pop_front();
-        if self.is_ready_leader() && self.node.raft.term == term {
+        if self.is_ready_leader() && self.node.raft.term == term && !self.is_retiring() {
             let position = self.propose_payload(Payload::Picture(encoded));
             self.pictures.decoded.push_back((position, Ok(picture)));
         }
@@ -124,7 +129,6 @@ impl Consensus {
             }
             self.applied.picture = Some(picture);
             self.applied.encoding = Some(encoded.clone());
-            self.applied.picture_term = Some(entry.position.term);
         }
         let index = entry.position.index;
         self.applied.position = entry.position;

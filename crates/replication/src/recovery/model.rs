@@ -7,10 +7,10 @@
 use stateright::{Checker, Model, Property};
 
 use super::{
-    plan::{Candidate, Survey},
+    plan::{Candidate, EpochPhase, Survey},
     *,
 };
-use crate::forks::Relation;
+use crate::{EpochState, relation::Relation};
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 /// The replica whose disk can roll back. It also wins ties for the best log.
@@ -208,17 +208,19 @@ impl RecoveryModel {
             relation: Relation::Level,
             members,
             is_restored: false,
-            dispute: None,
+            is_saving: false,
         };
         let others = (0..3).filter(|&other| other != index).map(create_candidate).collect();
         let survey = Survey {
             own: create_candidate(index),
             others,
             configured: members,
-            is_discarded: false,
+            foreign: Vec::new(),
+            epoch: &EpochState::default(),
+            phase: EpochPhase::Established,
         };
         let draw_term = |last_term| last_term + MAX_UNSYNCED_TERM_COUNT + 1;
-        let round = survey.plan_round(RecoveryMode::Unanimous, draw_term).ok()?;
+        let round = survey.plan_round(draw_term).ok()?;
         matches!(nodes[index].role, Role::Follower).then_some(())?;
         (round.proposal.round.term <= self.get_term_limit().into()).then_some(())?;
         nodes[index].role = Role::Coordinator(round);

@@ -2,14 +2,10 @@
 
 use std::cmp::Reverse;
 
-use trackmesh_types::NodeId;
+use trackmesh_types::{EpochId, NodeId};
 
-use super::{Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing};
-use crate::{
-    MAX_MEMBER_COUNT,
-    forks::{Dispute, Precedence, Relation},
-    term::is_forced,
-};
+use super::{Obstacle, Proposal, Round, RoundId, Standing};
+use crate::{EpochState, relation::Relation};
 
 #[derive(Clone, Copy)]
 pub struct Candidate<'a> {
@@ -18,7 +14,8 @@ pub struct Candidate<'a> {
     /// By its own log.
     pub members: &'a [NodeId],
     pub is_restored: bool,
-    pub dispute: Option<Dispute>,
+    /// It is in a majority that can save.
+    pub is_saving: bool,
 }
 
 impl Candidate<'_> {
@@ -26,55 +23,76 @@ impl Candidate<'_> {
         self.standing.get_node()
     }
 
-    fn is_disputed(&self) -> bool {
-        self.relation == Relation::Forked(Precedence::Disputed)
+    fn is_conflicting(&self) -> bool {
+        self.relation == Relation::Conflicting
     }
+}
 
-    fn is_forked(&self) -> bool {
-        matches!(self.relation, Relation::Forked(_))
-    }
+/// How far the epoch has come, according to the log of the surveying replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochPhase {
+    /// This process has begun the epoch and has not extended its log, so no other log has an entry.
+    Founding,
+    /// The log has begun the epoch, and has no picture of it.
+    Unused,
+    Established,
 }
 
 /// One replica and all that it reaches, members or not, because its own membership can be old.
 pub struct Survey<'a> {
     pub own: Candidate<'a>,
+    /// Those that pin the own epoch.
     pub others: Vec<Candidate<'a>>,
+    /// Those that pin another, as confirmed since the start of every incarnation in the survey.
+    pub foreign: Vec<(NodeId, EpochId)>,
     /// The `replicas` of its configuration, sorted.
     pub configured: &'a [NodeId],
-    /// See `RecoveryEvidence::is_discarded`.
-    pub is_discarded: bool,
+    pub epoch: &'a EpochState,
+    pub phase: EpochPhase,
 }
 
 impl Survey<'_> {
     /// Returns the round that `own` should coordinate. `draw_term` gets the highest term of the
     /// participants, and must exceed it by more than `MAX_UNSYNCED_TERM_COUNT`.
-    pub fn plan_round(
-        &self,
-        mode: RecoveryMode,
-        draw_term: impl FnOnce(u64) -> u64,
-    ) -> Result<Round, Obstacle> {
-        self.check_forks(mode)?;
+    pub fn plan_round(&self, draw_term: impl FnOnce(u64) -> u64) -> Result<Round, Obstacle> {
+        self.create_round(draw_term).map_err(|obstacle| {
+            let own = self.own.get_node();
+            let rivals = list_nodes(&self.others, |other| {
+                other.is_conflicting() && other.is_saving && other.members.contains(&own)
+            });
+            match obstacle {
+                Obstacle::NotMember | Obstacle::Blank(_) | Obstacle::Configuration { .. }
+                    if !rivals.is_empty() =>
+                {
+                    Obstacle::Conflict(rivals)
+                }
+                obstacle => obstacle,
+            }
+        })
+    }
+
+    fn create_round(&self, draw_term: impl FnOnce(u64) -> u64) -> Result<Round, Obstacle> {
         self.check_leaders()?;
-        let own = self.own.standing;
-        let members = if self.is_total_restore() { self.configured } else { self.own.members };
-        let is_member = members.contains(&own.get_node());
+        self.check_relations()?;
+        let (own, members) = (self.own.standing, self.own.members);
         let is_participant =
-            |c: &&Candidate| members.contains(&c.get_node()) || c.get_node() == own.get_node();
+            |c: &&Candidate| members.contains(&c.get_node()) && !c.is_conflicting();
         let mut participants: Vec<Candidate> =
-            self.iterate_all().filter(is_participant).take(MAX_MEMBER_COUNT).copied().collect();
+            self.iterate_all().filter(is_participant).copied().collect();
         participants.sort_unstable_by_key(Candidate::get_node);
         let nodes = list_nodes(&participants, |_| true);
-        let unknown = list_nodes(&self.others, |other| other.relation == Relation::Unknown);
-        if !unknown.is_empty() {
-            return Err(Obstacle::Unreachable(unknown));
+        if !members.contains(&own.get_node()) {
+            return Err(Obstacle::NotMember);
+        } else if self.phase != EpochPhase::Founding || nodes.len() <= members.len() / 2 {
+            self.check_members(&participants)?;
         }
-        if mode == RecoveryMode::Unanimous {
-            self.check_unanimity(members, &participants)?;
-            self.check_configuration(&nodes)?;
-        }
-        let source = self.find_log_source(mode, &nodes)?;
-        let has_majority = is_member && participants.len() > members.len() / 2;
-        let members = if has_majority { members.to_vec() } else { nodes };
+        self.check_configuration(members, &self.epoch.former_members)?;
+        let is_member = |c: &Candidate| c.members.contains(&c.get_node());
+        let is_eligible = |c: &Candidate| {
+            nodes.contains(&c.get_node())
+                || (c.standing.can_write && is_member(c) && c.standing.position.index > 0)
+        };
+        let source = self.find_log_source(is_eligible, is_member)?;
         let unwritable = list_nodes(&participants, |other| !other.standing.can_write);
         if !own.can_write || participants.len() - unwritable.len() <= members.len() / 2 {
             return Err(Obstacle::DiskFull(unwritable));
@@ -82,101 +100,44 @@ impl Survey<'_> {
         if let Some(node) = source {
             return Err(Obstacle::LogCopy(node));
         }
-        let last_term = participants.iter().map(|other| other.standing.term).fold(0, u64::max);
-        let is_superseded =
-            |other: &&Candidate| other.is_forked() || other.standing.position > own.position;
-        let superseded = participants.iter().filter(is_superseded).map(|other| other.standing);
+        let standings = participants.iter().map(|other| other.standing);
+        let last_term = standings.clone().map(|other| other.term).fold(0, u64::max);
+        let superseded = standings.clone().filter(|other| other.position > own.position);
         let proposal = Proposal {
             round: RoundId { coordinator: own.incarnation, term: draw_term(last_term) },
             position: own.position,
-            participants: participants.iter().map(|other| other.standing.incarnation).collect(),
+            participants: standings.map(|other| other.incarnation).collect(),
             superseded: superseded.map(|other| (other.incarnation, other.position)).collect(),
+            members: members.to_vec(),
+            former_members: self.epoch.former_members.clone(),
         };
-        Ok(Round { proposal, members, promises: Vec::new() })
+        Ok(Round { proposal, promises: Vec::new() })
     }
 
-    pub fn list_disputed_peers(&self) -> Vec<NodeId> {
-        list_nodes(&self.others, Candidate::is_disputed)
-    }
-
-    /// Fails if the own history must not continue.
-    pub fn check_forks(&self, mode: RecoveryMode) -> Result<(), Obstacle> {
-        let is_preceding = |other: &Candidate| {
-            other.relation == Relation::Forked(Precedence::Peer) && !self.is_outvoted_backup(other)
-        };
-        // A stopped side cannot resume without its disputed member, so it has abandoned nothing.
-        let is_blocked = |other: &Candidate| {
-            let mut members = self.others.iter().filter(|c| other.members.contains(&c.get_node()));
-            !other.standing.knows_leader && members.any(|c| c.is_disputed() || c.dispute.is_some())
-        };
-        let preceding = list_nodes(&self.others, |other| is_preceding(other) && !is_blocked(other));
-        let disputed = list_nodes(&self.others, |other| other.is_disputed() || is_preceding(other));
-        if !preceding.is_empty() {
-            Err(Obstacle::Abandoned(preceding))
-        } else if !disputed.is_empty() && mode == RecoveryMode::Unanimous {
-            Err(Obstacle::Disputed(disputed))
-        } else {
-            Ok(())
+    /// Fails unless `own` has the best log that it reaches, and no leader can extend it.
+    pub fn check_branch(&self) -> Result<(), Obstacle> {
+        if self.iterate_all().any(|c| c.standing.knows_leader && !c.is_conflicting()) {
+            return Err(Obstacle::LeaderExists);
         }
-    }
-
-    /// Returns whether `other` is a stopped member with a restored backup, while all members are
-    /// present and a majority has the own history on disks that were not restored. If the history of
-    /// `other` were the current one, more than a minority would have lost it.
-    fn is_outvoted_backup(&self, other: &Candidate) -> bool {
-        let members = self.own.members;
-        let is_intact = |c: &&Candidate| {
-            members.contains(&c.get_node())
-                && c.relation.is_same_history()
-                && !(c.is_restored || c.standing.is_blank || c.standing.position.index == 0)
-        };
-        other.is_restored
-            && !other.standing.knows_leader
-            && other.members == members
-            && self.list_unreachable(members).is_empty()
-            && self.iterate_all().filter(is_intact).count() > members.len() / 2
+        self.check_relations()?;
+        match self.find_log_source(|_| true, |_| true)? {
+            _ if !self.own.standing.can_write => Err(Obstacle::DiskFull(vec![self.own.get_node()])),
+            Some(node) => Err(Obstacle::LogCopy(node)),
+            None => Ok(()),
+        }
     }
 
     /// Returns false if `own` knows of an obstacle that the coordinator of `proposal` may not.
     pub fn is_compatible_with(&self, proposal: &Proposal) -> bool {
         let nodes: Vec<NodeId> = proposal.participants.iter().map(|id| id.get_node()).collect();
-        let is_obstacle = |other: &Candidate| {
-            !nodes.contains(&other.get_node())
-                && (matches!(
-                    other.relation,
-                    Relation::Forked(Precedence::Peer | Precedence::Disputed)
-                ) || (other.standing.knows_leader
-                    && !other.is_forked()
-                    && self.check_other_tier(other.members).is_ok()))
+        let is_obstacle = |other: &Candidate| match nodes.contains(&other.get_node()) {
+            true => {
+                other.is_conflicting() && other.standing.incarnation == proposal.round.coordinator
+            }
+            false => other.standing.knows_leader && !other.is_conflicting(),
         };
-        proposal.is_superseding(&self.own.standing)
-            || is_forced(proposal.round.term)
-            || (!self.others.iter().any(is_obstacle)
-                && self.check_other_tier(&nodes).is_ok()
-                && self.check_configuration(&nodes).is_ok())
-    }
-
-    /// Fails if `members` count on `own`, but omit half of its configuration, and one of the omitted
-    /// replicas can hold a later history in which `own` is a member. An empty or old log is a prefix
-    /// of both sides of a fork, so only the configuration tells to which side `own` belongs.
-    pub fn check_other_tier(&self, members: &[NodeId]) -> Result<(), Obstacle> {
-        let own = self.own.get_node();
-        let mut absent = self.configured.to_vec();
-        absent.retain(|node| !members.contains(node));
-        let has_later_history = |other: &Candidate| {
-            absent.contains(&other.get_node())
-                && matches!(other.relation, Relation::Ahead | Relation::Unknown)
-                && [own, other.get_node()].iter().all(|node| other.members.contains(node))
-        };
-        if self.own.standing.is_voter
-            || !members.contains(&own)
-            || 2 * absent.len() < self.configured.len()
-            || (self.list_unreachable(&absent).is_empty()
-                && !self.others.iter().any(has_later_history))
-        {
-            return Ok(());
-        }
-        Err(Obstacle::OtherTier { absent, members: members.to_vec() })
+        !self.others.iter().any(is_obstacle)
+            && self.check_configuration(&proposal.members, &proposal.former_members).is_ok()
     }
 
     fn iterate_all(&self) -> impl Iterator<Item = &Candidate<'_>> + Clone {
@@ -189,95 +150,96 @@ impl Survey<'_> {
     }
 
     fn check_leaders(&self) -> Result<(), Obstacle> {
-        let is_relevant =
-            |c: &&Candidate| !c.is_forked() || self.own.members.contains(&c.get_node());
-        match self.iterate_all().filter(is_relevant).find(|c| c.standing.knows_leader) {
-            None => Ok(()),
-            Some(led) if led.is_forked() => Err(Obstacle::Forked(vec![led.get_node()])),
-            Some(led) if led.members.contains(&self.own.get_node()) => {
-                self.check_other_tier(led.members).and(Err(Obstacle::LeaderExists))
-            }
+        let rivals = list_nodes(&self.others, |other| {
+            other.is_conflicting()
+                && other.is_saving
+                && self.own.members.contains(&other.get_node())
+        });
+        match self.iterate_all().find(|c| c.standing.knows_leader && !c.is_conflicting()) {
+            Some(led) if led.members.contains(&self.own.get_node()) => Err(Obstacle::LeaderExists),
             Some(_) => Err(Obstacle::NotMember),
+            None if !rivals.is_empty() => Err(Obstacle::Conflict(rivals)),
+            None => Ok(()),
         }
     }
 
-    /// Returns whether the configured replicas hold nothing but restored backups, on a majority.
-    /// The configuration is then later than the membership in their logs.
-    pub fn is_total_restore(&self) -> bool {
-        let mut configured = self.iterate_all().filter(|c| self.configured.contains(&c.get_node()));
-        self.configured.len() > 1
-            && self.list_unreachable(self.configured).is_empty()
-            && configured.clone().filter(|c| c.is_restored).count() > self.configured.len() / 2
-            && configured.all(|c| c.is_restored || c.standing.position.index == 0)
+    fn check_relations(&self) -> Result<(), Obstacle> {
+        let unknown = list_nodes(&self.others, |other| other.relation == Relation::Unknown);
+        if unknown.is_empty() { Ok(()) } else { Err(Obstacle::Unreachable(unknown)) }
     }
 
-    fn check_unanimity(
-        &self,
-        members: &[NodeId],
-        participants: &[Candidate],
-    ) -> Result<(), Obstacle> {
-        let unreachable = self.list_unreachable(members);
-        let forked = list_nodes(participants, Candidate::is_forked);
-        // An initialized empty archive is a prefix of both sides of a fork, so it supports neither.
-        let blank = list_nodes(participants, |Candidate { standing, .. }| {
-            standing.is_blank || (standing.position.index == 0 && !forked.is_empty())
+    /// Fails unless every member is among `participants` or is known to have lost its log, and only
+    /// a minority has.
+    fn check_members(&self, participants: &[Candidate]) -> Result<(), Obstacle> {
+        let members = self.own.members;
+        let absent = self.list_unreachable(members);
+        let find_epoch = |&node: &NodeId| self.foreign.iter().find(|(id, _)| *id == node).copied();
+        let foreign: Vec<(NodeId, EpochId)> = absent.iter().filter_map(find_epoch).collect();
+        let unreachable: Vec<NodeId> =
+            absent.iter().copied().filter(|node| find_epoch(node).is_none()).collect();
+        let conflicting =
+            list_nodes(&self.others, |c| c.is_conflicting() && members.contains(&c.get_node()));
+        // An initialized empty archive is a prefix of both sides of a conflict, so it supports neither.
+        let lost = list_nodes(participants, |Candidate { standing, is_restored, .. }| {
+            (standing.is_blank
+                && (self.phase == EpochPhase::Established || standing.position.index > 0))
+                || *is_restored
+                || (standing.position.index == 0 && !conflicting.is_empty())
         });
-        if !members.contains(&self.own.get_node()) {
-            Err(Obstacle::NotMember)
+        let excluded_count = members.len() - participants.len();
+        let has_majority = 2 * (lost.len() + excluded_count) < members.len();
+        let is_waiting = |(_, epoch): &&(NodeId, EpochId)| {
+            !(has_majority && unreachable.is_empty() && self.epoch.superseded.contains(epoch))
+        };
+        if let Some(&(_, epoch)) = foreign.iter().find(is_waiting) {
+            let nodes = foreign.iter().filter(|(_, other)| *other == epoch).map(|&(node, _)| node);
+            Err(Obstacle::OtherEpoch { nodes: nodes.collect(), epoch })
         } else if !unreachable.is_empty() {
-            // A voter that is ahead shows that the unreachable replicas may no longer be members.
-            (self.others.iter().filter(|c| c.relation == Relation::Ahead && c.standing.is_voter))
-                .try_for_each(|other| self.check_other_tier(other.members))?;
             Err(Obstacle::Unreachable(unreachable))
-        } else if !forked.is_empty() && 2 * (blank.len() + forked.len()) >= members.len() {
-            Err(Obstacle::Forked(forked))
-        } else if blank.len() > members.len() / 2 {
-            Err(Obstacle::Blank(blank))
+        } else if !conflicting.is_empty() && !has_majority {
+            Err(Obstacle::Conflict(conflicting))
+        } else if lost.len() > members.len() / 2 {
+            Err(Obstacle::Blank(lost))
         } else {
             Ok(())
         }
     }
 
-    /// Fails if the configuration shows that `participants` may be the members of an old log.
-    fn check_configuration(&self, participants: &[NodeId]) -> Result<(), Obstacle> {
+    /// Fails if the configuration names stations that a log with `members` and `former_members` has
+    /// never had, and that can therefore be a later majority.
+    fn check_configuration(
+        &self,
+        members: &[NodeId],
+        former_members: &[NodeId],
+    ) -> Result<(), Obstacle> {
         let mut absent = self.configured.to_vec();
-        absent.retain(|node| !participants.contains(node));
-        // The absent replicas could still make it a total restore.
-        let is_restore_pending =
-            self.own.is_restored && participants.len() + absent.len() == self.configured.len();
-        let is_confirmed = match participants {
+        absent.retain(|node| !members.contains(node) && !former_members.contains(node));
+        let is_confirmed = match members {
             [_] => absent.is_empty(),
-            _ if 2 * absent.len() < self.configured.len() && !is_restore_pending => true,
-            _ => self.list_unreachable(&absent).is_empty(),
+            _ if 2 * absent.len() < self.configured.len() => true,
+            _ => (self.list_unreachable(&absent).iter())
+                .all(|node| self.foreign.iter().any(|(id, _)| id == node)),
         };
         // A voter has followed the log since its start.
         if is_confirmed || self.own.standing.is_voter {
             return Ok(());
         }
-        Err(Obstacle::Configuration { absent, members: participants.to_vec() })
+        Err(Obstacle::Configuration { absent, members: members.to_vec() })
     }
 
     /// Returns the replica whose better log `own` must copy first, because that one cannot lead.
-    /// Fails if another replica should coordinate.
+    /// Fails if another replica should coordinate. `is_eligible` selects among the level logs.
     fn find_log_source(
         &self,
-        mode: RecoveryMode,
-        participants: &[NodeId],
+        is_eligible: impl Fn(&Candidate) -> bool,
+        is_member: impl Fn(&Candidate) -> bool,
     ) -> Result<Option<NodeId>, Obstacle> {
-        let (is_forced, is_total_restore) = (mode == RecoveryMode::Forced, self.is_total_restore());
-        let is_participant = |c: &Candidate| participants.contains(&c.get_node());
-        let is_member = |c: &Candidate| match is_total_restore {
-            true => is_participant(c),
-            false => c.members.contains(&c.get_node()),
-        };
-        let can_lead = |c: &&Candidate| c.standing.can_write && (is_forced || is_member(c));
+        let can_lead = |c: &&Candidate| c.standing.can_write && is_member(c);
         let rank_log = |c: &Candidate| (c.relation == Relation::Ahead, c.standing.position);
         let rank = |c: &&Candidate| (rank_log(c), is_member(c), Reverse(c.get_node()));
         // A log that lacks a committed entry cannot be the best, whatever its last term.
         let eligible = self.iterate_all().filter(|c| match c.relation {
-            Relation::Level => {
-                is_forced || is_participant(c) || (can_lead(c) && c.standing.position.index > 0)
-            }
+            Relation::Level => is_eligible(c),
             relation => relation == Relation::Ahead,
         });
         match eligible.clone().filter(can_lead).max_by_key(rank).map(Candidate::get_node) {

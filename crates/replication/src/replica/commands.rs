@@ -36,11 +36,12 @@ impl LeaderSettings {
                 !self.is_membership_changing
                     && self.members.contains(&new)
                     && !self.inactive_members.contains(&new)
-                    && old.is_none_or(|old| !self.members.contains(&old))
+                    && !self.members.contains(&old)
             }
             Command::SetRetention(cycle_count) => {
                 !self.is_retention_changing && self.retention_cycles == cycle_count
             }
+            Command::Retire => self.is_retired,
         }
     }
 }
@@ -122,6 +123,7 @@ impl Replica {
             Command::SetRetention(cycle_count) => {
                 self.borrow_retention().propose_retention(cycle_count)
             }
+            Command::Retire => self.consensus.propose_retirement(),
         }
     }
 
@@ -147,6 +149,7 @@ impl Replica {
             is_retention_changing: self.retention.pending.is_some()
                 || self.consensus.find_unapplied_retention().is_some(),
             retention_index: self.consensus.retention_index,
+            is_retired: self.consensus.is_retired(),
         })
     }
 

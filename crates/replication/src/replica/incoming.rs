@@ -29,8 +29,17 @@ impl Replica {
     }
 
     fn handle_envelope(&mut self, now: Instant, envelope: Envelope, byte_count: usize) {
-        let Envelope { sender, body } = envelope;
+        let Envelope { epoch, sender, mut body } = envelope;
         let from = sender.get_node();
+        if let Body::Status(status) = &mut body {
+            status.epoch = epoch;
+        }
+        if epoch != self.get_epoch() {
+            if let Body::Status(status) = body {
+                self.handle_foreign_status(now, sender, status);
+            }
+            return;
+        }
         match body {
             Body::Raft(message) => self.handle_raft_message(now, sender, *message, None),
             Body::Relayed { leader, hops, message } => {
@@ -131,8 +140,7 @@ impl Replica {
         if !is_log_copy(&converted) && !self.check_leader_confirmation(&converted) {
             return self.handle_unconfirmed_message(now, sender, converted.msg_type, message);
         }
-        if !is_log_copy(&converted)
-            && !self.admit_message(now, sender, converted.msg_type, message.term)
+        if !is_log_copy(&converted) && !self.admit_message(sender, converted.msg_type, message.term)
         {
             return;
         }
@@ -186,11 +194,7 @@ impl Replica {
             return;
         }
         self.request_sample(&status);
-        let is_same_history = self.compute_relation(&status).is_same_history();
-        if is_same_history {
-            self.recovery.history.record_shared_cycle(&self.consensus, &status);
-        }
-        if !is_same_history {
+        if !self.compute_relation(&status).is_same_history() {
             (status.settings, status.pending_limit) = (None, None);
         } else if self.write_error.is_some() && majority_age.is_some() {
             self.retention.announced_expiry = self.retention.announced_expiry.max(deletion_limit);

@@ -89,14 +89,6 @@ impl Replica {
                 self.borrow_retention().extend_pending_expiry(retention_cycles, expiry)
             }
             TaskOutcome::PendingRetentionSaved(pending) => self.retention.stored_pending = pending,
-            TaskOutcome::AdmissionFound(admission) => {
-                self.recovery.history.admissions.insert(admission.voter.get_node(), admission);
-                self.send_status(now, admission.voter.get_node());
-            }
-            TaskOutcome::DowntimeRead { requester, sample } => {
-                self.recovery.history.downtimes.insert(requester, sample);
-                self.send_status(now, requester);
-            }
             TaskOutcome::HistoryRead { requester, chunk } => {
                 self.borrow_sender().send_body(requester, Body::HistoryResponse { chunk })
             }

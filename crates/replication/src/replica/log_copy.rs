@@ -79,7 +79,7 @@ impl Replica {
         let term = message.term.max(standing.term);
         self.consensus.step_message(Message { term, ..message }, snapshot);
         self.consensus.process_ready();
-        self.borrow_recovery().renew_incarnation(term);
+        self.borrow_recovery().renew_incarnation(now, term);
         self.deadlines.status = now;
     }
 }

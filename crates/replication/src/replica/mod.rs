@@ -2,6 +2,7 @@
 
 mod commands;
 mod confirmation_state;
+mod epochs;
 mod event;
 mod health;
 mod history;
@@ -26,7 +27,7 @@ use std::{
 
 use bytes::Bytes;
 use raft::StateRole;
-use trackmesh_types::{Cycle, Instant, NodeId, Picture, UnixTime};
+use trackmesh_types::{Cycle, EpochId, Instant, NodeId, Picture, UnixTime};
 
 pub use self::event::ReplicaEvent;
 use self::{
@@ -46,7 +47,7 @@ use crate::{
     disk::Disk,
     peers::{MIN_RADIO_TICK, Peers},
     reads::Reads,
-    recovery::{Obstacle, Standing},
+    recovery::Standing,
     refill::Refill,
     term::INITIAL_TERM,
     transfers::Transfers,
@@ -65,7 +66,7 @@ const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     pub id: NodeId,
-    /// One to five replicas. The members are those of the log, except after a restore on a majority.
+    /// One to five replicas. The members are those of the log, if it has any.
     pub members: Vec<NodeId>,
     /// Names the incarnation. Must differ at each start.
     pub seed: u64,
@@ -79,8 +80,10 @@ pub struct Replica {
     disk: Disk,
     is_initialized: bool,
     earliest_save_time: Option<UnixTime>,
-    /// Set if this process started on a restored backup: the last cycle of its log, or 0.
-    restored_cycle: Option<Cycle>,
+    /// See `EpochPin::earlier_epochs`.
+    earlier_epochs: Vec<EpochId>,
+    /// See `set_mesh_epoch`.
+    mesh_epoch: Option<EpochId>,
     /// Set while writes fail. The replica then ignores Raft, as if it were paused.
     write_error: Option<String>,
     write_timer: WriteTimer,
@@ -91,6 +94,8 @@ pub struct Replica {
     nonce: u64,
     has_backbone: bool,
     peers: Peers,
+    /// The replicas that pin another epoch.
+    foreign_peers: Peers,
     sender: SenderState,
     transfers: Transfers,
     chunks: Chunks,
@@ -139,14 +144,12 @@ impl Replica {
         let members = if config.members.is_empty() { vec![config.id] } else { config.members };
         let link_rate_bit_s = config.link_rate_bit_s.max(1000.0);
         let never = Instant::NEVER;
-        let last_picture = log.entries.iter().rev().find_map(|entry| entry.get_picture());
-        let last_cycle = last_picture.or(log.checkpoint.picture.as_ref()).map(|it| it.cycle);
         let mut replica = Self {
             disk: Disk::new(storage),
             is_initialized: log.origin != StorageOrigin::Unmarked,
             earliest_save_time: (!is_created).then(|| log.initialization_time.unwrap_or_default()),
-            restored_cycle: (log.origin == StorageOrigin::Restored)
-                .then(|| last_cycle.unwrap_or_default()),
+            earlier_epochs: log.pin.earlier_epochs.clone(),
+            mesh_epoch: None,
             write_error: None,
             write_timer: WriteTimer::default(),
             is_restoring: false,
@@ -161,6 +164,7 @@ impl Replica {
             nonce,
             has_backbone: config.has_backbone,
             peers: Peers::new(link_rate_bit_s),
+            foreign_peers: Peers::new(link_rate_bit_s),
             sender: SenderState::default(),
             transfers: Transfers::new(link_rate_bit_s),
             chunks: Chunks::new(nonce),
@@ -198,8 +202,8 @@ impl Replica {
         replica
     }
 
-    /// Proposes the picture of a cycle. `ReplicaEvent::Saved` reports success. Nothing reports
-    /// failure, except that `is_leader` turns false.
+    /// Proposes the picture of a cycle, as one of the pinned epoch. `ReplicaEvent::Saved` reports
+    /// success. Nothing reports failure, except that `is_leader` turns false.
     pub fn propose(&mut self, now: Instant, picture: Arc<Picture>) -> Result<(), NotReady> {
         self.consensus.propose_picture(picture)?;
         self.waiting_since = self.waiting_since.min(now);
@@ -237,6 +241,7 @@ impl Replica {
         let grace = MIN_MAJORITY_GRACE + self.peers.tick.saturating_sub(MIN_RADIO_TICK) * 10;
         self.is_running()
             && self.consensus.is_voter()
+            && !self.consensus.is_retired()
             && self.majority_at.is_some_and(|at| now - at < grace.min(MAX_MAJORITY_GRACE))
     }
 
@@ -261,21 +266,6 @@ impl Replica {
     /// Returns the time from which an earlier process can have saved pictures, if there was one.
     pub fn get_earliest_save_time(&self) -> Option<UnixTime> {
         self.earliest_save_time
-    }
-
-    /// Returns whether no cycle has been saved since a restore or `root recover`. Another history
-    /// can then have saved any cycle up to the present one.
-    pub fn may_lack_saved_cycles(&self) -> bool {
-        let applied = &self.consensus.applied;
-        let newest_cycle = applied.picture.as_ref().map_or(Cycle(0), |picture| picture.cycle);
-        let forced_start = self.consensus.compute_lineage().find_forced_start();
-        Some(newest_cycle) <= self.restored_cycle
-            || applied.picture_term < forced_start.map(|start| start.term)
-    }
-
-    /// Returns whether this replica hears another history that has abandoned its own.
-    pub fn is_history_abandoned(&self) -> bool {
-        matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)))
     }
 
     /// Returns the newest picture that this replica knows to be saved. Others may know newer ones.
@@ -321,6 +311,7 @@ impl Replica {
             consensus: &mut self.consensus,
             nonce: &mut self.nonce,
             status_deadline: &mut self.deadlines.status,
+            foreign_peers: &self.foreign_peers,
             peers: &self.peers,
         }
     }

@@ -2,14 +2,14 @@
 
 use raft::StateRole;
 use trackmesh_types::{
-    Instant, MemberFault, MemberFaultKind, NodeId, PartialHistory, ReplicaState, ReplicaStatus,
-    SECONDS_PER_DAY,
+    EpochStatus, Instant, MemberFault, MemberFaultKind, NodeId, PartialHistory, ReplicaState,
+    ReplicaStatus, SECONDS_PER_DAY,
 };
 
 use super::Replica;
 use crate::{
     AdminRequest, AdminResponse, GroupStatus, membership::list_recovery_members, peers::DiskSpeed,
-    recovery::Obstacle,
+    recovery::Obstacle, relation::Relation,
 };
 
 impl Replica {
@@ -28,27 +28,28 @@ impl Replica {
                 .all(|peer| !peer.status.standing.knows_leader);
         let is_synced = self.count_unsynced_entries() == 0;
         // A new station votes in a joint membership, which a recovery can still undo. If `root recover`
-        // has left it out, only the members of the leader show that.
+        // has left it out, only the epoch of the others shows that.
         let is_member = list_recovery_members(&self.consensus.applied.group.membership)
             .contains(&self.consensus.get_incarnation().get_node())
-            && self.recovery.obstacle != Some(Obstacle::NotMember);
-        let member_dispute = self.find_member_dispute();
-        let obstacle = member_dispute.as_ref().or(self.recovery.obstacle.as_ref());
-        let history_complete = knows_log
-            && is_member
-            && is_synced
-            && self.refill.is_complete()
-            && member_dispute.is_none();
+            && !matches!(
+                self.recovery.obstacle,
+                Some(Obstacle::NotMember | Obstacle::OtherEpoch { .. })
+            );
+        let obstacle = self.recovery.obstacle.as_ref();
+        let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let partial_history = match obstacle {
-            Some(Obstacle::Abandoned(_)) => Some(PartialHistory::Abandoned),
-            Some(Obstacle::Disputed(_) | Obstacle::DisputedMembers(_)) => {
-                Some(PartialHistory::Disputed)
-            }
+            Some(Obstacle::Conflict(_)) => Some(PartialHistory::Conflicting),
             _ if is_partial && self.is_refill_exhausted() => Some(PartialHistory::Unrecoverable),
             _ => is_partial.then_some(PartialHistory::Temporary),
         };
         ReplicaStatus {
+            epoch: EpochStatus {
+                id: self.get_epoch(),
+                is_retired: self.consensus.is_retired(),
+                conflicts_with: self.find_conflicting_epoch(self.deadlines.tick),
+                foreign_replicas: self.list_foreign_replicas(self.deadlines.tick),
+            },
             state: match self.consensus.node.raft.state {
                 _ if !is_voter => ReplicaState::Recovering,
                 StateRole::Leader => ReplicaState::Leader,
@@ -73,30 +74,8 @@ impl Replica {
     }
 
     /// Returns whether the log is a restored backup, to which no entry has been added.
-    pub fn is_restored(&self) -> bool {
+    fn is_restored(&self) -> bool {
         self.recovery.history.is_restored(&self.consensus)
-    }
-
-    /// Returns the dispute that has stopped members of the own history, if no leader is left, as of
-    /// the next tick. A voter can win its own comparison with the other side while they lose theirs.
-    fn find_member_dispute(&self) -> Option<Obstacle> {
-        if self.get_leader().is_some()
-            || matches!(
-                self.recovery.obstacle,
-                Some(Obstacle::Abandoned(_) | Obstacle::Disputed(_))
-            )
-        {
-            return None;
-        }
-        let members = self.consensus.list_members();
-        let statuses = self.peers.iterate_reachable(self.deadlines.tick).map(|peer| &peer.status);
-        let stopped_members: Vec<NodeId> = statuses
-            .filter(|status| status.history.get_evidence().is_stopped_by_dispute)
-            .filter(|status| self.compute_relation(status).is_same_history())
-            .map(|status| status.standing.get_node())
-            .filter(|node| members.contains(node))
-            .collect();
-        (!stopped_members.is_empty()).then_some(Obstacle::DisputedMembers(stopped_members))
     }
 
     /// Returns why the other member `id` cannot help to save a cycle in time, as of the next tick.
@@ -105,7 +84,17 @@ impl Replica {
             self.peers.iterate_reachable(self.deadlines.tick).map(|peer| &peer.status);
         let kind = match statuses.find(|status| status.standing.get_node() == id) {
             _ if id == self.consensus.get_incarnation().get_node() => return None,
+            None if self
+                .list_foreign_replicas(self.deadlines.tick)
+                .iter()
+                .any(|it| it.id == id) =>
+            {
+                MemberFaultKind::OtherEpoch
+            }
             None => MemberFaultKind::Unreachable,
+            Some(status) if self.compute_relation(status) == Relation::Conflicting => {
+                MemberFaultKind::ConflictingLog
+            }
             Some(status) if !status.standing.can_write => MemberFaultKind::CannotWrite,
             Some(status) if status.disk_speed != DiskSpeed::Fast => MemberFaultKind::SlowDisk,
             Some(status) if !status.standing.is_voter => MemberFaultKind::Recovering,
@@ -133,6 +122,8 @@ impl Replica {
             Some(format!(
                 "its archive to be moved aside, because entry {index} is invalid: {error}"
             ))
+        } else if self.consensus.is_retired() {
+            Some("`root join`, because its epoch is retired".to_owned())
         } else if let Some(error) = &self.write_error {
             Some(format!("the disk to accept writes: {error}"))
         } else if self.consensus.writes.is_full() {
@@ -165,7 +156,7 @@ impl Replica {
         let result = match request {
             AdminRequest::GetStatus => Ok(false),
             AdminRequest::Submit(command) => self.submit_command(now, command),
-            AdminRequest::ForceRecovery => self.force_recovery(now).map(|()| false),
+            AdminRequest::PrepareBranch => self.prepare_branch(now),
         };
         self.process_output(now);
         let is_command_complete = match result {
@@ -189,23 +180,10 @@ impl Replica {
             is_retention_pending: self.retention.pending.is_some(),
             is_command_complete,
             is_leader_reachable,
-            has_saved_in_term: self.consensus.applied.picture_term == Some(self.get_term()),
+            has_saved_in_epoch: self
+                .get_newest_saved()
+                .is_some_and(|saved| saved.epoch == self.get_epoch()),
+            is_log_restored: self.is_restored() || self.get_standing().is_blank,
         })
-    }
-
-    fn force_recovery(&mut self, now: Instant) -> Result<(), String> {
-        if self.recovery.is_round_forced_or_complete() {
-            return Ok(());
-        }
-        match self.borrow_recovery().force_round(now) {
-            Ok(()) => Ok(()),
-            Err(Obstacle::LeaderExists | Obstacle::NotMember) => {
-                Err("a leader exists, so no recovery is needed".into())
-            }
-            Err(Obstacle::BetterLog(node)) => {
-                Err(format!("replica {node} has the best log: run the command there"))
-            }
-            Err(obstacle) => Err(format!("the recovery needs {obstacle}")),
-        }
     }
 }

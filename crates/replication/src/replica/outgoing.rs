@@ -248,7 +248,8 @@ impl Sender<'_> {
     }
 
     fn encode_body(&self, body: Body) -> Vec<u8> {
-        Envelope { sender: self.consensus.get_incarnation(), body }.encode()
+        let (epoch, sender) = (self.consensus.epoch, self.consensus.get_incarnation());
+        Envelope { epoch, sender, body }.encode()
     }
 
     fn compute_timeout(&self, byte_count: usize) -> Duration {

@@ -12,8 +12,9 @@ use crate::{
     disk::Task,
     membership::{get_membership, plan_membership},
     message::Body,
-    peers::{DiskSpeed, MIN_RADIO_TICK, Peer, Status},
-    recovery::{RecoveryMode, Standing, can_elect_leader},
+    peers::{DiskSpeed, MIN_RADIO_TICK, Peer, Peers, Status},
+    recovery::{Standing, can_elect_leader},
+    relation::Relation,
 };
 
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,6 +69,7 @@ impl Replica {
 
     fn run_tick(&mut self, now: Instant) {
         self.peers.refresh(now);
+        self.foreign_peers.refresh(now);
         self.write_timer.update_speed(now);
         if self.write_timer.is_probe_due(now) {
             self.consensus.writes.push_probe();
@@ -99,11 +101,12 @@ impl Replica {
         {
             self.consensus.propose_payload(Payload::Membership(membership));
         }
+        self.record_superseded_epoch(now);
         self.borrow_recovery().update_recovery(now);
         self.request_log_copy(now);
         if needs_recovery
             && !self.recovery.is_coordinating()
-            && let Ok(round) = self.borrow_recovery().plan_round(now, RecoveryMode::Unanimous)
+            && let Ok(round) = self.borrow_recovery().plan_round(now)
         {
             self.borrow_recovery().start_round(now, round);
         }
@@ -263,7 +266,9 @@ impl Replica {
         if !is_leader || self.consensus.node.raft.has_pending_conf() {
             return None;
         }
-        let running = self.peers.list_standings(now);
+        let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let can_join = |status: &&Status| self.compute_relation(status) != Relation::Conflicting;
+        let running: Vec<Standing> = statuses.filter(can_join).map(|it| it.standing).collect();
         let members = self.consensus.list_members();
         let members = self.requested_members.as_ref().map_or(&members, |(members, _)| members);
         plan_membership(&mut self.consensus.node.raft, members, &running, &self.transfers)
@@ -302,7 +307,7 @@ impl Replica {
         let mut nodes = self.consensus.list_members();
         nodes.extend(self.consensus.applied.group.membership.list_nodes());
         nodes.extend(&self.recovery.history.configured);
-        nodes.extend(self.peers.iterate_nodes());
+        nodes.extend(self.peers.iterate_nodes().chain(self.foreign_peers.iterate_nodes()));
         if self.get_leader().is_none() {
             let peers = self.peers.iterate_reachable(now);
             nodes.extend(
@@ -328,9 +333,12 @@ impl Replica {
     }
 
     pub(super) fn create_status(&self, now: Instant, to: NodeId) -> Status {
+        let get_receipt_time = |peers: &&Peers| peers.get_peer(to).map(|peer| peer.received_at);
+        let peers = std::cmp::max_by_key(&self.foreign_peers, &self.peers, get_receipt_time);
         Status {
+            epoch: self.get_epoch(),
             sent_at: now,
-            echo: self.peers.create_echo(now, to),
+            echo: peers.create_echo(now, to),
             standing: self.get_standing(),
             history: self.create_history_report(to).into(),
             measured_round_trip: self.peers.measured_round_trip,
@@ -344,13 +352,18 @@ impl Replica {
             disk_speed: self.write_timer.speed,
             settings: self.create_settings(now).map(Box::new),
             pending_limit: self.create_pending_limit(now),
+            is_saving: self.has_majority(now),
+            rival_epoch: self.find_rival_epoch(now).filter(|_| self.has_majority(now)),
+            earlier_epochs: self.list_unrecorded_epochs(),
         }
     }
 
     /// Asks near replicas first, and the leader last among equally near ones.
     pub(super) fn refill_history(&mut self, now: Instant, progress: HistoryProgress) {
-        let can_refill = self.is_running() && self.consensus.is_voter();
-        let is_source = |peer: &&Peer| can_refill && self.is_refill_source(&peer.status);
+        let can_refill =
+            self.is_running() && (self.consensus.is_voter() || self.recovery.needs_history);
+        let is_source =
+            |peer: &&Peer| can_refill && self.compute_relation(&peer.status).is_same_history();
         let get_cost = |peer: &Peer| {
             let node = peer.status.standing.get_node();
             (

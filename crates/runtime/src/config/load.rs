@@ -26,7 +26,12 @@ impl Config {
     /// Reads and checks a configuration. Its paths are relative to the directory of the file.
     pub fn load_any_role(path: &Path) -> anyhow::Result<Self> {
         let load = || Self::parse(&read_text_file(path)?, path.parent().unwrap_or(path));
-        load().with_context(|| path.display().to_string())
+        let mut config = load().with_context(|| path.display().to_string())?;
+        config.epoch_file = match config.epoch_file.as_os_str().is_empty() {
+            true => path.with_extension("epoch"),
+            false => path.with_file_name(&config.epoch_file),
+        };
+        Ok(config)
     }
 
     pub(super) fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {

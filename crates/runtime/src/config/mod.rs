@@ -6,6 +6,7 @@ pub mod fleet;
 mod host;
 mod load;
 mod paths;
+mod pin;
 #[cfg(test)]
 mod tests;
 
@@ -45,6 +46,9 @@ pub struct Config {
     /// Only on a radar.
     pub feed: Option<FeedConfig>,
 
+    /// Only on a root. By default the path of the configuration, with the extension `epoch`.
+    #[serde(default)]
+    pub epoch_file: PathBuf,
     /// Only on a root: the IDs of all replicas when the root tier was initialized.
     #[serde(default)]
     pub replicas: Vec<NodeId>,

@@ -47,7 +47,8 @@ fn a_file_with_a_byte_order_mark_and_crlf_gives_the_same_configuration() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("root.toml");
     std::fs::write(&path, format!("\u{feff}{}", ROOT.replace('\n', "\r\n"))).unwrap();
-    let expected = Config::parse(ROOT, directory.path()).unwrap();
+    let epoch_file = directory.path().join("root.epoch");
+    let expected = Config { epoch_file, ..Config::parse(ROOT, directory.path()).unwrap() };
     assert_eq!(Config::load(&path, Role::Root).unwrap(), expected);
     assert!(Config::load(&path, Role::Radar).is_err());
 }

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Context;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use trackmesh_api::{ApiConfig, ApiServer, History};
+use trackmesh_api::{ApiConfig, ApiServer, ArchiveHistory, History};
 use trackmesh_archive::Archive;
 use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
@@ -25,7 +25,7 @@ use self::{
     further_radars::FurtherRadars,
 };
 use crate::{
-    admin::AdminServer,
+    admin::{AdminServer, EpochControl},
     feed::Feed,
     memory,
     radar_state::RadarStateFile,
@@ -64,6 +64,7 @@ pub struct Daemon {
     services: Services,
     /// Beside the feed of a radar.
     inputs: Vec<Box<dyn Feed>>,
+    epoch_control: Option<Arc<EpochControl>>,
 }
 
 impl Daemon {
@@ -73,18 +74,24 @@ impl Daemon {
         signal_hook::flag::register(SIGINT, Arc::clone(&is_stop_requested))?;
         signal_hook::flag::register(SIGTERM, Arc::clone(&is_stop_requested))?;
         let requests = RequestQueue::new()?;
-        let (history, _admin) = match &role {
+        let (history, _admin, epoch_control) = match &role {
             RoleSetup::Radar { .. } => {
                 memory::allow_huge_pages(false);
-                (None, None)
+                (None, None, None)
             }
             RoleSetup::Root { archive, data_directory, .. } => {
                 raise_file_limit();
                 memory::allow_huge_pages(true);
                 memory::set_purge_period(memory::ROOT_PURGE_PERIOD);
-                let admin = AdminServer::start(data_directory, requests.create_sender());
+                let control = Arc::new(EpochControl::new(archive, Arc::clone(&is_stop_requested)));
+                let admin =
+                    AdminServer::start(data_directory, requests.create_sender(), control.clone());
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
-                (Some(Arc::new(archive.create_reader()) as Arc<dyn History>), admin)
+                (
+                    Some(Arc::new(ArchiveHistory::new(archive)) as Arc<dyn History>),
+                    admin,
+                    Some(control),
+                )
             }
         };
         let sender = requests.create_sender();
@@ -101,7 +108,7 @@ impl Daemon {
             is_stop_requested,
             is_reload_requested,
         };
-        Ok(Self { node, role, services, inputs: Vec::new() })
+        Ok(Self { node, role, services, inputs: Vec::new(), epoch_control })
     }
 
     /// For a radar. A root has its cycle in its archive.
@@ -117,9 +124,9 @@ impl Daemon {
         self.services.api.get_base_url()
     }
 
-    /// Starts the node, and runs it until SIGINT or SIGTERM.
+    /// Starts the node, and runs it until SIGINT or SIGTERM. A new pin restarts the program.
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
-        let Self { node: config, role, services, inputs } = self;
+        let Self { node: config, role, services, inputs, epoch_control } = self;
         let now = platform.read_clocks();
         let further_radars = FurtherRadars::new(config.clone());
         let (mut node, feed) = match role {
@@ -143,7 +150,8 @@ impl Daemon {
         let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);
         // By default the kernel ends each sleep up to 50 µs late. A failure costs only that time.
         let _ = nix::sys::prctl::set_timerslack(TIMER_SLACK_NS);
-        EventLoop::new(node, further_radars, platform, feed, services, now.monotonic).run()
+        EventLoop::new(node, further_radars, platform, feed, services, now.monotonic).run()?;
+        epoch_control.map_or(Ok(()), |control| control.restart_if_requested())
     }
 }
 

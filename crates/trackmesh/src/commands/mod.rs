@@ -14,6 +14,8 @@ mod publish;
 mod radar;
 mod root;
 mod root_admin;
+mod root_epochs;
+mod root_requests;
 mod roster;
 mod run_arguments;
 mod search;

@@ -1,35 +1,31 @@
 //! The subcommands of `trackmesh root`. `docs/root-tier.md` gives the procedures.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::Arc,
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, bail, ensure};
-use trackmesh_archive::{
-    Archive, ArchiveError, CopySummary, DiskFileSystem, back_up_archive, restore_archive,
-};
-use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand, GroupStatus};
-use trackmesh_runtime::{
-    admin::{is_root_stopped, send_admin_request},
-    config::Config,
-};
-use trackmesh_types::{Cycle, NodeId, ReplicaState, UnixTime};
+use anyhow::{Context, ensure};
+use trackmesh_archive::{Archive, ArchiveError, CopySummary, back_up_epochs, restore_epochs};
+use trackmesh_replication::{AdminRequest, Command as GroupCommand};
+use trackmesh_runtime::{admin::is_root_stopped, config::Config};
+use trackmesh_types::{Cycle, EpochId, NodeId, UnixTime};
 
-use super::{outcome::Outcome, output::print_line};
+use super::{
+    outcome::Outcome,
+    output::print_line,
+    root_epochs::{
+        RecoverArguments, join_epoch, print_epochs, recover_tier, resize_tier, retire_epoch,
+    },
+    root_requests::{join_ids, open_directory, request_status, submit_command},
+};
 
 const CYCLES_PER_DAY: u64 = 86_400;
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Deleting history frees enough space for a log entry within this time, or not at all.
 const PENDING_RETENTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A working disk writes a cycle that the majority has saved within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Two replicas that have just started, or whose link has just returned, reach each other within this time.
-const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,19 +33,35 @@ pub enum Command {
     Init,
     /// Make a running station a member of the root tier, in place of another
     Replace {
-        /// The ID of the member to remove; omit it to add a member after `recover`
+        /// The ID of the member to remove; `resize` changes the number of members
         #[arg(long, value_name = "ID")]
-        old: Option<u16>,
+        old: u16,
         /// The ID of the new member, which runs with an empty data directory
         #[arg(long, value_name = "ID")]
         new: u16,
     },
-    /// Continue without the replicas that this one cannot reach; can lose saved cycles
-    Recover {
-        /// Carry out the recovery; without this, the command only states the risks
-        #[arg(long)]
-        accept_data_loss: bool,
+    /// Begin an epoch from the log of this replica, after the loss of a majority; can omit saved cycles
+    Recover(RecoverArguments),
+    /// Continue in a new epoch with other members; omits no saved cycle
+    Resize {
+        /// The members of the new epoch, with this replica
+        #[arg(long, value_name = "ID,...", value_delimiter = ',', required = true)]
+        replicas: Vec<u16>,
     },
+    /// Pin an epoch on this station, and restart its replica in it; deletes nothing
+    Join {
+        /// As `recover`, `resize` or `status` has printed it
+        #[arg(long, value_name = "EPOCH")]
+        epoch: EpochId,
+    },
+    /// End the global pictures of an epoch for good; its cycles stay readable
+    Retire {
+        /// The epoch that this replica pins
+        #[arg(long, value_name = "EPOCH")]
+        epoch: EpochId,
+    },
+    /// List the epochs that this station holds
+    Epochs,
     /// Show or set for how long all replicas keep saved cycles
     Retention {
         /// Keep this many days of saved cycles, and delete older ones, now and from now on
@@ -77,25 +89,28 @@ impl Command {
     pub fn run(self, config: &Config) -> anyhow::Result<Outcome> {
         let directory = config.get_archive_directory();
         match self {
-            Self::Init => initialize_archive(&directory)?,
-            Self::Replace { old, new } => replace_member(config, old.map(NodeId), NodeId(new))?,
-            Self::Recover { accept_data_loss } => force_recovery(config, accept_data_loss)?,
+            Self::Init => initialize_archive(config, &directory)?,
+            Self::Replace { old, new } => replace_member(config, NodeId(old), NodeId(new))?,
+            Self::Recover(arguments) => recover_tier(config, arguments)?,
+            Self::Resize { replicas } => resize_tier(config, &replicas)?,
+            Self::Join { epoch } => join_epoch(config, epoch)?,
+            Self::Retire { epoch } => retire_epoch(config, epoch)?,
+            Self::Epochs => print_epochs(config)?,
             Self::Retention { days, off } => set_retention(config, days, off)?,
             Self::Backup { to } => return run_backup(config, &to),
-            Self::Restore { from } => {
-                let summary = restore_archive(open_directory(&from), open_directory(&directory));
-                return report_copy(summary, &from, &directory);
-            }
+            Self::Restore { from } => return run_restore(config, &from),
         }
         Ok(Outcome::Success)
     }
 }
 
-fn open_directory(directory: &Path) -> Arc<DiskFileSystem> {
-    Arc::new(DiskFileSystem::new(directory).with_pinned_root())
-}
-
-fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
+fn initialize_archive(config: &Config, directory: &Path) -> anyhow::Result<()> {
+    let epoch = config.read_pin()?.unwrap_or_default().epoch;
+    ensure!(
+        epoch == EpochId::RELEASED,
+        "this station pins epoch {epoch}, and needs no `root init`. For a new root tier, delete {}",
+        config.epoch_file.display()
+    );
     let now = UnixTime(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64);
     Archive::create(open_directory(directory))
         .and_then(|archive| archive.record_initialization_time(now))
@@ -107,12 +122,22 @@ fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn run_restore(config: &Config, source: &Path) -> anyhow::Result<Outcome> {
+    let (directory, pinned) =
+        (config.get_archive_directory(), config.read_pin()?.unwrap_or_default().epoch);
+    let result = restore_epochs(&open_directory(source), &open_directory(&directory), pinned);
+    let outcome = report_copy(result, source, &directory)?;
+    print_epochs(config)?;
+    Ok(outcome)
+}
+
 fn run_backup(config: &Config, destination: &Path) -> anyhow::Result<Outcome> {
     let (saved_cycle, status_error) = match request_status(config, &AdminRequest::GetStatus) {
         Ok(status) => (status.replica.newest_saved_cycle, None),
         Err(error) => (None, Some(error).filter(|_| !is_root_stopped(&config.data_directory))),
     };
-    let summary = back_up_replica(config, destination, saved_cycle);
+    let epoch = config.read_pin()?.unwrap_or_default().epoch;
+    let summary = back_up_replica(config, destination, epoch, saved_cycle);
     let outcome = report_copy(summary, &config.get_archive_directory(), destination)?;
     let Some(error) = status_error else { return Ok(outcome) };
     print_diagnostic!(
@@ -126,11 +151,12 @@ fn run_backup(config: &Config, destination: &Path) -> anyhow::Result<Outcome> {
 fn back_up_replica(
     config: &Config,
     destination: &Path,
+    epoch: EpochId,
     saved_cycle: Option<Cycle>,
 ) -> Result<CopySummary, ArchiveError> {
     let source = open_directory(&config.get_archive_directory());
     let destination = open_directory(destination);
-    let back_up = || back_up_archive(source.clone(), destination.clone());
+    let back_up = || back_up_epochs(&source, &destination, epoch);
     let mut summary = back_up()?;
     if summary.newest_cycle < saved_cycle {
         thread::sleep(WRITE_TIMEOUT);
@@ -182,53 +208,7 @@ fn report_copy(
     Ok(if summary.is_complete() { Outcome::Success } else { Outcome::CheckFailed })
 }
 
-fn request_status(config: &Config, request: &AdminRequest) -> anyhow::Result<GroupStatus> {
-    match send_admin_request(&config.data_directory, request)? {
-        AdminResponse::Accepted(status) => Ok(status),
-        AdminResponse::Refused(reason) => bail!("replica {} refuses: {reason}", config.id),
-    }
-}
-
-/// Repeats `request` until the status satisfies `is_done`.
-fn repeat_request(
-    config: &Config,
-    request: &AdminRequest,
-    mut is_done: impl FnMut(&GroupStatus) -> bool,
-) -> anyhow::Result<GroupStatus> {
-    let start_time = Instant::now();
-    loop {
-        let status = request_status(config, request)?;
-        if is_done(&status) {
-            return Ok(status);
-        }
-        ensure!(
-            start_time.elapsed() < COMMAND_TIMEOUT,
-            "no effect in {COMMAND_TIMEOUT:?}: replica {} reaches replicas [{}] and waits for {}",
-            config.id,
-            join_ids(&status.reachable),
-            status.replica.waiting_for.as_deref().unwrap_or("nothing"),
-        );
-        thread::sleep(POLL_INTERVAL);
-    }
-}
-
-/// Repeats `command` until it has taken effect, and the status satisfies `is_final`.
-fn submit_command(
-    config: &Config,
-    command: GroupCommand,
-    is_final: impl Fn(&GroupStatus) -> bool,
-) -> anyhow::Result<GroupStatus> {
-    // A root of another release would execute the command, and then give an unreadable answer.
-    request_status(config, &AdminRequest::GetStatus)?;
-    let is_done = |status: &GroupStatus| status.is_command_complete && is_final(status);
-    repeat_request(config, &AdminRequest::Submit(command), is_done)
-}
-
-fn join_ids(ids: &[NodeId]) -> String {
-    ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
-}
-
-fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::Result<()> {
+fn replace_member(config: &Config, old: NodeId, new: NodeId) -> anyhow::Result<()> {
     let previous = request_status(config, &AdminRequest::GetStatus)?;
     let status = submit_command(config, GroupCommand::ReplaceMember { old, new }, |_| true)
         .with_context(|| {
@@ -238,10 +218,7 @@ fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::
             )
         })?;
     // A repetition of a completed command must succeed, and looks the same as a mistyped `old`.
-    if let Some(old) = old
-        && previous.is_leader_reachable
-        && previous.replica.members == status.replica.members
-    {
+    if previous.is_leader_reachable && previous.replica.members == status.replica.members {
         print_line(format_args!(
             "Nothing was changed: replica {old} was no member, and replica {new} already was."
         ))?;
@@ -282,80 +259,6 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
             "warning: the disks are still full, so no cycle is being saved. Lower the limit or add \
              space; the replicas log the limit as soon as they can write."
         );
-    }
-    Ok(())
-}
-
-/// Returns a status that has a leader, or in which each unreachable replica has been so for
-/// `DISCOVERY_TIMEOUT`. A single status cannot tell a stopped replica from one that is yet to be heard.
-fn discover_replicas(config: &Config) -> anyhow::Result<GroupStatus> {
-    let status = request_status(config, &AdminRequest::GetStatus)?;
-    if status.replica.leader.is_some() {
-        return Ok(status);
-    }
-    print_line(format_args!("Listening for other replicas for {DISCOVERY_TIMEOUT:?}."))?;
-    let (start_time, mut contact_times) = (Instant::now(), BTreeMap::new());
-    repeat_request(config, &AdminRequest::GetStatus, |status| {
-        let now = Instant::now();
-        contact_times.extend(status.reachable.iter().map(|&id| (id, now)));
-        let unreachable = contact_times.iter().filter(|(id, _)| !status.reachable.contains(id));
-        let last_contact_time = unreachable.map(|(_, &time)| time).fold(start_time, Ord::max);
-        status.replica.leader.is_some() || now - last_contact_time >= DISCOVERY_TIMEOUT
-    })
-}
-
-fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()> {
-    let GroupStatus { replica, reachable, .. } = discover_replicas(config)?;
-    if let Some(leader) = replica.leader {
-        bail!("replica {leader} is the leader, so no recovery is needed");
-    }
-    let (present, absent): (Vec<NodeId>, Vec<NodeId>) =
-        replica.members.iter().partition(|&id| *id == config.id || reachable.contains(id));
-    let newest_cycle = replica.newest_saved_cycle.map_or("none".to_owned(), |c| c.to_string());
-    print_line(format_args!("Recovery continues from the log of replica {}.", config.id))?;
-    print_line(format_args!(
-        "Its newest saved cycle: {newest_cycle}. Reachable members: {}.",
-        join_ids(&present)
-    ))?;
-    print_line("Risks:")?;
-    print_line("- Saved cycles that no reachable replica holds are lost.")?;
-    if !absent.is_empty() {
-        let absent = join_ids(&absent);
-        print_line(format_args!(
-            "- If replicas {absent} still run elsewhere, two global pictures can exist."
-        ))?;
-        print_line(format_args!(
-            "- If replicas {absent} return with such cycles, their archives are set aside."
-        ))?;
-    }
-    if present.len() <= replica.members.len() / 2 {
-        print_line(
-            "- The root tier shrinks to the reachable members, until `root replace --new`.",
-        )?;
-    }
-    ensure!(accepts_data_loss, "nothing was changed; pass --accept-data-loss to recover");
-    request_status(config, &AdminRequest::ForceRecovery)?;
-    let participant_count = present.len() + usize::from(!present.contains(&config.id));
-    let is_recovered = |status: &GroupStatus| {
-        status.replica.leader.is_some()
-            && status.replica.state != ReplicaState::Recovering
-            && status.replica.members.contains(&config.id)
-            && status.replica.members.len() < 2 * participant_count
-    };
-    repeat_request(config, &AdminRequest::GetStatus, is_recovered)?;
-    // The choice between two histories takes the newest cycle of a log for the time at which it ran.
-    let is_saved = |status: &GroupStatus| is_recovered(status) && status.has_saved_in_term;
-    let status = repeat_request(config, &AdminRequest::GetStatus, is_saved).context(
-        "the recovery has not saved a cycle yet. Keep the replica running until `trackmesh status` \
-         shows a new saved cycle, and set `replicas` to the members that it shows",
-    )?;
-    print_line(format_args!("Recovered. The members are {}.", join_ids(&status.replica.members)))?;
-    if BTreeSet::from_iter(&status.replica.members) != BTreeSet::from_iter(&config.replicas) {
-        print_line(format_args!(
-            "Set `replicas = [{}]` in their configurations now. After a restart they can otherwise \
-             wait for the other replicas that it names.",
-            join_ids(&status.replica.members)
-        ))?;
     }
     Ok(())
 }

@@ -179,6 +179,15 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
         }
         None => {}
     }
+    if let Some(epoch) = status.replica.as_ref().map(|replica| &replica.epoch)
+        && let Some(other) = epoch.conflicts_with
+    {
+        alarms.push(format!(
+            "saves in epoch {} while another history saves in epoch {other}, so two global \
+             pictures exist: run `root retire` on the side to give up",
+            epoch.id
+        ));
+    }
     let days_left = status.replica.as_ref().and_then(|replica| replica.disk_full_in_days);
     if let Some(days) = days_left.filter(|&days| days <= DISK_ALARM_DAYS) {
         alarms.push(format!(
@@ -204,6 +213,10 @@ fn describe_member_fault(fault: &MemberFault) -> String {
         MemberFaultKind::SlowDisk => "has a slow disk",
         MemberFaultKind::Recovering => "is recovering",
         MemberFaultKind::DuplicateId => "has a duplicate ID, used by two running nodes",
+        MemberFaultKind::OtherEpoch => "pins another epoch: run `root join` there",
+        MemberFaultKind::ConflictingLog => {
+            "has a conflicting log: run `root resize` on the side to keep"
+        }
     };
     format!("reports that replica {} {description}", fault.id)
 }
@@ -305,7 +318,8 @@ fn describe_role(status: &NodeStatus) -> (String, String) {
             let cycles = (replica.newest_saved_cycle)
                 .map_or("no cycles".to_owned(), |cycle| format!("cycles to {cycle}"));
             let gaps = if replica.history_complete { "" } else { ", filling in history" };
-            (format!("root {:?}", replica.state).to_lowercase(), cycles + gaps)
+            let holdings = format!("epoch {}, {cycles}{gaps}", replica.epoch.id);
+            (format!("root {:?}", replica.state).to_lowercase(), holdings)
         }
         (None, Some(load)) => ("radar, head".into(), format!("{track_count} tracks, load {load}")),
         (None, None) => ("radar".into(), format!("{track_count} tracks")),

@@ -1,0 +1,144 @@
+//! All epochs that a station or a backup holds.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use trackmesh_replication::EpochBranch;
+use trackmesh_types::EpochId;
+
+use crate::{
+    ArchiveError, ArchiveReader, FileSystem,
+    backup::read_newest_log,
+    catalog::{MARKER_PATH, format_log_path},
+    file_system::Subdirectory,
+    inheritance::{list_segments_up_to, share_segments},
+    layout::{
+        ArchiveDirectory, format_epoch_directory, list_archive_directories, open_epoch_directory,
+    },
+};
+
+/// Returns the epoch of `directory`. An abandoned archive gets one from the end of its log, so each
+/// copy of it has the same.
+pub(crate) fn identify_epoch(directory: &ArchiveDirectory) -> Result<EpochId, ArchiveError> {
+    if let Some(epoch) = directory.epoch {
+        return Ok(epoch);
+    }
+    let (log, _) = read_newest_log(directory.files.as_ref())?;
+    let last = log.get_committed_entries().last().map_or(log.checkpoint.position, |it| it.position);
+    let cycle = log.compute_span().last_cycle.0;
+    let checksum = crc32fast::hash(&[last.term, last.index].map(u64::to_le_bytes).concat());
+    Ok(EpochId((cycle << u32::BITS | u64::from(checksum)).max(1)))
+}
+
+/// Clones share their readers.
+#[derive(Clone)]
+pub struct StoredEpochs {
+    root: Arc<dyn FileSystem>,
+    readers: Arc<Mutex<BTreeMap<(EpochId, bool), ArchiveReader>>>,
+}
+
+impl StoredEpochs {
+    /// `root` is the archive directory of a station, or a backup.
+    pub fn new(root: Arc<dyn FileSystem>) -> Self {
+        Self { root, readers: Arc::default() }
+    }
+
+    pub(crate) fn get_root(&self) -> &Arc<dyn FileSystem> {
+        &self.root
+    }
+
+    pub fn list_epochs(&self) -> Result<Vec<EpochId>, ArchiveError> {
+        let directories = list_archive_directories(&self.root)?;
+        let mut epochs = directories.iter().map(identify_epoch).collect::<Result<Vec<_>, _>>()?;
+        epochs.sort_unstable();
+        epochs.dedup();
+        Ok(epochs)
+    }
+
+    /// Returns whether an epoch after `EpochId::RELEASED` has a directory.
+    pub fn has_later_epoch(&self) -> io::Result<bool> {
+        let directories = list_archive_directories(&self.root)?;
+        Ok(directories.iter().any(|directory| directory.epoch > Some(EpochId::RELEASED)))
+    }
+
+    /// Returns `None` if no directory holds `epoch`. Later writes to it stay invisible.
+    pub fn open_epoch(&self, epoch: EpochId) -> Result<Option<ArchiveReader>, ArchiveError> {
+        self.open_reader(epoch, false)
+    }
+
+    /// Like `open_epoch`, with the last pictures of the log, whose commit the replica has not marked.
+    /// A majority may or may not have saved them.
+    pub fn open_epoch_with_tail(
+        &self,
+        epoch: EpochId,
+    ) -> Result<Option<ArchiveReader>, ArchiveError> {
+        self.open_reader(epoch, true)
+    }
+
+    fn open_reader(
+        &self,
+        epoch: EpochId,
+        has_tail: bool,
+    ) -> Result<Option<ArchiveReader>, ArchiveError> {
+        if let Some(reader) = self.lock_readers().get(&(epoch, has_tail)) {
+            return Ok(Some(reader.clone()));
+        }
+        for directory in list_archive_directories(&self.root)? {
+            if identify_epoch(&directory)? == epoch {
+                let label = directory.epoch.is_none().then_some(epoch);
+                let reader = ArchiveReader::open_with_tail(directory.files, has_tail)?
+                    .into_unmaintained(label);
+                return Ok(Some(
+                    self.lock_readers().entry((epoch, has_tail)).or_insert(reader).clone(),
+                ));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Begins the epoch of `branch` from the log of `parent`, which can be empty. It changes no file
+    /// of `parent`, so its replica may run.
+    pub fn begin_epoch(&self, parent: EpochId, branch: &EpochBranch) -> Result<(), ArchiveError> {
+        let (mut log, damaged_path) =
+            read_newest_log(open_epoch_directory(&self.root, parent).as_ref())?;
+        if let Some(path) = damaged_path {
+            return Err(ArchiveError::Damaged { path });
+        }
+        let directory = format_epoch_directory(branch.id);
+        let staging_directory = format!("{directory}.tmp");
+        let first_index = log.checkpoint.position.index;
+        let history =
+            list_segments_up_to(&self.root, &format_epoch_directory(parent), first_index)?;
+        share_segments(&self.root, &staging_directory, &history)?;
+        log.entries.extend(branch.create_entries(log.term, log.get_last_position().index));
+        (log.committed_count, log.term) = (log.entries.len(), log.get_last_position().term);
+        let files = Subdirectory::open(&self.root, &staging_directory);
+        files.write_file_atomically(&format_log_path(first_index), &log.encode_file())?;
+        files.write_file_atomically(MARKER_PATH, &[])?;
+        Ok(self.root.rename_file(&staging_directory, &directory)?)
+    }
+
+    /// Deletes the identical copies that other epochs have of the expired segment `path` of `pinned`.
+    /// They would keep its blocks in use. What only another epoch holds never expires.
+    pub(crate) fn remove_copies(&self, pinned: EpochId, path: &str) -> io::Result<()> {
+        for ArchiveDirectory { epoch, files, .. } in list_archive_directories(&self.root)? {
+            if let Some(epoch) = epoch.filter(|&epoch| epoch != pinned)
+                && let Ok(bytes) = files.read_file(path)
+                && bytes == open_epoch_directory(&self.root, pinned).read_file(path)?
+            {
+                files.remove_file(path)?;
+                for (_, reader) in self.lock_readers().range((epoch, false)..=(epoch, true)) {
+                    reader.forget_segment(path);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lock_readers(&self) -> MutexGuard<'_, BTreeMap<(EpochId, bool), ArchiveReader>> {
+        self.readers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

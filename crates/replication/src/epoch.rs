@@ -1,0 +1,77 @@
+//! Epochs: the histories that an operator has named.
+//!
+//! Each epoch is an independent Raft group with a constant number of members. A station pins one,
+//! and keeps the others as read-only archives. An epoch begins on one station, as a copy of its log
+//! with the entries of `EpochBranch::create_entries`.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{Cycle, EpochId, NodeId};
+
+/// Bounds each list of earlier epochs, and that of former members. The oldest item is dropped.
+pub const MAX_EARLIER_COUNT: usize = 32;
+
+/// Makes `item` the newest of `list`.
+pub(crate) fn push_newest<T: PartialEq>(list: &mut Vec<T>, item: T) {
+    list.retain(|other| *other != item);
+    list.push(item);
+    list.drain(..list.len().saturating_sub(MAX_EARLIER_COUNT));
+}
+
+/// The operator's choice for one station. It is stored apart from the archive, so a lost or
+/// rolled-back disk does not change it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EpochPin {
+    pub epoch: EpochId,
+    /// The epochs that the station pinned before, oldest first.
+    pub earlier_epochs: Vec<EpochId>,
+}
+
+impl EpochPin {
+    pub fn move_to(&mut self, epoch: EpochId) {
+        push_newest(&mut self.earlier_epochs, std::mem::replace(&mut self.epoch, epoch));
+        self.earlier_epochs.retain(|&earlier| earlier != epoch);
+    }
+}
+
+/// What the log has recorded about its epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochState {
+    pub id: EpochId,
+    /// The epoch saves no lower cycle.
+    pub min_cycle: Cycle,
+    /// The epoch saves no further picture.
+    pub is_retired: bool,
+    /// The epochs that a member has left for this one. A member that pins one of them again runs on
+    /// an image of its machine, and counts as a lost disk.
+    pub superseded: Vec<EpochId>,
+    /// The stations that an operator has replaced or omitted. A configuration that names them is
+    /// older than the log.
+    pub former_members: Vec<NodeId>,
+}
+
+/// An operator's request for a new epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochBranch {
+    /// Random.
+    pub id: EpochId,
+    pub min_cycle: Cycle,
+    /// Sorted.
+    pub members: Vec<NodeId>,
+    /// The configured replicas that are not among `members`.
+    pub omitted: Vec<NodeId>,
+}
+
+impl EpochState {
+    pub(crate) fn start_epoch(&mut self, branch: &EpochBranch) {
+        push_newest(&mut self.superseded, std::mem::replace(&mut self.id, branch.id));
+        (self.min_cycle, self.is_retired) = (self.min_cycle.max(branch.min_cycle), false);
+        branch.omitted.iter().for_each(|&node| push_newest(&mut self.former_members, node));
+    }
+
+    pub(crate) fn record_members(&mut self, previous: &[NodeId], members: &[NodeId]) {
+        for &node in previous.iter().filter(|node| !members.contains(node)) {
+            push_newest(&mut self.former_members, node);
+        }
+        self.former_members.retain(|node| !members.contains(node));
+    }
+}

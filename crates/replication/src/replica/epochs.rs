@@ -1,0 +1,125 @@
+//! The part of a replica in the start and the end of epochs, and what it hears of other epochs.
+//!
+//! Of another epoch it takes only statuses, and they change neither its log nor its vote.
+
+use trackmesh_types::{Cycle, EpochId, ForeignReplica, Instant};
+
+use super::Replica;
+use crate::{
+    Incarnation, Payload,
+    peers::{Peer, Status},
+    recovery::Obstacle,
+    relation::Relation,
+};
+
+impl Replica {
+    /// Returns the pinned epoch, which is constant for the life of the replica.
+    pub fn get_epoch(&self) -> EpochId {
+        self.consensus.epoch
+    }
+
+    /// Returns the lowest cycle that the epoch may save.
+    pub fn get_min_cycle(&self) -> Cycle {
+        self.consensus.applied.group.epoch.min_cycle
+    }
+
+    /// Returns whether the epoch has yet to save its first picture. Another epoch can then have
+    /// saved any cycle up to the present one.
+    pub fn may_lack_saved_cycles(&self) -> bool {
+        self.consensus.is_epoch_unused()
+    }
+
+    /// Reports another epoch whose global scope reaches this node over the mesh.
+    pub fn set_mesh_epoch(&mut self, epoch: Option<EpochId>) {
+        self.mesh_epoch = epoch;
+    }
+
+    /// Returns another history that saves while the own does, if a replica of the own hears one. It
+    /// has the own epoch if their logs conflict.
+    pub fn find_conflicting_epoch(&self, now: Instant) -> Option<EpochId> {
+        let reported =
+            || self.peers.iterate_heard(now).find_map(|Peer { status, .. }| status.rival_epoch);
+        self.find_rival_epoch(now).or_else(reported).filter(|_| self.has_majority(now))
+    }
+
+    /// Returns another saving history that this replica hears itself.
+    pub(super) fn find_rival_epoch(&self, now: Instant) -> Option<EpochId> {
+        let is_conflicting = |peer: &&Peer| {
+            peer.status.is_saving && self.compute_relation(&peer.status) == Relation::Conflicting
+        };
+        let foreign = self.foreign_peers.iterate_heard(now).filter(|peer| peer.status.is_saving);
+        let mut rivals = foreign.chain(self.peers.iterate_heard(now).filter(is_conflicting));
+        rivals.next().map(|peer| peer.status.epoch).or(self.mesh_epoch)
+    }
+
+    pub(super) fn list_foreign_replicas(&self, now: Instant) -> Vec<ForeignReplica> {
+        let describe = |Peer { status, .. }: &Peer| ForeignReplica {
+            id: status.standing.get_node(),
+            epoch: status.epoch,
+            is_saving: status.is_saving,
+            newest_saved_cycle: status.history.lineage.newest_cycle,
+        };
+        self.foreign_peers.iterate_heard(now).map(describe).collect()
+    }
+
+    pub(super) fn handle_foreign_status(
+        &mut self,
+        now: Instant,
+        sender: Incarnation,
+        status: Status,
+    ) {
+        let own = self.consensus.get_incarnation();
+        if status.standing.incarnation == sender
+            && self.foreign_peers.record_status(now, own, status)
+        {
+            self.send_status(now, sender.get_node());
+        }
+    }
+
+    /// Returns the earlier pins of this station that its log has yet to record.
+    pub(super) fn list_unrecorded_epochs(&self) -> Vec<EpochId> {
+        let recorded = &self.consensus.applied.group.epoch.superseded;
+        let is_needed = self.consensus.is_voter() && recorded.len() < crate::MAX_EARLIER_COUNT;
+        let unrecorded = self.earlier_epochs.iter().filter(|epoch| !recorded.contains(epoch));
+        unrecorded.copied().filter(|_| is_needed).collect()
+    }
+
+    /// On a leader: logs one epoch that a voter has left for this one.
+    pub(super) fn record_superseded_epoch(&mut self, now: Instant) {
+        let last_index = self.consensus.node.raft.raft_log.last_index();
+        if !self.is_leader() || self.consensus.applied.position.index < last_index {
+            return;
+        }
+        let recorded = &self.consensus.applied.group.epoch.superseded;
+        let reported =
+            self.peers.iterate_reachable(now).flat_map(|peer| &peer.status.earlier_epochs);
+        let mut epochs = self.list_unrecorded_epochs().into_iter().chain(reported.copied());
+        let unrecorded = epochs.find(|epoch| !recorded.contains(epoch));
+        drop(epochs);
+        if let Some(epoch) = unrecorded.filter(|_| recorded.len() < crate::MAX_EARLIER_COUNT) {
+            self.consensus.propose_payload(Payload::Supersession(epoch));
+        }
+    }
+
+    /// Returns whether a new epoch can begin from the log on the disk. Has a better log copied from
+    /// a replica that cannot write.
+    pub(super) fn prepare_branch(&mut self, now: Instant) -> Result<bool, String> {
+        // No log has a picture after the retirement.
+        let result = match self.consensus.is_retired() && self.is_running() {
+            true => Ok(()),
+            false => self.borrow_recovery().prepare_branch(now),
+        };
+        let is_refilling = self.recovery.needs_history
+            && !self.refill.is_complete()
+            && !self.refill.is_exhausted(&[]);
+        match result {
+            Ok(()) => Ok(self.consensus.writes.is_empty() && !is_refilling),
+            Err(Obstacle::LogCopy(_) | Obstacle::Unreachable(_)) => Ok(false),
+            Err(Obstacle::LeaderExists) => Err("a leader exists, so no recovery is needed".into()),
+            Err(Obstacle::BetterLog(node)) => {
+                Err(format!("replica {node} has the best log: run the command there"))
+            }
+            Err(obstacle) => Err(format!("the recovery needs {obstacle}")),
+        }
+    }
+}
