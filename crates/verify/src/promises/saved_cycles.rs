@@ -19,6 +19,11 @@ pub fn check_run(history: &History, clock_tolerance_s: f64, promises: &mut Promi
     for (&id, client) in &history.clients {
         check_order(history, id, &client.deliveries, &mut promises.saved_cycles);
         for delivery in client.list_global_deliveries() {
+            if delivery.client_cycle != delivery.cycle {
+                let message = format!("client {id} got it as cycle {}", delivery.client_cycle);
+                let tally = &mut promises.saved_cycles;
+                add_case(history, tally, ViolationKind::ConflictingPictures, delivery, message);
+            }
             let pictures = cycles.entry(delivery.cycle).or_default();
             let first = pictures.entry(delivery.digest).or_insert((id, delivery));
             if delivery.time_s < first.1.time_s {

@@ -1,6 +1,6 @@
 //! Hints, domains, unknown values, epochs and confirmed time.
 
-use trackmesh_types::{Domain, EpochId, NodeId, Picture, Track, TrackId};
+use trackmesh_types::{Cursor, Domain, EpochId, NodeId, Picture, Track, TrackId};
 use trackmesh_verify::ViolationKind::{self, *};
 
 use crate::{
@@ -141,4 +141,13 @@ fn a_partial_picture_with_a_future_time_states_that_it_is_unconfirmed() {
         let kinds = run.verify().promises.partial_label.kinds;
         assert_eq!(kinds.contains_key(&PictureEarly), is_time_confirmed);
     }
+}
+
+#[test]
+fn a_global_picture_is_never_renumbered() {
+    let mut recording = Run::new(BUSY_SECTOR).deliver();
+    let receipt = recording.find_receipt(0, 79);
+    let Picture { epoch, scope, cycle: sequence, .. } = *receipt.picture;
+    receipt.changes.cursor = Some(Cursor { epoch, scope, sequence, cycle: sequence + 1 });
+    assert_violations(&recording.verify(), &[("saved_cycles", ConflictingPictures)]);
 }
