@@ -18,6 +18,27 @@ The replacement excuses exactly this case: the track ended as `lost`, **and** ov
 cycles passed in which no connected radar held the target. `no_silent_drop` separately checks that
 `lost` was true. A track that merely went stale during a partition must still resume its ID.
 
+The same conflict arises when a radar reports an end and is cut off before it can report a restart.
+There the ghost rule yields instead: it waits for the radar, and the new ID is a violation.
+
+## Stated doubt, transmitters and observation ages
+
+A field that states doubt is also a way to pass a check, so each got a bound from the other side.
+
+| statement | bound | why |
+|---|---|---|
+| `observation_age_s` | The checker carries, for each ID, the newest observation that can have entered it. | The rule by listed sources forced a wrong age when the newest source ended. It also accepted an observation that a cut-off radar had never delivered, which the new rule rejects. |
+| unknown age or domain | A violation where a sensor states the value. | An unknown age is never too low. |
+| `probable` | Judged like `confirmed` on a wrong track, and may not last without a rival within 1 km. | It would otherwise excuse every wrong identity. |
+| a silent transmitter's track | May stay until the stale limit, but only if it is stale and `silent`. | A transmitter has no end, like the source of a dead radar. |
+| `time_confirmed: false` | At most 3 successive global pictures. | It would otherwise excuse every time. |
+| epochs | One for each recording. | No scenario has an operator, so forced recovery is not judged here. |
+
+At 4375386, `confirmed_early` broke in all 8 runs with transponders, in 0.4 to 1.2% of the checks. Of
+the other kinds, none broke in 180 runs of 90 scenarios. Three first versions gave false alarms: the
+domain of a stale track whose source number had been reused, a fix from before a partition, and
+the first global picture of a new majority, whose time is true but not yet confirmed.
+
 ## Readings
 
 | sentence | reading | why |

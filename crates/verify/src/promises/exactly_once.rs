@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::Track;
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity, hints::has_hint};
+use super::{Case, Example, Tally, ViolationKind, ambiguity};
 use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
 
 pub const DUPLICATE_PICTURE_COUNT: u32 = 4;
@@ -124,7 +124,7 @@ fn add_case(
     let unresolved = ambiguity::find_unresolved(scene, target_index, update_step);
     let case = Case {
         ambiguous: unresolved.is_some(),
-        hinted: has_hint(matched, target_index, None),
+        hinted: matched.has_hint(target_index, None),
         ..Case::new(kind, scene.step, id)
     };
     tally.add_case(case, |case| {

@@ -125,10 +125,3 @@ fn check_hinted_ids(matched: &MatchedPicture, track: &Track, tally: &mut Tally) 
         );
     }
 }
-
-/// Returns whether a track of the target at `target_index` names another of its tracks, or `old_id`.
-pub fn has_hint(matched: &MatchedPicture, target_index: usize, old_id: Option<TrackId>) -> bool {
-    let tracks = matched.matching.list_tracks(target_index).map(|i| &matched.picture.tracks[i]);
-    let mut ids = tracks.clone().map(|track| track.id).chain(old_id);
-    ids.any(|id| tracks.clone().any(|track| track.possibly.contains(&id)))
-}

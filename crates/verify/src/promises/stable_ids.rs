@@ -6,7 +6,7 @@ use trackmesh_types::{EndReason, Source, TrackId};
 
 use super::{
     Case, Example, Tally, ViolationKind, ambiguity, ends, exactly_once::GHOST_CYCLES,
-    hints::has_hint, moved_ids::MovedIdChecker,
+    moved_ids::MovedIdChecker,
 };
 use crate::{
     history::Step,
@@ -224,7 +224,7 @@ impl StableIdChecker {
         let other = ambiguity::list_confusable(scene, target, old.update_step).next();
         let case = Case::new(ViolationKind::IdChanged, scene.step, target);
         let index = scene.truth.get_frame().find_index(target);
-        let hinted = index.is_some_and(|index| has_hint(matched, index, Some(old.id)));
+        let hinted = index.is_some_and(|index| matched.has_hint(index, Some(old.id)));
         tally.add_case(Case { ambiguous: other.is_some(), hinted, ..case }, |case| {
             let fate = match self.ends.get(&old.id) {
                 None => "has not ended".into(),

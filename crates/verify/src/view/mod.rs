@@ -10,7 +10,7 @@ use std::sync::Arc;
 use known_ends::KnownEnds;
 pub use listings::ListingCounts;
 pub use scene::{Candidates, Scene, is_watching};
-use trackmesh_types::{Picture, RadarCoverage, Scope, Track};
+use trackmesh_types::{Picture, RadarCoverage, Scope, Track, TrackId};
 use unrecognizable::UnrecognizableTracks;
 
 use crate::{
@@ -46,6 +46,13 @@ pub struct MatchedPicture<'a> {
 impl MatchedPicture<'_> {
     pub fn find_matched_track(&self, target_index: usize) -> Option<&Track> {
         Some(&self.picture.tracks[self.matching.pairs.track_of_target[target_index]?])
+    }
+
+    /// Returns whether a track of the target at `target_index` names another of its tracks, or `old_id`.
+    pub fn has_hint(&self, target_index: usize, old_id: Option<TrackId>) -> bool {
+        let tracks = self.matching.list_tracks(target_index).map(|i| &self.picture.tracks[i]);
+        let mut ids = tracks.clone().map(|track| track.id).chain(old_id);
+        ids.any(|id| tracks.clone().any(|track| track.possibly.contains(&id)))
     }
 
     /// Returns the step of the newest data in `track`.
