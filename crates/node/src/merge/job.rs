@@ -14,7 +14,6 @@ use trackmesh_types::{
 };
 use trackmesh_wire::ClusterMessage;
 
-use super::Work;
 use crate::{message::SyncReply, source_budget::Backlog};
 
 /// The state that tasks work on.
@@ -84,14 +83,7 @@ impl Job {
         self.run_tasks(|_, _| {});
     }
 
-    /// Like `run`, for a driver on virtual time.
-    pub fn run_and_count_work(&mut self) -> Work {
-        let mut work = Work::default();
-        self.run_tasks(|task, registry| work.count_task(task, registry));
-        work
-    }
-
-    fn run_tasks(&mut self, mut inspect_task: impl FnMut(&Task, &Registry)) {
+    pub(super) fn run_tasks(&mut self, mut inspect_task: impl FnMut(&Task, &Registry)) {
         for task in self.tasks.drain(..) {
             inspect_task(&task, &self.fuser.registry);
             self.outcomes.extend(self.fuser.run_task(task, self.released_cycle));

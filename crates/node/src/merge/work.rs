@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trackmesh_fusion::Registry;
 
-use super::job::Task;
+use super::job::{Job, Task};
 
 /// An item whose processing takes about constant time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,9 +30,18 @@ pub enum WorkUnit {
 #[derive(Clone, Debug, Default)]
 pub struct Work(pub BTreeMap<WorkUnit, usize>);
 
+impl Job {
+    /// Like `run`, for a driver on virtual time.
+    pub fn run_and_count_work(&mut self) -> Work {
+        let mut work = Work::default();
+        self.run_tasks(|task, registry| work.count_task(task, registry));
+        work
+    }
+}
+
 impl Work {
     /// Call it before `task` runs on `registry`.
-    pub(super) fn count_task(&mut self, task: &Task, registry: &Registry) {
+    fn count_task(&mut self, task: &Task, registry: &Registry) {
         match task {
             Task::Restore(saved) => {
                 let source_counts = saved.tracks.iter().map(|track| track.sources.len());
