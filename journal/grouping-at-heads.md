@@ -40,4 +40,7 @@ Simulated, one run each, with the admission by tiles of 4375386. Proposals for l
 **Wrong guess:** that the share of single rows would stay as low as in the first turn. It rose from 3% to 30% in the later turns of `scale`, because
 the tiles split the targets at their edges.
 
+The root learns the share of long hulls from the sources that it associates. Once the heads had grouped all ships of a static scene, it kept
+its prior of 5%, and merged clutter with a boat 320 m away. So in a burst, 16 proposals of each head leave one source out.
+
 An earlier prototype with a plain chi-square cut the single rows of `reference` by 70%, against 49% here. It had no terms for long hulls and convoys.

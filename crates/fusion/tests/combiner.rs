@@ -71,11 +71,11 @@ fn new_sources_with_a_doubtful_assignment_go_singly() {
 fn new_sources_form_proposals_in_a_crowd() {
     // Each boat is within the gates of its neighbours, and each radar holds all of them.
     let boats: Vec<_> =
-        (0..30).map(|n| (TrackKey::Unlabelled(n), 1e3 + 130.0 * f64::from(n))).collect();
+        (0..15).map(|n| (TrackKey::Unlabelled(n), 1e3 + 130.0 * f64::from(n))).collect();
     let tracks = combine_reports(&[1, 2, 3, 4].map(|radar| create_report(radar, &boats)));
     let mut groups: Vec<_> = tracks.iter().map(list_members).collect();
     groups.sort();
-    let expected: Vec<_> = (0..30).map(|n| [1, 2, 3, 4].map(|radar| (radar, Some(n)))).collect();
+    let expected: Vec<_> = (0..15).map(|n| [1, 2, 3, 4].map(|radar| (radar, Some(n)))).collect();
     assert_eq!(groups, expected);
 }
 

@@ -11,6 +11,11 @@ use crate::model::{fuse::REASSOCIATION_GATE, slant::SlantPlot};
 /// A source that has been held for fewer cycles is proposed for no label. It may be clutter, or the
 /// restart of an ended track, which only the root can judge.
 const MIN_JOINING_CYCLES: u32 = 3;
+/// The root learns the share of long hulls only from single sources. So in a burst of this many new
+/// sources, up to `MAX_SAMPLE_COUNT` proposals leave one out, if they keep `MIN_MEMBER_COUNT`.
+const MIN_BURST_COUNT: usize = 64;
+const MAX_SAMPLE_COUNT: usize = 16;
+const MIN_MEMBER_COUNT: usize = 3;
 
 /// Returns the rows of `new_entries`, each with the entries that it holds. `labels` has the entries
 /// of each label.
@@ -30,12 +35,17 @@ pub fn write_new_sources<'a>(
         .unzip();
     let sources: Vec<_> = new_entries.iter().map(|&index| create_item(entries, &[index])).collect();
     let (mut rows, mut is_proposed) = (Vec::new(), vec![false; sources.len()]);
+    let mut sample_count = if sources.len() < MIN_BURST_COUNT { 0 } else { MAX_SAMPLE_COUNT };
     for Proposal { track, sources: mut positions } in propose_groups(&sources, &tracks, cycle) {
         positions.retain(|&mut position| {
             is_current(&new_entries[position])
                 && SlantPlot::find(&sources[position].measurement).is_none()
                 && (track.is_none() || may_join(&new_entries[position]))
         });
+        if sample_count > 0 && positions.len() > MIN_MEMBER_COUNT {
+            positions.pop();
+            sample_count -= 1;
+        }
         let estimate = match positions[..] {
             [position] if track.is_some() => sources[position].measurement.estimate,
             [] | [_] => continue,
