@@ -82,3 +82,98 @@ impl FurtherRadars {
         self.radars.iter().map(|(_, node)| node.next_deadline()).fold(Instant::NEVER, Instant::min)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use trackmesh_node::Output;
+    use trackmesh_types::*;
+
+    use super::*;
+
+    const FURTHER_ID: NodeId = NodeId(10_017);
+
+    /// Returns a list with a ship of both sensors, and one at `own_lon_deg`.
+    fn create_list(time: UnixTime, own_lon_deg: f64) -> Input<'static> {
+        let create_track = |(number, lon_deg)| LocalTrack {
+            number,
+            generation: 0,
+            time,
+            domain: Domain::Surface,
+            position: GeoPoint { lat_deg: 0.05, lon_deg },
+            velocity_mps: [0.0; 2],
+            altitude_m: None,
+            position_covariance: Covariance { xx: 400.0, xy: 0.0, yy: 400.0 },
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 60.0,
+        };
+        Input::TrackList(TrackList {
+            time,
+            sensor_position: GeoPoint::default(),
+            sensor_range_m: 2e4,
+            profile: SensorProfile::default(),
+            tracks: [(1, 0.0), (2, own_lon_deg)].map(create_track).to_vec(),
+            unobserved_numbers: Vec::new(),
+        })
+    }
+
+    #[test]
+    fn the_tracks_of_a_further_radar_are_associated_also_after_a_key_change() {
+        let create_keys = |byte| KeyRing { primary: NetworkKey([byte; 32]), secondary: None };
+        let read_clocks = |time_ms: u64| Now {
+            monotonic: Instant(time_ms * 1000),
+            wall: Cycle(1_800_000_000).start_time().add_seconds(time_ms as f64 / 1e3),
+        };
+        let config = NodeConfig {
+            id: NodeId(17),
+            boot: 1,
+            seed: [1; 32],
+            keys: create_keys(2),
+            radio: LinkConfig { rate_bit_s: 2e7, mtu_bytes: 1200 },
+            backbone: None,
+            position: None,
+            clustering: ClusteringPolicy::Balanced,
+            stale_limit: Duration::from_secs(600),
+            declared_radars: Vec::new(),
+        };
+        let (mut node, mut further) =
+            (Node::new_radar(config.clone(), read_clocks(0)), FurtherRadars::new(config));
+        let mut last_picture = None;
+        for time_ms in 0..40_000 {
+            let now = read_clocks(time_ms);
+            if time_ms == 20_500 {
+                node.handle_input(now, Input::SetKeys(create_keys(3)));
+                further.set_keys(now, &create_keys(3));
+            }
+            if time_ms % 1000 == 0 {
+                node.handle_input(now, Input::Subscribe { area: None, after: None });
+                node.handle_input(now, create_list(now.wall, -0.05));
+                further
+                    .handle_input(now, Cycle(0), FURTHER_ID, create_list(now.wall, 0.05))
+                    .unwrap();
+            }
+            node.handle_input(now, Input::Timeout);
+            for Frame { interface, bytes, .. } in further.poll_frames(now) {
+                node.handle_input(now, Input::Frame { interface, bytes: &bytes });
+            }
+            while let Some(frame) = node.poll_transmit(now, SendQueue::default()) {
+                assert_eq!(further.deliver_frame(now, &frame), frame.receiver.is_none());
+            }
+            while let Some(output) = node.poll_output() {
+                if let Output::Picture(publication) = output {
+                    last_picture = Some(publication.picture);
+                }
+            }
+        }
+        let mut tracks = last_picture.unwrap().tracks.to_vec();
+        tracks.sort_by_key(|track| track.position.lon_e5);
+        let list_radars =
+            |track: &Track| Vec::from_iter(track.sources.iter().map(|source| source.radar.0));
+        assert_eq!(
+            Vec::from_iter(tracks.iter().map(list_radars)),
+            [&[17][..], &[17, 10_017], &[10_017]]
+        );
+        assert!(tracks.iter().all(|track| !track.is_stale()));
+    }
+}
