@@ -9,7 +9,52 @@ A redesign could have made the picture ten times worse and stayed green.
 
 ## Decision
 
-Each of 95 scenarios has a sample of seeds, measured at 4375386 and reduced to at most three
+Each of 95 scenarios has a sample of 20 to 120 seeds (902 generated ones), measured at 4375386 and reduced to at most three
 thresholds for each metric: zero, the median of the positive values, and the maximum. A build is
 compared with that sample by Fisher's exact test, so the uncertainty of the budget itself counts.
 [The simulator's page](../docs/simulator.md#rate-budgets) has the rule.
+
+An equally good build must pass about 1,700 limits at once. So the level of significance is low,
+and the seeds are spent where they matter: each scenario starts with 1 to 12 (64 generated ones), and
+doubles them only while an excess is suspicious. A test of the sums over all scenarios finds a
+regression that is too rare for any one of them.
+
+## Options
+
+| option | why not |
+|---|---|
+| Fail on any seed above the maximum of the sample, or on any unlisted kind | With 40 seeds, each run exceeds each maximum with a probability of 1 in 41, and a check has 400 runs. |
+| A paired test against the released program in every check | It doubles the cost, and needs that program. `search --against` offers it. |
+| Lower each limit to the minimum of the old and the new sample | The minimum of noisy samples falls below the true rate. A metric falls only if it is significantly lower. |
+| No tolerance for age and airtime | Their variance can be near zero, so one more byte in a message would fail. |
+
+## False failures and power
+
+Each trial draws a new budget and a new candidate from the measured runs, with noise on the values
+so that maxima do not tie. That is pessimistic: a real check reuses the seeds of the budget, and a
+seed keeps its geometry when the timing changes.
+
+| rule | equally good builds that fail, of 1,000 |
+|---|---|
+| p < 0.0001 | 57 |
+| and the sums count each threshold's own seed | 32 |
+| and p < 0.00002 (chosen) | 12 |
+
+The first row was a wrong guess. A threshold at the maximum has a count of zero by construction, so
+the sum over scenarios took every new maximum for evidence.
+
+| a new kind is added to | detected, of 60 |
+|---|---|
+| 1%, 2% and 5% of all runs | 10, 39, 60 |
+| 3% and 10% of the generated seeds | 44, 60 |
+| 25% and 50% of a scenario that starts with 12 seeds | 53, 60 |
+| 25%, 50% and 100% of one that starts with 2 | 4, 38, 60 |
+
+So a change that aims at one expensive scenario needs `--seeds`. The model's mean cost is 21.5 CPU-minutes.
+
+| real change | result |
+|---|---|
+| `IDLE_PHASE_START` from 520 to 521 ms | All 95 budgets held, in 388 runs and 16.5 CPU-minutes (first sample of about 28 seeds each, p < 0.0001). |
+| `HYSTERESIS` of the association from 1.5 to 15 | `double` in `saturated_corridor` and `any_kind` in `harsh_sensors` exceeded their budgets, which they did not without it. |
+| `GATE_SIGMA_COUNT` from 7 to 2.5 (31 scenarios), `RENUMBERING_COST` from 7 to 14 (74) | The budgets held. Whether either makes the picture worse was not measured. |
+| The first version of `possibly` | Eight scenarios failed, on hints that named absent tracks or exceeded 2% of the tracks. |
