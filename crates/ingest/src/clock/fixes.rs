@@ -5,7 +5,10 @@ use std::collections::VecDeque;
 use trackmesh_formats::nmea::Navigation;
 use trackmesh_types::UnixTime;
 
-use super::{Clock, DatedTime, MAX_DRIFT_RATE, Stamp, TimeBase, targets::apply_lag};
+use super::{
+    lag::{Clock, DatedTime, MAX_DRIFT_RATE, Stamp, TimeBase},
+    targets::apply_lag,
+};
 use crate::{config::SensorConfig, message::SenderKey};
 
 const MAX_FIX_COUNT: usize = 64;

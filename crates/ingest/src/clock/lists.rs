@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trackmesh_types::UnixTime;
 
-use super::{Clock, Stamp, TimeBase};
+use super::lag::{Clock, Stamp, TimeBase};
 
 /// A list is no prediction, so a time stamp that is further in the future comes from a wrong clock.
 const MAX_LIST_LEAD_S: f64 = 0.25;

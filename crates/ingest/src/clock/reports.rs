@@ -3,7 +3,7 @@
 use trackmesh_formats::transponder::ReceiverStamp;
 use trackmesh_types::UnixTime;
 
-use super::{Clock, MAX_DRIFT_RATE, Stamp, TimeBase};
+use super::lag::{Clock, MAX_DRIFT_RATE, Stamp, TimeBase};
 
 /// One hour, and the time for a message of that age to arrive.
 pub const MAX_REPORT_AGE_S: f64 = 3660.0;

@@ -2,7 +2,7 @@
 
 use trackmesh_types::UnixTime;
 
-use super::{Clock, DatedTime, MAX_LEAD_S, Stamp, TimeBase};
+use super::lag::{Clock, DatedTime, MAX_LEAD_S, Stamp, TimeBase};
 use crate::config::SensorConfig;
 
 /// The wall clock agrees with the network time if they differ by at most this.

@@ -7,7 +7,7 @@ use trackmesh_formats::asterix::{
 };
 use trackmesh_types::{Domain, FeedFault, UnixTime};
 
-use super::Decoder;
+use super::interface::Decoder;
 use crate::{
     chunk::Chunk,
     config::SensorConfig,

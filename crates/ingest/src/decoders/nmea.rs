@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trackmesh_formats::nmea::{self, Framer, Line, Sentence, Target};
 use trackmesh_types::{FeedFault, UnixTime};
 
-use super::Decoder;
+use super::interface::Decoder;
 use crate::{
     chunk::Chunk,
     config::SensorConfig,

@@ -3,16 +3,25 @@
 use trackmesh_formats::nmea::{add_vectors, convert_polar};
 use trackmesh_types::{Domain, FeedFault, LocalPlane, LocalTrack, UnixTime};
 
-use super::Surroundings;
 use crate::{
-    clock::DatedTime,
+    clock::{Clock, DatedTime},
     config::{CourseReference, SensorConfig},
     error::SensorError,
     message::{Motion, Observation, Position, SenderKey},
+    navigation::OwnShip,
+    senders::Senders,
 };
 
 /// The current changes slowly, so the last stabilization serves for this long.
 const WATER_MOTION_TIMEOUT_S: f64 = 30.0;
+
+/// What the sensors of one feed share.
+#[derive(Clone, Copy)]
+pub struct Surroundings<'a> {
+    pub clock: &'a Clock,
+    pub own_ship: &'a OwnShip,
+    pub senders: &'a Senders,
+}
 
 /// Returns the track `age_s` before `time`, which is the time of the state. Its domain is unknown.
 pub fn locate_target(

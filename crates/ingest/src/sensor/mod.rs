@@ -8,15 +8,14 @@ use trackmesh_types::{
     TrackNumber, UnixTime,
 };
 
+pub use self::geometry::Surroundings;
 use self::health::Health;
 use crate::{
-    clock::{Clock, MAX_LEAD_S, TargetClock},
+    clock::{MAX_LEAD_S, TargetClock},
     config::SensorConfig,
     error::SensorError,
     message::{Content, Observation, PlotAge, SenderKey},
-    navigation::OwnShip,
     profile::{MAX_SCAN_INTERVAL_S, ProfileObserver},
-    senders::Senders,
     tracks::{Timeouts, TrackTable, Update},
 };
 
@@ -24,14 +23,6 @@ use crate::{
 const UPDATE_SCAN_LIMIT: f64 = 1.5;
 /// A feed is silent this long after its last track has timed out.
 const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
-
-/// What the sensors of one feed share.
-#[derive(Clone, Copy)]
-pub struct Surroundings<'a> {
-    pub clock: &'a Clock,
-    pub own_ship: &'a OwnShip,
-    pub senders: &'a Senders,
-}
 
 /// The state of one sensor at the start of a cycle.
 pub struct SensorOutput {

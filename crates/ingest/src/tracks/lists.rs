@@ -3,8 +3,8 @@
 use trackmesh_types::{LocalTrack, TrackList};
 
 use super::{
-    Entry, TrackTable,
     continuity::{Evidence, has_same_range, measure_continuation_m},
+    table::{Entry, TrackTable},
 };
 
 impl Entry {
