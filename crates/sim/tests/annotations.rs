@@ -14,6 +14,7 @@ use trackmesh_node::Evaluation;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Officer, Options, simulate_with_officer};
 use trackmesh_types::*;
+use trackmesh_wire::compute_picture_checksum;
 
 const RADAR: NodeId = NodeId(5);
 const SCENARIO: &str = "
@@ -75,7 +76,9 @@ impl BusyOfficer {
 impl Officer for BusyOfficer {
     fn handle_picture(&mut self, node: NodeId, picture: &Arc<Picture>) -> Vec<(u64, Edit)> {
         if picture.scope == Scope::Global {
-            assert_eq!(self.saved.entry(picture.cycle).or_insert(picture.clone()), picture);
+            let saved = self.saved.entry(picture.cycle).or_insert(picture.clone());
+            // Only the copies on the replicas have the root state, which no checksum covers.
+            assert_eq!(compute_picture_checksum(saved), compute_picture_checksum(picture));
             let has_marks = !picture.annotations.marks.is_empty();
             self.radar_picture_count += usize::from(node == RADAR && has_marks);
         } else if node.0 <= 3 && !self.saved.is_empty() {

@@ -5,6 +5,7 @@ use std::{cell::RefCell, path::Path, rc::Rc, sync::Arc};
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Officer, Options, simulate_with_officer};
 use trackmesh_types::*;
+use trackmesh_wire::compute_picture_checksum;
 
 const RADAR: NodeId = NodeId(2);
 const SCENARIO: &str = "
@@ -119,7 +120,11 @@ fn known_annotations_do_not_delay_the_global_picture_after_a_partition() {
         (PARTITION_CYCLES..=PARTITION_CYCLES + 5).contains(&gap_cycles),
         "gap_cycles is {gap_cycles}"
     );
+    let saved: Vec<_> = saved.iter().map(|picture| compute_picture_checksum(picture)).collect();
     for picture in served.iter().filter(|picture| picture.cycle <= saved_cycle) {
-        assert!(picture.annotations.marks.len() >= 600 && saved.contains(picture));
+        assert!(
+            picture.annotations.marks.len() >= 600
+                && saved.contains(&compute_picture_checksum(picture))
+        );
     }
 }
