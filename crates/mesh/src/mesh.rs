@@ -4,6 +4,7 @@ mod acks;
 mod advertising;
 mod attempt;
 mod discovery;
+mod epochs;
 mod flights;
 mod forwarding;
 mod hello;
@@ -102,6 +103,7 @@ pub struct Mesh {
     reverse_paths: ReversePaths,
     advertisements: Advertisements,
     election: Election,
+    epochs: epochs::EpochView,
     jam_detector: JamDetector,
     /// The length of the longest link that this node has heard.
     reach_m: f64,
@@ -160,6 +162,7 @@ impl Mesh {
             reverse_paths: ReversePaths::default(),
             advertisements: Advertisements::new(id, rng.random()),
             jam_detector: JamDetector::default(),
+            epochs: epochs::EpochView::new(is_replica.then(Default::default)),
             election: Election::new(time, id, is_replica, candidacy_delay),
             sink: SinkState::new(time),
             next_sequence: rng.random(),
@@ -350,7 +353,9 @@ impl Mesh {
         let is_neighbour = |key: &PeerKey| key.interface == Interface::Radio && key.id != self.id;
         (self.peers.iter())
             .filter(move |(key, peer)| {
-                is_neighbour(key) && self.now - peer.get_two_way_time() < 5 * SECOND
+                is_neighbour(key)
+                    && peer.foreign_interface.is_none()
+                    && self.now - peer.get_two_way_time() < 5 * SECOND
             })
             .map(|(key, peer)| Neighbour {
                 id: key.id,

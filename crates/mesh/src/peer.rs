@@ -1,7 +1,7 @@
 //! What a node knows of one other node on one interface.
 
 use smallvec::SmallVec;
-use trackmesh_types::{GeoPoint, NodeId};
+use trackmesh_types::{GeoPoint, Interface, NodeId};
 
 use crate::{
     jamming::MIN_LOST_COUNT,
@@ -118,6 +118,8 @@ pub struct Peer {
     pub time_evidence: u8,
     /// The candidacy that the peer is a sink of.
     pub served_candidacy: Option<Candidacy>,
+    /// Set while the peer has the global candidacy of another epoch than this node has.
+    pub foreign_interface: Option<Interface>,
     /// The nodes that the peer hears well.
     pub neighbour_ids: Vec<NodeId>,
     /// When the peer last offered a route to itself. Every neighbour keeps a link to such a node.
@@ -160,6 +162,7 @@ impl Default for Peer {
             is_time_confirmed: false,
             time_evidence: 0,
             served_candidacy: None,
+            foreign_interface: None,
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,
             offers: Offers::default(),
@@ -293,6 +296,7 @@ impl Peer {
 
     pub fn is_usable(&self, now: Micros) -> bool {
         now - self.get_two_way_time() < LINK_TIMEOUT + self.hello_delay
+            && self.foreign_interface != Some(Interface::Radio)
     }
 
     /// Returns the probability that a frame and its acknowledgement both arrive.

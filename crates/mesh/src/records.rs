@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, FixedPoint, NodeId, Scope};
+use trackmesh_types::{Cycle, EpochId, FixedPoint, NodeId, Scope};
 
 use crate::{
     Priority, link::SegmentHeader, link_report::LinkReport, load::LoadReport, seal::SessionId,
@@ -166,7 +166,18 @@ pub struct NodeState<'a> {
     pub sends_heartbeats: bool,
     pub is_sink: bool,
     pub candidacies: SmallVec<[CandidacyRecord; 2]>,
+    /// That of the global candidacy.
+    pub epoch: EpochId,
+    pub rival: Option<RivalRecord>,
     pub payload: &'a [u8],
+}
+
+/// Another epoch that saves beside that of the sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RivalRecord {
+    pub epoch: EpochId,
+    /// As in [`RouteRecord::age_ms`].
+    pub age_ms: u16,
 }
 
 /// Names a frame that the sender has received, which proves to `node` that the sender is live.

@@ -55,6 +55,9 @@ impl Node {
         } = config;
         let is_replica = replica.is_some();
         let mut mesh = Mesh::new(MeshConfig { id, seed, keys, radio, backbone, is_replica }, now);
+        if let Some(replica) = &replica {
+            mesh.pin_epoch(replica.get_epoch());
+        }
         if let Some(position) = position {
             mesh.set_position(position);
         }
@@ -73,6 +76,7 @@ impl Node {
             idle_phase_deadline: Instant::NEVER,
             own_picture_deadline: Instant::NEVER,
             scope: None,
+            epoch: None,
         };
         let mut node = Self {
             id,

@@ -122,6 +122,11 @@ impl Radar {
         self.last_list.as_ref().map(|(_, list)| list.sensor_position)
     }
 
+    /// Call it when the node follows another epoch.
+    pub fn forget_labels(&mut self) {
+        self.labels.forget_labels();
+    }
+
     pub fn count_tracks(&self) -> u32 {
         self.last_list.as_ref().map_or(0, |(_, list)| list.tracks.len() as u32)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trackmesh_mesh::SinkOffer;
-use trackmesh_types::{Instant, Scope, UnixTime};
+use trackmesh_types::{EpochId, Instant, Scope, UnixTime};
 use trackmesh_wire::RadarMessage;
 
 use crate::{
@@ -45,6 +45,8 @@ pub(crate) struct Roles {
     pub(crate) idle_phase_deadline: Instant,
     pub(crate) own_picture_deadline: Instant,
     pub(crate) scope: Option<Scope>,
+    /// The epoch of the last global sink.
+    pub(crate) epoch: Option<EpochId>,
 }
 
 impl Roles {
@@ -105,6 +107,12 @@ impl Roles {
     }
 
     pub(crate) fn handle_timeouts(&mut self, context: &mut Context) {
+        let epoch = context.mesh.get_epoch();
+        if std::mem::replace(&mut self.epoch, epoch).is_some_and(|previous| Some(previous) != epoch)
+        {
+            self.radar.iter_mut().for_each(Radar::forget_labels);
+            self.scope = None;
+        }
         if let Some((_, list)) = self.deferred_list.take_if(|(time, _)| context.is_due(*time)) {
             self.handle_list(context, list);
         }

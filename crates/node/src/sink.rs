@@ -299,6 +299,7 @@ impl Sink {
         // A full queue drops the frames of all neighbours, as jamming does.
         let is_in_burst = self.merge.as_ref().is_some_and(|m| m.is_in_burst(context.get_cycle()));
         replica.set_jammed(!self.has_backbone && !is_in_burst && context.mesh.is_jammed());
+        replica.set_mesh_epoch(context.mesh.get_rival_epoch());
         if context.is_due(replica.next_deadline()) {
             replica.handle_timeout(now);
         }

@@ -112,7 +112,9 @@ impl Mesh {
                 peer.path_delay = decode_age(state.path_delay_ms).min(MAX_HELLO_DELAY);
                 peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
             }
+            self.compare_epochs(arrival, state);
         }
+        let peer = &self.peers[&arrival.peer];
         let needs_echo = peer.needs_echo;
         let candidacy = hello.state.as_ref().and_then(|state| state.candidacies.first());
         // A jammed replica would get no pictures from another root, and has none of its own.
@@ -128,7 +130,10 @@ impl Mesh {
                     peer,
                 )
         };
-        if peer.is_usable(self.now) && candidacy.is_none_or(accepts_link) {
+        if peer.is_usable(self.now)
+            && peer.foreign_interface.is_none()
+            && candidacy.is_none_or(accepts_link)
+        {
             self.learn_from_hello(arrival, &hello);
         }
         let is_requested =
@@ -147,8 +152,11 @@ impl Mesh {
         if let Some(state) = &hello.state {
             let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
             let shares_cycles = state.is_time_confirmed || self.has_cycles_of(arrival.peer);
-            let is_usable =
-                |record: &&CandidacyRecord| shares_cycles || record.candidacy == Candidacy::Global;
+            let accepts_epoch = self.accepts_epoch(state.epoch);
+            let is_usable = |record: &&CandidacyRecord| match record.candidacy {
+                Candidacy::Global => accepts_epoch,
+                Candidacy::Partial { .. } => shares_cycles,
+            };
             for record in state.candidacies.iter().filter(is_usable) {
                 let confirmed_at = witness.get_confirmation_time(record.age_ms);
                 has_news |= self.election.confirm(
@@ -157,6 +165,9 @@ impl Mesh {
                     confirmed_at,
                     record.is_established,
                 );
+                if record.candidacy == Candidacy::Global {
+                    self.follow_epoch(state.epoch);
+                }
             }
             if state.is_time_confirmed {
                 self.learn_peer_time(arrival.peer);

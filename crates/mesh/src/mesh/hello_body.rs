@@ -107,6 +107,8 @@ impl Mesh {
             sends_heartbeats: self.sends_heartbeats(),
             is_sink: self.borrow_locator().is_sink(),
             candidacies: self.election.make_records(self.now),
+            epoch: self.epochs.epoch.unwrap_or_default(),
+            rival: self.make_rival_record(),
             payload: &self.beacon_payload,
         }
     }

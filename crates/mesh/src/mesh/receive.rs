@@ -198,6 +198,8 @@ impl Mesh {
         for record in records {
             match record {
                 Record::Packet(..) if arrival.is_broadcast || arrival.lateness > MAX_LATENESS => {}
+                Record::Packet(header, _)
+                    if !self.accepts_packet(arrival, header.priority == Priority::Control) => {}
                 Record::Packet(header, payload) => {
                     priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
                     self.receive_packet(arrival, header, payload);

@@ -56,6 +56,7 @@ impl Mesh {
             let rank = (!is_jammed).then_some(rank);
             self.election.renew_own_candidacy(now, Cycle(self.get_cycle().max(0) as u64), rank);
         }
+        self.update_epoch();
         let (fresh_candidacy, role) = (self.election.get_fresh_candidacy(now), self.choose_role());
         if fresh_candidacy.is_some() {
             let gateway_hop_count =

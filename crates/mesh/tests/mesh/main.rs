@@ -3,6 +3,7 @@
 mod advertisements;
 mod delivery;
 mod election;
+mod epochs;
 mod frame_limits;
 mod network;
 mod outages;

@@ -53,6 +53,7 @@ impl EpochControl {
     }
 
     pub(super) fn request_restart(&self) {
+        tracing::info!("restarting on a new pin");
         self.is_restart_requested.store(true, Ordering::SeqCst);
         self.is_stop_requested.store(true, Ordering::SeqCst);
     }

@@ -146,7 +146,8 @@ fn create_branch(
             u64::from_le_bytes(*generate_random_bytes()?.first_chunk().context("no random bytes")?)
                 .max(1),
         ),
-        min_cycle: newest_cycle.map_or(Cycle(0), |cycle| cycle + 1),
+        // The first picture waits for the next cycle. A higher value could raise the cycle offset.
+        min_cycle: newest_cycle.unwrap_or_default(),
         omitted: config.replicas.iter().copied().filter(|id| !members.contains(id)).collect(),
         members,
     })

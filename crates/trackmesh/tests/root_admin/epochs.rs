@@ -196,7 +196,8 @@ fn a_tier_grows_and_shrinks_without_losing_a_cycle() {
     tier.wait_for_cycles(&[40, 41, 42]);
     tier.run_root_command(42, "resize --replicas 42");
     tier.start_root(42);
-    tier.wait_for_cycles(&[42]);
+    let new_cycle = tier.wait_for_cycles(&[42]);
+    assert_eq!(read_picture(tier.get_path(), 42, new_cycle).time.to_cycle(), new_cycle);
     assert_eq!(wait_for_status(tier.get_path(), 42, |_| true).replica.members, [NodeId(42)]);
     assert_eq!(read_picture(tier.get_path(), 42, cycle), picture);
     let last_cycle = wait_for_status(tier.get_path(), 41, |it| it.replica.epoch.is_retired)
