@@ -7,7 +7,7 @@ use std::{
 };
 
 use trackmesh_replication::EpochBranch;
-use trackmesh_types::EpochId;
+use trackmesh_types::{EpochId, NodeId};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
@@ -97,6 +97,14 @@ impl StoredEpochs {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the members by the log of `epoch`, or `None` if that has no entry.
+    pub fn read_members(&self, epoch: EpochId) -> Result<Option<Vec<NodeId>>, ArchiveError> {
+        let (log, _) = read_newest_log(open_epoch_directory(&self.root, epoch).as_ref())?;
+        let members =
+            log.compute_group_state().membership.voters.into_iter().map(|it| it.get_node());
+        Ok((log.get_last_position().index > 0).then(|| members.collect()))
     }
 
     /// Begins the epoch of `branch` from the log of `parent`, which can be empty. It changes no file

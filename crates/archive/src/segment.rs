@@ -267,9 +267,14 @@ impl Segment {
 
     /// Returns the cycle before which history has expired, as of the last entry.
     pub fn compute_expiry(&self) -> Cycle {
+        self.compute_group_state().expired_before
+    }
+
+    /// Returns the state after the last entry.
+    pub fn compute_group_state(&self) -> GroupState {
         let mut group = self.checkpoint.group.clone();
         self.entries.iter().for_each(|entry| group.apply_entry(entry));
-        group.expired_before
+        group
     }
 
     /// Of two log segments, the one that was written last has the greater key.

@@ -163,17 +163,25 @@ pub struct NodeState<'a> {
     pub hello_delay_ms: u16,
     /// The sum of that wait over the hops from the sink, the sender included.
     pub path_delay_ms: u16,
-    pub sends_heartbeats: bool,
-    pub is_sink: bool,
+    /// The sum of `SENDS_HEARTBEATS` and `IS_SINK`, as far as they apply.
+    pub flags: u8,
     pub candidacies: SmallVec<[CandidacyRecord; 2]>,
-    /// That of the global candidacy.
-    pub epoch: EpochId,
-    pub rival: Option<RivalRecord>,
+    /// The epoch of the global candidacy, and its rival. `None` stands for the first and no rival.
+    pub epochs: Option<(EpochId, Option<RivalRecord>)>,
     pub payload: &'a [u8],
 }
 
+impl NodeState<'_> {
+    pub const SENDS_HEARTBEATS: u8 = 1;
+    pub const IS_SINK: u8 = 2;
+
+    pub fn get_epoch(&self) -> EpochId {
+        self.epochs.unwrap_or_default().0
+    }
+}
+
 /// Another epoch that saves beside that of the sender.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RivalRecord {
     pub epoch: EpochId,
     /// As in [`RouteRecord::age_ms`].

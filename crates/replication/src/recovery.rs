@@ -103,7 +103,8 @@ pub enum Obstacle {
     Blank(Vec<NodeId>),
     #[error(
         "a new epoch, because its log conflicts with those of replicas {}. On the side to keep, \
-         run `root resize` if it saves, and otherwise `root recover`",
+         run `root resize` if it saves, and otherwise `root recover`. A station that is no \
+         member yet needs an empty data directory instead",
         join_nodes(.0)
     )]
     Conflict(Vec<NodeId>),

@@ -50,7 +50,7 @@ fn read_pictures(name: &str) -> Vec<Arc<Picture>> {
     reader.iterate_pictures(Cycle(0), Cycle(u64::MAX)).map(Result::unwrap).collect()
 }
 
-/// Restores the fixture `name` and recovers a single root from it. Returns the root and its URL.
+/// Restores the fixture `name` and starts a single root on it. Returns the root and its URL.
 fn start_restored_root(directory: &Path, name: &str) -> (Program, String) {
     // The process ID and `name` keep concurrent tests apart.
     let [_, _, high, low] = (std::process::id() * 2 + u32::from(name == "backup")).to_be_bytes();
@@ -66,9 +66,6 @@ fn start_restored_root(directory: &Path, name: &str) -> (Program, String) {
         .unwrap();
     run_command(directory, &format!("root restore --config root.toml --from {name}")).unwrap();
     let root = Program::start(directory, "root --config root.toml --log-level error");
-    wait_until("the root is recovered", || {
-        run_command(directory, "root recover --config root.toml --accept-data-loss").ok()
-    });
     (root, format!("http://{address}"))
 }
 

@@ -13,7 +13,9 @@ use crate::{
     medium::QueueProfile,
     peer::{BEACON_INTERVAL, Peer},
     peer_key::PeerKey,
-    records::{Candidacy, CandidacyRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
+    records::{
+        Candidacy, CandidacyRecord, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole,
+    },
     routes::Path,
     session::MIN_STANDSTILL,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
@@ -83,7 +85,7 @@ impl Mesh {
             if !matches!(hello.kind, HelloKind::Heartbeat { .. }) {
                 peer.offers.clear();
             }
-            peer.sends_heartbeats = state.sends_heartbeats;
+            peer.sends_heartbeats = state.flags & NodeState::SENDS_HEARTBEATS != 0;
             peer.position = state.position.map(GeoPoint::from);
             if let Some(ends) = self.position.zip(peer.position)
                 && arrival.peer.interface == Interface::Radio
@@ -101,8 +103,11 @@ impl Mesh {
             peer.cycle_offset = convert_cycle_offset(state.cycle_offset_s);
             peer.time_evidence = state.time_evidence;
             peer.is_time_confirmed = state.is_time_confirmed;
-            peer.served_candidacy =
-                state.candidacies.first().filter(|_| state.is_sink).map(|record| record.candidacy);
+            peer.served_candidacy = state
+                .candidacies
+                .first()
+                .filter(|_| state.flags & NodeState::IS_SINK != 0)
+                .map(|record| record.candidacy);
             if arrival.peer.interface == Interface::Radio {
                 peer.load = state.load;
                 peer.track_load = decode_age(state.track_load_ms);
@@ -152,7 +157,7 @@ impl Mesh {
         if let Some(state) = &hello.state {
             let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
             let shares_cycles = state.is_time_confirmed || self.has_cycles_of(arrival.peer);
-            let accepts_epoch = self.accepts_epoch(state.epoch);
+            let accepts_epoch = self.accepts_epoch(state.get_epoch());
             let is_usable = |record: &&CandidacyRecord| match record.candidacy {
                 Candidacy::Global => accepts_epoch,
                 Candidacy::Partial { .. } => shares_cycles,
@@ -166,7 +171,7 @@ impl Mesh {
                     record.is_established,
                 );
                 if record.candidacy == Candidacy::Global {
-                    self.follow_epoch(state.epoch);
+                    self.follow_epoch(state.get_epoch());
                 }
             }
             if state.is_time_confirmed {

@@ -85,14 +85,15 @@ impl Mesh {
     /// Takes the newest `state` of a peer.
     pub(super) fn compare_epochs(&mut self, arrival: Arrival, state: &NodeState) {
         let global = state.candidacies.iter().find(|record| record.candidacy == Candidacy::Global);
-        let is_other = self.epochs.epoch != Some(state.epoch);
+        let (epoch, rival) = state.epochs.unwrap_or_default();
+        let is_other = self.epochs.epoch != Some(epoch);
         let foreign = global.filter(|_| is_other && self.has_global_candidacy());
         let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
         peer.foreign_interface = foreign.and(Some(arrival.peer.interface));
         peer.served_candidacy.take_if(|_| is_other && global.is_some());
         let rival = match foreign {
-            Some(record) => Some(RivalRecord { epoch: state.epoch, age_ms: record.age_ms }),
-            None => state.rival.filter(|_| !is_other),
+            Some(record) => Some(RivalRecord { epoch, age_ms: record.age_ms }),
+            None => rival.filter(|_| !is_other),
         };
         let Some(RivalRecord { epoch, age_ms }) = rival else { return };
         let confirmed_at = arrival.sent_at - decode_age(age_ms);

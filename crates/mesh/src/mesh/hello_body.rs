@@ -104,11 +104,11 @@ impl Mesh {
             track_load_ms: encode_age(self.radio.current_load),
             hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
             path_delay_ms: encode_age(self.get_path_delay()),
-            sends_heartbeats: self.sends_heartbeats(),
-            is_sink: self.borrow_locator().is_sink(),
+            flags: (u8::from(self.sends_heartbeats()) * NodeState::SENDS_HEARTBEATS)
+                | (u8::from(self.borrow_locator().is_sink()) * NodeState::IS_SINK),
             candidacies: self.election.make_records(self.now),
-            epoch: self.epochs.epoch.unwrap_or_default(),
-            rival: self.make_rival_record(),
+            epochs: Some((self.epochs.epoch.unwrap_or_default(), self.make_rival_record()))
+                .filter(|epochs| *epochs != Default::default()),
             payload: &self.beacon_payload,
         }
     }

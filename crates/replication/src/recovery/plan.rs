@@ -58,7 +58,9 @@ impl Survey<'_> {
         self.create_round(draw_term).map_err(|obstacle| {
             let own = self.own.get_node();
             let rivals = list_nodes(&self.others, |other| {
-                other.is_conflicting() && other.is_saving && other.members.contains(&own)
+                other.is_conflicting()
+                    && other.is_saving
+                    && (other.members.contains(&own) || self.configured.contains(&other.get_node()))
             });
             match obstacle {
                 Obstacle::NotMember | Obstacle::Blank(_) | Obstacle::Configuration { .. }

@@ -7,7 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use trackmesh_archive::{Archive, ArchiveError, CopySummary, back_up_epochs, restore_epochs};
+use trackmesh_archive::{
+    Archive, ArchiveError, CopySummary, StoredEpochs, back_up_epochs, restore_epochs,
+};
 use trackmesh_replication::{AdminRequest, Command as GroupCommand};
 use trackmesh_runtime::{admin::is_root_stopped, config::Config};
 use trackmesh_types::{Cycle, EpochId, NodeId, UnixTime};
@@ -16,7 +18,8 @@ use super::{
     outcome::Outcome,
     output::print_line,
     root_epochs::{
-        RecoverArguments, join_epoch, print_epochs, recover_tier, resize_tier, retire_epoch,
+        RecoverArguments, begin_restored_epoch, join_epoch, print_epochs, recover_tier,
+        resize_tier, retire_epoch,
     },
     root_requests::{join_ids, open_directory, request_status, submit_command},
 };
@@ -123,10 +126,17 @@ fn initialize_archive(config: &Config, directory: &Path) -> anyhow::Result<()> {
 }
 
 fn run_restore(config: &Config, source: &Path) -> anyhow::Result<Outcome> {
-    let (directory, pinned) =
-        (config.get_archive_directory(), config.read_pin()?.unwrap_or_default().epoch);
+    let (directory, pin) = (config.get_archive_directory(), config.read_pin()?);
+    let pinned = pin.clone().unwrap_or_default().epoch;
     let result = restore_epochs(&open_directory(source), &open_directory(&directory), pinned);
+    let is_finished = result.as_ref().is_ok_and(|summary| !summary.is_restore_pending);
     let outcome = report_copy(result, source, &directory)?;
+    // Without a pin, the operator has yet to choose among several epochs.
+    if is_finished
+        && (pin.is_some() || !StoredEpochs::new(open_directory(&directory)).has_later_epoch()?)
+    {
+        begin_restored_epoch(config)?;
+    }
     print_epochs(config)?;
     Ok(outcome)
 }

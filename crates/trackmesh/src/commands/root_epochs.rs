@@ -16,7 +16,7 @@ use trackmesh_runtime::{
     config::Config,
     keys::generate_random_bytes,
 };
-use trackmesh_types::{Cycle, EpochId, NodeId};
+use trackmesh_types::{Cycle, EpochId, ForeignReplica, NodeId};
 
 use super::{
     output::print_line,
@@ -124,7 +124,7 @@ pub fn retire_epoch(config: &Config, epoch: EpochId) -> anyhow::Result<()> {
 /// Returns a branch to a random epoch, whose cycles follow all that the replica holds or hears.
 fn create_branch(
     config: &Config,
-    status: &GroupStatus,
+    foreign_replicas: &[ForeignReplica],
     members: impl IntoIterator<Item = NodeId>,
 ) -> anyhow::Result<EpochBranch> {
     let members = Vec::from_iter(BTreeSet::from_iter(members));
@@ -139,7 +139,7 @@ fn create_branch(
         let has_address = config.backbone.as_ref().is_none_or(|it| it.addresses.contains_key(&id));
         ensure!(has_address, "backbone.addresses lacks replica {id}");
     }
-    let heard = status.replica.epoch.foreign_replicas.iter().map(|other| other.newest_saved_cycle);
+    let heard = foreign_replicas.iter().map(|other| other.newest_saved_cycle);
     let newest_cycle = read_newest_cycles(config)?.into_values().chain(heard).flatten().max();
     Ok(EpochBranch {
         id: EpochId(
@@ -214,6 +214,25 @@ fn check_pin_access(config: &Config, status: &GroupStatus) -> anyhow::Result<()>
     config.write_pin(&pin)
 }
 
+/// Follows a restore. That of an only member is a total one, so it begins an epoch.
+pub fn begin_restored_epoch(config: &Config) -> anyhow::Result<()> {
+    let mut pin = config.read_pin()?.unwrap_or_default();
+    let stored = StoredEpochs::new(open_directory(&config.get_archive_directory()));
+    let is_alone = |members: &[NodeId]| members.iter().all(|&id| id == config.id);
+    if !is_alone(&config.replicas)
+        || !stored.read_members(pin.epoch)?.is_some_and(|it| is_alone(&it))
+    {
+        return Ok(());
+    }
+    if let Err(error) = config.write_pin(&pin) {
+        return print_line(format_args!("Start the replica and run `root recover`: {error:#}"));
+    }
+    let branch = create_branch(config, &[], [config.id])?;
+    stored.begin_epoch(pin.epoch, &branch)?;
+    pin.move_to(branch.id);
+    config.write_pin(&pin)
+}
+
 pub fn resize_tier(config: &Config, replicas: &[u16]) -> anyhow::Result<()> {
     let mut status = request_status(config, &AdminRequest::GetStatus)?;
     ensure!(
@@ -222,7 +241,11 @@ pub fn resize_tier(config: &Config, replicas: &[u16]) -> anyhow::Result<()> {
         "replica {} follows no leader or lacks history. If a majority is lost, run `root recover`",
         config.id
     );
-    let branch = create_branch(config, &status, replicas.iter().copied().map(NodeId))?;
+    let branch = create_branch(
+        config,
+        &status.replica.epoch.foreign_replicas,
+        replicas.iter().copied().map(NodeId),
+    )?;
     check_pin_access(config, &status)?;
     let (unjoined, needed_count) = list_unjoined(config, &status, &branch);
     if needed_count > 0 {
@@ -305,7 +328,7 @@ pub fn recover_tier(config: &Config, arguments: RecoverArguments) -> anyhow::Res
         None if present.len() > absent.len() && previous.contains(&config.id) => previous.clone(),
         None => present.iter().copied().chain([config.id]).collect(),
     };
-    let mut branch = create_branch(config, &status, members)?;
+    let mut branch = create_branch(config, &status.replica.epoch.foreign_replicas, members)?;
     branch.min_cycle = branch.min_cycle.max(min_cycle);
     print_line(format_args!(
         "Recovery begins a new epoch from the log of replica {}, with the members {}.\n\
