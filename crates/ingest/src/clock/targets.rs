@@ -3,7 +3,7 @@
 use trackmesh_types::UnixTime;
 
 use super::lag::{Clock, DatedTime, MAX_LEAD_S, Stamp, TimeBase};
-use crate::config::SensorConfig;
+use crate::{config::SensorConfig, profile::MAX_LATENCY_S};
 
 /// The wall clock agrees with the network time if they differ by at most this.
 const MAX_CLOCK_ERROR_S: f64 = 0.1;
@@ -57,10 +57,14 @@ impl TargetClock {
                 let shares_wall_clock = self
                     .accepted_error_s
                     .is_some_and(|accepted_s| (accepted_s - clock.error_s).abs() <= MAX_LEAD_S);
-                network_time
-                    .filter(|_| !(shares_wall_clock && lag_s > 0.0))
-                    .map(Into::into)
-                    .ok_or(lag_s)
+                let time =
+                    network_time.filter(|_| !(shares_wall_clock && lag_s > 0.0)).ok_or(lag_s)?;
+                // A sender on the wall clock with a latency that it has not declared gives it too.
+                let may_be_late = (0.0..=MAX_LATENCY_S).contains(&lag_s);
+                Ok(DatedTime {
+                    time,
+                    sigma_s: if may_be_late { clock.error_s.abs() / 2.0 } else { 0.0 },
+                })
             }
         }
     }

@@ -158,7 +158,13 @@ fn a_declared_clock_dates_a_track_exactly_whatever_the_error_of_the_node() {
 
 #[test]
 fn an_undeclared_clock_covers_both_readings_of_a_stamp() {
-    for (errors_s, latency_s) in [([0.875, 0.0], 0.0), ([0.875, 0.875], 0.875), ([1.5, 1.5], 1.0)] {
+    for (errors_s, latency_s) in [
+        ([0.875, 0.0], 0.0),
+        ([0.875, 0.875], 0.875),
+        ([1.5, 1.5], 1.0),
+        ([6.0, 6.0], 9.0),
+        ([6.0, 0.0], 3.0),
+    ] {
         let [error_s, sigma_s] =
             measure_time_error_s(&mut create_fixed_sensor(), errors_s, latency_s).unwrap();
         assert!(error_s <= 3.0 * sigma_s, "{error_s} s with a sigma of {sigma_s} s");
