@@ -103,7 +103,6 @@ fn moored_boats_keep_their_ids_when_all_radars_reboot() {
 }
 
 #[test]
-#[should_panic(expected = "the target has the ID of the clutter")]
 fn a_new_target_does_not_resume_ended_clutter() {
     let targets = [500.0, 540.0].map(|x| Target::new([x, 0.0], [0.0; 2]));
     for seed in SEEDS {
@@ -143,7 +142,6 @@ fn clutter_ahead_of_a_ship_is_not_merged_while_its_radar_holds_both() {
 }
 
 #[test]
-#[should_panic(expected = "the clutter is merged into the ship")]
 fn clutter_ahead_of_a_ship_is_not_merged_during_a_track_break() {
     assert_clutter_is_not_merged(true);
 }

@@ -41,6 +41,8 @@ pub struct Choice {
     pub score: f64,
     /// Of the fit in this cycle.
     pub cost: f32,
+    /// What `score` has lost because the radar of the element has held both.
+    pub overlap_cost: f32,
     pub long_hull_probability: f32,
     pub outlier_probability: f32,
     /// Of the group.
@@ -138,19 +140,25 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let is_new_target =
                 track.as_ref().is_none_or(is_new) && (is_forming || summary.source_count > 1);
             let first_cycle = element.clutter.first_cycle.max(summary.clutter.first_cycle);
+            let is_early = score < EARLY_MERGE_SCORE
+                && self.cycle < first_cycle + MAX_DOUBT_CYCLES
+                && !is_new_target;
+            // A radar that restarts a track sees the same end of the hull as before.
+            let overlapped = track.as_ref().filter(|track| track.has_overlapped(element));
+            let is_other_echo = overlapped.is_some() && fit.long_hull_probability > 0.5;
             (compatibility != Compatibility::Distinct).then_some(Choice {
                 group,
                 score,
                 cost: fit.cost as f32,
+                overlap_cost: overlapped.map_or(0.0, |track| {
+                    -track.compute_holding_odds(element, self.cycle, 0.0) as f32
+                }),
                 long_hull_probability: fit.long_hull_probability as f32,
                 outlier_probability: fit.outlier_probability as f32,
                 velocity_mps: summary.fused.estimate.velocity_mps.map(|value| value as f32),
                 is_blocked: compatibility == Compatibility::SameRadar,
                 is_coasting,
-                is_premature: score < EARLY_MERGE_SCORE
-                    && self.cycle < first_cycle + MAX_DOUBT_CYCLES
-                    && !is_new_target
-                    && !is_coasting,
+                is_premature: !is_coasting && (is_early || is_other_echo),
             })
         };
         candidates.iter().zip(fits).filter_map(create_choice).collect()

@@ -67,6 +67,8 @@ pub struct Element {
     pub radar_mask: u128,
     /// The sum of the [detection weights](crate::sensor::DetectionModel) of those radars.
     pub support: f64,
+    /// The part of `support` from radars that the root has heard only lately.
+    pub recent_support: f64,
     pub clutter: ClutterPrior,
     /// The first cycle of its oldest source.
     pub first_cycle: Cycle,
@@ -209,6 +211,7 @@ pub(crate) mod tests {
             is_inside_coverage: false,
             radar_mask: compute_radar_mask(&[NodeId(radar)]),
             support: 3.0,
+            recent_support: 0.0,
             clutter: ClutterPrior { density: 1e-9, track_density: 1e-9, first_cycle: Cycle(1) },
             first_cycle: Cycle(1),
             known_since: Cycle(1),

@@ -50,6 +50,15 @@ impl<K> Lineage<K> {
         self.vacancies.iter().any(|vacancy| element.radars[..] == [vacancy.radar])
     }
 
+    /// Returns whether the only radar of `element` began it before it lost this track.
+    pub fn has_overlapped(&self, element: &Element) -> bool {
+        self.vacancies.iter().any(|vacancy| {
+            element.radars[..] == [vacancy.radar]
+                && element.first_cycle < vacancy.earliest_end_cycle
+                && !vacancy.is_reboot
+        })
+    }
+
     /// Returns the evidence against `element` being a duplicate of this track, if it is a whole track.
     pub fn compute_coexistence_cost(&self, element: &Element, cycle: Cycle) -> f64 {
         if !element.is_whole_track {

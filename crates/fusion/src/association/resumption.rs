@@ -22,6 +22,8 @@ const NEWCOMER_SHARE: f64 = 0.1;
 /// A radar that still holds the target of a stale track has seen its neighbours too, so a newcomer is
 /// less likely by these log odds. See journal/resumption-and-doubt.md for the calibration.
 const HELD_TARGET_ODDS: f64 = 1.5;
+/// The detection weight of about two reliable radars.
+const MIN_MISSED_SUPPORT: f64 = 6.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Resumption {
@@ -29,8 +31,8 @@ pub struct Resumption {
     pub index: usize,
     /// The log-likelihood ratio that both are one target, against a newcomer or clutter.
     pub score: f64,
-    /// No score proves the match otherwise: one radar holds both, or only an unseen manoeuvre, which
-    /// could explain any newcomer, explains it.
+    /// No score proves the match otherwise: one radar holds both, the predecessor was probably
+    /// clutter, or only an unseen manoeuvre, which could explain any newcomer, explains it.
     pub can_merge: bool,
 }
 
@@ -63,7 +65,9 @@ pub fn score_resumptions(
         index: choice.group,
         score: choice.score
             + if predecessors[choice.group].has_ended { 0.0 } else { HELD_TARGET_ODDS },
-        can_merge: !choice.is_blocked && is_recognizable(element, &predecessors[choice.group]),
+        can_merge: !choice.is_blocked
+            && is_recognizable(element, &predecessors[choice.group])
+            && !is_unconfirmed(element, &predecessors[choice.group]),
     };
     choices.iter().map(to_resumption).collect()
 }
@@ -76,7 +80,20 @@ fn is_recognizable(element: &Element, predecessor: &Element) -> bool {
         let distance_m = split_vector(subtract(own.position_m, other.position_m)).0;
         distance_m <= RECOGNITION_RADIUS_M + 2.0 * sigma_m
     };
+    // A new leader lacks the first data of a track.
+    let is_new = element.data_cycle <= element.fresh_since;
     !predecessor.has_long_gap()
         || (is_near([element.measurement, predecessor.measurement])
-            && element.predict_to_gap_end(predecessor).is_none_or(is_near))
+            && element.predict_to_gap_end(predecessor).map_or(is_new, is_near))
+}
+
+/// Returns whether one radar alone held `predecessor` until it ended, while several that now hold
+/// `element` were watching.
+fn is_unconfirmed(element: &Element, predecessor: &Element) -> bool {
+    let missed_support = element.support - element.recent_support - predecessor.support;
+    predecessor.has_ended
+        && predecessor.clutter.density > 0.0
+        && predecessor.vacancies.len() <= 1
+        && !predecessor.has_long_gap()
+        && missed_support > MIN_MISSED_SUPPORT
 }

@@ -13,6 +13,8 @@ use super::{
 const REOPENING_MARGIN: f64 = 3.0;
 /// What a confirmed source is taken to lose by leaving its track. Its own estimate is not at hand.
 const BLOCKER_COST: f64 = 4.0;
+/// The evidence against one target that a radar lists under two numbers.
+const SECOND_NUMBER_COST: f64 = 8.0;
 /// A head finds a wrong binding only if the two targets part. The margin against a target with the
 /// same velocity, to within the sigma, is therefore lowered by this much.
 const CONVOY_MARGIN: f64 = 5.0;
@@ -88,12 +90,18 @@ impl<K> Row<K> {
         better.map(|choice| choice.group).collect()
     }
 
-    /// Returns each other group with current data, and the log odds that it belongs there.
+    /// Returns each other group with current data, and the log odds that it belongs there. A radar can
+    /// list one target twice, so a source of its radar counts as `SECOND_NUMBER_COST`, also once it has ended.
     pub fn list_current_rivals(&self) -> impl Iterator<Item = (usize, f64)> {
         let own_score = self.find_own_choice().map_or(0.0, |own| own.score);
         let rivals = self.options.iter().filter(|c| !c.is_coasting && Some(c.group) != self.group);
         rivals.map(move |choice| {
-            let displacement_cost = if choice.is_blocked { BLOCKER_COST } else { 0.0 };
+            let overlap_cost = f64::from(choice.overlap_cost);
+            let displacement_cost = if choice.is_blocked {
+                SECOND_NUMBER_COST
+            } else {
+                overlap_cost.min(SECOND_NUMBER_COST) - overlap_cost
+            };
             (choice.group, choice.score - own_score - displacement_cost)
         })
     }

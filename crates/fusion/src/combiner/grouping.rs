@@ -98,6 +98,7 @@ fn create_element(item: &Item, cycle: Cycle) -> Element {
         source_starts: SmallVec::new(),
         radar_mask: compute_radar_mask(&item.radars),
         support: 0.0,
+        recent_support: 0.0,
         clutter: ClutterPrior::default(),
         first_cycle: Cycle(0),
         known_since: cycle,

@@ -4,8 +4,8 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
-    hints::record_duplicate_hints,
     identity::assign_identities,
+    possibly::record_duplicate_hints,
     prefetch::{prefetch_bindings, prefetch_tracks},
     problem::{Granularity, Origin, Problem},
     store::Store,

@@ -22,6 +22,7 @@ mod overdue;
 mod passes;
 mod picture;
 mod pin;
+mod possibly;
 mod prefetch;
 mod problem;
 mod radar;
@@ -216,6 +217,7 @@ impl Registry {
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
         self.transponders.describe_tracks(&mut self.store, &mut picture);
         saved_state::save_state(&mut self.store, &mut picture);
+        possibly::remove_absent_hints(&mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
         self.last_picture_cycle = Some(cycle);

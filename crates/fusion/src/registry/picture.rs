@@ -7,8 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
-    hints::list_possibly,
     overdue::is_still_overdue,
+    possibly::list_possibly,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,

@@ -256,6 +256,10 @@ fn create_element(
     let is_of_current_boot = |source: &&Source| {
         !track.has_ended || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
     };
+    let is_recent = |source: &&Source| {
+        let radar = store.radars.get(&source.radar);
+        radar.is_none_or(|radar| cycle.cycles_since(radar.synced_since) <= 2 * MAX_BREAK_CYCLES)
+    };
     let oldest_cycle = source_starts.iter().map(|start| start.1).min();
     let radar = store.radars.get(&sources[0].radar);
     let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
@@ -280,7 +284,8 @@ fn create_element(
         measurement,
         radar_mask: compute_radar_mask(&radars),
         radars,
-        support: survey.sum_support(sources, &measurement.estimate),
+        support: survey.sum_support(sources.iter(), &measurement.estimate),
+        recent_support: survey.sum_support(sources.iter().filter(is_recent), &measurement.estimate),
         first_cycle: oldest_cycle.unwrap_or(Cycle(0)),
         known_since: first_cycle,
         absent_since: if first_cycle > track.absent_since { Cycle(0) } else { track.absent_since },

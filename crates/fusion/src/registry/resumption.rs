@@ -10,7 +10,7 @@ use trackmesh_types::Cycle;
 
 use super::{
     decisions::{Decisions, apply_decisions},
-    hints::{Hint, Lead, is_current},
+    hints::{Hint, Lead},
     picture::RESUMPTION_CYCLES,
     problem::{Granularity, Problem, create_whole_element},
     store::Store,
@@ -226,8 +226,8 @@ fn record_hints(store: &mut Store, claimant: Handle, hints: &[Hint], cycle: Cycl
     let mut own = std::mem::take(&mut tracks[claimant].hints);
     own.replace_hints(hints.iter().copied(), |hint| {
         let other = tracks.resolve_label(hint.id);
-        !is_current(tracks, hint, cycle)
-            || other.is_some_and(|other| other == claimant || tracks[other].is_predecessor(cycle))
+        !hint.is_current(cycle)
+            || other.is_none_or(|other| other == claimant || tracks[other].is_predecessor(cycle))
     });
     // Its first picture waits, since a merge before that issues no second ID.
     tracks[claimant].is_doubtful |= !hints.is_empty();

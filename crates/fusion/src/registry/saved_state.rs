@@ -23,7 +23,8 @@ use crate::{
 /// For this long after a change of its labels, a track has a record in `RecentTracks`. A radar with
 /// older labels gets all of them again from a new root merge.
 pub const RECENT_LABEL_CYCLES: u64 = 4;
-/// So it has after the start of its data, for as long as the association counts it as young.
+/// So it has after the start of its data, for as long as the association counts it as young,
+/// and while it has hints.
 const RECENT_START_CYCLES: u64 = 16;
 const VACANCY_FIELD_COUNT: usize = 5;
 const AGE_UNIT_S: f64 = 0.25;
@@ -103,7 +104,8 @@ fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 13] {
 
 fn encode_recent_track(track: &TrackState, cycle: Cycle) -> Option<[i64; 4]> {
     let is_recent = track.label_cycle + RECENT_LABEL_CYCLES > cycle
-        || track.fresh_since + RECENT_START_CYCLES > cycle;
+        || track.fresh_since + RECENT_START_CYCLES > cycle
+        || !track.hints.is_empty();
     let cycles = [track.label_cycle, track.known_since, track.fresh_since, track.absent_since];
     is_recent
         .then(|| cycles.map(|other| encode_cycle(other, track.label_cycle)))

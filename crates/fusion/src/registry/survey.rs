@@ -254,9 +254,13 @@ impl Survey {
     }
 
     /// Returns the sum of the detection weights of the radars of `sources` that cover `estimate`.
-    pub fn sum_support(&self, sources: &[Source], estimate: &Estimate) -> f64 {
+    pub fn sum_support<'a>(
+        &self,
+        sources: impl Iterator<Item = &'a Source>,
+        estimate: &Estimate,
+    ) -> f64 {
         let (position_m, domain) = (estimate.position_m, get_model_domain(estimate));
-        sources.iter().map(|s| self.coverage.get_weight(s.radar, position_m, domain)).sum()
+        sources.map(|s| self.coverage.get_weight(s.radar, position_m, domain)).sum()
     }
 
     /// Returns the prior of a source of `radar` that began in the first of `first_cycles`. Its track

@@ -1,0 +1,168 @@
+//! Where two worlds give the same reports, the picture states the doubt and is false in neither.
+
+#[allow(dead_code, reason = "each test file uses a part of the sector")]
+mod sector;
+
+use sector::{ListFilter, Sector, Target};
+use trackmesh_fusion::Registry;
+use trackmesh_types::{EndReason, LocalPlane, Picture, Scope, Track, TrackId};
+
+const SEEDS: std::ops::Range<u64> = 0..10;
+
+/// Returns a sector of `targets`, followed by 29 buoys. No radar holds target 1.
+fn create_sector(seed: u64, radar_count: usize, targets: [Target; 2]) -> Sector {
+    let buoys = (1..30).map(|index| Target::new([400.0 * f64::from(index) - 6e3, -3e3], [0.0; 2]));
+    let mut sector = Sector::new(seed, radar_count, targets.into_iter().chain(buoys).collect());
+    sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [1].into());
+    sector
+}
+
+/// Returns the fresh track of `picture` that lists a source of `target`.
+fn find_fresh_track<'a>(sector: &Sector, picture: &'a Picture, target: usize) -> Option<&'a Track> {
+    let mut tracks = picture.tracks.iter().filter(|track| !track.is_stale());
+    tracks.find(|track| sector.list_targets(track).contains(&target))
+}
+
+/// Radar 0 holds ship 0, and is cut off for 60 s. Radar 1 then finds a ship where a turn would have
+/// taken the first, which is ship `found_target`. Returns the sector and the ID of ship 0.
+fn run_long_gap(seed: u64, found_target: usize) -> (Sector, TrackId) {
+    let mut sector = create_sector(seed, 2, [Target::new([0.0, 2e3], [10.0, 0.0]); 2]);
+    sector.radars[1].hidden_targets.insert(0);
+    let before = sector.run_cycles(15);
+    let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
+    sector.radars[0].is_silent = true;
+    sector.targets[found_target].turn_by(80.0);
+    sector.run_cycles(60);
+    sector.radars[1].hidden_targets.remove(&found_target);
+    (sector, old_id)
+}
+
+#[test]
+fn a_ship_that_may_have_turned_unseen_names_the_stale_track_until_its_radar_returns() {
+    for (seed, found_target) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let (mut sector, old_id) = run_long_gap(seed, found_target);
+        let during = sector.run_cycles(20);
+        let found = find_fresh_track(&sector, &during, found_target).unwrap();
+        assert_eq!(found.possibly[..], [old_id], "seed {seed}");
+        let stale = during.find_track(old_id).unwrap();
+        assert!(stale.age_cycles == 80 && stale.velocity_mps()[0] > 7.0, "seed {seed}: {stale:?}");
+
+        sector.radars[0].is_silent = false;
+        let after = sector.run_cycles(8);
+        let expected_id = [old_id, found.id][found_target];
+        let track = find_fresh_track(&sector, &after, found_target).unwrap();
+        assert_eq!((track.id, &track.possibly[..]), (expected_id, &[][..]), "seed {seed}");
+        assert_eq!(find_fresh_track(&sector, &after, 0).unwrap().id, old_id, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_hint_survives_a_failover() {
+    let (mut sector, old_id) = run_long_gap(0, 0);
+    let saved = sector.run_cycles(20);
+    sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
+    for _ in 0..20 {
+        let picture = sector.run_cycle();
+        assert_eq!(find_fresh_track(&sector, &picture, 0).unwrap().possibly[..], [old_id]);
+    }
+}
+
+/// Returns a filter that replaces the first tracks of a list by the exact states of stationary `targets`.
+fn create_exact_filter(plane: LocalPlane, targets: &[Target]) -> ListFilter {
+    let positions: Vec<_> =
+        targets.iter().map(|t| plane.unproject(t.position_m).to_geo_point()).collect();
+    Box::new(move |list| {
+        for (track, &position) in list.tracks.iter_mut().zip(&positions) {
+            (track.position, track.velocity_mps) = (position, [0.0; 2]);
+        }
+    })
+}
+
+/// Two boats 60 m apart are stale. One boat is then found midway between their predictions.
+#[test]
+fn a_boat_between_two_stale_tracks_names_both_and_takes_neither_id() {
+    for found_target in [0, 1] {
+        let boats = [-30.0, 30.0].map(|east_m| Target::new([east_m, 2e3], [0.0; 2]));
+        let mut sector = create_sector(0, 7, boats);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
+        sector.radars[6].hidden_targets = [0, 1].into();
+        for radar in &mut sector.radars[..6] {
+            radar.filter = create_exact_filter(sector.plane, &boats);
+        }
+        let before = sector.run_cycles(15);
+        let old_ids = sector.get_pure_ids(&before);
+        sector.radars[..6].iter_mut().for_each(|radar| radar.is_silent = true);
+        sector.run_cycles(40);
+        sector.targets[found_target].position_m[0] = 0.0;
+        sector.radars[6].filter =
+            create_exact_filter(sector.plane, &[sector.targets[found_target]]);
+        sector.radars[6].hidden_targets.remove(&found_target);
+        let picture = sector.run_cycles(20);
+        let found = find_fresh_track(&sector, &picture, found_target).unwrap();
+        assert!(old_ids[..2].iter().all(|id| found.possibly.contains(id)), "{found:?}");
+    }
+}
+
+/// Only radar 0 of 6 holds target 0, for 4 cycles. After a gap of 2, all find a target 40 m away.
+#[test]
+fn a_target_that_appears_beside_an_unconfirmed_track_does_not_take_its_id() {
+    let targets = [500.0, 540.0].map(|east_m| Target::new([east_m, 0.0], [0.0; 2]));
+    for (seed, found_target) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let mut sector = create_sector(seed, 6, targets);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [0, 1].into());
+        sector.run_cycles(15);
+        sector.radars[0].hidden_targets.remove(&0);
+        let before = sector.run_cycles(4);
+        let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
+        sector.radars[0].hidden_targets.insert(0);
+        sector.run_cycles(2);
+        sector.targets[found_target] = targets[1];
+        sector.radars.iter_mut().for_each(|radar| _ = radar.hidden_targets.remove(&found_target));
+        let after = sector.run_cycles(3);
+        let found = find_fresh_track(&sector, &after, found_target).unwrap();
+        assert_eq!(found.possibly[..], [old_id], "seed {seed}: {found:?}");
+    }
+}
+
+/// Radar 0 begins a track 220 m ahead of a ship, and then loses the ship. That is clutter, which
+/// ends as the ship's track restarts, or else the ship's bow.
+#[test]
+fn a_track_ahead_of_a_ship_in_a_track_break_names_the_ship_and_is_not_merged() {
+    for (seed, is_clutter) in SEEDS.flat_map(|seed| [(seed, true), (seed, false)]) {
+        let ship = Target::new([500.0, 0.0], [0.0, 8.5]);
+        let mut sector =
+            create_sector(seed, 6, [ship, Target { position_m: [500.0, 220.0], ..ship }]);
+        let before = sector.run_cycles(15);
+        let ship_id = find_fresh_track(&sector, &before, 0).unwrap().id;
+        sector.radars[0].hidden_targets.clear();
+        sector.run_cycle();
+        sector.radars[0].hidden_targets.insert(0);
+        let during = sector.run_cycles(4);
+        let ahead = find_fresh_track(&sector, &during, 1).unwrap();
+        assert_eq!(ahead.possibly[..], [ship_id], "seed {seed}: {ahead:?}");
+        sector.radars[0].hidden_targets = [usize::from(is_clutter)].into();
+        let ends: Vec<_> = (0..15).flat_map(|_| sector.run_cycle().ended).collect();
+        let reason = ends.iter().find(|end| end.id == ahead.id).map(|end| end.reason);
+        assert_eq!(reason == Some(EndReason::Lost), is_clutter, "seed {seed}: {reason:?}");
+    }
+}
+
+/// Radar 0 lists a boat under two numbers for 8 cycles. The second may as well be a small boat
+/// alongside, which the other radar misses.
+#[test]
+fn a_second_number_of_one_radar_names_the_first_track_while_both_stand() {
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, 2, [Target::new([500.0, 4e3], [5.0, 0.0]); 2]);
+        let before = sector.run_cycles(20);
+        let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
+        sector.radars[0].hidden_targets.clear();
+        for cycle_index in 0..24 {
+            sector.radars[0].hidden_targets.extend((cycle_index == 8).then_some(0));
+            let picture = sector.run_cycle();
+            for track in picture.tracks.iter().filter(|t| before.find_track(t.id).is_none()) {
+                assert!(cycle_index < 20, "seed {seed}: a double in cycle {cycle_index}");
+                assert_eq!(track.possibly[..], [old_id], "seed {seed}, cycle {cycle_index}");
+            }
+        }
+    }
+}
