@@ -18,10 +18,12 @@ Every other source goes singly.
 | the head proposes | the root |
 |---|---|
 | sources of a new target | creates a track of them, and associates that as a whole |
-| sources for a label, if they have been held for 3 cycles | binds them if that track is published, current, within the gate and without their radars. Otherwise as above |
+| sources for a label, in a staged start, if they have been held for 3 cycles | binds those whose radars the track lacks, if it is published, current and within the gate. The others as above |
 
-A younger source may be clutter or a restart, which needs the root's history. In a steady network every source has its label by then, so
-only a backlog uses the second kind. It lets the sources of a target arrive in different cycles ([source-budget.md](source-budget.md)).
+A younger source may be clutter or a restart, which needs the root's history. The second kind lets the sources of a target arrive in
+different cycles, and is used only in a [staged start](source-budget.md#later-a-staged-start). On a saturated channel it did harm, probably because the head lacks
+the labelled alternatives: 10 seeds of `saturated_channel` had 152 ambiguous cases against 46, and 42,000 unlisted sources a run against 28,000.
+Sending those rows with the tracks, and not after them, gave 219 and 33,000.
 
 ## Measured
 

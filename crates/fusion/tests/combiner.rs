@@ -41,6 +41,7 @@ fn create_report(radar: u16, boats: &[(TrackKey, f64)]) -> RadarReport {
 
 fn combine_reports(reports: &[RadarReport]) -> Vec<ClusterTrack> {
     let mut combiner = Combiner::default();
+    combiner.proposes_labels = true;
     reports.iter().for_each(|report| combiner.add_report(&mut report.clone()));
     combiner.flush(CYCLE).unwrap().tracks
 }

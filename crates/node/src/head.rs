@@ -156,6 +156,7 @@ impl Head {
     pub fn set_limits(&mut self, control: &RateControl) {
         self.statistics_group_count = control.get_sink_level().get_statistics_group_count();
         self.is_rate_limited = control.is_rate_limited();
+        self.combiner.proposes_labels = control.is_staged();
     }
 
     /// Decodes a radar's message, or asks the radar for its tracks in full.

@@ -104,11 +104,11 @@ impl Batch {
     }
 
     /// Returns the cluster tracks of the new sources since the last call. Call `take_tracks` first.
-    pub fn take_proposals(&mut self, cycle: Cycle) -> Vec<ClusterTrack> {
+    pub fn take_proposals(&mut self, cycle: Cycle, proposes_labels: bool) -> Vec<ClusterTrack> {
         let unsent = std::mem::replace(&mut self.first_unproposed, self.first_unsent);
         let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();
         let new_entries: Vec<u32> = (unsent..self.first_unsent).filter(is_new).collect();
-        let labels = (self.groups.iter()).filter_map(|group| {
+        let labels = self.groups.iter().take_while(|_| proposes_labels).filter_map(|group| {
             Some((self.get_track(group.entries[0]).key.get_label()?, &group.entries))
         });
         let rows = write_new_sources(&self.entries, &new_entries, labels, cycle);

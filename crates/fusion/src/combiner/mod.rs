@@ -26,6 +26,9 @@ const MAX_ORIGIN_DISTANCE_M: f64 = 500e3;
 /// Merges radar reports into cluster reports.
 #[derive(Default)]
 pub struct Combiner {
+    /// New sources may be proposed for a label. A saturated channel loses the labelled alternatives of such
+    /// a proposal, so this is set only in a staged start, which needs it (journal/grouping-at-heads.md).
+    pub proposes_labels: bool,
     batches: BTreeMap<Cycle, Vec<Batch>>,
     /// The buffers of the last closed cycle. New ones would grow by copying, and fault on each page.
     spare_batch: Option<Batch>,
@@ -57,9 +60,10 @@ impl Combiner {
     /// The first call covers every track so far. Later calls leave out the confirmed sources that fit
     /// a label that has been sent. No local track enters two estimates, so the root can fuse them.
     pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
+        let proposes_labels = self.proposes_labels;
         self.take_report(cycle, |batch| {
             let mut tracks = batch.take_tracks();
-            tracks.extend(batch.take_proposals(cycle));
+            tracks.extend(batch.take_proposals(cycle, proposes_labels));
             tracks
         })
     }
