@@ -164,6 +164,10 @@ impl LabelTable {
         self.entries.get(&number)?.label
     }
 
+    pub fn get_state(&self, number: TrackNumber) -> Option<SourceState> {
+        self.log.get_state(number)
+    }
+
     pub fn get_first_cycle(&self, number: TrackNumber) -> Option<Cycle> {
         Some(self.entries.get(&number)?.first_cycle)
     }

@@ -1,8 +1,8 @@
 //! The picture of a radar that gets none from a root merge.
 
 use trackmesh_types::{
-    Cycle, LocalPlane, Picture, RadarCoverage, RadarReport, Reporter, Scope, Source, Track,
-    TrackId, TrackKey,
+    Cycle, LocalPlane, Picture, RadarCoverage, RadarReport, Reporter, Scope, Source, SourceState,
+    Track, TrackId, TrackKey,
 };
 
 use crate::LabelTable;
@@ -33,7 +33,10 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
             altitude_m: track.altitude_m.map(|altitude_m| altitude_m.round() as i32),
             accuracy_m: libm::hypot(track.range_sigma_m, track.cross_range_sigma_m).ceil() as u32,
             age_cycles: track.ages.coasting_cycles,
-            observation_age_s: track.prediction_s as u32,
+            observation_age_s: match labels.get_state(number) {
+                Some(SourceState::Undated) => Track::UNKNOWN_AGE_S,
+                _ => track.prediction_s as u32,
+            },
             sources: [Source { radar, boot, number }].into(),
             origin: None,
             possibly: Box::default(),

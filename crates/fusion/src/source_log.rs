@@ -64,6 +64,10 @@ impl SourceLog {
         self.time
     }
 
+    pub fn get_state(&self, number: TrackNumber) -> Option<SourceState> {
+        Some(self.entries.get(&number)?.source.state)
+    }
+
     /// Counts lists that this node has not processed, as in a pause, before the next `record_list`.
     pub fn record_missed_lists(&mut self, list_count: u32) {
         self.missed_list_count += list_count;

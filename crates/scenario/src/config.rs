@@ -255,6 +255,11 @@ pub struct RadarGroup {
     pub states_domain: bool,
     #[serde(default = "get_interval::<1, 3>")]
     pub track_break_s: [f64; 2],
+    /// Each is the start and the end of a time in which the radars hold no track.
+    #[serde(default)]
+    pub track_outages_s: Vec<[f64; 2]>,
+    #[serde(default = "get_ratio::<60, 1>")]
+    pub number_reuse_s: f64,
     #[serde(default = "get_interval::<2, 8>")]
     pub false_track_life_s: [f64; 2],
     #[serde(default = "get_interval::<0, 5>")]

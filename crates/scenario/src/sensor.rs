@@ -87,11 +87,14 @@ impl Sensor {
             alignment,
             detector: Detector::new(&config, latency_s, scan_phase_s, detection_key),
             noise: NoiseModel::new(&config, error_scale),
+            numbers: NumberPool::new(
+                derive_key(seed, Stream::TrackNumber, index),
+                config.number_reuse_s.ceil() as u32,
+            ),
             config,
             step: 0,
             plane: LocalPlane::new(scenario.get_origin()),
             biased_position: scenario.get_origin(),
-            numbers: NumberPool::new(derive_key(seed, Stream::TrackNumber, index)),
             clutter: Clutter::new(target_count + usize::from(node.id.0), node_count),
             observations: Vec::new(),
             breaks: BTreeMap::new(),
@@ -238,6 +241,11 @@ impl Sensor {
         let mut visible: Vec<_> =
             in_range.filter(|target| self.detector.is_visible(target, self.step)).collect();
         visible.extend(&clutter);
+        let is_current =
+            |&[start_s, end_s]: &[f64; 2]| (start_s..end_s).contains(&self.step.into());
+        if self.config.track_outages_s.iter().any(is_current) {
+            visible.clear();
+        }
         let previous = std::mem::replace(&mut self.observations, Vec::with_capacity(visible.len()));
         let mut previous = previous.iter().peekable();
         let mut new_indices = Vec::new();

@@ -175,8 +175,12 @@ fn validate_field_sensor(table: &Table, group: &RadarGroup) -> Validation {
         ("tracker_lag_s", group.tracker_lag_s, 0.0..=600.0),
         ("heading_wander_deg", group.heading_wander_deg, 0.0..=180.0),
         ("heading_wander_s", group.heading_wander_s, TIME_S),
+        ("number_reuse_s", group.number_reuse_s, 1.0..=*TIME_S.end()),
     ] {
         table.check_values(key, [value], limits)?;
+    }
+    for &interval in &group.track_outages_s {
+        table.check_interval("track_outages_s", interval, TIME_S)?;
     }
     for (key, interval, limits) in [
         ("error_scale", group.error_scale, 0.0..=100.0),

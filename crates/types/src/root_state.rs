@@ -9,7 +9,6 @@ use crate::{Cycle, LiveSource, NodeId};
 #[repr(u8)]
 pub enum StateTableId {
     Radars = 1,
-    UnloggedSources = 2,
     RecentTracks = 3,
     StaleTracks = 4,
     Vacancies = 5,
@@ -21,7 +20,8 @@ pub enum StateTableId {
 pub struct RootState {
     /// Of the picture that it was saved with. A clock step can give that picture a later cycle.
     pub cycle: Cycle,
-    /// The result of the applied prefix of each source log, sorted by track number.
+    /// By radar: the result of the applied prefix of its source log, and the bound sources that were
+    /// born after that. Sorted by track number.
     pub live_sources: BTreeMap<NodeId, Arc<[LiveSource]>>,
     /// By `StateTableId`. No table is empty.
     pub tables: BTreeMap<u8, Arc<StateTable>>,

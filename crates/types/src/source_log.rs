@@ -16,9 +16,12 @@ pub struct LogTime {
 }
 
 impl LogTime {
-    /// Returns the time of the earlier list with `sequence`.
-    pub fn rewind_to(self, sequence: LogSequence) -> Self {
-        Self { sequence, cycle: self.cycle - self.sequence.saturating_sub(sequence).into() }
+    /// Returns the time of the list with `sequence`.
+    pub fn move_to(self, sequence: LogSequence) -> Self {
+        Self {
+            sequence,
+            cycle: self.cycle.add_signed(i64::from(sequence) - i64::from(self.sequence)),
+        }
     }
 }
 

@@ -78,7 +78,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     update_bindings(store, radar, &request.log_page, [logged_cycle, request.cycle]);
     for &UploadedLabel { number, label } in request.upload.iter().flatten() {
         let live = store.radars[&radar].log.find_source(number).filter(|_| is_log_current);
-        if let Some(birth) = live.map(|live| request.log_page.time.rewind_to(live.birth)) {
+        if let Some(birth) = live.map(|live| request.log_page.time.move_to(live.birth)) {
             adopt_label(
                 store,
                 (Source { radar, boot: request.boot, number }, birth),
@@ -102,7 +102,7 @@ fn update_bindings(
     let boot = store.radars[&radar].boot;
     for end in &page.ends {
         let source = Source { radar, boot, number: end.number };
-        let end = page.time.rewind_to(end.sequence);
+        let end = page.time.move_to(end.sequence);
         if store.find_binding(source).is_some_and(|binding| binding.is_ended_by(end)) {
             store.end_source(source, end.cycle, cycle);
         }
@@ -118,7 +118,7 @@ fn update_bindings(
         if binding.birth.is_some_and(|birth| birth <= page.base_sequence) {
             continue;
         }
-        let birth = log.find_source(number).map(|live| page.time.rewind_to(live.birth));
+        let birth = log.find_source(number).map(|live| page.time.move_to(live.birth));
         let has_ended = match birth.map(|birth| (birth, binding.compare_birth(birth))) {
             Some((birth, Ordering::Equal)) => {
                 (binding.birth, binding.first_cycle) = (Some(birth.sequence), birth.cycle);

@@ -29,6 +29,7 @@ mod radar;
 mod regions;
 mod repairs;
 mod responsibility;
+mod restart_window;
 mod restore;
 mod resumption;
 mod saved_state;

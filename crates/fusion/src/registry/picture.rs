@@ -11,6 +11,7 @@ use super::{
     possibly::list_possibly,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
+    restart_window::{MIN_RESTART_CYCLES, awaits_restart, compute_end_cycle},
     store::Store,
     track::{GeodeticState, Handle, Input, TrackState},
 };
@@ -26,10 +27,8 @@ use crate::{
 
 /// A track stays for this many cycles after its last source has ended, so that it can resume.
 pub const RESUMPTION_CYCLES: u64 = 5;
-/// The limit while a restart could not have been reported. One cycle more would make it a ghost.
+/// The limit while a restart has not been associated. One cycle more would make it a ghost.
 const MAX_RESUMPTION_CYCLES: u64 = 8;
-/// A radar that has been heard for this long after an end has had the time to report a restart.
-const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
@@ -71,7 +70,7 @@ pub fn build_picture(
         let is_fresh = track.data.is_some_and(|data| data.cycle == cycle);
         Some(Outcome::Listed {
             track: convert_track(store, id, track)?,
-            end_cycle: track.has_ended.then_some(track.end_cycle),
+            end_cycle: track.has_ended.then(|| compute_end_cycle(store, track)),
             is_awaited: (is_fresh || track.awaited_cycle > cycle || is_still_overdue(track, cycle))
                 && !track.has_ended,
         })
@@ -91,7 +90,10 @@ pub fn build_picture(
                 if track.origin.is_some() {
                     store.tracks[handle].origin = None;
                 }
-                picture.ending.extend(end_cycle.map(|end_cycle| (id, end_cycle)));
+                if let Some(end_cycle) = end_cycle {
+                    store.tracks[handle].end_cycle = end_cycle;
+                    picture.ending.push((id, end_cycle));
+                }
                 picture.tracks.push(track);
                 store.tracks.set_awaited(handle, is_awaited);
                 store.tracks.published.push((id, handle));
@@ -204,7 +206,7 @@ fn find_end_reason(
     if track.is_superseded {
         return Some(EndReason::Lost);
     }
-    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle && !awaits_new_boot(store, track) {
+    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle && !awaits_restart(store, track) {
         // After a reboot, requests precede the first reports by an unknown time.
         let could_report_restart = |source: &Source| {
             store.radars.get(&source.radar).is_none_or(|radar| {
@@ -239,17 +241,6 @@ fn find_end_reason(
         }
     }
     (data_cycle < expiry_cycle).then_some(EndReason::Expired)
-}
-
-/// Returns whether a reboot has ended a source of `track`, and its radar has not been heard for
-/// `MIN_RESTART_CYCLES` in a row. Like any other radar that is cut off, it may still hold the target.
-fn awaits_new_boot(store: &Store, track: &TrackState) -> bool {
-    track.sources.iter().any(|source| {
-        track.vacancies.iter().any(|vacancy| vacancy.is_reboot && vacancy.radar == source.radar)
-            && store.radars.get(&source.radar).is_some_and(|radar| {
-                radar.sync_cycle.max(radar.omitted_cycle) < radar.synced_since + MIN_RESTART_CYCLES
-            })
-    })
 }
 
 fn end_track(store: &mut Store, handle: Handle, reason: EndReason, expiry_cycle: Cycle) {
@@ -293,7 +284,10 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         altitude_m: altitude_m.map(|altitude_m| altitude_m.round() as i32),
         accuracy_m: (variance.sqrt().round() as u32).max(1),
         age_cycles: age_cycles as u32,
-        observation_age_s: (estimate.observation_age_s.round() as u32).max(age_cycles as u32),
+        observation_age_s: match track.undated_cycle == Some(data.cycle) {
+            true => Track::UNKNOWN_AGE_S,
+            false => (estimate.observation_age_s.round() as u32).max(age_cycles as u32),
+        },
         sources,
         origin: track.origin,
         possibly: list_possibly(&store.tracks, track, cycle),

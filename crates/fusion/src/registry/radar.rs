@@ -109,6 +109,8 @@ pub struct RadarState {
     pub uploaded_labels: FxHashMap<TrackNumber, TrackId>,
     /// The newest cycle in which a report stood in for a request.
     pub omitted_cycle: Cycle,
+    /// The result of `get_logged_cycle` at the end of the previous boot.
+    pub previous_logged_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.
     pub synced_since: Cycle,
     /// The cycle in which this root merge first bound a source of `boot`.
@@ -165,8 +167,13 @@ impl RadarState {
         self.sensor.and_then(locate_sensor)
     }
 
+    /// Returns the last cycle whose events have arrived, in a request or in a report that stands in for it.
+    pub fn get_logged_cycle(&self) -> Cycle {
+        self.sync_cycle.max(self.omitted_cycle)
+    }
+
     pub fn is_active(&self, cycle: Cycle) -> bool {
-        cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle)) <= ACTIVE_CYCLES
+        cycle.cycles_since(self.get_logged_cycle()) <= ACTIVE_CYCLES
     }
 
     /// Returns whether the list of `cycle` may be its first with tracks, and they have not arrived.
@@ -180,7 +187,7 @@ impl RadarState {
     /// Returns whether labels of `version` are from another root merge, which may have given them to
     /// other sources. A report can cross a marginal link between two partitions.
     pub fn is_foreign(&self, version: Cycle) -> bool {
-        version > self.sync_cycle.max(self.omitted_cycle) + MAX_REPLY_CYCLES
+        version > self.get_logged_cycle() + MAX_REPLY_CYCLES
     }
 
     /// Returns how many tracks the radar holds, by its own count or by its bindings.
@@ -233,7 +240,7 @@ impl RadarState {
     }
 
     pub fn compute_age_cycles(&self, cycle: Cycle) -> u32 {
-        cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle) + 1) as u32
+        cycle.cycles_since(self.get_logged_cycle() + 1) as u32
     }
 
     /// Returns its entry in a picture that leaves out `unpublished_count` of its bound sources.

@@ -12,7 +12,7 @@ use super::{
     atlas::Atlas,
     hints::Hints,
     radar::{Binding, RadarState},
-    saved_state::{DataQuality, SavedState},
+    saved_state::{DataQuality, RECENT_LABEL_CYCLES, SavedState},
     store::Store,
     track::{Handle, MAX_LATE_CYCLES, TrackData, TrackState},
 };
@@ -131,6 +131,7 @@ fn prepare_chunk(store: &Store, saved: &Picture, tracks: &[Track]) -> Chunk {
             has_ended: ending.is_some(),
             end_cycle: ending.map_or(Cycle(0), |index| saved.ending[index].1),
             data: Some(data),
+            undated_cycle: (track.observation_age_s == Track::UNKNOWN_AGE_S).then_some(data.cycle),
             hints: Hints::restore(&track.possibly, saved.cycle),
             domain_evidence: DomainEvidence::new(track.domain, data.cycle),
             ..TrackState::default()
@@ -161,12 +162,17 @@ fn restore_bindings(
             ended_sources.push((track, source));
             continue;
         }
-        let birth = SavedState::new(saved).find_birth(source, &radar.log);
+        let birth = radar
+            .log
+            .find_source(source.number)
+            .map(|live| radar.log.newest_time.move_to(live.birth));
         let time = birth.unwrap_or(LogTime { sequence: 0, cycle: radar.sync_cycle + 1 });
+        let changed = label_cycle.max(time.cycle).max(saved.cycle - RECENT_LABEL_CYCLES);
+        let changed = if birth.is_some() { changed.min(saved.cycle) } else { saved.cycle };
         let binding = Binding {
             birth: birth.map(|birth| birth.sequence),
-            bound_cycle: time.cycle.min(label_cycle),
-            ..Binding::new(track, time, label, label_cycle)
+            bound_cycle: time.cycle.min(saved.cycle),
+            ..Binding::new(track, time, label, changed)
         };
         radar.bindings.insert(source.number, binding);
         let is_unlogged = time.sequence > radar.log.sequence;
@@ -193,11 +199,12 @@ fn read_row_quality(track: &Track, observation_age_s: u32, cycle: Cycle) -> Data
     // A row shows a transponder's fix only while its radar data is coasting.
     let min_age_cycles = if track.is_self_reported() { MAX_LATE_CYCLES as u32 + 1 } else { 0 };
     let age_cycles = track.age_cycles.max(min_age_cycles);
+    let observation_age_s = Some(observation_age_s).filter(|&age_s| age_s != Track::UNKNOWN_AGE_S);
     let max_sigma_m = if age_cycles > 0 { MAX_STALE_SIGMA_M } else { f64::INFINITY };
     let variance = f64::from(track.accuracy_m.max(1)).min(max_sigma_m).powi(2);
     DataQuality {
         cycle: cycle - age_cycles.into(),
-        observation_age_s: observation_age_s.saturating_sub(age_cycles).into(),
+        observation_age_s: observation_age_s.unwrap_or(0).saturating_sub(age_cycles).into(),
         position_covariance: Covariance::default().add_isotropic(variance / 2.0),
         velocity_variance: ROW_VELOCITY_VARIANCE,
         altitude_variance: ROW_ALTITUDE_VARIANCE,

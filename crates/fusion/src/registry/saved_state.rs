@@ -2,10 +2,12 @@
 //!
 //! A field that would change in every cycle is saved relative to one that changes equally.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use trackmesh_types::{
-    Covariance, Cycle, LogTime, NodeId, Picture, RootState, Source, StateRecord, StateTableId,
-    TrackId,
+    Covariance, Cycle, LiveSource, LogTime, NodeId, Picture, RootState, SourceState, StateRecord,
+    StateTableId, TrackId,
 };
 
 use super::{
@@ -20,7 +22,7 @@ use crate::{
     estimate::CovarianceExt,
 };
 
-/// For this long after a change of its labels, a track has a record in `RecentTracks`. A radar with
+/// For this long after its `label_cycle`, a track has a record in `RecentTracks`. A radar with
 /// older labels gets all of them again from a new root merge.
 pub const RECENT_LABEL_CYCLES: u64 = 4;
 /// So it has after the start of its data, for as long as the association counts it as young,
@@ -39,20 +41,12 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
     state.cycle = cycle;
     for (&id, radar) in &mut store.radars {
         radar.log.record_picture(cycle);
-        state.live_sources.insert(id, radar.log.sources.clone());
+        state.live_sources.insert(id, list_live_sources(radar));
     }
     let mut radars: Vec<_> = store.radars.iter().collect();
     radars.sort_unstable_by_key(|&(&id, _)| id);
     let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
     state.set_table(StateTableId::Radars, records.collect());
-    let unlogged_sources = radars.iter().flat_map(|&(&id, radar)| {
-        radar.uncounted_numbers.iter().filter_map(move |&number| {
-            let binding = radar.bindings.get(&number).filter(|binding| binding.label.is_some())?;
-            let birth = i64::from(binding.birth?);
-            Some((compute_source_key(id, number), [birth, binding.first_cycle.0 as i64 - birth]))
-        })
-    });
-    state.set_table(StateTableId::UnloggedSources, unlogged_sources.collect());
     let encode_track = |&(id, handle): &(TrackId, Handle)| {
         let track = store.tracks.states.get(handle)?;
         let data = track.data.filter(|data| data.cycle < cycle);
@@ -73,11 +67,22 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
     state.set_table(StateTableId::Vacancies, records.collect());
 }
 
-fn compute_source_key(radar: NodeId, number: u16) -> u64 {
-    u64::from(radar.0) << 16 | u64::from(number)
+fn list_live_sources(radar: &RadarState) -> Arc<[LiveSource]> {
+    if radar.uncounted_numbers.is_empty() {
+        return radar.log.sources.clone();
+    }
+    let unlogged = radar.uncounted_numbers.iter().filter_map(|&number| {
+        let birth = radar.bindings.get(&number)?.birth?;
+        let logged = radar.log.find_source(number).filter(|logged| logged.birth == birth);
+        Some(logged.copied().unwrap_or(LiveSource { number, birth, state: SourceState::Current }))
+    });
+    let mut sources: Vec<_> = unlogged.chain(radar.log.sources.iter().copied()).collect();
+    sources.sort_by_key(|source| source.number);
+    sources.dedup_by_key(|source| source.number);
+    sources.into()
 }
 
-fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 13] {
+fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 14] {
     let LogTime { sequence, cycle: list_cycle } = radar.log.newest_time;
     let count_cycles = |earlier: Cycle| cycle.0 as i64 - earlier.0 as i64;
     let sensor_fields = radar.sensor.map_or([0; 4], |sensor| {
@@ -99,17 +104,18 @@ fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 13] {
         max_observation_age_s,
         is_starting,
         unscanned_percent,
+        radar.previous_logged_cycle.0 as i64,
     ]
 }
 
-fn encode_recent_track(track: &TrackState, cycle: Cycle) -> Option<[i64; 4]> {
+fn encode_recent_track(track: &TrackState, cycle: Cycle) -> Option<[i64; 5]> {
     let is_recent = track.label_cycle + RECENT_LABEL_CYCLES > cycle
         || track.fresh_since + RECENT_START_CYCLES > cycle
         || !track.hints.is_empty();
+    let reference = track.label_cycle.max(track.fresh_since);
     let cycles = [track.label_cycle, track.known_since, track.fresh_since, track.absent_since];
-    is_recent
-        .then(|| cycles.map(|other| encode_cycle(other, track.label_cycle)))
-        .map(|[_, known, fresh, absent]| [track.label_cycle.0 as i64, known, fresh, absent])
+    let [label, known, fresh, absent] = cycles.map(|other| encode_cycle(other, reference));
+    is_recent.then_some([reference.0 as i64, label, known, fresh, absent])
 }
 
 /// Encodes `cycle` by its distance from `reference`, and `Cycle(0)`, which means none, as 0.
@@ -135,15 +141,13 @@ fn encode_stale_data(atlas: &Atlas, data: &TrackData) -> Option<[i64; 7]> {
     ])
 }
 
-/// A track that has no current data keeps its vacancies, since the restarts may not have arrived.
+/// A fresh track saves only the vacancies of a reboot. The others make a restart likelier than an
+/// acquisition, which decides little beside current data, and would add 5% to each log entry.
 fn encode_vacancies(track: &TrackState, cycle: Cycle) -> Option<Vec<i64>> {
-    let is_stale = track.data.is_some_and(|data| data.cycle < cycle);
-    let last_end = track
-        .vacancies
-        .iter()
-        .map(|v| v.end_cycle)
-        .max()
-        .filter(|&end| is_stale || end + MAX_BREAK_CYCLES > cycle)?;
+    let is_stale = track.has_ended || track.data.is_some_and(|data| data.cycle < cycle);
+    let has_rebooted = |v: &Vacancy| v.is_reboot && v.end_cycle + MAX_BREAK_CYCLES > cycle;
+    let last_end = track.vacancies.iter().map(|vacancy| vacancy.end_cycle).max();
+    let last_end = last_end.filter(|_| is_stale || track.vacancies.iter().any(has_rebooted))?;
     let encode_vacancy = |vacancy: &Vacancy| -> [i64; VACANCY_FIELD_COUNT] {
         let cycles = [vacancy.first_cycle, vacancy.end_cycle, vacancy.earliest_end_cycle];
         let [first, end, earliest_end] = cycles.map(|cycle| encode_cycle(cycle, last_end));
@@ -192,6 +196,7 @@ impl<'a> SavedState<'a> {
         radar.omitted_cycle = rewind_cycle(sync_age - omitted_count);
         radar.synced_since = self.decode_absolute(record.get(7));
         radar.first_binding_cycle = Some(self.decode_absolute(record.get(8))).filter(|c| c.0 > 0);
+        radar.previous_logged_cycle = self.decode_absolute(record.get(13));
         if let Some(sensor) = &mut radar.sensor {
             (sensor.track_count, sensor.max_observation_age_s) =
                 (record.get(9) as u32, record.get(10) as u32);
@@ -200,36 +205,12 @@ impl<'a> SavedState<'a> {
         }
     }
 
-    /// Returns the birth of the live `source` in the picture. `log` is that of its radar.
-    pub fn find_birth(self, source: Source, log: &LogPrefix) -> Option<LogTime> {
-        let key = compute_source_key(source.radar, source.number);
-        match self.state.get_table(StateTableId::UnloggedSources).find_record(key) {
-            Some(record) => {
-                let [birth, offset] = record.to_array();
-                Some(LogTime {
-                    sequence: birth as u32,
-                    cycle: self.decode_absolute(birth + offset),
-                })
-            }
-            None => Some(log.newest_time.rewind_to(log.find_source(source.number)?.birth)),
-        }
-    }
-
-    /// Returns the last cycle in which a label of the track `id` can have changed.
-    pub fn get_label_cycle(self, id: TrackId) -> Cycle {
-        match self.state.get_table(StateTableId::RecentTracks).find_record(id.0) {
-            Some(record) => self.decode_absolute(record.get(0)),
-            None if self.state.is_empty() => self.cycle,
-            None => self.cycle - RECENT_LABEL_CYCLES,
-        }
-    }
-
     /// Restores the history and the vacancies of the track `id`.
     pub fn restore_track(self, id: TrackId, track: &mut TrackState) {
-        track.label_cycle = self.get_label_cycle(id);
         if let Some(record) = self.state.get_table(StateTableId::RecentTracks).find_record(id.0) {
-            [track.known_since, track.fresh_since, track.absent_since] =
-                [1, 2, 3].map(|index| decode_cycle(record.get(index), track.label_cycle));
+            let reference = self.decode_absolute(record.get(0));
+            [track.label_cycle, track.known_since, track.fresh_since, track.absent_since] =
+                [1, 2, 3, 4].map(|index| decode_cycle(record.get(index), reference));
         }
         if let Some(record) = self.state.get_table(StateTableId::Vacancies).find_record(id.0) {
             let last_end = self.decode_absolute(record.get(0));

@@ -1,7 +1,7 @@
 //! The tracks and the radars together, and the operations that keep their bindings consistent.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, TrackId};
+use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, SourceState, TrackId};
 
 use super::{
     atlas::Atlas,
@@ -98,7 +98,7 @@ impl Store {
         }
         let sources: smallvec::SmallVec<[Source; 16]> = sources.iter().map(|s| s.0).collect();
         self.tracks[track].add_sources(&sources);
-        self.tracks[track].label_cycle = cycle;
+        self.record_label_change(track, &sources);
     }
 
     /// Points the bindings of `sources`, which their old track no longer lists, to `track`.
@@ -113,19 +113,28 @@ impl Store {
             }
         }
         self.tracks[track].add_sources(sources);
-        self.tracks[track].label_cycle = cycle;
+        self.record_label_change(track, sources);
     }
 
     /// Gives the sources of `track` its ID as their label.
     pub fn label_sources(&mut self, track: Handle, id: TrackId) {
         let cycle = self.open_cycle;
-        self.tracks[track].label_cycle = cycle;
         for source in self.tracks[track].get_live_sources() {
             let radar = self.radars.get_mut(&source.radar);
             let binding = radar.and_then(|radar| radar.bindings.get_mut(&source.number));
             if let Some(binding) = binding.filter(|binding| binding.label != Some(id)) {
                 (binding.label, binding.changed) = (Some(id), cycle);
             }
+        }
+        self.record_label_change(track, &self.tracks[track].sources.clone());
+    }
+
+    fn record_label_change(&mut self, track: Handle, sources: &[Source]) {
+        let is_older = |&source: &Source| {
+            self.find_binding(source).is_some_and(|binding| binding.first_cycle < self.open_cycle)
+        };
+        if sources.iter().any(is_older) {
+            self.tracks[track].label_cycle = self.open_cycle;
         }
     }
 
@@ -248,7 +257,8 @@ impl Store {
             }
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence, state.synced_since) = (boot, 0, cycle);
-            state.first_binding_cycle = None;
+            (state.first_binding_cycle, state.previous_logged_cycle) =
+                (None, state.get_logged_cycle());
             state.log = LogPrefix::default();
             state.alignment.record_boot(boot);
             state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);
@@ -260,6 +270,18 @@ impl Store {
 
     /// Adds data of `cycle` to `track`. Call `fuse_changed_tracks` before the data is read.
     pub fn add_input(&mut self, track: Handle, cycle: Cycle, input: Input) {
+        let is_undated = |source: Source| {
+            let live =
+                self.radars.get(&source.radar).and_then(|r| r.log.find_source(source.number));
+            live.is_some_and(|live| live.state == SourceState::Undated)
+        };
+        if cycle < self.open_cycle && input.source.is_some_and(is_undated) {
+            // `cycle` is only the latest possible one, so any data with a known time is better.
+            if self.tracks[track].data.is_some() {
+                return;
+            }
+            self.tracks[track].undated_cycle = Some(cycle);
+        }
         if self.tracks[track].add_input(cycle, input) {
             self.changed_tracks.push(track);
             // A track that has missed one picture is waited for again.

@@ -128,8 +128,10 @@ pub struct TrackState {
     pub end_cycle: Cycle,
     /// The sources that have ended since the cycle of `data`, and may be part of it.
     pub ended_sources: SmallVec<[EndedSource; 1]>,
-    /// The last cycle in which a source was bound to it, or got its ID as the label.
+    /// The last cycle in which a source got its ID as the label later than in its first cycle.
     pub label_cycle: Cycle,
+    /// While this is the cycle of `data`, the time of its observation is only an upper bound.
+    pub undated_cycle: Option<Cycle>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
     /// The data of `fresh_since`, once `data` is newer.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{Combiner, LabelTable, Registry, ReportingState, SensorState};
+use trackmesh_fusion::{Combiner, LabelTable, ListedSource, Registry, ReportingState, SensorState};
 use trackmesh_types::*;
 
 pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -25,6 +25,8 @@ pub struct Radar {
     pub has_no_list: bool,
     pub observation_age_s: u32,
     pub coasting_cycles: u32,
+    /// Of all its sources.
+    pub state: SourceState,
     /// The targets are aircraft, whose altitude the radar measures if `altitude_m` is set.
     pub has_air_targets: bool,
     pub altitude_m: Option<f64>,
@@ -76,8 +78,13 @@ impl Network {
         let mut combiner = Combiner::default();
         self.reported_count = 0;
         for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.has_no_list) {
-            radar.labels.record_list(cycle, radar.number_by_target.values().copied());
-            if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
+            let state = radar.state;
+            let to_source = |&number| ListedSource { number, generation: 0, state };
+            radar.labels.record_list(cycle, radar.number_by_target.values().map(to_source));
+            if state != SourceState::Unlocated
+                && !radar.is_cut_off
+                && !self.rng.random_bool(self.loss)
+            {
                 let mut report = create_report(NodeId(index as u16), radar, cycle);
                 let direct = radar.labels.label_report(&mut report).direct;
                 self.reported_count += report.tracks.len();

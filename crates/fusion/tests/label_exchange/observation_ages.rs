@@ -75,3 +75,59 @@ fn an_adopted_track_has_the_age_of_its_data_before_all_labels_are_uploaded() {
         assert_eq!((track.sources.len(), track.observation_age_s), expected);
     }
 }
+
+/// Restarts the node of the only radar, whose sensor keeps its track in `state`.
+fn restart_node(network: &mut Network, state: SourceState) {
+    network.radars[0] =
+        Radar { boot: 1, state, number_by_target: [(0, 0)].into(), ..Radar::default() };
+    // A node withholds its first reports.
+    network.radars[0].has_dead_head = true;
+    network.run_cycle();
+    network.radars[0].has_dead_head = false;
+}
+
+#[test]
+fn a_source_that_has_coasted_since_before_its_boot_has_the_earlier_time_or_an_unknown_age() {
+    for is_known in [true, false] {
+        let mut network = Network::new(1, is_known.into());
+        let observed_cycle = network.run_cycles(5).cycle;
+        network.radars[0].is_cut_off = true;
+        network.run_cycles(6);
+        restart_node(&mut network, SourceState::Undated);
+        let mut picture = Picture::create_empty(network.cycle, Scope::Global);
+        for index in 0..8 {
+            (network.radars[0].coasting_cycles, network.radars[0].observation_age_s) =
+                (1 + index, 3 + index);
+            if index == 6 {
+                network.registry = Registry::new(Scope::Global, Some(&picture), STALE_LIMIT_CYCLES);
+            }
+            picture = network.run_cycle();
+        }
+        let age_s = picture.cycle.cycles_since(observed_cycle) as u32;
+        let tracks = picture.tracks.iter().map(|t| (t.sources[0].boot, t.observation_age_s));
+        assert!(
+            tracks.eq([(1, if is_known { age_s } else { Track::UNKNOWN_AGE_S })]),
+            "{picture:?}"
+        );
+        let radar = &mut network.radars[0];
+        (radar.state, radar.coasting_cycles, radar.observation_age_s) =
+            (SourceState::Current, 0, 0);
+        assert_eq!(network.run_cycle().tracks[0].observation_age_s, 0);
+    }
+}
+
+#[test]
+fn a_track_stays_while_the_new_boot_holds_its_number_without_a_position() {
+    for is_observed_again in [true, false] {
+        let mut network = Network::new(1, 1);
+        let id = network.run_cycles(5).tracks[0].id;
+        restart_node(&mut network, SourceState::Unlocated);
+        let track = &network.run_cycles(15).tracks[0];
+        assert_eq!((track.id, track.observation_age_s), (id, 16));
+        network.radars[0].state = SourceState::Current;
+        network.radars[0].number_by_target.retain(|_, _| is_observed_again);
+        let tracks =
+            network.run_cycles(8).tracks.into_iter().map(|track| (track.id, track.age_cycles));
+        assert!(tracks.eq(is_observed_again.then_some((id, 0))));
+    }
+}

@@ -112,20 +112,20 @@ fn assert_restart_keeps_ids(network: &mut Network, cut_cycle_count: usize) -> Ve
 }
 
 #[test]
-#[should_panic(expected = "an ID changed")]
 fn a_track_that_restarts_during_a_long_cut_keeps_its_id() {
     assert_restart_keeps_ids(&mut Network::new(1, 2), 15);
 }
 
 #[test]
-fn a_track_waits_three_more_cycles_while_its_radar_cannot_report_the_restart() {
+fn a_track_is_lost_only_once_its_radar_has_stated_that_it_has_not_restarted() {
     let mut network = Network::new(1, 2);
     let expected_ids = assert_restart_keeps_ids(&mut network, 5);
     network.radars[0].number_by_target.remove(&0);
     network.run_cycle();
     network.radars[0].is_cut_off = true;
-    assert_eq!(list_ids(&network.run_cycles(7)), expected_ids);
-    assert_eq!(list_ids(&network.run_cycles(1)), expected_ids[1..]);
+    assert_eq!(list_ids(&network.run_cycles(20)), expected_ids);
+    network.radars[0].is_cut_off = false;
+    assert_eq!(list_ids(&network.run_cycles(4)), expected_ids[1..]);
 }
 
 #[test]

@@ -6,26 +6,25 @@ use trackmesh_types::{Boot, TrackNumber};
 
 use crate::random::mix_key;
 
-const REUSE_DELAY_STEPS: u32 = 60;
-
 /// Identifies a local track independently of the boot.
 pub(super) type Slot = u16;
 
 pub(super) struct NumberPool {
     key: u64,
+    reuse_delay_steps: u32,
     next_unused: u32,
     /// Each released slot with the step of its release, oldest first.
     released: VecDeque<(u32, Slot)>,
 }
 
 impl NumberPool {
-    pub fn new(key: u64) -> Self {
-        Self { key, next_unused: 0, released: VecDeque::new() }
+    pub fn new(key: u64, reuse_delay_steps: u32) -> Self {
+        Self { key, reuse_delay_steps, next_unused: 0, released: VecDeque::new() }
     }
 
     /// Returns `None` if all 65,536 numbers are in use or were released too recently.
     pub fn allocate_slot(&mut self, step: u32) -> Option<Slot> {
-        let is_reusable = |entry: &mut (u32, Slot)| entry.0 + REUSE_DELAY_STEPS <= step;
+        let is_reusable = |entry: &mut (u32, Slot)| entry.0 + self.reuse_delay_steps <= step;
         if let Some((_, slot)) = self.released.pop_front_if(is_reusable) {
             return Some(slot);
         }

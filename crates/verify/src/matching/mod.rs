@@ -94,7 +94,7 @@ impl Matching {
                     let resolved = ResolvedTrack::resolve_with(track, truth, |source| {
                         history.reused_numbers.find_record(
                             truth,
-                            previous,
+                            (picture, previous),
                             (track, source),
                             &is_established,
                         )

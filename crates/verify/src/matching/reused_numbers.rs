@@ -18,11 +18,11 @@ pub struct ReusedNumbers {
 }
 
 impl ReusedNumbers {
-    /// Returns the local track that `source` of `track` means. `previous` is the last picture.
+    /// Returns the local track that `source` of `track` means. `previous` precedes `picture`.
     pub fn find_record(
         &self,
         truth: &Truth,
-        previous: Option<&Picture>,
+        (picture, previous): (&Picture, Option<&Picture>),
         (track, source): (&Track, Source),
         is_established: impl Fn(NodeId) -> bool,
     ) -> Option<SourceRecord> {
@@ -40,7 +40,16 @@ impl ReusedNumbers {
         if is_established(source.radar) {
             return Some(newest);
         }
-        self.records.get(&(track.id, source)).copied().or_else(find_earlier).or(Some(newest))
+        let earlier = self.records.get(&(track.id, source)).copied().or_else(find_earlier);
+        // The number can return to the same target, and a radar that is heard has stated that.
+        let is_rebound = |earlier: &SourceRecord| {
+            earlier.target == newest.target
+                && picture
+                    .radars
+                    .iter()
+                    .any(|radar| radar.id == source.radar && radar.age_cycles == 0)
+        };
+        earlier.filter(|earlier| !is_rebound(earlier)).or(Some(newest))
     }
 
     /// Returns the sources of the last picture that meant an earlier local track, by track.

@@ -145,7 +145,9 @@ fn check_ghosts(matched: &MatchedPicture, tally: &mut Tally) {
             continue;
         }
         let last_end_step = track.sources.iter().try_fold(0, |last_step, &source| {
-            Some(matched.known_ends.find_end_step(scene, source, GHOST_CYCLES)?.max(last_step))
+            Some(
+                matched.known_ends.find_final_end_step(scene, source, GHOST_CYCLES)?.max(last_step),
+            )
         });
         let Some(end_step) = last_end_step.filter(|_| scene.step >= GHOST_CYCLES) else { continue };
         tally.add_case(Case::new(ViolationKind::Ghost, scene.step, track.id.0), |case| {

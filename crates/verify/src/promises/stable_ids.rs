@@ -11,7 +11,7 @@ use super::{
 use crate::{
     history::Step,
     truth::{GRACE_CYCLES, Vantage},
-    view::{MatchedPicture, Scene},
+    view::{MatchedPicture, Scene, find_conclusive_step},
 };
 
 /// What is known of a target since it was last due and matched.
@@ -175,7 +175,7 @@ impl StableIdChecker {
     fn record_premature_losses(&mut self, matched: &MatchedPicture) {
         let (scene, Some(previous)) = (matched.scene, &matched.previous) else { return };
         let could_be_known = |&source: &Source| {
-            let end_step = scene.truth.sources.find_end_step(source).unwrap_or(scene.step);
+            let end_step = find_conclusive_step(scene, source).unwrap_or(scene.step);
             let first_step = (end_step..scene.step).find(|&step| {
                 scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
             });

@@ -99,6 +99,26 @@ impl KnownEnds {
         min_age_cycles: Step,
     ) -> Option<Step> {
         let end_step = scene.truth.sources.find_end_step(source)?;
+        self.find_known_step(scene, source, end_step, min_age_cycles)
+    }
+
+    /// Like `find_end_step`, but the radar must also have been able to report a restart of `source`.
+    pub fn find_final_end_step(
+        &self,
+        scene: &Scene,
+        source: Source,
+        min_age_cycles: Step,
+    ) -> Option<Step> {
+        self.find_known_step(scene, source, find_conclusive_step(scene, source)?, min_age_cycles)
+    }
+
+    fn find_known_step(
+        &self,
+        scene: &Scene,
+        source: Source,
+        end_step: Step,
+        min_age_cycles: Step,
+    ) -> Option<Step> {
         // A source of an unknown radar never existed, so it ended in step 0.
         let known_step = match self.radars.get(to_index(source.radar)) {
             Some(RadarReports { established_steps: steps, .. }) => {
@@ -108,4 +128,17 @@ impl KnownEnds {
         };
         (known_step + min_age_cycles <= scene.step).then_some(known_step)
     }
+}
+
+/// Returns the step in which `source` ended. If its radar was cut off in that step or the next 4,
+/// returns the step after the last such one. The local track can restart in the first 3, and a cut that
+/// begins within the third shows only in the fourth.
+pub fn find_conclusive_step(scene: &Scene, source: Source) -> Option<Step> {
+    let end_step = scene.truth.sources.find_end_step(source)?;
+    let is_cut_off = |&step: &Step| {
+        scene.truth.sources.find(source).is_some()
+            && !scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
+    };
+    let mut steps = end_step..=(end_step + GRACE_CYCLES + 1).min(scene.step);
+    Some(steps.rfind(is_cut_off).map_or(end_step, |step| step + 1))
 }

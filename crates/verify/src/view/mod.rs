@@ -8,6 +8,7 @@ mod unrecognizable;
 use std::sync::Arc;
 
 use known_ends::KnownEnds;
+pub use known_ends::find_conclusive_step;
 pub use listings::ListingCounts;
 pub use scene::{Candidates, Scene, is_watching};
 use trackmesh_types::{Picture, RadarCoverage, Scope, Track, TrackId};

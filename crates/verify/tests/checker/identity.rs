@@ -161,11 +161,41 @@ fn count_ghosts(cut_step: usize, last_data_step: usize) -> usize {
 }
 
 #[test]
-fn a_cut_excuses_a_ghost_only_within_three_cycles_and_before_a_picture_holds_the_end() {
-    assert_eq!(count_ghosts(21, 20), 2);
-    assert_eq!(count_ghosts(21, 19), 0);
-    assert_eq!(count_ghosts(23, 19), 0);
-    assert_eq!(count_ghosts(24, 19), 2);
+fn a_cut_excuses_a_ghost_only_within_four_cycles_of_the_end() {
+    assert_eq!(count_ghosts(21, 20), 0);
+    assert_eq!(count_ghosts(23, 22), 0);
+    assert_eq!(count_ghosts(24, 23), 0);
+    assert_eq!(count_ghosts(25, 19), 2);
+}
+
+#[test]
+fn a_track_may_not_be_lost_while_its_radar_cannot_report_a_restart() {
+    let text = "duration_s = 50
+        targets = [{ domain = 'air', count = 60, area_km = [0, 0, 8, 8], speed_mps = [0, 0] }]
+        [[radars]]
+        kind = 'truck'
+        count = 1
+        area_km = [0, 0, 1, 1]
+        speed_mps = [0, 0]
+        track_break_rate = 0.05
+        false_track_rate = 0";
+    // A local track breaks in step 19, and restarts while its radar is cut off.
+    let mut run = Run::with_partition(text, &Partition { nodes: vec![NodeId(4)], steps: 20..35 });
+    let id = run.pictures[19].tracks.iter().find(|track| track.age_cycles == 1).unwrap().id;
+    let stale = run.pictures[19].find_track(id).unwrap().clone();
+    for picture in &mut run.pictures[20..] {
+        picture.ended.retain(|ended| ended.id != id);
+        picture.tracks.retain(|track| track.id != id || !track.is_stale());
+    }
+    for (picture, age_cycles) in run.pictures[20..26].iter_mut().zip(2..) {
+        picture.tracks.push(Track { age_cycles, observation_age_s: age_cycles, ..stale.clone() });
+    }
+    run.edit_track(id, 26..50, |track| track.id = UNUSED_ID);
+    run.edit_track(id, 20..26, |_| {});
+    add_end(&mut run.pictures[26], id, EndReason::Lost);
+    let tally = run.verify().promises.stable_ids;
+    let message = format!("but had {id} when");
+    assert!(tally.examples.iter().any(|example| example.message.contains(&message)), "{tally:#?}");
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod decoder;
 mod encoder;
 mod header;
 mod identity;
+mod live_sources;
 mod optional;
 mod radars;
 mod root_state;

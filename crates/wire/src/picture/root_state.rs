@@ -1,12 +1,13 @@
 //! The root state, which follows the picture in a log entry, as a delta against that of the base.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use trackmesh_types::{Cycle, LiveSource, NodeId, RootState, SourceState, StateRecord, StateTable};
+use trackmesh_types::{Cycle, RootState, StateTable};
 
 use super::{
     alignment::{IdEdit, MAX_LIST_LENGTH, Provenance},
     column::{decode_residual, encode_residual, read_column, write_column},
+    live_sources::{read_live_sources, write_live_sources},
 };
 use crate::{
     DecodeError,
@@ -16,10 +17,19 @@ use crate::{
 /// Bounds the memory that a short input can demand: the records and fields of all changed tables.
 const MAX_VALUE_COUNT: usize = 16 * MAX_LIST_LENGTH;
 
+/// Writes the live sources, the edit of the table codes, and for each table a flag and its delta if
+/// it has changed.
 pub fn write_root_state(writer: &mut BitWriter, state: &RootState, base: &RootState) {
-    let get_radar_key = |radar: NodeId| radar.0.into();
-    write_tables(writer, &state.live_sources, &base.live_sources, get_radar_key, convert_sources);
-    write_tables(writer, &state.tables, &base.tables, u64::from, Arc::clone);
+    write_live_sources(writer, &state.live_sources, &base.live_sources);
+    let [tables, base_tables] = [state, base].map(|state| Vec::from_iter(&state.tables));
+    IdEdit::compute(&base_tables, &tables, |&(&code, _)| code.into()).write(writer);
+    for (code, table) in tables {
+        let base = base.tables.get(code).cloned().unwrap_or_default();
+        writer.write_bool(*table != base);
+        if *table != base {
+            write_table(writer, table, &base);
+        }
+    }
 }
 
 pub fn read_root_state(
@@ -27,49 +37,18 @@ pub fn read_root_state(
     base: &RootState,
     cycle: Cycle,
 ) -> Result<RootState, DecodeError> {
+    let live_sources = read_live_sources(reader, &base.live_sources)?;
     let mut reader = TableReader { reader, remaining_count: MAX_VALUE_COUNT };
-    let to_radar = |key| NodeId(key as u16);
-    let live_sources =
-        reader.read_tables(&base.live_sources, to_radar, convert_sources, parse_sources)?;
-    let tables = reader.read_tables(&base.tables, |key| key as u8, Arc::clone, Arc::new)?;
-    Ok(RootState { cycle, live_sources, tables })
-}
-
-fn convert_sources(sources: &Arc<[LiveSource]>) -> Arc<StateTable> {
-    let convert_source =
-        |source: &LiveSource| (source.number.into(), [source.birth.into(), source.state as i64]);
-    Arc::new(sources.iter().map(convert_source).collect())
-}
-
-fn parse_sources(table: StateTable) -> Arc<[LiveSource]> {
-    let parse_source = |record: StateRecord| LiveSource {
-        number: record.key as u16,
-        birth: record.get(0) as u32,
-        state: SourceState::from_code(record.get(1)),
+    let (edit, base) = (reader.read_edit(base.tables.len())?, Vec::from_iter(&base.tables));
+    let read_item = |provenance| {
+        let (code, base) = match provenance {
+            Provenance::Kept(index) => (*base[index].0, base[index].1.clone()),
+            Provenance::Inserted(index) => (edit.inserted_ids[index] as u8, Arc::default()),
+        };
+        Ok((code, if reader.reader.read_bool()? { reader.read_table(&base)?.into() } else { base }))
     };
-    table.iter().map(parse_source).collect()
-}
-
-/// Writes the edit of the keys, and for each table a flag and its delta if it has changed.
-fn write_tables<K: Copy, T: Eq + ?Sized>(
-    writer: &mut BitWriter,
-    tables: &BTreeMap<K, Arc<T>>,
-    base: &BTreeMap<K, Arc<T>>,
-    get_key: impl Fn(K) -> u64,
-    convert_table: impl Fn(&Arc<T>) -> Arc<StateTable>,
-) {
-    let [tables, base] = [tables, base].map(Vec::from_iter);
-    let edit = IdEdit::compute(&base, &tables, |&(&key, _)| get_key(key));
-    edit.write(writer);
-    for (&(_, table), provenance) in tables.iter().zip(edit.trace_items()) {
-        let base = find_base_index(provenance).map(|index| base[index].1);
-        let has_changed = !base.is_some_and(|base| Arc::ptr_eq(base, table) || base == table);
-        writer.write_bool(has_changed);
-        if has_changed {
-            let base = base.map(&convert_table).unwrap_or_default();
-            write_table(writer, &convert_table(table), &base);
-        }
-    }
+    let tables = edit.trace_items().map(read_item).collect::<Result<_, DecodeError>>()?;
+    Ok(RootState { cycle, live_sources, tables })
 }
 
 fn find_base_index(provenance: Provenance) -> Option<usize> {
@@ -162,27 +141,6 @@ impl TableReader<'_, '_> {
         Ok(edit)
     }
 
-    fn read_tables<K: Copy + Ord, T: ?Sized>(
-        &mut self,
-        base: &BTreeMap<K, Arc<T>>,
-        parse_key: impl Fn(u64) -> K,
-        convert_table: impl Fn(&Arc<T>) -> Arc<StateTable>,
-        parse_table: impl Fn(StateTable) -> Arc<T>,
-    ) -> Result<BTreeMap<K, Arc<T>>, DecodeError> {
-        let (edit, base) = (self.read_edit(base.len())?, Vec::from_iter(base));
-        let read_item = |provenance| {
-            let (key, base) = match provenance {
-                Provenance::Kept(index) => (*base[index].0, Some(base[index].1)),
-                Provenance::Inserted(index) => (parse_key(edit.inserted_ids[index]), None),
-            };
-            if let (false, Some(base)) = (self.reader.read_bool()?, base) {
-                return Ok((key, base.clone()));
-            }
-            Ok((key, parse_table(self.read_table(&base.map(&convert_table).unwrap_or_default())?)))
-        };
-        edit.trace_items().map(read_item).collect()
-    }
-
     fn read_table(&mut self, base: &StateTable) -> Result<StateTable, DecodeError> {
         let edit = self.read_edit(base.get_keys().len())?;
         let (base_rows, base_count) = list_base_fields(&edit, base);
@@ -222,7 +180,7 @@ impl TableReader<'_, '_> {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::*, prelude::*, test_runner::RngSeed};
-    use trackmesh_types::{Picture, Scope, StateTableId};
+    use trackmesh_types::{LiveSource, NodeId, Picture, Scope, SourceState, StateTableId};
 
     use super::*;
     use crate::{count_client_bytes, decode_picture, encode_log_entry, encode_picture};
@@ -293,7 +251,7 @@ mod tests {
         write_root_state(&mut writer, &state, &RootState::default());
         assert_eq!(
             writer.finish(),
-            [27, 140, 27, 71, 172, 196, 178, 208, 237, 13, 6, 226, 33, 7, 3]
+            [27, 12, 7, 31, 190, 18, 203, 193, 219, 27, 12, 196, 67, 14, 6]
         );
     }
 }
