@@ -34,5 +34,6 @@ times, and the warning names `--bbox`.
 ## UIDs
 
 Separate networks gave different ships the same CoT UID. The key's fingerprint would name a network, but
-changes with each key. The epoch is random and survives failovers, so the UID holds it. A history from
-before epochs keeps its UIDs, and needs `--uid-prefix` beside another such history.
+changes with each key. The epoch was tried first, on the wrong guess that it is random: the first epoch of
+every network is 0, and five networks still shared one UID. The leader now draws a network ID for a history
+that has none, and every later picture inherits it, also across a recovery.

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, str::FromStr};
 use jiff::Timestamp;
 use quick_xml::escape::escape;
 use trackmesh_types::{
-    Distress, Domain, EpochId, GeoPoint, Identity, Picture, Scope, Track, TrackId,
-    TransponderStatus, UnixTime,
+    Distress, Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, TransponderStatus,
+    UnixTime,
 };
 
 use crate::{identity_json::IdentityJson, json::get_scope_name, send_order::rotate_items};
@@ -20,10 +20,9 @@ const UNKNOWN: i32 = 9_999_999;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UidPrefix(String);
 
-impl From<EpochId> for UidPrefix {
-    fn from(epoch: EpochId) -> Self {
-        let is_named = epoch != EpochId::RELEASED;
-        Self(if is_named { format!("trackmesh.{epoch}") } else { "trackmesh".to_owned() })
+impl UidPrefix {
+    fn from_network_id(id: u32) -> Self {
+        Self(if id == 0 { "trackmesh".to_owned() } else { format!("trackmesh.{id:08x}") })
     }
 }
 
@@ -41,13 +40,13 @@ impl FromStr for UidPrefix {
 #[derive(Default)]
 pub struct EventEncoder {
     configured_prefix: Option<UidPrefix>,
-    /// That of the last global picture, since the root of a partition may not know it.
-    global_epoch: Option<EpochId>,
+    /// That of the last global picture, since a partial one has none.
+    network_id: u32,
     previous: Option<(UidPrefix, BTreeSet<TrackId>)>,
 }
 
 impl EventEncoder {
-    /// Without `uid_prefix`, the UIDs hold the epoch.
+    /// Without `uid_prefix`, the UIDs hold `Picture::network_id`.
     pub fn new(uid_prefix: Option<UidPrefix>) -> Self {
         Self { configured_prefix: uid_prefix, ..Self::default() }
     }
@@ -55,10 +54,10 @@ impl EventEncoder {
     /// Returns one XML document for each track, and a deletion for each UID that `picture` now lacks.
     pub fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
         if picture.scope == Scope::Global {
-            self.global_epoch = Some(picture.epoch);
+            self.network_id = picture.network_id;
         }
-        let epoch = self.global_epoch.unwrap_or(picture.epoch);
-        let prefix = self.configured_prefix.clone().unwrap_or_else(|| epoch.into());
+        let prefix = self.configured_prefix.clone();
+        let prefix = prefix.unwrap_or_else(|| UidPrefix::from_network_id(self.network_id));
         let (start, stale) =
             (format_time(picture.time), format_time(picture.time.add_seconds(VALID_TIME_S)));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);

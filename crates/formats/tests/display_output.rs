@@ -363,16 +363,16 @@ fn list_uids(encoder: &mut EventEncoder, picture: &Picture) -> Vec<String> {
 
 #[test]
 fn a_uid_names_its_network_and_survives_a_partition() {
-    let in_epoch = |epoch, scope| Picture { epoch: EpochId(epoch), ..build_picture(scope, [10]) };
+    let in_network = |network_id, scope| Picture { network_id, ..build_picture(scope, [10]) };
     let encoder = &mut EventEncoder::default();
-    assert_eq!(list_uids(encoder, &in_epoch(1, Scope::Global)), ["trackmesh.0000000000000001.10"]);
-    assert_eq!(list_uids(encoder, &in_epoch(0, PARTIAL)), ["trackmesh.0000000000000001.10"]);
+    assert_eq!(list_uids(encoder, &in_network(1, Scope::Global)), ["trackmesh.00000001.10"]);
+    assert_eq!(list_uids(encoder, &in_network(0, PARTIAL)), ["trackmesh.00000001.10"]);
     assert_eq!(
-        list_uids(encoder, &in_epoch(2, Scope::Global)),
-        ["trackmesh.0000000000000001.10.end", "trackmesh.0000000000000002.10"]
+        list_uids(encoder, &in_network(2, Scope::Global)),
+        ["trackmesh.00000001.10.end", "trackmesh.00000002.10"]
     );
     let encoder = &mut EventEncoder::new(Some("north".parse().unwrap()));
-    assert_eq!(list_uids(encoder, &in_epoch(1, Scope::Global)), ["north.10"]);
+    assert_eq!(list_uids(encoder, &in_network(1, Scope::Global)), ["north.10"]);
     assert!("a\"b".parse::<trackmesh_formats::cot::UidPrefix>().is_err());
 }
 

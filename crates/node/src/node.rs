@@ -61,14 +61,14 @@ impl Node {
         if let Some(position) = position {
             mesh.set_position(position);
         }
-        let clustering_seed =
+        let short_seed =
             seed.iter().fold(0, |hash: u64, &byte| hash.wrapping_mul(257) ^ u64::from(byte));
         let roles = Roles {
             radar: (!is_replica).then(|| Radar::new(id, boot)),
-            clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
+            clustering: Clustering::new(id, clustering, short_seed, is_replica),
             head: Head::new(id, radio.rate_bit_s),
             intake: Intake::default(),
-            sink: Sink::new(replica, backbone.is_some(), stale_limit),
+            sink: Sink::new(replica, backbone.is_some(), stale_limit, short_seed),
             pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
             transponders: TransponderReceiver::new(boot),
             backlog: Backlog::default(),

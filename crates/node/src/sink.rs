@@ -65,10 +65,17 @@ pub struct Sink {
     retained: VecDeque<Retained>,
     /// The cycle of the last membership check.
     members_cycle: Cycle,
+    /// The `Picture::network_id` that this node gives a history without one.
+    new_network_id: u32,
 }
 
 impl Sink {
-    pub fn new(replica: Option<Replica>, has_backbone: bool, stale_limit: Duration) -> Self {
+    pub fn new(
+        replica: Option<Replica>,
+        has_backbone: bool,
+        stale_limit: Duration,
+        seed: u64,
+    ) -> Self {
         Self {
             replica,
             stale_limit,
@@ -86,6 +93,7 @@ impl Sink {
             leadership: None,
             retained: VecDeque::new(),
             members_cycle: Cycle(0),
+            new_network_id: ((seed ^ seed >> 32) as u32).max(1),
         }
     }
 
@@ -270,6 +278,8 @@ impl Sink {
         pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base.clone());
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
+                let network_id = base.as_ref().map(|base| base.network_id).filter(|&id| id != 0);
+                Arc::make_mut(&mut picture).network_id = network_id.unwrap_or(self.new_network_id);
                 self.continuity.link_picture(context, replica, &mut picture);
                 self.edits.apply_edits(Arc::make_mut(&mut picture), base.as_deref());
                 let cycle = picture.cycle;

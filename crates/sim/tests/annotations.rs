@@ -223,6 +223,8 @@ fn no_confirmed_edit_and_no_alarm_is_lost_or_repeated() {
         check_edits(&officer);
         check_alarms(&officer);
         check_entries(&officer);
+        let network_ids: BTreeSet<_> = officer.saved.values().map(|p| p.network_id).collect();
+        assert!(network_ids.len() == 1 && !network_ids.contains(&0), "{network_ids:?}");
         assert!(officer.radar_picture_count > 30 && officer.partial.len() > 5);
         for picture in
             officer.partial.iter().filter(|picture| picture.time.to_seconds() % 1000 > 20)

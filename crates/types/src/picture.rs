@@ -26,6 +26,9 @@ pub struct Picture {
     #[serde(default = "get_true")]
     pub is_time_confirmed: bool,
     pub scope: Scope,
+    /// Drawn at random for the first saved picture, and kept through every later epoch. 0 is unknown.
+    #[serde(default)]
+    pub network_id: u32,
     /// The history that a global picture belongs to, or that a partial one continues.
     #[serde(default)]
     pub epoch: EpochId,
@@ -69,6 +72,7 @@ impl Picture {
             time: cycle.start_time(),
             is_time_confirmed: true,
             scope,
+            network_id: 0,
             epoch: EpochId::RELEASED,
             has_epoch_conflict: false,
             previous_cycle: None,

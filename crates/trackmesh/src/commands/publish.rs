@@ -64,7 +64,7 @@ pub struct Arguments {
     /// The system identification code of a partial picture [default: --sic plus 1]
     #[arg(long, help_heading = "CAT062")]
     partial_sic: Option<u8>,
-    /// Each UID is PREFIX.ID [default: trackmesh.EPOCH]
+    /// Each UID is PREFIX.ID [default: trackmesh.NETWORK, with the random ID of the network]
     #[arg(long, value_name = "PREFIX", help_heading = "Cursor on Target")]
     uid_prefix: Option<UidPrefix>,
 }

@@ -21,6 +21,7 @@ impl PictureDigest {
             time,
             is_time_confirmed,
             scope,
+            network_id,
             epoch,
             has_epoch_conflict,
             previous_cycle,
@@ -43,6 +44,7 @@ impl PictureDigest {
         hash_unless_default(roster, &Default::default(), &mut hasher);
         hash_unless_default(annotations, &Default::default(), &mut hasher);
         hash_unless_default(control_state, &Default::default(), &mut hasher);
+        hash_unless_default(*network_id, 0, &mut hasher);
         let states = (*epoch, *has_epoch_conflict, *is_time_confirmed);
         hash_unless_default(states, (EpochId::RELEASED, false, true), &mut hasher);
         Self(hasher.finish())

@@ -105,6 +105,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         time,
         is_time_confirmed,
         scope,
+        network_id,
         epoch,
         has_epoch_conflict,
         previous_cycle,
@@ -120,8 +121,8 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
     } = first;
     let mut chunks =
         tracks.chunks(TRACKS_PER_PREFETCH).zip(second.tracks.chunks(TRACKS_PER_PREFETCH));
-    (*epoch, *has_epoch_conflict, *is_time_confirmed)
-        == (second.epoch, second.has_epoch_conflict, second.is_time_confirmed)
+    (*network_id, *epoch, *has_epoch_conflict, *is_time_confirmed)
+        == (second.network_id, second.epoch, second.has_epoch_conflict, second.is_time_confirmed)
         && (*cycle, *time, *scope, *previous_cycle, *next_track_id, tracks.len())
             == (
                 second.cycle,

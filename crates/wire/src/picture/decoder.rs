@@ -161,6 +161,7 @@ impl<'a> Decoder<'a> {
             is_time_confirmed,
             previous_cycle,
             scope,
+            network_id: 0,
             epoch,
             has_epoch_conflict,
             tracks,

@@ -20,6 +20,7 @@ const ENDING_TAG: u8 = 1;
 const ROSTER_TAG: u8 = 2;
 const ANNOTATIONS_TAG: u8 = 3;
 const CONTROL_STATE_TAG: u8 = 4;
+const NETWORK_ID_TAG: u8 = 5;
 
 pub fn append_optional_sections(
     bytes: &mut Vec<u8>,
@@ -57,6 +58,11 @@ pub fn append_optional_sections(
             write_control_state(writer, &picture.control_state, base)
         });
     }
+    if picture.network_id != 0 {
+        append_tagged_section(NETWORK_ID_TAG, &|writer| {
+            writer.write_bits(picture.network_id.into(), u32::BITS)
+        });
+    }
 }
 
 /// Reads the rest of `sections` into `picture`.
@@ -84,6 +90,7 @@ pub fn read_optional_sections(
             CONTROL_STATE_TAG => {
                 picture.control_state = read_control_state(bytes, base_control_state)?
             }
+            NETWORK_ID_TAG => picture.network_id = reader.read_bits(u32::BITS)? as u32,
             _ => {}
         }
     }

@@ -168,6 +168,7 @@ prop_compose! {
             cycle: Cycle(cycle),
             time: UnixTime(time),
             is_time_confirmed,
+            network_id: (epoch as u32).saturating_sub(1 << 31),
             epoch: EpochId(epoch),
             has_epoch_conflict,
             previous_cycle: previous_cycle.map(Cycle),
