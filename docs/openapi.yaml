@@ -661,6 +661,10 @@ components:
           type: array
           description: The nodes in reach that seal with a key which this node lacks.
           items: { type: integer }
+        transponder_losses:
+          type: array
+          description: The nodes that shed or delay AIS or ADS-B; all on the node that runs the root merge, elsewhere at most this one.
+          items: { type: object, required: [node, dropped_count, backlog_s] }
         heads:
           type: array
           description: Every head on the node that runs the root merge; elsewhere those nearby.

@@ -21,10 +21,12 @@ use std::ops::Range;
 use sector::{Sector, Target};
 use trackmesh_fusion::{Registry, TransponderOutbox, TransponderReport};
 use trackmesh_types::{TransponderStatus::*, *};
+use trackmesh_wire::messages::transponders::encode_transponder_report;
 
 const SEEDS: Range<u64> = 0..10;
 const MMSI: u32 = 257_000_001;
 const INTERVAL_S: u8 = 10;
+const MAX_ADDRESS_COUNT: usize = 10_000;
 const STALE_LIMIT_CYCLES: usize = 600;
 
 /// The transponder of the target with the same index.
@@ -56,7 +58,7 @@ impl Harbour {
         Self {
             sector: Sector::new(seed, 2, targets.to_vec()),
             transmitters: (0..transmitter_count).map(create_transmitter).collect(),
-            receivers: vec![Some(TransponderOutbox::default())],
+            receivers: vec![Some(create_outbox())],
             statements: Default::default(),
             budget_bytes: 10_000,
             period_cycles: 1,
@@ -113,7 +115,7 @@ impl Harbour {
             .collect();
         for (id, outbox) in (0..).zip(&mut self.receivers) {
             let Some(outbox) = outbox else { continue };
-            messages.iter().for_each(|message| outbox.add_self_report(message));
+            messages.iter().for_each(|message| outbox.add_self_report(message, message.time));
             if let Some(Some(description)) = self.statements.get(usize::from(id)).cloned()
                 && !self.sector.radars[usize::from(id)].is_silent
             {
@@ -156,7 +158,8 @@ impl Harbour {
         let transmitter = Transmitter { mmsi: MMSI, offset_m: [0.0; 2], is_on: true };
         let mut report = self.build_report(transmitter, &self.sector.targets[0]);
         edit_report(&mut report);
-        self.receivers[receiver_index].as_mut().unwrap().add_self_report(&report);
+        let now = report.time.max(self.sector.cycle.start_time());
+        self.receivers[receiver_index].as_mut().unwrap().add_self_report(&report, now);
     }
 
     fn restart_root_merge(&mut self) {
@@ -166,6 +169,10 @@ impl Harbour {
     fn count_sent_descriptions(&self) -> usize {
         self.reports.iter().map(|report| report.descriptions.len()).sum()
     }
+}
+
+fn create_outbox() -> TransponderOutbox {
+    TransponderOutbox::new(MAX_ADDRESS_COUNT)
 }
 
 #[track_caller]
@@ -215,7 +222,7 @@ fn a_track_that_turns_while_its_radar_is_silent_is_resumed_by_another_radar() {
 #[test]
 fn a_longer_report_period_leaves_the_other_receivers_paused() {
     let mut harbour = Harbour::create_with_ship(1);
-    harbour.receivers.resize_with(5, || Some(TransponderOutbox::default()));
+    harbour.receivers.resize_with(5, || Some(create_outbox()));
     harbour.period_cycles = 3;
     harbour.run_cycles(30);
     harbour.reports.clear();
@@ -300,7 +307,7 @@ fn one_wild_position_makes_no_track_and_no_mark() {
 #[test]
 fn of_several_receivers_one_reports_and_another_takes_over_when_it_dies() {
     let mut harbour = Harbour::create_with_ship(1);
-    harbour.receivers.resize_with(5, || Some(TransponderOutbox::default()));
+    harbour.receivers.resize_with(5, || Some(create_outbox()));
     harbour.set_visible(false);
     let expected = harbour.run_single_track(30);
     assert_eq!(harbour.count_sent_descriptions(), 1);
@@ -322,7 +329,7 @@ fn a_track_whose_only_receiver_is_out_of_contact_stays_until_it_returns() {
     let (id, ..) = harbour.run_single_track(30);
     harbour.receivers[0] = None;
     assert_eq!(harbour.run_single_track(200), (id, Silent, 0));
-    harbour.receivers[0] = Some(TransponderOutbox::default());
+    harbour.receivers[0] = Some(create_outbox());
     assert_eq!(harbour.run_single_track(25), (id, Unseen, 0));
 }
 
@@ -377,11 +384,12 @@ fn a_flood_of_addresses_is_bounded_and_displaces_no_ship() {
             })
             .collect();
         let outbox = harbour.receivers[0].as_mut().unwrap();
-        flood.iter().for_each(|report| outbox.add_self_report(report));
+        flood.iter().for_each(|report| outbox.add_self_report(report, report.time));
         assert!(outbox.count_transponders() <= 10_000);
         harbour.reports.clear();
         harbour.run_cycles(1);
-        let byte_count = postcard::to_stdvec(&harbour.reports).unwrap().len();
+        let byte_count: usize =
+            harbour.reports.iter().map(|r| encode_transponder_report(r).len()).sum();
         assert!(byte_count <= 10_500, "{byte_count} bytes");
         assert_eq!(get_transponder(harbour.picture.find_track(id).unwrap()).status, Confirmed);
     }

@@ -44,6 +44,17 @@ pub enum Priority {
     Background,
 }
 
+/// What carries the messages of a node for [`Destination::Sink`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SinkPath {
+    /// The node is the sink.
+    Local,
+    Backbone {
+        rate_bit_s: f64,
+    },
+    Radio,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MeshEvent {
     /// A message for this node. Each node delivers a message at most once, but a message for

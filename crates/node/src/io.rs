@@ -53,6 +53,8 @@ pub enum Input<'a> {
     TrackDescriptions(Vec<TrackDescription>),
     /// Messages of transponders. Any node takes them.
     SelfReports(Vec<SelfReport>),
+    /// The number of such messages that an input has dropped at one of its limits.
+    SelfReportsDropped(u64),
     /// The time that `Node::next_deadline` named has come.
     Timeout,
     /// Clients of this node want pictures of `area` (`None`: all). Holds for 3 s, so repeat it.

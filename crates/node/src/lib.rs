@@ -31,6 +31,7 @@ mod sink;
 mod source_budget;
 mod sync_reply;
 mod sync_request;
+mod transponder_messages;
 mod transponders;
 mod uplink;
 

@@ -159,8 +159,8 @@ pub enum Message {
         is_head: bool,
     },
     Edit(EditMessage),
-    TransponderReport(TransponderReport),
-    TransponderReply(TransponderReply),
+    TransponderReport(#[serde(with = "crate::transponder_messages::report")] TransponderReport),
+    TransponderReply(#[serde(with = "crate::transponder_messages::reply")] TransponderReply),
     /// From a requester that may get a keyframe, with the digest of the annotations that it has.
     KeyframeRequest(PictureRequest, AnnotationDigest),
     /// The keyframe omits the annotations in the buckets that equal those of the digest.
@@ -176,6 +176,7 @@ impl Message {
             | Self::ResendClusterReport(_) => Priority::Tracks,
             // Each cycle without these labels costs more airtime than they do.
             Self::SyncReply(reply) if reply.is_bulk() => Priority::Control,
+            Self::TransponderReport(report) if report.is_urgent() => Priority::Control,
             _ => Priority::Background,
         }
     }

@@ -70,7 +70,7 @@ impl Node {
             intake: Intake::default(),
             sink: Sink::new(replica, backbone.is_some(), stale_limit, short_seed),
             pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
-            transponders: TransponderReceiver::new(boot),
+            transponders: TransponderReceiver::new(boot, is_replica),
             backlog: Backlog::default(),
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
@@ -131,6 +131,9 @@ impl Node {
                 roles.radar.iter_mut().for_each(|radar| radar.warmup_deadline = until)
             }
             Input::TrackDescriptions(list) => roles.transponders.set_statements(list),
+            Input::SelfReportsDropped(count) => {
+                roles.transponders.record_dropped_messages(&context, count)
+            }
             Input::SelfReports(reports) => roles.transponders.add_self_reports(&context, reports),
             Input::Timeout => {
                 roles.drive_feed(&mut context, |feed, network_time| {
@@ -222,6 +225,7 @@ impl Node {
         match self.roles.sink.get_merge() {
             Some(merge) => {
                 status.heads = merge.list_heads();
+                status.transponder_losses = merge.list_transponder_losses();
                 let cycle = self.mesh.get_network_time(now).to_cycle();
                 status.radars =
                     self.roles.pictures.roster.complete_statuses(merge.list_radars(cycle));
@@ -262,6 +266,7 @@ impl Node {
             shedding: radar.as_ref().map(|radar| radar.shedding).unwrap_or_default(),
             key_mismatches: self.mesh.list_key_mismatches(),
             frame_limits: self.mesh.list_frame_limits(),
+            transponder_losses: Vec::from_iter(self.roles.transponders.find_loss(self.id)),
             heads: Vec::new(),
             radars: Vec::new(),
             replica,

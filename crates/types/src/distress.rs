@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Distress, Identity, TransponderId};
+use crate::{Description, Distress, Identity, TransponderId};
 
 /// The order of the variants is that of the picture encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,16 +20,21 @@ pub enum DistressSignal {
     Emergency,
 }
 
-impl Identity {
-    /// A beacon transmits only in distress or in a test, so it is in distress unless it states a test.
-    pub fn find_distress_signal(&self) -> Option<DistressSignal> {
-        let squawk_signal = self.description.squawk.and_then(|code| match code {
+impl Description {
+    pub fn find_squawk_signal(&self) -> Option<DistressSignal> {
+        match self.squawk? {
             0o7500 => Some(DistressSignal::UnlawfulInterference),
             0o7600 => Some(DistressSignal::RadioFailure),
             0o7700 => Some(DistressSignal::Emergency),
             _ => None,
-        });
-        squawk_signal.or_else(|| {
+        }
+    }
+}
+
+impl Identity {
+    /// A beacon transmits only in distress or in a test, so it is in distress unless it states a test.
+    pub fn find_distress_signal(&self) -> Option<DistressSignal> {
+        self.description.find_squawk_signal().or_else(|| {
             let transponder = self.transponder.filter(|t| t.distress != Some(Distress::Test))?;
             match transponder.id {
                 TransponderId::Mmsi(972_000_000..973_000_000) => Some(DistressSignal::ManOverboard),

@@ -48,6 +48,7 @@ pub struct Description {
 }
 
 impl Description {
+    pub const FIELD_COUNT: usize = 5;
     /// The length of a name in AIS, which is the longest text of any input.
     pub const MAX_TEXT_LENGTH: usize = 20;
 

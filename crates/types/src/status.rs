@@ -70,6 +70,10 @@ pub struct NodeStatus {
     pub key_mismatches: Vec<NodeId>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub frame_limits: Vec<FrameLimitStatus>,
+    /// The nodes that shed or delay AIS or ADS-B: all on the node that runs the root merge, and
+    /// elsewhere at most this one.
+    #[serde(default)]
+    pub transponder_losses: Vec<TransponderLoss>,
     /// On the node that runs the root merge: every head. Elsewhere: the heads nearby.
     pub heads: Vec<HeadStatus>,
     /// On the node that runs the root merge: every radar. Elsewhere: empty.
@@ -77,6 +81,27 @@ pub struct NodeStatus {
     pub replica: Option<ReplicaStatus>,
     /// Totals since the start of the process, such as `frames_replayed` or `relayed_bytes`.
     pub counters: BTreeMap<String, u64>,
+}
+
+/// A limit keeps transponder messages of a node out of the picture.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransponderLoss {
+    pub node: NodeId,
+    /// The messages that were dropped since the last minute without one.
+    pub dropped_count: u64,
+    /// The longest time for which a fix has waited for airtime.
+    pub backlog_s: u64,
+}
+
+impl TransponderLoss {
+    /// A longer wait makes the track of a ship under way stale.
+    const MAX_BACKLOG_S: u64 = 8;
+
+    /// Returns `None` if the values are no loss.
+    pub fn new(node: NodeId, dropped_count: u64, backlog_s: u64) -> Option<Self> {
+        let is_loss = dropped_count > 0 || backlog_s > Self::MAX_BACKLOG_S;
+        is_loss.then_some(Self { node, dropped_count, backlog_s })
+    }
 }
 
 /// What a radar left out of its last cycle to save airtime.

@@ -44,7 +44,7 @@ mod workload;
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
     Absence, BiasEstimate, ClusterReport, Cycle, Duty, Ecef, GeoPoint, LoadLevel, NetworkTotals,
-    NodeId, Picture, RadarStatus, Scope, Source, TrackId,
+    NodeId, Picture, RadarStatus, Scope, Source, TrackId, TransponderLoss,
 };
 
 pub use self::{backlog::PRIMARY_SOURCE_COUNT, tracks::Progress};
@@ -310,6 +310,10 @@ impl Registry {
         report: &TransponderReport,
     ) -> Option<TransponderReply> {
         self.transponders.handle_report(&mut self.store, node, report)
+    }
+
+    pub fn list_transponder_losses(&self) -> Vec<TransponderLoss> {
+        self.transponders.list_losses()
     }
 
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.

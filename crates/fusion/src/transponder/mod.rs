@@ -3,15 +3,13 @@
 //! A node sends positions, each with a digest of its description. The root asks for a description
 //! that it lacks, and pauses all but one receiver of each transmitter.
 
-mod description;
-mod messages;
+mod entry;
 mod outbox;
+mod rules;
+
+pub use trackmesh_types::{TransponderReply, TransponderReport};
 
 pub use self::{
-    description::{DatedDescription, DatedField, FIELD_COUNT},
-    messages::{
-        HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport,
-        compute_description_digest, compute_pause_cycles,
-    },
     outbox::TransponderOutbox,
+    rules::{HEARTBEAT_CYCLES, compute_description_digest, compute_pause_cycles},
 };

@@ -2,20 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
 use trackmesh_types::{
-    Boot, Cycle, Description, Fix, SelfReport, TrackDescription, TrackId, TrackNumber,
-    TransponderId, UnixTime,
+    Boot, Cycle, DatedDescription, NodeId, ReportedFix, SelfReport, TrackDescription, TrackNumber,
+    TransponderId, TransponderLoss, TransponderReply, TransponderReport, UnixTime,
 };
 
-use super::description::DatedDescription;
-use super::messages::{
-    HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
-    compute_pause_cycles,
+use super::{
+    entry::{Entry, HeldFix, is_urgent},
+    rules::{HEARTBEAT_CYCLES, compute_description_digest, compute_pause_cycles},
 };
 
-/// Further addresses are refused, so a flood displaces no transmitter that is being heard.
-const MAX_ENTRY_COUNT: usize = 10_000;
+/// Only urgent addresses can use this many entries beyond the limit.
+const URGENT_RESERVE_COUNT: usize = 10_000;
+/// This many urgent fixes are sent in each cycle, whatever the budget and the period.
+const MAX_URGENT_FIX_COUNT: usize = 100;
+/// An urgent fix is sent again after this long.
+const URGENT_REPEAT_CYCLES: u64 = 2;
+/// The count of dropped messages returns to 0 after this long without one.
+const LOSS_HOLD_CYCLES: u64 = 60;
 /// A fix is sent again after this long, because its report may have been lost.
 const REPEAT_CYCLES: u64 = 15;
 /// An address without a current fix is reported this often, and for this long after its last message.
@@ -33,30 +37,11 @@ const STATEMENT_BYTES: usize = 40;
 /// A report of this size fits one frame of the default size.
 const MAX_REPORT_BYTES: usize = 1000;
 
-struct HeldFix {
-    time: UnixTime,
-    fix: Fix,
-    /// It is sent from this cycle on.
-    due_cycle: Cycle,
-    /// An earlier fix came from the same transmitter, so this is no wild position.
-    is_confirmed: bool,
-}
-
-#[derive(Default)]
-struct Entry {
-    /// One for each transmitter of the address.
-    fixes: SmallVec<[HeldFix; 1]>,
-    description: DatedDescription,
-    heard_time: UnixTime,
-    /// When it was last among the `contacts` of a report.
-    contact_cycle: Cycle,
-    paused_until: Cycle,
-    label: Option<TrackId>,
-}
-
 /// All times are network times.
 #[derive(Default)]
 pub struct TransponderOutbox {
+    /// Further addresses are refused, so a flood displaces no transmitter that is being heard.
+    max_entry_count: usize,
     entries: BTreeMap<TransponderId, Entry>,
     requested: BTreeSet<TransponderId>,
     statements: BTreeMap<TrackNumber, DatedDescription>,
@@ -68,18 +53,39 @@ pub struct TransponderOutbox {
     unacknowledged: BTreeSet<TrackNumber>,
     epoch: u32,
     report_cycle: Cycle,
-    refused_count: u64,
+    backlog_cycles: u64,
+    /// The dropped messages since the start, and those since the last `LOSS_HOLD_CYCLES` without one.
+    total_dropped_count: u64,
+    recent_dropped_count: u64,
+    dropped_cycle: Cycle,
     is_active: bool,
 }
 
 impl TransponderOutbox {
+    pub fn new(max_entry_count: usize) -> Self {
+        Self { max_entry_count, ..Self::default() }
+    }
+
     pub fn count_transponders(&self) -> usize {
         self.entries.len()
     }
 
-    /// Returns how many messages were dropped because `MAX_ENTRY_COUNT` addresses were held.
-    pub fn get_refused_count(&self) -> u64 {
-        self.refused_count
+    pub fn get_total_dropped_count(&self) -> u64 {
+        self.total_dropped_count
+    }
+
+    /// Returns the alarm of `node`, which owns this outbox, if it sheds or delays data.
+    pub fn find_loss(&self, node: NodeId) -> Option<TransponderLoss> {
+        TransponderLoss::new(node, self.recent_dropped_count, self.backlog_cycles)
+    }
+
+    /// Counts messages that a limit has dropped in `cycle`.
+    pub fn record_dropped_messages(&mut self, message_count: u64, cycle: Cycle) {
+        if message_count > 0 {
+            self.total_dropped_count += message_count;
+            self.recent_dropped_count += message_count;
+            self.dropped_cycle = cycle;
+        }
     }
 
     /// Starts the heartbeats, by which the root tells a node that hears nothing from one out of contact.
@@ -87,15 +93,14 @@ impl TransponderOutbox {
         self.is_active = true;
     }
 
-    pub fn add_self_report(&mut self, report: &SelfReport) {
-        if self.entries.len() >= MAX_ENTRY_COUNT && !self.entries.contains_key(&report.id) {
-            self.refused_count += 1;
-            return;
+    /// Takes in `report`, which has reached the node at `now`.
+    pub fn add_self_report(&mut self, report: &SelfReport, now: UnixTime) {
+        let is_urgent = is_urgent(report.id, report.fix.as_ref(), &report.description);
+        let max_count = self.max_entry_count + if is_urgent { URGENT_RESERVE_COUNT } else { 0 };
+        if self.entries.len() >= max_count && !self.entries.contains_key(&report.id) {
+            return self.record_dropped_messages(1, now.to_cycle());
         }
-        let entry = self.entries.entry(report.id).or_default();
-        entry.heard_time = report.time;
-        report.fix.into_iter().for_each(|fix| entry.add_fix(report.time, fix));
-        entry.add_description(&report.description, report.time.to_cycle());
+        self.entries.entry(report.id).or_default().add_report(report, now);
     }
 
     /// Replaces the descriptions that the radar states for its local tracks.
@@ -120,6 +125,7 @@ impl TransponderOutbox {
             self.entries.values_mut().for_each(|entry| entry.resume_reports(cycle));
             self.unrepeated = self.statements.keys().copied().collect();
         }
+        self.record_dropped_messages(reply.refused_count.into(), cycle);
         let is_held = |id: &&TransponderId| self.entries.contains_key(id);
         self.requested.extend(reply.requested_descriptions.iter().filter(is_held));
         for &id in &reply.paused {
@@ -150,7 +156,7 @@ impl TransponderOutbox {
     }
 
     /// Returns the reports of the cycle of `now`, with about `budget_bytes` at most. The fixes that
-    /// have waited longest go first. There are none until `period_cycles` after the last ones.
+    /// have waited longest go first. Until `period_cycles` after the last ones, they hold only urgent fixes.
     pub fn take_reports(
         &mut self,
         now: UnixTime,
@@ -161,17 +167,25 @@ impl TransponderOutbox {
         self.remove_old_entries(now);
         self.date_statements(now);
         let cycle = now.to_cycle();
-        if cycle.0.abs_diff(self.report_cycle.0) < period_cycles {
-            return Vec::new();
+        if cycle.0.abs_diff(self.dropped_cycle.0) > LOSS_HOLD_CYCLES {
+            self.recent_dropped_count = 0;
         }
         let empty = TransponderReport {
             cycle,
             boot,
             epoch: self.epoch,
+            backlog_cycles: self.backlog_cycles,
+            dropped_count: self.recent_dropped_count,
             has_repeated_statements: self.unrepeated.is_empty(),
             ..Default::default()
         };
         let mut packer = Packer { empty, reports: Vec::new(), report_bytes: 0, budget_bytes };
+        self.pack_urgent_fixes(cycle, &mut packer);
+        if cycle.0.abs_diff(self.report_cycle.0) < period_cycles {
+            return packer.reports;
+        }
+        // An urgent report has a higher priority, which other data must not share.
+        packer.report_bytes = MAX_REPORT_BYTES;
         // Descriptions take half of the budget at most, so that they never stop the fixes.
         let description_count = (budget_bytes / 4).div_ceil(DESCRIPTION_BYTES);
         for id in std::iter::from_fn(|| self.requested.pop_first()).take(description_count) {
@@ -187,7 +201,7 @@ impl TransponderOutbox {
             packer.reserve_bytes(STATEMENT_BYTES).statements.push((number, description));
         }
         self.pack_contacts(now, budget_bytes / 8, &mut packer);
-        let backlog_cycles =
+        self.backlog_cycles =
             self.pack_fixes(cycle, period_cycles.saturating_sub(1) as u8, &mut packer);
         self.is_active |= !self.entries.is_empty() || !self.statements.is_empty();
         if self.is_active && cycle.0.abs_diff(self.report_cycle.0) >= HEARTBEAT_CYCLES {
@@ -196,7 +210,7 @@ impl TransponderOutbox {
         if !packer.reports.is_empty() {
             self.report_cycle = cycle;
         }
-        packer.reports.iter_mut().for_each(|report| report.backlog_cycles = backlog_cycles);
+        packer.reports.iter_mut().for_each(|report| report.backlog_cycles = self.backlog_cycles);
         packer.reports
     }
 
@@ -204,7 +218,8 @@ impl TransponderOutbox {
         let cycle = now.to_cycle();
         let is_due = |entry: &Entry| {
             let is_overdue = |held: &HeldFix| {
-                entry.heard_time.seconds_since(held.time) > held.fix.compute_coasting_age_s()
+                entry.heard_time.seconds_since(held.get_heard_time())
+                    > held.fix.compute_coasting_age_s()
             };
             entry.fixes.iter().all(is_overdue)
                 && now.seconds_since(entry.heard_time) <= CONTACT_LIFETIME_S
@@ -219,38 +234,57 @@ impl TransponderOutbox {
         }
     }
 
+    /// Packs the urgent fixes that are due, and the requested descriptions of their addresses.
+    fn pack_urgent_fixes(&mut self, cycle: Cycle, packer: &mut Packer) {
+        let find_due_cycle = |entry: &Entry| entry.fixes.iter().map(|held| held.due_cycle).min();
+        let urgent = self
+            .entries
+            .iter_mut()
+            .filter(|(id, entry)| entry.paused_until <= cycle && entry.is_urgent(**id));
+        let mut urgent: Vec<_> = urgent.collect();
+        urgent.sort_by_key(|(_, entry)| find_due_cycle(entry));
+        for (&id, entry) in urgent.into_iter().take(MAX_URGENT_FIX_COUNT) {
+            let is_requested = self.requested.remove(&id);
+            for index in 0..entry.fixes.len() {
+                if entry.fixes[index].due_cycle <= cycle || is_requested {
+                    entry.fixes[index].due_cycle = cycle + URGENT_REPEAT_CYCLES;
+                    packer.reserve_bytes(FIX_BYTES).fixes.push(report_fix(id, entry, index, cycle));
+                }
+            }
+            if is_requested {
+                let description = entry.description.clone();
+                packer.reserve_bytes(DESCRIPTION_BYTES).descriptions.push((id, description));
+            }
+        }
+    }
+
     /// Adds `delay_s` to each interval, or the root would ask other receivers for the late fixes.
     /// Returns the longest wait, in cycles, among the fixes that did not fit.
     fn pack_fixes(&mut self, cycle: Cycle, delay_s: u8, packer: &mut Packer) -> u64 {
         let mut due = Vec::new();
-        for (&id, entry) in self.entries.iter_mut().filter(|(_, e)| e.paused_until <= cycle) {
-            // The later positions are wild ones, or those of other transmitters.
-            let labels = std::iter::once(entry.label).chain(std::iter::repeat(None));
-            let fixes =
-                entry.fixes.iter_mut().zip(labels).filter(|(held, _)| held.due_cycle <= cycle);
-            due.extend(fixes.map(|(held, label)| (id, held, &entry.description, label)));
+        for (&id, entry) in self.entries.iter().filter(|(_, e)| e.paused_until <= cycle) {
+            let fixes = entry.fixes.iter().enumerate().filter(|(_, held)| held.due_cycle <= cycle);
+            due.extend(fixes.map(|(index, held)| (held.due_cycle, id, index)));
         }
-        due.sort_by_key(|(_, held, ..)| held.due_cycle);
+        due.sort_unstable();
         let waiting = due.split_off(packer.budget_bytes.div_ceil(FIX_BYTES).min(due.len()));
-        for (id, held, description, label) in due {
-            held.due_cycle = cycle + REPEAT_CYCLES;
-            packer.reserve_bytes(FIX_BYTES).fixes.push(ReportedFix {
-                id,
-                fix: Fix { interval_s: held.fix.interval_s.saturating_add(delay_s), ..held.fix },
-                age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u16,
-                delay_s: 0,
-                description_digest: compute_description_digest(&description.fields),
-                label,
-            });
+        for (_, id, index) in due {
+            let Some(entry) = self.entries.get_mut(&id) else { continue };
+            entry.fixes[index].due_cycle = cycle + REPEAT_CYCLES;
+            let mut reported = report_fix(id, entry, index, cycle);
+            reported.fix.interval_s = reported.fix.interval_s.saturating_add(delay_s);
+            packer.reserve_bytes(FIX_BYTES).fixes.push(reported);
         }
-        waiting.iter().map(|(_, held, ..)| cycle.cycles_since(held.due_cycle)).max().unwrap_or(0)
+        waiting.first().map_or(0, |&(due_cycle, ..)| cycle.cycles_since(due_cycle))
     }
 
     fn remove_old_entries(&mut self, now: UnixTime) {
         // A step of the clock can put an entry into the future.
         let is_within = |time, limit_s| (-2.0..=limit_s).contains(&now.seconds_since(time));
         self.entries.retain(|_, entry| {
-            entry.fixes.retain(|held| is_within(held.time, held.fix.compute_timeout_s()));
+            entry
+                .fixes
+                .retain(|held| is_within(held.get_heard_time(), held.fix.compute_timeout_s()));
             entry.label.take_if(|_| entry.fixes.is_empty());
             let lifetime_s = match entry.description.fields.is_empty() {
                 true => CONTACT_LIFETIME_S,
@@ -261,52 +295,18 @@ impl TransponderOutbox {
     }
 }
 
-impl Entry {
-    fn add_fix(&mut self, time: UnixTime, fix: Fix) {
-        let measure_distance = |held: &HeldFix| {
-            held.fix.measure_reachable_distance_m(&fix, time.seconds_since(held.time))
-        };
-        let nearest = (self.fixes.iter_mut())
-            .filter_map(|held| Some((measure_distance(held)?, held)))
-            .min_by(|a, b| a.0.total_cmp(&b.0));
-        let due_cycle = time.to_cycle();
-        match nearest {
-            Some((_, held)) if held.time > time => {}
-            Some((_, held)) => {
-                // The root expects the next fix after the old interval, and would not ask sooner.
-                if fix.interval_s < held.fix.interval_s {
-                    self.paused_until = Cycle(0);
-                }
-                let due_cycle = held.due_cycle.min(due_cycle);
-                *held = HeldFix { time, fix, due_cycle, is_confirmed: true }
-            }
-            None => {
-                if self.fixes.len() >= Fix::MAX_TRANSMITTER_COUNT {
-                    let oldest = (0..self.fixes.len()).min_by_key(|&index| self.fixes[index].time);
-                    self.fixes.remove(oldest.unwrap_or(0));
-                }
-                self.fixes.push(HeldFix { time, fix, due_cycle, is_confirmed: false });
-                self.paused_until = Cycle(0);
-            }
-        }
-    }
-
-    fn add_description(&mut self, description: &Description, cycle: Cycle) {
-        let (old, mut stated) = (self.description.fields.clone(), description.clone());
-        // A description has no position, so with two transmitters it would alternate.
-        if self.fixes.iter().filter(|held| held.is_confirmed).count() > 1 {
-            stated.update_from(&old);
-        }
-        self.description.merge_from(&DatedDescription::new(stated, cycle));
-        // The receiver that reports this transmitter may have missed the message.
-        if self.description.fields != old {
-            self.resume_reports(cycle);
-        }
-    }
-
-    fn resume_reports(&mut self, cycle: Cycle) {
-        self.paused_until = Cycle(0);
-        self.fixes.iter_mut().for_each(|held| held.due_cycle = held.due_cycle.min(cycle));
+/// Returns the fix with `index` of `entry`, for a report of `cycle`.
+fn report_fix(id: TransponderId, entry: &Entry, index: usize, cycle: Cycle) -> ReportedFix {
+    let (held, description) = (&entry.fixes[index], &entry.description.fields);
+    ReportedFix {
+        id,
+        fix: held.fix,
+        age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u32,
+        delay_s: held.delay_s,
+        is_urgent: is_urgent(id, Some(&held.fix), description),
+        description_digest: compute_description_digest(description),
+        // The later positions are wild ones, or those of other transmitters.
+        label: entry.label.filter(|_| index == 0),
     }
 }
 

@@ -9,7 +9,7 @@ impl Harbour {
     /// Receivers 0 and 1 are also the two radars that hold the target.
     fn create_with_two_receivers() -> Self {
         let mut harbour = Self::new(1, &[Target::new([1000.0, 0.0], [5.0, 0.0])], 0);
-        harbour.receivers.push(Some(TransponderOutbox::default()));
+        harbour.receivers.push(Some(create_outbox()));
         harbour.run_cycles(10);
         harbour
     }
@@ -213,7 +213,7 @@ fn the_first_squawk_of_a_restarted_radar_hides_none_that_is_still_transmitted() 
     harbour.transmit_squawks(&[(1, EMERGENCY)]);
     harbour.state_squawk(0, ORDINARY);
     harbour.transmit_squawks(&[(1, EMERGENCY)]);
-    harbour.receivers[0] = Some(TransponderOutbox::default());
+    harbour.receivers[0] = Some(create_outbox());
     assert_emergency_is_shown(&mut harbour, EMERGENCY, 30);
 }
 

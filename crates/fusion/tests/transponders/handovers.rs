@@ -288,7 +288,7 @@ fn a_new_leader_does_not_replace_the_fix_of_a_carried_track_with_an_older_one() 
     harbour.transmitters[0].is_on = false;
     let age_s = harbour.run_cycles(1)[0].observation_age_s;
     harbour.restart_root_merge();
-    harbour.receivers = vec![Some(TransponderOutbox::default())];
+    harbour.receivers = vec![Some(create_outbox())];
     harbour.add_message(0, |report| report.time = report.time.add_seconds(-20.0));
     assert_eq!(harbour.run_cycles(3)[0].observation_age_s, age_s + 3);
 }

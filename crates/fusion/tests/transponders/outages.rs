@@ -13,7 +13,7 @@ fn create_unseen_ship() -> (Harbour, TrackId) {
 fn create_moored_ship() -> Harbour {
     let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
     harbour.set_visible(false);
-    harbour.receivers.push(Some(TransponderOutbox::default()));
+    harbour.receivers.push(Some(create_outbox()));
     harbour.run_cycles(1);
     for index in 0..2 {
         harbour.add_message(index, |report| report.fix.as_mut().unwrap().interval_s = 180);
@@ -36,7 +36,7 @@ fn a_new_root_merge_neither_ends_nor_refreshes_the_track_of_an_unreachable_recei
             assert!((true_age..=true_age + 1).contains(&age), "{age} for {true_age}");
             assert_eq!(statuses[0] == Silent, statuses[1] == Silent, "cycle {cycle_index}");
         }
-        harbour.receivers[0] = Some(TransponderOutbox::default());
+        harbour.receivers[0] = Some(create_outbox());
         assert_eq!(harbour.run_single_track(25), (id, Unseen, 0));
     }
 }
@@ -62,7 +62,7 @@ fn an_outage_of_the_root_merge_silences_no_transmitter() {
 #[test]
 fn fixes_that_wait_for_the_radio_end_no_track() {
     let mut harbour = Harbour::new(1, &[], 0);
-    let mut outbox = TransponderOutbox::default();
+    let mut outbox = create_outbox();
     for _ in 0..250 {
         harbour.run_cycles(1);
         assert_eq!(harbour.picture.ended, []);
@@ -70,7 +70,10 @@ fn fixes_that_wait_for_the_radio_end_no_track() {
             let transmitter = Transmitter { mmsi, offset_m: [0.0; 2], is_on: true };
             let target = Target::new([80e3, 500.0 * f64::from(mmsi)], [0.0; 2]);
             let report = harbour.build_report(transmitter, &target);
-            outbox.add_self_report(&SelfReport { description: Description::default(), ..report });
+            outbox.add_self_report(
+                &SelfReport { description: Description::default(), ..report },
+                harbour.sector.cycle.start_time(),
+            );
         }
         let cycle = harbour.sector.cycle;
         for report in outbox.take_reports(cycle.start_time(), 1, 1, 1) {
@@ -113,7 +116,7 @@ fn a_paused_receiver_reports_the_departure_of_a_moored_ship() {
 fn a_track_expires_at_the_stale_limit_if_its_receiver_restarts_and_hears_nothing() {
     let (mut harbour, id) = create_unseen_ship();
     harbour.transmitters[0].is_on = false;
-    harbour.receivers[0].insert(TransponderOutbox::default()).start_heartbeats();
+    harbour.receivers[0].insert(create_outbox()).start_heartbeats();
     assert_eq!(harbour.run_single_track(65), (id, Silent, 0));
     let age_cycles = harbour.picture.tracks[0].age_cycles as usize;
     assert_eq!(harbour.run_single_track(STALE_LIMIT_CYCLES - age_cycles).0, id);
@@ -242,14 +245,14 @@ fn a_ship_keeps_its_id_if_its_radar_track_ends_just_before_an_outage() {
 
 #[test]
 fn a_fix_with_a_long_interval_waits_no_longer_than_one_turn() {
-    let (mut harbour, mut outbox) = (Harbour::new(1, &[], 0), TransponderOutbox::default());
+    let (mut harbour, mut outbox) = (Harbour::new(1, &[], 0), create_outbox());
     let is_sent = (0..12).any(|_| {
         harbour.run_cycles(1);
         for mmsi in 1..=10 {
             let transmitter = Transmitter { mmsi, offset_m: [0.0; 2], is_on: true };
             let mut report = harbour.build_report(transmitter, &Target::new([0.0; 2], [0.0; 2]));
             report.fix.as_mut().unwrap().interval_s = if mmsi == 10 { 180 } else { 1 };
-            outbox.add_self_report(&report);
+            outbox.add_self_report(&report, report.time);
         }
         let reports = outbox.take_reports(harbour.sector.cycle.start_time(), 1, 1, 1);
         reports[0].fixes[0].id == TransponderId::Mmsi(10)
@@ -310,7 +313,7 @@ fn a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_f
     harbour.add_message(0, |report| report.fix.as_mut().unwrap().interval_s = 180);
     harbour.run_cycles(10);
     harbour.picture.control_state = ControlState::default();
-    harbour.receivers[0] = Some(TransponderOutbox::default());
+    harbour.receivers[0] = Some(create_outbox());
     harbour.restart_root_merge();
     assert!(!harbour.run_cycles(170)[0].is_stale(), "the moored ship is stale");
 }

@@ -23,7 +23,7 @@ impl Harbour {
 fn a_partition_without_a_picture_keeps_the_id_also_from_a_paused_receiver() {
     for lost_index in 0..2 {
         let mut harbour = Harbour::create_with_unseen_ship();
-        harbour.receivers.push(Some(TransponderOutbox::default()));
+        harbour.receivers.push(Some(create_outbox()));
         let expected_id = harbour.run_single_track(20).0;
         harbour.receivers[lost_index] = None;
         harbour.start_partition(None);
@@ -64,7 +64,7 @@ fn the_older_id_survives_when_its_receiver_joins_a_partition() {
     let mut harbour = Harbour::create_with_unseen_ship();
     let expected_id = harbour.run_single_track(20).0;
     let outbox = harbour.receivers[0].take();
-    harbour.receivers.push(Some(TransponderOutbox::default()));
+    harbour.receivers.push(Some(create_outbox()));
     harbour.start_partition(None);
     assert!(harbour.run_single_track(15).0.is_partial());
     harbour.receivers[0] = outbox;

@@ -2,9 +2,12 @@
 
 use trackmesh_types::{Cycle, Scope};
 
-use super::{Mesh, sink_locator::Gateway};
+use super::{
+    Mesh,
+    sink_locator::{Gateway, Uplink},
+};
 use crate::{
-    SinkOffer,
+    SinkOffer, SinkPath,
     records::{Candidacy, RouteRole},
     time::{MILLISECOND, Micros, NEVER, SECOND, encode_age},
 };
@@ -34,6 +37,16 @@ impl Mesh {
         };
         self.radio.config.rate_bit_s
             * self.borrow_locator().get_gateways().filter(has_backbone).count().max(1) as f64
+    }
+
+    pub fn get_sink_path(&self) -> SinkPath {
+        match (self.borrow_locator().get_uplink(), &self.backbone) {
+            (Some(Uplink::Local), _) => SinkPath::Local,
+            (Some(Uplink::Backbone(_)), Some(backbone)) => {
+                SinkPath::Backbone { rate_bit_s: backbone.config.rate_bit_s }
+            }
+            _ => SinkPath::Radio,
+        }
     }
 
     /// Advances the election, and tells the neighbours what has changed.

@@ -11,6 +11,7 @@ use trackmesh_fusion::{
 };
 use trackmesh_types::{
     Cycle, GeoPoint, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    TransponderLoss,
 };
 use trackmesh_wire::ClusterMessage;
 
@@ -56,7 +57,7 @@ pub enum Task {
 pub enum Outcome {
     Reply(Requester, Box<SyncReply>),
     TransponderReply(Requester, TransponderReply),
-    Maintained { cycle: Cycle, radars: Vec<RadarStatus> },
+    Maintained { cycle: Cycle, radars: Vec<RadarStatus>, transponder_losses: Vec<TransponderLoss> },
     Picture(Arc<Picture>),
 }
 
@@ -165,7 +166,9 @@ impl Fuser {
                 self.registry.reassociate(cycle);
                 self.registry.correct_radars(&mut self.solver, cycle);
                 self.solver.solve(cycle);
-                return Some(Outcome::Maintained { cycle, radars: self.list_radars(cycle) });
+                let (radars, transponder_losses) =
+                    (self.list_radars(cycle), self.registry.list_transponder_losses());
+                return Some(Outcome::Maintained { cycle, radars, transponder_losses });
             }
             Task::Close(cycle) => {
                 return Some(Outcome::Picture(Arc::new(self.registry.build_picture(cycle))));

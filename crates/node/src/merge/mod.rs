@@ -18,6 +18,7 @@ use std::{
 use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
     ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    TransponderLoss,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -60,6 +61,7 @@ pub struct Merge {
     progress: Progress,
     track_count: usize,
     last_radars: Vec<RadarStatus>,
+    transponder_losses: Vec<TransponderLoss>,
     /// The task of the first job.
     restoration: Option<Task>,
     queue: TaskQueue,
@@ -130,6 +132,7 @@ impl Merge {
             track_count: saved.as_ref().map_or(0, |picture| picture.tracks.len()),
             last_radars: Vec::new(),
             restoration: saved.map(Task::Restore),
+            transponder_losses: Vec::new(),
             queue: TaskQueue::default(),
             started: context.now.monotonic,
             urgent_cycle: is_urgent.then_some(cycle),
@@ -167,6 +170,11 @@ impl Merge {
 
     pub fn list_heads(&self) -> Vec<HeadStatus> {
         self.heads.values().map(|(_, status)| status.clone()).collect()
+    }
+
+    /// Returns those that followed the last picture.
+    pub fn list_transponder_losses(&self) -> Vec<TransponderLoss> {
+        self.transponder_losses.clone()
     }
 
     /// While a job runs, returns the statuses that followed the last picture.

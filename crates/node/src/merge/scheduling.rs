@@ -98,7 +98,8 @@ impl Merge {
                 Outcome::TransponderReply(requester, reply) => {
                     results.transponder_replies.push((requester, reply))
                 }
-                Outcome::Maintained { cycle, radars } => {
+                Outcome::Maintained { cycle, radars, transponder_losses } => {
+                    self.transponder_losses = transponder_losses;
                     (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);
                     self.finish_cycle(context, cycle);
                 }

@@ -70,9 +70,10 @@ impl Feed for TransponderFeed {
             self.decoder.record_live_input(time);
         }
         let reports = self.decoder.take_reports();
-        Vec::from_iter(
-            (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports)),
-        )
+        let dropped_count = self.decoder.take_dropped_count();
+        let reports = (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports));
+        let dropped = (dropped_count > 0).then_some(Input::SelfReportsDropped(dropped_count));
+        reports.into_iter().chain(dropped).collect()
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {

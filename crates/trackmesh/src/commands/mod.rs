@@ -22,6 +22,7 @@ mod search;
 mod simulate;
 mod status;
 mod status_keys;
+mod status_transponders;
 mod truth;
 mod up;
 mod up_child;

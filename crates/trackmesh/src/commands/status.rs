@@ -21,6 +21,7 @@ use super::{
     output::write_stdout,
     roster::describe_age,
     status_keys::{compare_keys, join_ids, list_key_alarms},
+    status_transponders::list_transponder_alarms,
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -127,6 +128,9 @@ fn list_alarms(answers: &[Answer]) -> Vec<String> {
     let node_keys = statuses.clone().map(|status| (status.id, status.key_id));
     alarms.extend(compare_keys(radar_keys.chain(node_keys)));
     alarms.extend(compare_key_counts(statuses, find_fleet_view(answers)));
+    alarms.extend(list_transponder_alarms(
+        answers.iter().filter_map(|(_, status)| status.as_ref().ok()),
+    ));
     alarms.extend(find_fleet_view(answers).into_iter().flat_map(|s| list_fleet_alarms(&s.radars)));
     alarms
 }

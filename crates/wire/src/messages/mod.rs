@@ -1,3 +1,4 @@
 //! The explicit messages between nodes, in protobuf. A receiver skips the fields that it does not know.
 
 pub mod source_log;
+pub mod transponders;

@@ -17,7 +17,7 @@ mod kinematics;
 mod labels;
 mod members;
 mod radar;
-mod row_count;
+pub(crate) mod row_count;
 
 pub use channel::{ReportDecoder, ReportEncoder};
 pub use cluster::{CLUSTER_REPORT_TAG, ClusterMessage};

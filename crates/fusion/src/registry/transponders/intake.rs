@@ -4,7 +4,8 @@ use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use trackmesh_types::{
-    Cycle, Fix, GeoPoint, NodeId, Source, TrackId, TrackOrigin, TransponderId, UnixTime,
+    Cycle, DatedDescription, Fix, GeoPoint, NodeId, ReportedFix, Source, TrackId, TrackOrigin,
+    TransponderId, TransponderLoss, UnixTime,
 };
 
 use super::{
@@ -13,22 +14,24 @@ use super::{
 };
 use crate::registry::{pin::TransmitterKey, store::Store};
 use crate::transponder::{
-    DatedDescription, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
-    compute_pause_cycles,
+    TransponderReply, TransponderReport, compute_description_digest, compute_pause_cycles,
 };
 
 /// Further transmitters are refused, so a flood displaces none that has a track.
 const MAX_TRANSMITTER_COUNT: usize = 200_000;
-/// Only transmitters in distress can use this many more.
-const DISTRESS_RESERVE_COUNT: usize = 20_000;
+/// Only urgent fixes can use this many more.
+const URGENT_RESERVE_COUNT: usize = 20_000;
 /// Two receivers date one message up to this far apart.
 const MIN_FIX_INTERVAL_S: f64 = 0.45;
 /// A fix is late once it is this much older than its interval, which allows for its way here.
 const LATE_MARGIN_S: f64 = 1.5;
 /// A description is asked for again after this long.
 const REQUEST_CYCLES: u64 = 3;
-/// About one frame. The rest follow in the next cycles.
-const MAX_LABELS_PER_REPLY: usize = 100;
+/// A reply takes about one frame of labels, or enough to renew all those of its node in this time.
+const MIN_LABELS_PER_REPLY: usize = 100;
+const LABEL_ROUND_CYCLES: usize = 50;
+/// It bounds the size of a reply. The rest follow in the next cycles.
+const MAX_RESUMED_COUNT: usize = 4000;
 
 impl Transponders {
     /// Takes in a report of `node`. Returns the reply, unless it would say nothing.
@@ -66,57 +69,77 @@ impl Transponders {
             reply.received_statements.push((*number, digest));
         }
         reply.requested_statements = self.statements.take_requests(node);
-        let mut paused = std::mem::take(&mut self.receivers.get_mut(&node)?.paused);
-        paused.retain(|_, end_cycle| *end_cycle > cycle);
+        let receiver = self.receivers.get_mut(&node)?;
         // A reply can be lost, so only a fix shows that the node has resumed.
-        report.fixes.iter().for_each(|reported| _ = paused.remove(&reported.id));
-        let is_needed = |id: &&TransponderId| {
-            let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
-            keys.len() != 1 || self.needs_other_receiver(keys[0], cycle)
-        };
-        reply.resumed.extend(paused.keys().filter(is_needed));
-        paused.extend(reply.paused.iter().map(|&id| (id, cycle + compute_pause_cycles(id))));
-        self.receivers.get_mut(&node)?.paused = paused;
-        reply.labels = self.take_label_changes(store, node, cycle).unwrap_or_default();
+        report.fixes.iter().for_each(|reported| _ = receiver.paused.remove(&reported.id));
+        if std::mem::replace(&mut receiver.review_cycle, cycle) < cycle {
+            reply.resumed = self.list_resumed_addresses(node, cycle);
+            self.add_label_changes(store, node, &mut reply);
+        }
+        let pauses = reply.paused.iter().map(|&id| (id, cycle + compute_pause_cycles(id)));
+        self.receivers.get_mut(&node)?.paused.extend(pauses);
         let is_empty = reply == TransponderReply { epoch: report.epoch, ..Default::default() };
         (!is_empty).then_some(reply)
     }
 
-    /// Returns the labels that `node` lacks, once in a cycle. Its next fix reveals a lost reply.
-    fn take_label_changes(
-        &mut self,
-        store: &Store,
-        node: NodeId,
-        cycle: Cycle,
-    ) -> Option<Vec<(TransponderId, Option<TrackId>)>> {
-        let receiver = self.receivers.get_mut(&node).filter(|r| r.label_cycle < cycle)?;
-        receiver.label_cycle = cycle;
-        let mut changes = Vec::new();
-        receiver.labels.retain(|&id, label| {
-            let Some(keys) = self.keys.get(&id) else { return false };
-            let mut tracked = keys.iter().filter_map(|&key| {
-                let track = &store.tracks[store.tracks.find_pinned_track(key)?];
-                Some((&self.transmitters[key], track.id.filter(|_| track.is_published)?))
-            });
-            let Some((transmitter, track_id)) = tracked.next() else { return true };
-            let is_unique = tracked.next().is_none();
-            let expected = (is_unique && !transmitter.disagrees()).then_some(track_id);
-            // Beside a wild position the label stays, but the node may hold only that position.
-            if (keys.len() == 1 || expected.is_none())
-                && *label != expected
-                && changes.len() < MAX_LABELS_PER_REPLY
-            {
-                *label = expected;
-                changes.push((id, expected));
-            }
-            true
+    /// Returns the nodes that have lately shed or delayed data, by their last reports.
+    pub fn list_losses(&self) -> Vec<TransponderLoss> {
+        let receivers =
+            self.receivers.iter().filter(|(_, r)| r.is_in_contact(self.listening_cycle));
+        let mut losses: Vec<_> = receivers
+            .filter_map(|(&node, r)| TransponderLoss::new(node, r.dropped_count, r.backlog_cycles))
+            .collect();
+        losses.sort_unstable_by_key(|loss| loss.node);
+        losses
+    }
+
+    /// Returns the addresses that `node` has paused, and that no other node reports in time.
+    fn list_resumed_addresses(&mut self, node: NodeId, cycle: Cycle) -> Vec<TransponderId> {
+        let Some(receiver) = self.receivers.get_mut(&node) else { return Vec::new() };
+        receiver.paused.retain(|_, end_cycle| *end_cycle > cycle);
+        let is_needed = |id: &&TransponderId| {
+            let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
+            keys.len() != 1 || self.needs_other_receiver(keys[0], cycle)
+        };
+        self.receivers[&node]
+            .paused
+            .keys()
+            .filter(is_needed)
+            .take(MAX_RESUMED_COUNT)
+            .copied()
+            .collect()
+    }
+
+    /// Adds the labels that `node` lacks to `reply`. Its next fix reveals a lost reply.
+    fn add_label_changes(&mut self, store: &Store, node: NodeId, reply: &mut TransponderReply) {
+        let Some(receiver) = self.receivers.get_mut(&node) else { return };
+        let mut labels = std::mem::take(&mut receiver.labels);
+        labels.retain(|id, _| self.keys.contains_key(id));
+        let max_count = MIN_LABELS_PER_REPLY.max(labels.len() / LABEL_ROUND_CYCLES);
+        let changes = labels.iter_mut().filter_map(|(&id, label)| {
+            *label = self.find_label(store, id).filter(|expected| expected != label)?;
+            Some((id, *label))
         });
-        Some(changes)
+        reply.labels = changes.take(max_count).collect();
+        self.receivers.entry(node).and_modify(|receiver| receiver.labels = labels);
+    }
+
+    /// Returns the label that a node should hold for `id`, or `None` if it may keep the one it has.
+    fn find_label(&self, store: &Store, id: TransponderId) -> Option<Option<TrackId>> {
+        let keys = self.keys.get(&id)?;
+        let mut tracked = keys.iter().filter_map(|&key| {
+            let track = &store.tracks[store.tracks.find_pinned_track(key)?];
+            Some((&self.transmitters[key], track.id.filter(|_| track.is_published)?))
+        });
+        let (transmitter, track_id) = tracked.next()?;
+        let label = (tracked.next().is_none() && !transmitter.disagrees()).then_some(track_id);
+        // Beside a wild position the label stays, but the node may hold only that position.
+        (keys.len() == 1 || label.is_none()).then_some(label)
     }
 
     /// Returns the epoch of `node`, unless a later report or boot has replaced this one.
     fn observe_receiver(&mut self, node: NodeId, report: &TransponderReport) -> Option<u32> {
-        let TransponderReport { cycle, boot, backlog_cycles, .. } = *report;
+        let TransponderReport { cycle, boot, backlog_cycles, dropped_count, .. } = *report;
         if let Some(receiver) = self.receivers.get_mut(&node) {
             if cycle < receiver.heard_cycle {
                 return None;
@@ -125,6 +148,7 @@ impl Transponders {
             let is_own_epoch = [receiver.epoch, receiver.previous_epoch].contains(&report.epoch);
             if receiver.boot == boot && receiver.is_in_contact(cycle) && is_own_epoch {
                 (receiver.heard_cycle, receiver.backlog_cycles) = (cycle, backlog_cycles);
+                receiver.dropped_count = dropped_count;
                 receiver.has_repeated_statements |=
                     report.epoch == receiver.epoch && report.has_repeated_statements;
                 return Some(receiver.epoch);
@@ -138,11 +162,12 @@ impl Transponders {
             epoch,
             previous_epoch: report.epoch,
             backlog_cycles,
+            dropped_count,
             has_repeated_statements: false,
             heard_cycle: cycle,
             paused,
             labels: FxHashMap::default(),
-            label_cycle: Cycle(0),
+            review_cycle: Cycle(0),
         };
         self.receivers.insert(node, receiver);
         self.statements.remove_radar(node);
@@ -165,7 +190,7 @@ impl Transponders {
         {
             return reply.superseded.push((id, time));
         }
-        let Some(key) = self.find_or_create_transmitter(id, fix, time, cycle) else { return };
+        let Some(key) = self.find_or_create_transmitter(reported, cycle, reply) else { return };
         // Only the first label of a node for a transmitter can be from another root merge.
         let receiver = self.receivers.get_mut(&node);
         let is_first_label = receiver.is_some_and(|r| r.labels.insert(id, label).is_none());
@@ -323,11 +348,11 @@ impl Transponders {
     /// Returns the nearest transmitter of `id` that can have reached `fix`, or else a new one.
     fn find_or_create_transmitter(
         &mut self,
-        id: TransponderId,
-        fix: Fix,
-        time: UnixTime,
+        reported: &ReportedFix,
         cycle: Cycle,
+        reply: &mut TransponderReply,
     ) -> Option<TransmitterKey> {
+        let (id, fix, time) = (reported.id, reported.fix, reported.compute_time(cycle));
         if !GeoPoint::from(fix.position).is_valid() {
             return None;
         }
@@ -351,11 +376,10 @@ impl Transponders {
         // A receiver repeats the last fix from before a jump.
         let is_obsolete = keys.iter().any(|&key| self.transmitters[key].disagrees())
             && cycle.start_time().seconds_since(time) > f64::from(fix.interval_s);
-        let is_distress = id.is_distress_beacon() || fix.distress.is_some();
-        let max_count =
-            MAX_TRANSMITTER_COUNT + if is_distress { DISTRESS_RESERVE_COUNT } else { 0 };
-        let has_room =
-            keys.len() < Fix::MAX_TRANSMITTER_COUNT && self.transmitters.len() < max_count;
+        let reserve_count = if reported.is_urgent { URGENT_RESERVE_COUNT } else { 0 };
+        let has_room = keys.len() < Fix::MAX_TRANSMITTER_COUNT
+            && self.transmitters.len() < MAX_TRANSMITTER_COUNT + reserve_count;
+        reply.refused_count += u32::from(!has_room);
         (has_room && !is_obsolete).then(|| self.insert_transmitter(Transmitter::new(id, fix, time)))
     }
 }

@@ -16,6 +16,7 @@ pub struct Receiver {
     pub(super) previous_epoch: u32,
     /// As in its last report.
     pub(super) backlog_cycles: u64,
+    pub(super) dropped_count: u64,
     /// The node has sent all of its statements in `epoch`.
     pub(super) has_repeated_statements: bool,
     pub heard_cycle: Cycle,
@@ -23,8 +24,8 @@ pub struct Receiver {
     pub(super) paused: FxHashMap<TransponderId, Cycle>,
     /// The label that the node has last stated or been sent, for each address that it has reported.
     pub(super) labels: FxHashMap<TransponderId, Option<TrackId>>,
-    /// When `labels` was last compared with the transmitters.
-    pub(super) label_cycle: Cycle,
+    /// When `paused` and `labels` were last compared with the transmitters.
+    pub(super) review_cycle: Cycle,
 }
 
 impl Receiver {

@@ -1,8 +1,9 @@
 //! What the next root merge needs to know of the identities in a picture, and how it restores them.
 
 use trackmesh_types::{
-    Cycle, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope, StatementPeriod, Table,
-    Track, TrackId, Transponder, TransponderId, TransponderStatus, UnixTime,
+    Cycle, DatedDescription, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope,
+    StatementPeriod, Table, Track, TrackId, Transponder, TransponderId, TransponderStatus,
+    UnixTime,
 };
 
 use super::{
@@ -11,10 +12,7 @@ use super::{
     statements::Statements,
     transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
 };
-use crate::{
-    registry::{store::Store, track::TrackState},
-    transponder::DatedDescription,
-};
+use crate::registry::{store::Store, track::TrackState};
 
 /// The reporting intervals of ADS-B, and then of AIS. They serve a picture without control state.
 const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];

@@ -7,14 +7,12 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Cycle, Description, Identity, NodeId, Picture, Source, Track, TrackId, TrackNumber,
+    Cycle, DatedDescription, DatedField, Description, Identity, NodeId, Picture, Source, Track,
+    TrackId, TrackNumber,
 };
 
 use super::{receiver::Receiver, transmitter::Transmitter};
-use crate::{
-    registry::store::Store,
-    transponder::{DatedDescription, DatedField, FIELD_COUNT},
-};
+use crate::registry::store::Store;
 
 /// A track keeps a field for this long after the last source that stated it, which covers a break
 /// of that source, and the time in which the radars find a new merge.
@@ -33,8 +31,8 @@ pub struct Statements {
 struct TrackStatement {
     /// By field: the last cycle in which a source stated it, and the later pictures in which the
     /// track was fresh.
-    stated_cycles: [Cycle; FIELD_COUNT],
-    unstated_counts: [u64; FIELD_COUNT],
+    stated_cycles: [Cycle; Description::FIELD_COUNT],
+    unstated_counts: [u64; Description::FIELD_COUNT],
     /// No radar of the track is still repeating its statements after a new epoch.
     is_complete: bool,
     description: DatedDescription,
@@ -51,7 +49,7 @@ impl Statements {
             None if identity.transponder.is_none() => DatedDescription::new(shown, Cycle(0)),
             None => return,
         };
-        let stated_cycles = [saved.cycle; FIELD_COUNT];
+        let stated_cycles = [saved.cycle; Description::FIELD_COUNT];
         let statement = TrackStatement { stated_cycles, description, ..Default::default() };
         self.by_track.insert(track.id, statement);
     }
@@ -107,7 +105,8 @@ impl Statements {
             let index = picture.tracks.binary_search_by_key(id, |track| track.id);
             // A partition lists a track only once its radars have reported it.
             let Ok(index) = index else {
-                return (0..FIELD_COUNT).any(|i| listening_cycle <= statement.get_deadline(i));
+                return (0..Description::FIELD_COUNT)
+                    .any(|i| listening_cycle <= statement.get_deadline(i));
             };
             let track = &mut picture.tracks[index];
             statement.is_complete =

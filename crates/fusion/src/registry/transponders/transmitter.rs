@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Covariance, Cycle, Domain, Estimate, Fix, GeoPoint, Identity, LocalPlane, NodeId, Track,
-    TrackId, TrackOrigin, TransponderId, UnixTime,
+    Covariance, Cycle, DatedDescription, Domain, Estimate, Fix, GeoPoint, Identity, LocalPlane,
+    NodeId, Track, TrackId, TrackOrigin, TransponderId, UnixTime,
 };
 
 use super::{
@@ -22,7 +22,6 @@ use crate::{
         score::MAX_MANOEUVRE_GAP_S,
     },
     registry::{store::Store, track::Handle},
-    transponder::DatedDescription,
 };
 
 /// The errors of a fix, per axis. The velocities are of a ship and of an aircraft.

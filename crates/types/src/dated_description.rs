@@ -1,17 +1,16 @@
 //! A description whose fields can come from several senders.
 
-use serde::{Deserialize, Serialize};
-use trackmesh_types::{Cycle, Description, StatementPeriod};
+use crate::{Cycle, Description, StatementPeriod};
 
-pub const FIELD_COUNT: usize = 5;
+const FIELD_COUNT: usize = Description::FIELD_COUNT;
 /// The callsign and the squawk, which both radars and transponders state.
 const SHARED_FIELD_INDEXES: [usize; 2] = [1, 2];
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct DatedDescription {
     pub fields: Description,
-    /// In the order of `split_fields`. It is `None` for an unknown field.
-    periods: [Option<StatementPeriod>; FIELD_COUNT],
+    /// In the order of the fields of `Description`. It is `None` for an unknown field.
+    pub periods: [Option<StatementPeriod>; FIELD_COUNT],
 }
 
 /// One known field.

@@ -1,18 +1,8 @@
-//! The messages of the exchange, and the rules that both sides apply.
+//! What a node that hears transponders tells the root merge, and what that replies.
 
-use std::hash::BuildHasher;
+use crate::{Boot, Cycle, DatedDescription, Fix, TrackId, TrackNumber, TransponderId, UnixTime};
 
-use serde::{Deserialize, Serialize};
-use trackmesh_types::{
-    Boot, Cycle, Description, Fix, TrackId, TrackNumber, TransponderId, UnixTime,
-};
-
-use super::description::DatedDescription;
-
-/// A node that has an input reports at least this often, so that the root can answer it.
-pub const HEARTBEAT_CYCLES: u64 = 2;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TransponderReport {
     pub cycle: Cycle,
     pub boot: Boot,
@@ -20,6 +10,8 @@ pub struct TransponderReport {
     pub epoch: u32,
     /// The longest time for which a fix has waited without being sent.
     pub backlog_cycles: u64,
+    /// As in `TransponderLoss`.
+    pub dropped_count: u64,
     pub fixes: Vec<ReportedFix>,
     /// The addresses that are heard although their fixes have stopped, each with the age in cycles of
     /// its last message.
@@ -32,14 +24,22 @@ pub struct TransponderReport {
     pub has_repeated_statements: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+impl TransponderReport {
+    pub fn is_urgent(&self) -> bool {
+        self.fixes.iter().any(|reported| reported.is_urgent)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ReportedFix {
     pub id: TransponderId,
     pub fix: Fix,
     /// From the fix to the end of the report's cycle, in units of 0.1 s.
-    pub age_ds: u16,
-    /// From the fix to its arrival at the node, in whole seconds.
-    pub delay_s: u16,
+    pub age_ds: u32,
+    /// From the fix to its arrival at the node. It is 0 for a fix that a receiver has heard live.
+    pub delay_s: u32,
+    /// The transmitter is a distress beacon, or states an emergency. No limit for other fixes applies.
+    pub is_urgent: bool,
     pub description_digest: u16,
     /// As in the last `TransponderReply::labels` of any scope.
     pub label: Option<TrackId>,
@@ -51,12 +51,12 @@ impl ReportedFix {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TransponderReply {
     /// Names what the root merge knows of this node. After a change, the node sends all it holds.
     pub epoch: u32,
     pub requested_descriptions: Vec<TransponderId>,
-    /// Another node reports these, so this one omits them for `compute_pause_cycles`.
+    /// Another node reports these, so this one omits them for a while.
     pub paused: Vec<TransponderId>,
     pub resumed: Vec<TransponderId>,
     /// The root has a newer fix than the one of this address and time, so the node forgets that.
@@ -67,16 +67,6 @@ pub struct TransponderReply {
     pub received_statements: Vec<(TrackNumber, u16)>,
     /// The root needs the time of their last observation.
     pub requested_statements: Vec<TrackNumber>,
-}
-
-/// Returns 0 for an empty description, and for no other.
-pub fn compute_description_digest(description: &Description) -> u16 {
-    let hash = rustc_hash::FxBuildHasher.hash_one(description);
-    if description.is_empty() { 0 } else { (hash % u64::from(u16::MAX)) as u16 + 1 }
-}
-
-/// Depends on the address, so that the pauses after a cold start do not all end in one cycle.
-pub fn compute_pause_cycles(id: TransponderId) -> u64 {
-    let (TransponderId::Mmsi(address) | TransponderId::Icao(address)) = id;
-    60 + u64::from(address % 60)
+    /// The fixes of the report for which the root merge has no room.
+    pub refused_count: u32,
 }

@@ -1,0 +1,120 @@
+//! What a node has heard of one address.
+
+use smallvec::SmallVec;
+use trackmesh_types::{
+    Cycle, DatedDescription, Description, Distress, Fix, SelfReport, TrackId, TransponderId,
+    UnixTime,
+};
+
+/// A fix that has reached the node within this time was heard live.
+const MAX_LIVE_DELAY_S: f64 = 3.0;
+
+pub struct HeldFix {
+    pub time: UnixTime,
+    /// From `time` to its arrival, or 0 if it was heard live.
+    pub delay_s: u32,
+    pub fix: Fix,
+    /// It is sent from this cycle on.
+    pub due_cycle: Cycle,
+    /// An earlier fix came from the same transmitter, so this is no wild position.
+    is_confirmed: bool,
+}
+
+impl HeldFix {
+    pub fn get_heard_time(&self) -> UnixTime {
+        self.time.add_seconds(self.delay_s.into())
+    }
+}
+
+#[derive(Default)]
+pub struct Entry {
+    /// One for each transmitter of the address.
+    pub fixes: SmallVec<[HeldFix; 1]>,
+    pub description: DatedDescription,
+    pub heard_time: UnixTime,
+    /// When it was last among the `contacts` of a report.
+    pub contact_cycle: Cycle,
+    pub paused_until: Cycle,
+    pub label: Option<TrackId>,
+}
+
+/// Returns whether the transmitter of `id` is or may be in distress, by its last `fix` and `description`.
+pub fn is_urgent(id: TransponderId, fix: Option<&Fix>, description: &Description) -> bool {
+    let distress = fix.and_then(|fix| fix.distress);
+    description.find_squawk_signal().is_some()
+        || distress.map_or(id.is_distress_beacon(), |distress| distress == Distress::Active)
+}
+
+impl Entry {
+    /// Takes in `report`, which has reached the node at `now`.
+    pub fn add_report(&mut self, report: &SelfReport, now: UnixTime) {
+        let delay_s = now.seconds_since(report.time);
+        let delay_s = if delay_s > MAX_LIVE_DELAY_S { delay_s as u32 } else { 0 };
+        self.heard_time = report.time.add_seconds(delay_s.into());
+        let due_cycle = self.heard_time.to_cycle();
+        if let Some(fix) = report.fix {
+            self.add_fix(HeldFix {
+                time: report.time,
+                delay_s,
+                fix,
+                due_cycle,
+                is_confirmed: false,
+            });
+        }
+        self.add_description(&report.description, report.time.to_cycle(), due_cycle);
+    }
+
+    pub fn is_urgent(&self, id: TransponderId) -> bool {
+        self.fixes.iter().any(|held| is_urgent(id, Some(&held.fix), &self.description.fields))
+    }
+
+    pub fn resume_reports(&mut self, cycle: Cycle) {
+        self.paused_until = Cycle(0);
+        self.fixes.iter_mut().for_each(|held| held.due_cycle = held.due_cycle.min(cycle));
+    }
+
+    fn add_fix(&mut self, new: HeldFix) {
+        let measure_distance = |held: &HeldFix| {
+            held.fix.measure_reachable_distance_m(&new.fix, new.time.seconds_since(held.time))
+        };
+        let nearest = (self.fixes.iter_mut())
+            .filter_map(|held| Some((measure_distance(held)?, held)))
+            .min_by(|a, b| a.0.total_cmp(&b.0));
+        match nearest {
+            Some((_, held)) if held.time > new.time => {}
+            Some((_, held)) => {
+                // The root expects the next fix after the old interval, and would not ask sooner.
+                if new.fix.interval_s < held.fix.interval_s || new.fix.distress != held.fix.distress
+                {
+                    self.paused_until = Cycle(0);
+                }
+                let due_cycle = held.due_cycle.min(new.due_cycle);
+                *held = HeldFix { due_cycle, is_confirmed: true, ..new }
+            }
+            None => {
+                if self.fixes.len() >= Fix::MAX_TRANSMITTER_COUNT {
+                    let oldest = (0..self.fixes.len()).min_by_key(|&index| self.fixes[index].time);
+                    self.fixes.remove(oldest.unwrap_or(0));
+                }
+                self.fixes.push(new);
+                self.paused_until = Cycle(0);
+            }
+        }
+    }
+
+    fn add_description(&mut self, description: &Description, stated_cycle: Cycle, cycle: Cycle) {
+        if description.is_empty() {
+            return;
+        }
+        let (old, mut stated) = (self.description.fields.clone(), description.clone());
+        // A description has no position, so with two transmitters it would alternate.
+        if self.fixes.iter().filter(|held| held.is_confirmed).count() > 1 {
+            stated.update_from(&old);
+        }
+        self.description.merge_from(&DatedDescription::new(stated, stated_cycle));
+        // The receiver that reports this transmitter may have missed the message.
+        if self.description.fields != old {
+            self.resume_reports(cycle);
+        }
+    }
+}
