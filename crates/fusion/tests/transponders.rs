@@ -5,12 +5,18 @@ mod sector;
 
 #[path = "transponders/beacons.rs"]
 mod beacons;
+#[path = "transponders/bindings.rs"]
+mod bindings;
 #[path = "transponders/descriptions.rs"]
 mod descriptions;
 #[path = "transponders/encounters.rs"]
 mod encounters;
 #[path = "transponders/handovers.rs"]
 mod handovers;
+#[path = "transponders/late_fixes.rs"]
+mod late_fixes;
+#[path = "transponders/limits.rs"]
+mod limits;
 #[path = "transponders/outages.rs"]
 mod outages;
 #[path = "transponders/partitions.rs"]

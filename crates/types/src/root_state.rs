@@ -13,6 +13,7 @@ pub enum StateTableId {
     StaleTracks = 4,
     Vacancies = 5,
     MarkedAddresses = 6,
+    Transmitters = 7,
 }
 
 /// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.

@@ -373,28 +373,38 @@ fn a_false_position_that_passes_another_ship_does_not_name_it() {
     }
 }
 
+/// Until the next fix, a boat that has turned unseen and another that appears beside it give the same
+/// input.
 #[test]
-#[should_panic(expected = "a double at 20 degrees per second")]
-fn a_boat_that_turns_sharply_between_two_fixes_is_one_track() {
-    for turn_rate_deg in [3.0, 20.0] {
-        for seed in SEEDS {
+fn a_track_that_appears_after_a_sharp_turn_is_linked_to_the_boat_until_its_next_fix() {
+    for (seed, turn_rate_deg) in SEEDS.flat_map(|seed| [(seed, 3.0), (seed, 20.0)]) {
+        for has_turned in [true, turn_rate_deg < 10.0] {
             let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [15.0, 0.0])], 0);
             harbour.run_cycles(10);
             harbour.add_message(0, |_| {});
-            harbour.run_single_track(5);
-            for radar in &mut harbour.sector.radars {
-                radar.hidden_targets = [0].into();
-            }
+            let (id, ..) = harbour.run_single_track(5);
+            let mut straight = harbour.sector.targets[0];
+            harbour.set_visible(false);
             for _ in 0..6 {
                 harbour.sector.targets[0].turn_by(turn_rate_deg);
                 harbour.run_cycles(1);
             }
-            harbour.sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
-            let track_count = harbour.run_cycles(7).len();
-            assert_eq!(
-                track_count, 1,
-                "seed {seed}: a double at {turn_rate_deg} degrees per second"
-            );
+            harbour.set_visible(true);
+            let tracks = harbour.run_cycles(7);
+            let is_linked = tracks.iter().any(|track| !track.possibly.is_empty());
+            let is_probable = get_transponder(&tracks[0]).status != Confirmed;
+            assert!(turn_rate_deg > 10.0 || tracks.len() == 1, "seed {seed}");
+            assert!(turn_rate_deg < 10.0 || is_probable, "seed {seed}");
+            assert!(tracks.len() == 1 || is_linked, "seed {seed}: {tracks:?}");
+            straight.position_m = straight.predict_position(13.0);
+            for _ in 0..2 {
+                let boat = if has_turned { harbour.sector.targets[0] } else { straight };
+                harbour.add_fix(TransponderId::Mmsi(MMSI), boat, INTERVAL_S);
+                harbour.run_cycles(10);
+                straight.position_m = straight.predict_position(10.0);
+            }
+            assert_eq!(harbour.picture.tracks.len(), 2 - usize::from(has_turned), "seed {seed}");
+            assert_eq!(harbour.get_track_of(TransponderId::Mmsi(MMSI)).id, id, "seed {seed}");
         }
     }
 }

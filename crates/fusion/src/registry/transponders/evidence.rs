@@ -15,7 +15,7 @@ pub const MAX_CLEAR_COST: f64 = 7.0;
 /// A fit of a higher cost is no reason to bind, or to state a doubt.
 pub const MAX_PLAUSIBLE_COST: f64 = 10.0;
 /// The limits of `Pairing::balance_s`. The upper one absorbs an outlier.
-const BALANCE_RANGE_S: [f64; 2] = [-300.0, 10.0];
+pub const BALANCE_RANGE_S: [f64; 2] = [-300.0, 10.0];
 /// One fix shows a common position for at most this long.
 const MAX_CREDIT_S: f64 = 30.0;
 /// Time together counts less as the cost rises to `MAX_CLEAR_COST`, down to this share.
@@ -223,6 +223,8 @@ pub struct Evidence {
     pub bond: Option<Bond>,
     /// The other tracks of the last step, the likeliest first.
     pub candidates: SmallVec<[Pairing; 1]>,
+    /// The balances of the candidates of an earlier root merge, until the first step.
+    pub saved_balances_s: Vec<(Handle, f64)>,
     /// The first and the last informative step. Every other track was apart between them.
     pub tested_cycles: Option<(Cycle, Cycle)>,
     /// The time of the last fix that has been compared.
@@ -242,8 +244,9 @@ impl Evidence {
         let create_pairing = |&comparison: &Comparison| {
             let old = self.candidates.iter().find(|old| old.last.track == comparison.track);
             let mut pairing = old.copied().unwrap_or_else(|| {
-                let coexistence_s = self.compute_coexistence_s(get_track(comparison.track));
-                Pairing::new(comparison, -coexistence_s, step.now)
+                let saved = self.saved_balances_s.iter().find(|saved| saved.0 == comparison.track);
+                let compute_balance_s = || -self.compute_coexistence_s(get_track(comparison.track));
+                Pairing::new(comparison, saved.map_or_else(compute_balance_s, |s| s.1), step.now)
             });
             pairing.add_comparison(comparison, step);
             pairing
@@ -251,7 +254,7 @@ impl Evidence {
         let mut candidates: SmallVec<[Pairing; 1]> =
             comparisons.iter().map(create_pairing).collect();
         candidates.sort_by(|a, b| b.last.score.total_cmp(&a.last.score));
-        self.candidates = candidates;
+        (self.candidates, self.saved_balances_s) = (candidates, Vec::new());
     }
 
     /// Returns for how long `track` had data while it was no candidate.

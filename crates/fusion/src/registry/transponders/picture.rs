@@ -124,7 +124,7 @@ impl Transponders {
         transmitter.has_hidden_field =
             combined.is_some() && periods != transmitted.list_shown_periods(&transmitted.fields);
         transmitter.identity = track.identity.clone();
-        ShownTransmitter::new(transmitter, track.id, periods, cycle)
+        ShownTransmitter::new(transmitter, track.id, periods, store, cycle)
     }
 
     /// Returns whether another transmitter of the same address has a track, and is being heard.

@@ -2,13 +2,13 @@
 
 use trackmesh_types::{
     Cycle, DatedDescription, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope,
-    StatementPeriod, Table, Track, TrackId, Transponder, TransponderId, TransponderStatus,
-    UnixTime,
+    StateRecord, StateTableId, StatementPeriod, Table, Track, TrackId, Transponder, TransponderId,
+    TransponderStatus, UnixTime,
 };
 
 use super::{
     Transponders,
-    evidence::{Bond, Evidence, MIN_MISFIT_COUNT},
+    evidence::{BALANCE_RANGE_S, Bond, Evidence, MIN_MISFIT_COUNT},
     statements::Statements,
     transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
 };
@@ -22,11 +22,20 @@ const RESTORED_AIS_INTERVAL_S: u8 = 30;
 /// than radar data can be on its arrival.
 const MAX_UNSAVED_FIX_AGE_S: f64 = 3.0;
 
+/// A record of `StateTableId::Transmitters` has these bits, and then the ID and the balance of each
+/// plausible candidate. A track without a record has neither.
+const LACKS_OWN_ID: i64 = 1;
+const HAS_DRIFTED: i64 = 2;
+/// A balance is saved in these steps, so that it rarely changes.
+const BALANCE_STEP_S: f64 = 20.0;
+
 /// The transmitter that a track shows.
 pub struct ShownTransmitter {
     record: SavedTransponder,
     /// Of its shown callsign and squawk.
     periods: [Option<StatementPeriod>; 2],
+    /// Empty if it needs no record in the root state.
+    state_fields: Vec<i64>,
 }
 
 impl ShownTransmitter {
@@ -34,6 +43,7 @@ impl ShownTransmitter {
         transmitter: &Transmitter,
         track: TrackId,
         periods: [Option<StatementPeriod>; 2],
+        store: &Store,
         cycle: Cycle,
     ) -> Self {
         let Transmitter { fix, is_position_shown, .. } = *transmitter;
@@ -47,8 +57,41 @@ impl ShownTransmitter {
             false => f64::from(fix.interval_s).max(age_s) > MAX_UNSAVED_FIX_AGE_S,
         };
         let fix_cycle = is_time_needed.then(|| heard_time.to_cycle());
-        Self { record: SavedTransponder { track, interval_s: fix.interval_s, fix_cycle }, periods }
+        let record = SavedTransponder { track, interval_s: fix.interval_s, fix_cycle };
+        Self { record, periods, state_fields: encode_state(transmitter, store) }
     }
+}
+
+fn encode_state(transmitter: &Transmitter, store: &Store) -> Vec<i64> {
+    let has_drifted = transmitter.disagrees() && !transmitter.has_jumped;
+    let bits =
+        LACKS_OWN_ID * i64::from(!transmitter.owns_id) + HAS_DRIFTED * i64::from(has_drifted);
+    let candidates = transmitter.evidence.candidates.iter().filter(|pairing| {
+        transmitter.is_position_shown
+            && pairing.is_plausible()
+            && pairing.balance_s > BALANCE_RANGE_S[0]
+    });
+    let mut fields = Vec::from_iter(
+        candidates
+            .filter_map(|pairing| {
+                let id = store.tracks.states.get(pairing.last.track)?.id?;
+                Some([id.0 as i64, (pairing.balance_s / BALANCE_STEP_S).floor() as i64])
+            })
+            .flatten(),
+    );
+    if bits != 0 || !fields.is_empty() {
+        fields.insert(0, bits);
+    }
+    fields
+}
+
+fn restore_state(transmitter: &mut Transmitter, record: StateRecord, store: &Store) {
+    transmitter.owns_id = record.get(0) & LACKS_OWN_ID == 0;
+    transmitter.has_jumped &= record.get(0) & HAS_DRIFTED == 0;
+    let (candidates, _) = record.fields.get(1..).unwrap_or_default().as_chunks();
+    transmitter.evidence.saved_balances_s.extend(candidates.iter().filter_map(|&[id, steps]| {
+        Some((store.tracks.resolve_label(TrackId(id as u64))?, steps as f64 * BALANCE_STEP_S))
+    }));
 }
 
 pub fn save_identities(
@@ -57,6 +100,10 @@ pub fn save_identities(
     statements: &Statements,
 ) {
     transmitters.sort_unstable_by_key(|shown| shown.record.track);
+    let states = transmitters.iter_mut().filter(|shown| !shown.state_fields.is_empty());
+    let states =
+        states.map(|shown| (shown.record.track.0, std::mem::take(&mut shown.state_fields)));
+    picture.root_state.set_table(StateTableId::Transmitters, states.collect());
     let mut transmitters = transmitters.into_iter().peekable();
     let (mut transponders, mut records) = (Vec::new(), Vec::new());
     for track in &picture.tracks {
@@ -79,7 +126,11 @@ impl Transponders {
     pub(super) fn restore_identities(&mut self, store: &mut Store, saved: &Picture) {
         for track in saved.tracks.iter().filter(|track| track.identity.is_some()) {
             self.statements.restore_track(track, saved);
-            let Some(transmitter) = restore_transmitter(track, saved) else { continue };
+            let Some(mut transmitter) = restore_transmitter(track, saved) else { continue };
+            let states = saved.root_state.get_table(StateTableId::Transmitters);
+            if let Some(record) = states.find_record(track.id.0) {
+                restore_state(&mut transmitter, record, store);
+            }
             let handle = store.tracks.resolve_label(track.id).unwrap_or_else(|| {
                 let (id, is_published) = (Some(track.id), store.scope == Scope::Global);
                 store.tracks.insert_track(TrackState { id, is_published, ..Default::default() })

@@ -285,7 +285,9 @@ impl Transmitter {
     pub fn list_hints(&self, store: &Store) -> impl Iterator<Item = TrackId> {
         let find_track = |handle| store.tracks.states.get(handle).filter(|t| t.is_published);
         let candidates = self.evidence.candidates.iter().filter(|pairing| pairing.is_plausible());
-        let candidates = candidates.filter_map(move |pairing| find_track(pairing.last.track));
+        let saved = self.evidence.saved_balances_s.iter().map(|saved| saved.0);
+        let candidates =
+            candidates.map(|pairing| pairing.last.track).chain(saved).filter_map(find_track);
         // Two addresses of one kind are two targets.
         let free_candidates = candidates.filter(|track| track.find_veto_address().is_none());
         let vessels = self.nearby_vessels.iter().filter_map(move |&handle| find_track(handle));
