@@ -100,3 +100,37 @@ fn a_silent_transmitter_and_a_second_one_of_its_address_stay_separate_if_both_we
         assert_eq!(Vec::from_iter(states), expected);
     }
 }
+
+/// From a recording of the Solent. The neighbour sends its first fix only after 4 minutes.
+#[test]
+fn a_moored_ship_that_loses_its_echo_does_not_take_that_of_a_neighbour_73_m_away() {
+    for (seed, interval_s) in SEEDS.flat_map(|seed| [(seed, 10), (seed, 180)]) {
+        let berths = [0.0, 73.0].map(|north_m| Target::new([0.0, 1000.0 + north_m], [0.0; 2]));
+        let mut harbour = Harbour::new(seed, &berths, 0);
+        harbour.run_cycles(20);
+        let expected_ids = harbour.sector.get_pure_ids(&harbour.picture);
+        for seconds in 0..1140 {
+            harbour.set_visible(!(400..940).contains(&seconds));
+            if seconds % interval_s == 0 {
+                harbour.add_fix(SHIP, berths[0], interval_s as u8);
+            }
+            if seconds >= 640 && seconds % 180 == 100 {
+                harbour.add_fix(OTHER_SHIP, berths[1], 180);
+            }
+            if seed % 2 == 0 && [390, 500].contains(&seconds) {
+                harbour.restart_root_merge();
+            }
+            harbour.run_cycles(1);
+            if seconds >= 380 {
+                let track = harbour.get_track_of(SHIP);
+                assert_eq!(track.id, expected_ids[0], "seed {seed} at {seconds} s");
+                assert!(
+                    !harbour.sector.list_targets(track).contains(&1),
+                    "seed {seed} at {seconds} s"
+                );
+            }
+        }
+        assert_eq!(harbour.sector.get_pure_ids(&harbour.picture), expected_ids, "seed {seed}");
+        assert_eq!(harbour.get_track_of(OTHER_SHIP).id, expected_ids[1], "seed {seed}");
+    }
+}

@@ -213,6 +213,17 @@ fn add_comparisons(
     let evidence = &mut transmitter.evidence;
     evidence.update_candidates(&comparisons, step, |handle| &store.tracks[handle]);
     evidence.scored_time = transmitter.time;
+    if let Some(bond) = evidence.bond.filter(|bond| own.is_some() && bond.misfit_count == 0)
+        && let Some(own) = bond.pairing
+    {
+        for other in evidence.candidates.iter_mut().filter(|other| other.last.has_data) {
+            let is_worse =
+                (bond.is_confirmed && own.mean_cost < other.mean_cost) || own.is_much_better(other);
+            if is_worse && !store.have_disjoint_radars(own.last.track, other.last.track) {
+                other.mark_as_neighbour();
+            }
+        }
+    }
     if step.is_informative() && step.kind != FixKind::Late {
         evidence.tested_cycles = Some((tested_cycles.map_or(cycle, |(first, _)| first), cycle));
     }

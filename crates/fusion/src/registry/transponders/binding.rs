@@ -22,8 +22,6 @@ use crate::{
 
 /// Up to this speed, a track that is not known to fly can be a vessel below a helicopter.
 const MAX_ESCORT_SPEED_MPS: f64 = 15.0;
-/// A pairing that fits replaces another that fits too only if its mean cost is lower by this.
-const DISPLACEMENT_COST_MARGIN: f64 = 2.5;
 /// A radar track is bound on an earlier fix only while it is this young.
 const MAX_YOUNG_CYCLES: u64 = 10;
 /// A transmitter that disagrees with its own track overcomes the coexistence with another one by
@@ -103,7 +101,7 @@ impl Transponders {
                 && transmitter.time.seconds_since(pairing.fit_since) >= MIN_EXCHANGE_S;
             let is_better = bond.disagrees()
                 || !bond.is_confirmed
-                    && bond.pairing.is_some_and(|own| is_much_better(pairing, &own));
+                    && bond.pairing.is_some_and(|own| pairing.is_much_better(&own));
             return !transmitter.has_jumped
                 && pairing.is_corroborated()
                 && pairing.fits_clearly(step.kind)
@@ -162,7 +160,7 @@ impl Transponders {
         let is_weaker = |bond: Bond| {
             !holder.has_jumped
                 && (bond.misfit_count > 0
-                    || bond.pairing.is_some_and(|held| is_much_better(pairing, &held)))
+                    || bond.pairing.is_some_and(|held| pairing.is_much_better(&held)))
         };
         pairing.is_corroborated()
             && (holder.is_silent() || holder.evidence.bond.is_some_and(is_weaker))
@@ -256,8 +254,4 @@ impl Transponders {
             pairing
         }));
     }
-}
-
-fn is_much_better(pairing: &Pairing, other: &Pairing) -> bool {
-    pairing.mean_cost + DISPLACEMENT_COST_MARGIN < other.mean_cost
 }

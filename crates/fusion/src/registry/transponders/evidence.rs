@@ -15,7 +15,9 @@ pub const MAX_CLEAR_COST: f64 = 7.0;
 /// A fit of a higher cost is no reason to bind, or to state a doubt.
 pub const MAX_PLAUSIBLE_COST: f64 = 10.0;
 /// The limits of `Pairing::balance_s`. The upper one absorbs an outlier.
-pub const BALANCE_RANGE_S: [f64; 2] = [-300.0, 10.0];
+const BALANCE_RANGE_S: [f64; 2] = [-300.0, 10.0];
+/// The balance of a neighbour is at most this, which a common voyage of about 400 m overcomes.
+const NEIGHBOUR_BALANCE_S: f64 = -60.0;
 /// One fix shows a common position for at most this long.
 const MAX_CREDIT_S: f64 = 30.0;
 /// Time together counts less as the cost rises to `MAX_CLEAR_COST`, down to this share.
@@ -40,6 +42,8 @@ const MAX_REST_COST: f64 = 4.0;
 /// A track with another velocity has left a ship at rest once it has moved this far. At twice the
 /// distance, half of `MEAN_VELOCITY_GATE` suffices.
 const MIN_PASSING_M: f64 = 40.0;
+/// A pairing that fits replaces another that fits too only if its mean cost is lower by this.
+const DISPLACEMENT_COST_MARGIN: f64 = 2.5;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
 pub const MIN_MISFIT_COUNT: u32 = 2;
 /// A fit that needs a long hull, or that a crowd makes likely by chance, counts after this many fixes.
@@ -53,6 +57,9 @@ pub struct Pairing {
     /// The time together, less the time apart. Tracks that have coexisted are two targets until it
     /// is no longer negative.
     pub balance_s: f64,
+    /// A radar has held it beside the echo of the transmitter. Only a common voyage then counts as
+    /// time together, since a neighbour at a berth fits for ever.
+    pub is_neighbour: bool,
     pub mean_cost: f64,
     mean_velocity_offset_mps: [f64; 2],
     mean_count: u32,
@@ -68,6 +75,7 @@ impl Pairing {
         Self {
             last,
             balance_s: balance_s.max(BALANCE_RANGE_S[0]),
+            is_neighbour: false,
             mean_cost: 0.0,
             mean_velocity_offset_mps: [0.0; 2],
             mean_count: 0,
@@ -96,14 +104,24 @@ impl Pairing {
             }
             let speed_mps = if comparison.is_cross_domain { 0.0 } else { comparison.speed_mps };
             let quality = (1.0 - comparison.cost / MAX_CLEAR_COST).max(MIN_CREDIT_SHARE);
-            let credit_s =
-                quality * step.elapsed_s.min(MAX_CREDIT_S) * (1.0 + speed_mps / CREDIT_SPEED_MPS);
+            let credit_s = quality
+                * step.elapsed_s.min(MAX_CREDIT_S)
+                * (f64::from(!self.is_neighbour) + speed_mps / CREDIT_SPEED_MPS);
             self.balance_s = (self.balance_s + credit_s).min(BALANCE_RANGE_S[1]);
             self.agreeing_count += u32::from(step.fix_time >= Some(self.fit_since));
         } else if step.kind != FixKind::Late {
             self.balance_s = (self.balance_s - step.elapsed_s).max(BALANCE_RANGE_S[0]);
             (self.fit_since, self.agreeing_count) = (step.now, 0);
         }
+    }
+
+    pub fn mark_as_neighbour(&mut self) {
+        (self.is_neighbour, self.balance_s) = (true, self.balance_s.min(NEIGHBOUR_BALANCE_S));
+    }
+
+    /// Returns whether it fits better than `other` by more than noise explains.
+    pub fn is_much_better(&self, other: &Self) -> bool {
+        self.mean_cost + DISPLACEMENT_COST_MARGIN < other.mean_cost
     }
 
     /// Returns whether the last comparison allows one target.
@@ -217,14 +235,21 @@ impl Bond {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct SavedCandidate {
+    pub track: Handle,
+    pub balance_s: f64,
+    pub is_neighbour: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct Evidence {
     /// `None` while its track has no radar sources.
     pub bond: Option<Bond>,
     /// The other tracks of the last step, the likeliest first.
     pub candidates: SmallVec<[Pairing; 1]>,
-    /// The balances of the candidates of an earlier root merge, until the first step.
-    pub saved_balances_s: Vec<(Handle, f64)>,
+    /// Those of an earlier root merge, until the first step.
+    pub saved_candidates: Vec<SavedCandidate>,
     /// The first and the last informative step. Every other track was apart between them.
     pub tested_cycles: Option<(Cycle, Cycle)>,
     /// The time of the last fix that has been compared.
@@ -244,9 +269,14 @@ impl Evidence {
         let create_pairing = |&comparison: &Comparison| {
             let old = self.candidates.iter().find(|old| old.last.track == comparison.track);
             let mut pairing = old.copied().unwrap_or_else(|| {
-                let saved = self.saved_balances_s.iter().find(|saved| saved.0 == comparison.track);
-                let compute_balance_s = || -self.compute_coexistence_s(get_track(comparison.track));
-                Pairing::new(comparison, saved.map_or_else(compute_balance_s, |s| s.1), step.now)
+                let coexistence_s = self.compute_coexistence_s(get_track(comparison.track));
+                let new = Pairing::new(comparison, -coexistence_s, step.now);
+                let saved = self.saved_candidates.iter().find(|s| s.track == comparison.track);
+                saved.map_or(new, |&SavedCandidate { balance_s, is_neighbour, .. }| Pairing {
+                    balance_s,
+                    is_neighbour,
+                    ..new
+                })
             });
             pairing.add_comparison(comparison, step);
             pairing
@@ -254,7 +284,7 @@ impl Evidence {
         let mut candidates: SmallVec<[Pairing; 1]> =
             comparisons.iter().map(create_pairing).collect();
         candidates.sort_by(|a, b| b.last.score.total_cmp(&a.last.score));
-        (self.candidates, self.saved_balances_s) = (candidates, Vec::new());
+        (self.candidates, self.saved_candidates) = (candidates, Vec::new());
     }
 
     /// Returns for how long `track` had data while it was no candidate.
@@ -270,7 +300,7 @@ impl Evidence {
     /// of a neighbour has probably taken its echo.
     pub fn forget_coexistence(&mut self) {
         self.tested_cycles = None;
-        self.candidates.iter_mut().for_each(|pairing| pairing.balance_s = 0.0);
+        self.candidates.iter_mut().for_each(|p| (p.balance_s, p.is_neighbour) = (0.0, false));
     }
 
     pub fn disagrees(&self) -> bool {

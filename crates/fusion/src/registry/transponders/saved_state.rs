@@ -8,7 +8,7 @@ use trackmesh_types::{
 
 use super::{
     Transponders,
-    evidence::{BALANCE_RANGE_S, Bond, Evidence, MIN_MISFIT_COUNT},
+    evidence::{Bond, Evidence, MIN_MISFIT_COUNT, Pairing, SavedCandidate},
     statements::Statements,
     transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
 };
@@ -22,8 +22,8 @@ const RESTORED_AIS_INTERVAL_S: u8 = 30;
 /// than radar data can be on its arrival.
 const MAX_UNSAVED_FIX_AGE_S: f64 = 3.0;
 
-/// A record of `StateTableId::Transmitters` has these bits, and then the ID and the balance of each
-/// plausible candidate. A track without a record has neither.
+/// A record of `StateTableId::Transmitters` has these bits, and then the fields of a `SavedCandidate`
+/// for each plausible one. A track without a record has neither.
 const LACKS_OWN_ID: i64 = 1;
 const HAS_DRIFTED: i64 = 2;
 /// A balance is saved in these steps, so that it rarely changes.
@@ -67,18 +67,14 @@ fn encode_state(transmitter: &Transmitter, store: &Store) -> Vec<i64> {
     let bits =
         LACKS_OWN_ID * i64::from(!transmitter.owns_id) + HAS_DRIFTED * i64::from(has_drifted);
     let candidates = transmitter.evidence.candidates.iter().filter(|pairing| {
-        transmitter.is_position_shown
-            && pairing.is_plausible()
-            && pairing.balance_s > BALANCE_RANGE_S[0]
+        pairing.is_plausible() && (transmitter.is_position_shown || pairing.is_neighbour)
     });
-    let mut fields = Vec::from_iter(
-        candidates
-            .filter_map(|pairing| {
-                let id = store.tracks.states.get(pairing.last.track)?.id?;
-                Some([id.0 as i64, (pairing.balance_s / BALANCE_STEP_S).floor() as i64])
-            })
-            .flatten(),
-    );
+    let encode_candidate = |pairing: &Pairing| {
+        let id = store.tracks.states.get(pairing.last.track)?.id?;
+        let step_count = (pairing.balance_s / BALANCE_STEP_S).floor() as i64;
+        Some([id.0 as i64, step_count, pairing.is_neighbour.into()])
+    };
+    let mut fields = Vec::from_iter(candidates.filter_map(encode_candidate).flatten());
     if bits != 0 || !fields.is_empty() {
         fields.insert(0, bits);
     }
@@ -89,9 +85,15 @@ fn restore_state(transmitter: &mut Transmitter, record: StateRecord, store: &Sto
     transmitter.owns_id = record.get(0) & LACKS_OWN_ID == 0;
     transmitter.has_jumped &= record.get(0) & HAS_DRIFTED == 0;
     let (candidates, _) = record.fields.get(1..).unwrap_or_default().as_chunks();
-    transmitter.evidence.saved_balances_s.extend(candidates.iter().filter_map(|&[id, steps]| {
-        Some((store.tracks.resolve_label(TrackId(id as u64))?, steps as f64 * BALANCE_STEP_S))
-    }));
+    let decode_candidate = |&[id, step_count, is_neighbour]: &[i64; 3]| {
+        Some(SavedCandidate {
+            track: store.tracks.resolve_label(TrackId(id as u64))?,
+            balance_s: step_count as f64 * BALANCE_STEP_S,
+            is_neighbour: is_neighbour != 0,
+        })
+    };
+    transmitter.evidence.saved_candidates =
+        candidates.iter().filter_map(decode_candidate).collect();
 }
 
 pub fn save_identities(

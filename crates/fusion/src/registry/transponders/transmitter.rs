@@ -285,7 +285,7 @@ impl Transmitter {
     pub fn list_hints(&self, store: &Store) -> impl Iterator<Item = TrackId> {
         let find_track = |handle| store.tracks.states.get(handle).filter(|t| t.is_published);
         let candidates = self.evidence.candidates.iter().filter(|pairing| pairing.is_plausible());
-        let saved = self.evidence.saved_balances_s.iter().map(|saved| saved.0);
+        let saved = self.evidence.saved_candidates.iter().map(|saved| saved.track);
         let candidates =
             candidates.map(|pairing| pairing.last.track).chain(saved).filter_map(find_track);
         // Two addresses of one kind are two targets.
