@@ -3,7 +3,7 @@
 use super::*;
 
 /// Runs `cycle_count` cycles, in which each fix of the first target arrives after `delay_s`. The
-/// target turns by 90° in every other period of 40 s if it `turns`. `inspect` follows each cycle.
+/// target turns by 90° every 80 s if it `turns`. `inspect` follows each cycle.
 fn run_delayed_feed(
     harbour: &mut Harbour,
     (delay_s, turns): (usize, bool),
@@ -29,13 +29,16 @@ fn run_delayed_feed(
 
 fn create_harbour(seed: u64) -> Harbour {
     let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [8.0, 0.0])], 0);
+    harbour.receivers[0].as_mut().unwrap().start_heartbeats();
     harbour.run_cycles(5);
     harbour
 }
 
 #[test]
 fn late_fixes_name_the_radar_track_of_their_ship() {
-    for (seed, feed) in SEEDS.flat_map(|seed| FEEDS.map(|feed| (seed, feed))) {
+    let feeds = [(15, true), (60, false), (60, true), (600, true)];
+    let cases = SEEDS.flat_map(|seed| feeds.map(|feed| (seed, feed)));
+    for (seed, feed) in cases.chain([(0, (3600, true))]) {
         let mut harbour = create_harbour(seed);
         run_delayed_feed(&mut harbour, feed, 2 * feed.0 + 100, |Harbour { picture, .. }| {
             assert_eq!(picture.tracks.len(), 1, "seed {seed}, feed {feed:?}");
@@ -45,8 +48,6 @@ fn late_fixes_name_the_radar_track_of_their_ship() {
         assert_eq!(harbour.run_single_track(0), (TrackId(1), Confirmed, 2), "seed {seed}");
     }
 }
-
-const FEEDS: [(usize, bool); 1] = [(60, false)];
 
 #[test]
 fn late_fixes_beside_live_ones_change_nothing() {

@@ -9,6 +9,7 @@ use super::{
     Transponders,
     comparison::{Comparer, Comparison, FixKind, has_radar_data},
     evidence::{Bond, Evidence, MAX_CLEAR_COST, Pairing, Step},
+    trails::Trails,
     transmitter::Transmitter,
 };
 use crate::{
@@ -49,11 +50,12 @@ impl Transponders {
         survey: &mut Survey,
         cycle: Cycle,
     ) {
-        let comparer = Comparer { store, survey, gater: &survey.gater, cycle };
+        let comparer =
+            Comparer { store, survey, gater: &survey.gater, trails: &self.trails, cycle };
         let examine_transmitter = |&key: &TransmitterKey| {
             let transmitter = &self.transmitters[key];
             let echo = find_echo(store, key, cycle);
-            let is_due = echo.is_none()
+            let is_due = (echo.is_none() && !transmitter.is_delayed(cycle))
                 || transmitter.has_unscored_fix()
                 || transmitter.classify_fix(cycle) == FixKind::Rare
                     && transmitter.evidence.bond.is_some_and(|bond| !bond.is_confirmed);
@@ -116,7 +118,7 @@ impl Transponders {
         if is_empty {
             return;
         }
-        let comparer = Comparer { store, survey, gater: &gater, cycle };
+        let comparer = Comparer { store, survey, gater: &gater, trails: &Trails::default(), cycle };
         let compare_transmitter = |&key: &TransmitterKey| {
             let (transmitter, handle) =
                 (&self.transmitters[key], store.tracks.find_pinned_track(key)?);

@@ -128,7 +128,9 @@ impl Transponders {
                 && match step.kind {
                     FixKind::Frequent => pairing.fits_clearly(step.kind) && !pairing.is_crossing(),
                     FixKind::Rare => pairing.fits_clearly(step.kind),
-                    FixKind::Late => has_margin,
+                    FixKind::Late => {
+                        has_margin || (pairing.last.is_past && pairing.fits_clearly(step.kind))
+                    }
                 };
         };
         // A radar often loses a target in a manoeuvre, which the restarted track then shows.

@@ -3,7 +3,10 @@
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain, Estimate, GeoPoint};
 
-use super::transmitter::{TRACKER_LAG_S, Transmitter};
+use super::{
+    trails::Trails,
+    transmitter::{TRACKER_LAG_S, Transmitter},
+};
 use crate::{
     association::{
         choice::{CROSS_DOMAIN_COST, compute_local_density},
@@ -12,7 +15,7 @@ use crate::{
     estimate::{CovarianceExt, Measurement, split_vector, subtract},
     model::{
         domain::{MAX_SURFACE_SPEED_MPS, get_domain_index},
-        score::{Fit, Shares, compute_fit},
+        score::{Fit, Shares, compute_fit, compute_rough_distance},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
     registry::{store::Store, survey::Survey, track::Handle},
@@ -43,7 +46,7 @@ pub enum FixKind {
     Late,
 }
 
-/// One fix and one radar track, predicted to the same cycle.
+/// The fit of one fix and one radar track.
 #[derive(Clone, Copy, Debug)]
 pub struct Comparison {
     pub track: Handle,
@@ -65,6 +68,16 @@ pub struct Comparison {
     pub speed_mps: f64,
     /// The transmitter is an aircraft, and the track may be a vessel.
     pub is_cross_domain: bool,
+    /// The fix was delayed, and is compared with the state that the track had at its time.
+    pub is_past: bool,
+}
+
+/// The states of a transmitter and of a radar track at one instant.
+struct Pair {
+    track: Handle,
+    own: Measurement,
+    other: Measurement,
+    is_past: bool,
 }
 
 pub struct Comparer<'a> {
@@ -72,6 +85,7 @@ pub struct Comparer<'a> {
     pub survey: &'a Survey,
     /// Holds the tracks that can be candidates.
     pub gater: &'a Gater<Handle>,
+    pub trails: &'a Trails,
     pub cycle: Cycle,
 }
 
@@ -82,9 +96,57 @@ impl Comparer<'_> {
         transmitter: &Transmitter,
         own_track: Option<Handle>,
     ) -> SmallVec<[Comparison; 2]> {
-        let Some(own) = predict_for_comparison(transmitter, self.store, self.cycle) else {
-            return SmallVec::new();
+        let mut pairs = self.list_current_pairs(transmitter, own_track).unwrap_or_default();
+        if transmitter.is_delayed(self.cycle) && transmitter.has_unscored_fix() {
+            self.use_past_states(transmitter, own_track, &mut pairs);
+        }
+        // The errors of a fix include a stated length, which rules out a longer hull.
+        let shares =
+            if transmitter.get_length_m() > 0.0 { Shares::default() } else { Shares::PRIOR };
+        let fits: SmallVec<[Fit; 2]> =
+            pairs.iter().map(|pair| compute_fit(&pair.own, &pair.other, shares)).collect();
+        let local_density = compute_local_density(&fits);
+        let create_comparison = |(pair, fit): (&Pair, Fit)| {
+            let (own, other) = (&pair.own.estimate, &pair.other.estimate);
+            let [own_mps, other_mps] = [own, other].map(|e| split_vector(e.velocity_mps).0);
+            let is_cross_domain = own.domain == Domain::Air
+                && other.domain != Domain::Air
+                && other_mps <= MAX_SURFACE_SPEED_MPS;
+            let moved =
+                Estimate { position_m: other.position_m, altitude_m: other.altitude_m, ..*own };
+            let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
+            Some(Comparison {
+                track: pair.track,
+                has_data: has_radar_data(self.store, pair.track, self.cycle),
+                score: self.score_fit(pair.track, own, fit, local_density)?
+                    - if is_cross_domain { CROSS_DOMAIN_COST } else { 0.0 },
+                cost: fit.cost,
+                velocity_cost: match own_track == Some(pair.track) {
+                    true => compute_fit(&moved.into(), &pair.other, Shares::PRIOR).cost,
+                    false => fit.cost,
+                },
+                offset_m: subtract(other.position_m, own.position_m),
+                velocity_offset_mps: subtract(other.velocity_mps, own.velocity_mps),
+                velocity_variance: own.velocity_variance + other.velocity_variance,
+                // A slant range, or a tracker that trails a turn, adds to the offset of an aircraft.
+                max_offset_m: match own.domain {
+                    Domain::Air => f64::INFINITY,
+                    _ => MAX_ECHO_SHIFT_M + transmitter.get_length_m() + MAX_SIGMA_COUNT * sigma_m,
+                },
+                speed_mps: own_mps.min(other_mps),
+                is_cross_domain,
+                is_past: pair.is_past,
+            })
         };
+        pairs.iter().zip(fits).filter_map(create_comparison).collect()
+    }
+
+    fn list_current_pairs(
+        &self,
+        transmitter: &Transmitter,
+        own_track: Option<Handle>,
+    ) -> Option<Vec<Pair>> {
+        let own = predict_for_comparison(transmitter, self.store, self.cycle)?;
         let find_measurement = |handle| {
             let track = self.store.tracks.states.get(handle)?;
             Some(track.data.filter(|_| !track.sources.is_empty())?.predict_to(self.cycle))
@@ -98,54 +160,36 @@ impl Comparer<'_> {
         let mut handles: SmallVec<[Handle; 8]> = nearest.chain(own_track).collect();
         handles.sort_unstable();
         handles.dedup();
-        // The errors of a fix include a stated length, which rules out a longer hull.
-        let shares =
-            if transmitter.get_length_m() > 0.0 { Shares::default() } else { Shares::PRIOR };
-        let fit_track = |handle| {
-            let other = find_measurement(handle)?;
-            Some(((handle, other), compute_fit(&own, &other, shares)))
-        };
-        let (tracks, fits): (SmallVec<[_; 2]>, SmallVec<[Fit; 2]>) =
-            handles.into_iter().filter_map(fit_track).unzip();
-        let local_density = compute_local_density(&fits);
-        let create_comparison = |((handle, other), fit): ((Handle, Measurement), Fit)| {
-            let (own_estimate, estimate) = (&own.estimate, &other.estimate);
-            let is_cross_domain = own_estimate.domain == Domain::Air
-                && estimate.domain != Domain::Air
-                && split_vector(estimate.velocity_mps).0 <= MAX_SURFACE_SPEED_MPS;
-            let Estimate { position_m, altitude_m, .. } = *estimate;
-            let moved = Estimate { position_m, altitude_m, ..*own_estimate };
-            let score = self.score_fit(handle, own_estimate, fit, local_density)?
-                - if is_cross_domain { CROSS_DOMAIN_COST } else { 0.0 };
-            let [own_mps, other_mps] = [own_estimate, estimate].map(|e| e.velocity_mps);
-            let offset_m = subtract(position_m, own_estimate.position_m);
-            let covariance = own_estimate.position_covariance.add(estimate.position_covariance);
-            Some(Comparison {
-                track: handle,
-                has_data: has_radar_data(self.store, handle, self.cycle),
-                score,
-                cost: fit.cost,
-                velocity_cost: match own_track == Some(handle) {
-                    true => compute_fit(&moved.into(), &other, Shares::PRIOR).cost,
-                    false => fit.cost,
-                },
-                offset_m,
-                velocity_offset_mps: subtract(other_mps, own_mps),
-                velocity_variance: own_estimate.velocity_variance + estimate.velocity_variance,
-                // A slant range, or a tracker that trails a turn, adds to the offset of an aircraft.
-                max_offset_m: match own_estimate.domain {
-                    Domain::Air => f64::INFINITY,
-                    _ => {
-                        MAX_ECHO_SHIFT_M
-                            + transmitter.get_length_m()
-                            + MAX_SIGMA_COUNT * covariance.trace().sqrt()
-                    }
-                },
-                speed_mps: split_vector(own_mps).0.min(split_vector(other_mps).0),
-                is_cross_domain,
-            })
-        };
-        tracks.into_iter().zip(fits).filter_map(create_comparison).collect()
+        let create_pair =
+            |track| Some(Pair { track, own, other: find_measurement(track)?, is_past: false });
+        Some(handles.into_iter().filter_map(create_pair).collect())
+    }
+
+    /// Replaces the `pairs` of the tracks that had data at the time of the fix by their states then.
+    fn use_past_states(
+        &self,
+        transmitter: &Transmitter,
+        own_track: Option<Handle>,
+        pairs: &mut Vec<Pair>,
+    ) -> Option<()> {
+        let (store, sample) = (self.store, self.trails.find_sample(transmitter.time)?);
+        let observation_age_s = transmitter.compute_age_s(sample.cycle).abs();
+        let own = predict_in_plane(transmitter, store, sample.cycle)?;
+        let own = Measurement::from(Estimate { observation_age_s, ..own });
+        let nearby = sample.list_nearby(store, transmitter.fix.position, transmitter.fix.domain);
+        let mut past: Vec<_> = nearby
+            .filter(|&(track, _)| !store.tracks[track].sources.is_empty())
+            .map(|(track, other)| Pair { track, own, other: other.into(), is_past: true })
+            .collect();
+        past.sort_by_cached_key(|pair| compute_rough_distance(&own, &pair.other).to_bits());
+        pairs.retain(|pair| {
+            Some(pair.track) == own_track || store.tracks[pair.track].fresh_since > sample.cycle
+        });
+        for pair in past.into_iter().take(CANDIDATE_COUNT).rev() {
+            pairs.retain(|other| other.track != pair.track);
+            pairs.push(pair);
+        }
+        Some(())
     }
 
     /// Returns whether watching radars should detect `transmitter`.

@@ -66,7 +66,7 @@ pub struct Pairing {
     first_offset_m: [f64; 2],
     /// Since when it has fitted without a break. Only a fix that is made later tests the pairing.
     pub fit_since: UnixTime,
-    /// The successive fixes from after `fit_since` that agree.
+    /// The successive fixes that agree: from after `fit_since`, or delayed ones after the first.
     pub agreeing_count: u32,
 }
 
@@ -108,7 +108,9 @@ impl Pairing {
                 * step.elapsed_s.min(MAX_CREDIT_S)
                 * (f64::from(!self.is_neighbour) + speed_mps / CREDIT_SPEED_MPS);
             self.balance_s = (self.balance_s + credit_s).min(BALANCE_RANGE_S[1]);
-            self.agreeing_count += u32::from(step.fix_time >= Some(self.fit_since));
+            let is_test = step.fix_time >= Some(self.fit_since)
+                || (comparison.is_past && self.mean_count > 1);
+            self.agreeing_count += u32::from(is_test);
         } else if step.kind != FixKind::Late {
             self.balance_s = (self.balance_s - step.elapsed_s).max(BALANCE_RANGE_S[0]);
             (self.fit_since, self.agreeing_count) = (step.now, 0);

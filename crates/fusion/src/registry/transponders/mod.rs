@@ -15,6 +15,7 @@ mod picture;
 mod receiver;
 mod saved_state;
 mod statements;
+mod trails;
 mod transmitter;
 
 use rustc_hash::FxHashMap;
@@ -22,7 +23,7 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, NodeId, Picture, TransponderId, UnixTime};
 
-use self::{receiver::Receiver, statements::Statements, transmitter::Transmitter};
+use self::{receiver::Receiver, statements::Statements, trails::Trails, transmitter::Transmitter};
 use super::{pin::TransmitterKey, store::Store, survey::Survey};
 
 /// No node holds a fix for longer: six times the longest interval.
@@ -37,6 +38,7 @@ pub struct Transponders {
     last_fix_times: FxHashMap<TransponderId, UnixTime>,
     receivers: FxHashMap<NodeId, Receiver>,
     statements: Statements,
+    trails: Trails,
     /// The track of a silent transmitter, and a receiver that is out of contact, stay for this long.
     stale_limit_cycles: u64,
     /// The cycle of the last picture, or an earlier one just after an absence of the root merge.
@@ -52,6 +54,7 @@ impl Transponders {
             last_fix_times: FxHashMap::default(),
             receivers: FxHashMap::default(),
             statements: Statements::default(),
+            trails: Trails::default(),
             stale_limit_cycles,
             listening_cycle: Cycle(0),
         };
@@ -87,6 +90,14 @@ impl Transponders {
         for (id, _) in self.receivers.extract_if(|_, receiver| receiver.heard_cycle < oldest_cycle)
         {
             self.statements.remove_radar(id);
+        }
+        if !self.receivers.is_empty() {
+            // The track of a live transmitter needs no trail, since delayed fixes add nothing to it.
+            let is_selected = |handle| {
+                let pin = store.tracks[handle].pin;
+                pin.is_none_or(|pin| self.transmitters[pin.transmitter].is_coasting(cycle))
+            };
+            self.trails.record_tracks(store, cycle, is_selected);
         }
         if self.transmitters.is_empty() {
             return;

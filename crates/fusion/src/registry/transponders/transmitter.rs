@@ -219,6 +219,13 @@ impl Transmitter {
         }
     }
 
+    /// Returns whether its fix was too old for a comparison with the present tracks when it arrived.
+    pub fn is_delayed(&self, cycle: Cycle) -> bool {
+        self.heard_time.seconds_since(self.time) > MAX_MANOEUVRE_GAP_S / 2.0
+            && !self.fix.is_inoperative
+            && self.classify_fix(cycle) != FixKind::Rare
+    }
+
     pub fn has_unscored_fix(&self) -> bool {
         self.time != self.evidence.scored_time
     }
