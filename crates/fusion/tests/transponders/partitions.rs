@@ -127,3 +127,15 @@ fn a_partition_from_a_picture_keeps_the_id_of_a_ship_that_its_own_radar_finds_la
         assert_eq!(harbour.run_single_track(15), (expected_id, Confirmed, 1));
     }
 }
+
+#[test]
+fn a_position_that_becomes_false_as_a_partition_starts_does_not_take_the_id() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::create_with_ship(seed);
+        let expected_id = harbour.run_single_track(35).0;
+        harbour.transmitters[0].offset_m = [0.0, 350.0];
+        harbour.run_cycles(5);
+        harbour.start_partition(None);
+        assert_eq!(harbour.run_single_track(50), (expected_id, Disagrees, 2), "seed {seed}");
+    }
+}

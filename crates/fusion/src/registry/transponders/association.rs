@@ -143,8 +143,10 @@ impl Transponders {
             evidence.candidates.append(&mut others);
             steps.push((key, step));
         }
+        // A track with hints waits for the resumption of another, which cannot see a fix as its rival.
         let is_due = |store: &Store, handle| {
-            !store.tracks[handle].is_published && is_publishable(store, &store.tracks[handle])
+            let track = &store.tracks[handle];
+            !track.is_published && (is_publishable(store, track) || !track.hints.is_empty())
         };
         self.bind_selected_candidates(store, survey, &steps, cycle, is_due);
     }

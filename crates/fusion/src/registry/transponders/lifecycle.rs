@@ -30,8 +30,10 @@ impl Transponders {
                 if track.is_some() {
                     transmitter.adopt_newer_track();
                 }
-                let bond = has_sources.then(|| Bond::new(store.open_cycle.start_time()));
-                transmitter.replace_bond(bond);
+                // Such sources have come by their labels, so another root merge has tested them.
+                let bond =
+                    Bond { is_established: true, ..Bond::new(store.open_cycle.start_time()) };
+                transmitter.replace_bond(has_sources.then_some(bond));
             }
             transmitter.owns_id = track.is_some() && (transmitter.owns_id || !has_sources);
             update_pin(store, key, transmitter, self.stale_limit_cycles);
