@@ -49,7 +49,9 @@ The costs:
 - **Wrong guess:** that the root merge would keep a ship apart from a drone 200 m away. With its
   priors for new radars that is 2.5 sigma, and the ship was missing in 25 of 25 pictures. Removing
   the outlier term changed nothing. A slow surface source now never joins an air source of its site.
-- The sensors share their navigation errors and their clock, but count as independent witnesses.
+- The sensors share their navigation errors. As two witnesses, they moved a healthy radar by 3 km to
+  their own wrong position, and restored their error after its repair. Radars within 400 m of each
+  other now count as one witness. Their common clock still has one vote for each.
 
 ## Whole lists in the simulator
 

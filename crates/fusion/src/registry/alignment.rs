@@ -3,7 +3,7 @@
 //! The transform comes from the jumps of its sources, or else from registering its single-sensor
 //! tracks against the tracks that it lacks. `journal/misalignment.md` has the reasons.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use trackmesh_types::{Alignment, Bias, Cycle, Ecef, GeoPoint, NodeId, Picture, Source};
 
@@ -17,7 +17,9 @@ use super::{
     store::Store,
     survey::Survey,
     track::TrackData,
-    witnesses::{Attribution, Comparison, MIN_COMMON_TRACK_COUNT},
+    witnesses::{
+        Attribution, Comparison, MAX_PLATFORM_LENGTH_M, MIN_COMMON_TRACK_COUNT, are_on_one_platform,
+    },
 };
 use crate::{BiasSolver, bias::rigid::RigidTransform, estimate::subtract};
 
@@ -71,12 +73,15 @@ pub fn mark_remote_radars(store: &mut Store, root_position: Option<Ecef>) {
 
 /// Marks the radars that others agree with or have corrected, among those that `is_selected` accepts.
 ///
-/// A radar that was corrected to fit one other radar is no evidence for that one.
+/// A radar that was corrected to fit one other radar is no evidence for that one, and nor is one
+/// that shares its navigation.
 pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) -> bool) {
     let is_corroborated = |&(&id, radar): &(&NodeId, &RadarState)| {
         let is_independent = |source: &Source| {
             let other = store.radars.get(&source.radar).filter(|_| source.radar != id);
-            other.is_some_and(|other| other.alignment.applied.is_none())
+            other.is_some_and(|other| {
+                other.alignment.applied.is_none() && !are_on_one_platform(radar, other)
+            })
         };
         let tracks = radar.bindings.values().map(|binding| &store.tracks[binding.track]);
         let count = tracks.filter(|track| track.sources.iter().any(is_independent)).count();
@@ -105,7 +110,9 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
         store.radars.entry(correction.radar).or_default().alignment =
             AlignmentState::restore(correction);
     }
-    for (&id, radar) in &mut store.radars {
+    let positions: BTreeMap<_, _> =
+        store.radars.iter().filter_map(|(&id, radar)| Some((id, radar.get_position()?))).collect();
+    for radar in store.radars.values_mut() {
         let is_working = radar.sensor.is_some_and(|sensor| sensor.health.feed_ok)
             && !radar.alignment.is_suspended();
         let Some(position) = radar.get_position().filter(|_| is_working) else { continue };
@@ -113,7 +120,10 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
         let min_count = MIN_TRACK_COUNT.max(sample.len() / 4);
         let is_independent = |source: &Source| {
             let correction = saved.control_state.corrections.find_record(source.radar.0.into());
-            source.radar != id && correction.is_none_or(|correction| correction.codes.is_none())
+            positions
+                .get(&source.radar)
+                .is_none_or(|p| p.distance_m(position) >= MAX_PLATFORM_LENGTH_M)
+                && correction.is_none_or(|correction| correction.codes.is_none())
         };
         let shared = sample.filter(|b| store.tracks[b.track].sources.iter().any(is_independent));
         let is_corroborated = shared.count() >= min_count

@@ -32,7 +32,7 @@ const CHANCE_VARIANCE_FACTOR: f64 = 2.0;
 /// Fewer common tracks do not show that two radars have one frame.
 pub const MIN_COMMON_TRACK_COUNT: usize = 2;
 /// Radars within this distance may be on one ship, and share its compass.
-const MAX_PLATFORM_LENGTH_M: f64 = 400.0;
+pub const MAX_PLATFORM_LENGTH_M: f64 = 400.0;
 /// The matches must be this many times likelier with a rotation than with a translation alone.
 const MIN_ROTATION_LIKELIHOOD_RATIO: f64 = 50.0;
 /// The log-likelihood ratio that all searches together must reach. Noise has given 9.4 in one.
@@ -81,6 +81,18 @@ pub fn sample_points(points: Vec<Point>, max_count: usize) -> impl Iterator<Item
 fn is_witness(store: &Store, radar: NodeId, excluded: &[NodeId]) -> bool {
     !excluded.contains(&radar)
         && store.radars.get(&radar).is_some_and(|radar| !radar.alignment.is_suspended())
+}
+
+/// Returns whether two radars may share a compass and a position receiver.
+pub fn are_on_one_platform(first: &RadarState, second: &RadarState) -> bool {
+    let positions_m = first.position_m.zip(second.position_m);
+    positions_m.is_some_and(|(a, b)| measure_squared_m2(a, b).sqrt() < MAX_PLATFORM_LENGTH_M)
+}
+
+/// The result includes `radar`.
+fn list_platform_radars(store: &Store, radar: &RadarState) -> Vec<NodeId> {
+    let radars = store.radars.iter().filter(|(_, other)| are_on_one_platform(radar, other));
+    radars.map(|(&id, _)| id).collect()
 }
 
 fn is_centre(radar: &RadarState, transform: &RigidTransform) -> bool {
@@ -241,7 +253,7 @@ impl<'a> Comparison<'a> {
             return Some(Attribution::PositionJump);
         }
         // A third radar supports the witness only where an error of the witness would have shown.
-        let excluded = [&pair[..], &self.list_turned_witnesses(transform, witness_id)].concat();
+        let excluded = [&pair[..], &list_platform_radars(self.store, witness)].concat();
         if self.compute_third_radar_share(corrected_tracks, &excluded) > min_share {
             return Some(Attribution::Majority);
         }
@@ -281,14 +293,11 @@ impl<'a> Comparison<'a> {
     /// that agree with it.
     fn list_turned_witnesses(&self, transform: &RigidTransform, witness_id: NodeId) -> Vec<NodeId> {
         let witness = &self.store.radars[&witness_id];
-        let Some(centre_m) = witness.position_m.filter(|_| is_centre(witness, transform)) else {
+        if !is_centre(witness, transform) {
             return Vec::new();
-        };
-        let is_on_platform = |source: &&Source| {
-            let position_m = self.store.radars.get(&source.radar).and_then(|r| r.position_m);
-            position_m
-                .is_some_and(|p| measure_squared_m2(p, centre_m).sqrt() < MAX_PLATFORM_LENGTH_M)
-        };
+        }
+        let platform_radars = list_platform_radars(self.store, witness);
+        let is_on_platform = |source: &&Source| platform_radars.contains(&source.radar);
         let displaced_tracks = (self.list_tracks(witness))
             .filter(|(point, _)| transform.invert().transform_point(point).is_far_from(point));
         let mut track_counts = BTreeMap::<_, usize>::new();

@@ -73,6 +73,37 @@ fn two_radars_with_one_wrong_compass_do_not_outvote_a_healthy_one() {
     assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 250.0));
 }
 
+/// The single radar can be the wrong one just as well, so only an alarm is possible.
+#[test]
+fn two_radars_with_one_wrong_position_do_not_outvote_a_healthy_one() {
+    for (seed, faulty_radars) in (0..4).flat_map(|seed| [(seed, 0..2), (seed, 2..3)]) {
+        let mut sector = Sector::new(seed, 3, create_ships(seed, 30));
+        sector.radars[1].position_m = sector.radars[0].position_m;
+        sector.radars[faulty_radars].iter_mut().for_each(|radar| radar.true_bias = POSITION_ERROR);
+        run_without_correction(&mut sector, 30);
+        assert!(list_alarms(&sector)[2], "seed={seed}");
+    }
+}
+
+#[test]
+fn two_radars_of_one_platform_do_not_restore_their_repaired_error() {
+    for (error, has_failover) in
+        [(POSITION_ERROR, false), (HEADING_ERROR, false), (POSITION_ERROR, true)]
+    {
+        let mut sector = Sector::new(1, 2, create_ships(1, 30));
+        sector.radars[1].position_m = sector.radars[0].position_m;
+        sector.radars.iter_mut().for_each(|radar| radar.true_bias = error);
+        hide_targets(&mut sector, 1..2, 10..30);
+        let saved = sector.run_cycles(20);
+        if has_failover {
+            sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
+            sector.run_cycles(3);
+        }
+        sector.radars.iter_mut().for_each(|radar| radar.true_bias = Bias::default());
+        run_without_correction(&mut sector, 20);
+    }
+}
+
 #[test]
 fn a_heading_error_is_corrected_from_a_compact_group() {
     for seed in 0..5 {
