@@ -22,6 +22,7 @@ mod overdue;
 mod passes;
 mod picture;
 mod pin;
+mod pinned_tracks;
 mod possibly;
 mod prefetch;
 mod problem;

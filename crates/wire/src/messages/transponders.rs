@@ -1,6 +1,7 @@
 //! The report of a node that hears transponders, and the reply of the root merge.
 
 mod fixes;
+mod integers;
 #[cfg(test)]
 mod tests;
 
@@ -10,7 +11,10 @@ use trackmesh_types::{
     TransponderReply, TransponderReport, UnixTime,
 };
 
-use self::fixes::{pack_fixes, unpack_fixes};
+use self::{
+    fixes::{pack_fixes, unpack_fixes},
+    integers::{decode_address, encode_address, narrow_integer},
+};
 use crate::DecodeError;
 
 /// Each address is stated as `encode_address` returns it.
@@ -191,19 +195,6 @@ pub fn decode_transponder_reply(bytes: &[u8]) -> Result<TransponderReply, Decode
     })
 }
 
-/// Returns the address, shifted left by one bit, which is 1 for ADS-B.
-fn encode_address(id: TransponderId) -> u64 {
-    match id {
-        TransponderId::Mmsi(mmsi) => u64::from(mmsi) << 1,
-        TransponderId::Icao(address) => u64::from(address) << 1 | 1,
-    }
-}
-
-fn decode_address(code: u64) -> Result<TransponderId, DecodeError> {
-    let address = narrow_integer(code >> 1, "transponder address")?;
-    Ok(if code & 1 == 0 { TransponderId::Mmsi(address) } else { TransponderId::Icao(address) })
-}
-
 fn encode_description(subject: u64, dated: &DatedDescription, cycle: Cycle) -> DescriptionMessage {
     let Description { name, callsign, squawk, ship_type, length_m } = dated.fields.clone();
     let mut periods = Vec::new();
@@ -245,10 +236,6 @@ fn decode_description(
         length_m: message.length_m.map(|metres| narrow_integer(metres, "length")).transpose()?,
     };
     Ok(DatedDescription { fields, periods: std::array::from_fn(find_period) })
-}
-
-fn narrow_integer<W, N: TryFrom<W>>(value: W, field: &'static str) -> Result<N, DecodeError> {
-    N::try_from(value).map_err(|_| DecodeError::InvalidField(field))
 }
 
 fn parse_list<W, T>(

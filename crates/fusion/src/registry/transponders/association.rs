@@ -7,7 +7,8 @@ use trackmesh_types::Cycle;
 
 use super::{
     Transponders,
-    comparison::{Comparer, Comparison, FixKind, has_radar_data},
+    comparer::{Comparer, has_radar_data},
+    comparison::{Comparison, FixKind},
     evidence::{Bond, Evidence, MAX_CLEAR_COST, Pairing, Step},
     trails::Trails,
     transmitter::Transmitter,

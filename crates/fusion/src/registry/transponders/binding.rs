@@ -8,7 +8,8 @@ use trackmesh_types::{Cycle, TrackOrigin};
 use super::{
     Transponders,
     association::find_echo,
-    comparison::{FixKind, has_radar_data},
+    comparer::has_radar_data,
+    comparison::FixKind,
     evidence::{Bond, Pairing, Step},
 };
 use crate::{

@@ -6,6 +6,7 @@
 
 mod association;
 mod binding;
+mod comparer;
 mod comparison;
 mod evidence;
 mod intake;

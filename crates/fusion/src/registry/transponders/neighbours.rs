@@ -5,7 +5,7 @@ use trackmesh_types::{Cycle, Domain, Estimate, Fix, GeoPoint, LocalPlane, Transp
 
 use super::{
     Transponders,
-    comparison::predict_in_plane,
+    comparer::predict_in_plane,
     evidence::{MAX_CLEAR_COST, MIN_MISFIT_COUNT},
     transmitter::Transmitter,
 };

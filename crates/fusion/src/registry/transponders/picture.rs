@@ -11,7 +11,8 @@ use trackmesh_types::{
 use super::{
     Transponders,
     association::{CHUNK_TRANSMITTER_COUNT, round_offset_m},
-    comparison::{FixKind, compute_straight_cost},
+    comparer::compute_straight_cost,
+    comparison::FixKind,
     evidence::MAX_CLEAR_COST,
     saved_state::{ShownTransmitter, save_identities},
     transmitter::Transmitter,

@@ -2,7 +2,7 @@
 
 use trackmesh_types::{Distress, Domain, Fix, FixedPoint, ReportedFix, TrackId};
 
-use super::{decode_address, encode_address, narrow_integer};
+use super::integers::{decode_address, encode_address, narrow_integer};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
