@@ -2,8 +2,8 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, LoadLevel, LogSequence, Picture, RadarReport, ReportedTrack, Scope, SourceEnd,
-    SourceState, Track, TrackId, TrackKey, TrackNumber,
+    Boot, Cycle, LoadLevel, LogSequence, Picture, RadarReport, ReportedTrack, Scope, SensorProfile,
+    SourceEnd, SourceState, Track, TrackId, TrackKey, TrackNumber,
 };
 
 use crate::source_log::{ListedSource, SourceLog};
@@ -74,6 +74,8 @@ pub struct LabelTable {
     pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
     log: SourceLog,
+    /// Of the first list since which the profile has had barometric altitudes.
+    barometric_sequence: Option<LogSequence>,
     ended_labels: Vec<EndedLabel>,
     last_states: Vec<(Cycle, Track)>,
     list_cycle: Cycle,
@@ -122,6 +124,12 @@ impl LabelTable {
             self.entries.entry(source.number).or_insert_with(create_entry);
         }
         ends
+    }
+
+    /// Takes the profile of the list that `record_list` has just taken.
+    pub fn record_profile(&mut self, profile: &SensorProfile) {
+        let sequence = self.barometric_sequence.unwrap_or(self.log.get_time().sequence);
+        self.barometric_sequence = profile.has_barometric_altitude.then_some(sequence);
     }
 
     /// Counts lists that this node has not processed, as in a pause. Call it before `record_list`.
@@ -183,6 +191,17 @@ impl LabelTable {
         report.tracks.retain_mut(|track| {
             let Some(number) = track.key.get_number() else { return true };
             let Some(entry) = self.entries.get_mut(&number) else { return true };
+            // A row waits for the request that qualifies its altitude or its time.
+            let qualifiers = [
+                self.barometric_sequence.filter(|_| track.altitude_m.is_some()),
+                (track.ages.coasting_cycles > 0
+                    && self.log.get_state(number) == Some(SourceState::Undated))
+                .then_some(entry.birth),
+            ];
+            if qualifiers.into_iter().flatten().any(|sequence| !self.log.is_acknowledged(sequence))
+            {
+                return false;
+            }
             let is_coasting = track.ages.coasting_cycles > 0;
             // A root merge that lacks the track can list it only from a report.
             let needs_report = is_coasting && is_joining;

@@ -57,6 +57,8 @@ pub struct SourceLog {
     receipt: Option<LogReceipt>,
     /// The `saved_sequence` of the last receipt from the global scope.
     global_sequence: LogSequence,
+    /// The longest prefix that any root merge has applied.
+    acknowledged_sequence: LogSequence,
 }
 
 impl SourceLog {
@@ -125,9 +127,15 @@ impl SourceLog {
 
     pub fn record_receipt(&mut self, receipt: LogReceipt, scope: Scope) {
         self.receipt = Some(receipt);
+        self.acknowledged_sequence = self.acknowledged_sequence.max(receipt.sequence);
         if scope == Scope::Global {
             self.global_sequence = receipt.saved_sequence;
         }
+    }
+
+    /// Returns whether a root merge has had a request of the list with `sequence`, or of a later one.
+    pub fn is_acknowledged(&self, sequence: LogSequence) -> bool {
+        sequence <= self.acknowledged_sequence
     }
 
     /// Returns whether a source has ended that a saved picture may still list.

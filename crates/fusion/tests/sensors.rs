@@ -252,15 +252,13 @@ fn a_source_that_jumps_away_leaves_its_track_although_its_head_reports_late() {
     }
 }
 
-/// The sector delivers each sync request after the picture of its cycle, as if the first were lost.
 #[test]
-#[should_panic(expected = "the altitude is geometric")]
-fn a_barometric_altitude_that_precedes_its_sync_request_is_not_geometric() {
+fn a_barometric_altitude_waits_for_the_request_that_states_it() {
     let mut sector = Sector::new(0, 1, vec![create_aircraft([0.0; 2], [100.0, 0.0], 1000.0)]);
     sector.run_cycles(10);
     sector.radars[0].filter = Box::new(|list| list.profile.has_barometric_altitude = true);
-    let flags = [sector.run_cycle(), sector.run_cycle()]
-        .map(|picture| picture.is_altitude_barometric(&picture.tracks[0]));
-    assert!(flags[1]);
-    assert!(flags[0], "the altitude is geometric");
+    let states = [sector.run_cycle(), sector.run_cycle()].map(|picture| {
+        (picture.tracks[0].age_cycles, picture.is_altitude_barometric(&picture.tracks[0]))
+    });
+    assert_eq!(states, [(1, false), (0, true)]);
 }

@@ -318,6 +318,7 @@ impl Radar {
             self.labels.record_missed_lists(gap_cycles.min(elapsed.as_secs()) as u32);
         }
         let ends = self.labels.record_list(cycle, list_sources(list, cycle_start));
+        self.labels.record_profile(&list.profile);
         let ends: FxHashMap<_, _> = ends.into_iter().map(|end| (end.number, end)).collect();
         let Some((last_cycle, last_list)) = &self.last_list else { return Vec::new() };
         let has_ended = |track: &&LocalTrack| ends.contains_key(&track.number);

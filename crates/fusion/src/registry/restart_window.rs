@@ -37,7 +37,8 @@ fn list_awaited_sources<'a>(
         let vacancy = track.vacancies.iter().find(|vacancy| vacancy.radar == source.radar);
         let window_end = vacancy.map_or(track.end_cycle, |v| v.end_cycle) + RESTART_WINDOW_CYCLES;
         if radar.boot == source.boot {
-            return radar.get_logged_cycle() < window_end;
+            // Once the number is in use again, no track may list the ended source.
+            return radar.get_logged_cycle() < window_end && store.find_binding(source).is_none();
         }
         radar.previous_logged_cycle < window_end
             && radar.get_logged_cycle() < radar.synced_since + MIN_RESTART_CYCLES

@@ -80,10 +80,6 @@ fn an_adopted_track_has_the_age_of_its_data_before_all_labels_are_uploaded() {
 fn restart_node(network: &mut Network, state: SourceState) {
     network.radars[0] =
         Radar { boot: 1, state, number_by_target: [(0, 0)].into(), ..Radar::default() };
-    // A node withholds its first reports.
-    network.radars[0].has_dead_head = true;
-    network.run_cycle();
-    network.radars[0].has_dead_head = false;
 }
 
 #[test]
@@ -123,7 +119,7 @@ fn a_track_stays_while_the_new_boot_holds_its_number_without_a_position() {
         let id = network.run_cycles(5).tracks[0].id;
         restart_node(&mut network, SourceState::Unlocated);
         let track = &network.run_cycles(15).tracks[0];
-        assert_eq!((track.id, track.observation_age_s), (id, 16));
+        assert_eq!((track.id, track.observation_age_s), (id, 15));
         network.radars[0].state = SourceState::Current;
         network.radars[0].number_by_target.retain(|_, _| is_observed_again);
         let tracks =

@@ -273,6 +273,7 @@ impl Sector {
             return list;
         }
         radar.labels.record_list(cycle, list.tracks.iter().map(|track| track.number));
+        radar.labels.record_profile(&list.profile);
         let (id, boot) = (NodeId(index as u16), radar.boot);
         for (&target, &(number, _)) in &radar.tracks {
             self.target_by_source.insert(Source { radar: id, boot, number }, target);
