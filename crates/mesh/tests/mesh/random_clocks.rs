@@ -95,8 +95,7 @@ impl Run {
                 }
                 let mesh = network.get_mesh(index);
                 host.stored = mesh.get_stored_cycle();
-                if let Some(scope) = network.get_scope(index) {
-                    let cycle = mesh.get_network_time(network.get_now(index)).to_cycle();
+                if let Some((scope, cycle)) = find_picture(network, index) {
                     let (epoch, is_time_confirmed) = (EpochId::RELEASED, mesh.is_time_confirmed());
                     let id = PictureId { cycle, scope, epoch, is_time_confirmed };
                     let next = Cursor::compute_next(host.cursor, id);
@@ -119,6 +118,15 @@ impl Run {
     fn list_scopes(&self) -> Vec<Option<Scope>> {
         (0..self.hosts.len()).map(|index| self.network.get_scope(index)).collect()
     }
+}
+
+/// Returns the scope of station `index` and the cycle of its root, while that serves it.
+fn find_picture(network: &Network, index: usize) -> Option<(Scope, Cycle)> {
+    let scope @ Scope::Partial { root, .. } = network.get_scope(index)? else { return None };
+    let root_index = usize::from(root.0);
+    let mesh = network.stations[root_index].mesh.as_ref()?;
+    let cycle = mesh.get_network_time(network.get_now(root_index)).to_cycle();
+    (network.get_scope(root_index) == Some(scope)).then_some((scope, cycle))
 }
 
 fn check_seed(seed: u64) {
