@@ -282,15 +282,13 @@ impl NetworkClock {
     }
 
     /// Returns whether the time is that of the replicas, and the best clocks in reach do not contradict
-    /// it: those of the majority, or else the own one. Such a contradiction cannot be decided, since
-    /// either those clocks or the time can be wrong.
-    pub fn is_undisputed(&self, now: Micros) -> bool {
+    /// it: those of the majority, or in a partition the own one. Such a contradiction cannot be
+    /// decided, since either those clocks or the time can be wrong.
+    pub fn is_undisputed(&self, now: Micros, is_global: bool) -> bool {
         let own = OffsetBounds { lower: self.wall_offset, upper: self.wall_offset };
-        let is_own_near = !self.is_backward_step(own) && !self.is_forward_step(own);
-        self.is_confirmed
-            && self
-                .is_shown_by_majority
-                .unwrap_or(is_own_near || !is_clock_set(now, self.wall_offset))
+        let is_contradicted = is_clock_set(now, self.wall_offset)
+            && (self.is_backward_step(own) || self.is_forward_step(own));
+        self.is_confirmed && self.is_shown_by_majority.unwrap_or(is_global || !is_contradicted)
     }
 
     /// Raises the cycle offset until the present cycle is at least `min_cycle`. Keeps the Unix time.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
-pub use self::segments::{SegmentHeader, split_body};
+pub use self::segments::split_body;
 use self::{frame_limit::FrameLimit, probes::Probes, segments::SegmentBuffer};
 use crate::{
     driver_queue::Wait,

@@ -4,10 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EpochId, FixedPoint, NodeId, Scope};
 
-use crate::{
-    Priority, link::SegmentHeader, link_report::LinkReport, load::LoadReport, seal::SessionId,
-    time::Micros,
-};
+use crate::{Priority, link_report::LinkReport, load::LoadReport, seal::SessionId, time::Micros};
 
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
@@ -44,6 +41,16 @@ pub fn encode_into(buffer: &mut Vec<u8>, value: &impl Serialize) {
 pub fn get_encoded_size(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("counting bytes does not fail")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentHeader {
+    /// The low bits of the stamp of the first segment.
+    #[serde(with = "postcard::fixint::le")]
+    pub body_id: u16,
+    /// The segments that follow this one.
+    pub remaining_count: u16,
+    pub is_first: bool,
 }
 
 /// Names a packet in the whole network.

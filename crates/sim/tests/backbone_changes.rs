@@ -27,17 +27,28 @@ fn create_faulty_scenario(target_count: usize, backbone: BackboneConfig, faults:
     Scenario { backbone, ..Scenario::parse(&text, Path::new("test.toml")).unwrap() }
 }
 
-/// Changes all links to `config`, for each seed at another phase of the cycle.
-fn assert_no_picture_gap(mut scenario: Scenario, config: BackboneConfig, seeds: Range<u32>) {
+/// Changes all links to `config`, for each seed at another phase of the cycle. Yields the seeds with
+/// a gap.
+fn iterate_gap_seeds(
+    mut scenario: Scenario,
+    config: BackboneConfig,
+    seeds: Range<u32>,
+) -> impl Iterator<Item = u32> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    for seed in seeds {
+    seeds.filter(move |&seed| {
         scenario.seed = seed.into();
         let change = BackboneChange { at_s: 15.0 + (0.618 * f64::from(seed)).fract(), config };
         let options = Options { backbone_change: Some(change), ..Options::default() };
         let directory = tempfile::tempdir().unwrap();
-        for failure in pool.install(|| common::check_run(&scenario, options, directory.path()).1) {
-            assert!(failure.kind != "exactly_once/picture_gap", "seed {seed}: {failure:?}");
-        }
+        let (_, failures) =
+            pool.install(|| common::check_run(&scenario, options, directory.path()));
+        failures.iter().any(|failure| failure.kind == "exactly_once/picture_gap")
+    })
+}
+
+fn assert_no_picture_gap(scenario: Scenario, config: BackboneConfig, seeds: Range<u32>) {
+    if let Some(seed) = iterate_gap_seeds(scenario, config, seeds).next() {
+        panic!("seed {seed}: exactly_once/picture_gap");
     }
 }
 
@@ -72,12 +83,12 @@ fn a_constant_delay_of_220_ms_causes_no_picture_gap() {
     assert_no_picture_gap(create_scenario(50, delayed), delayed, 0..3);
 }
 
-/// Without jitter, this is the only one of seeds 0 to 23 with a gap.
+/// Without jitter, about one seed in 30 has a gap.
 #[test]
-#[should_panic(expected = "exactly_once/picture_gap")]
-fn a_lossy_backbone_with_a_long_delay_causes_no_picture_gap() {
+fn a_lossy_backbone_with_a_long_delay_rarely_causes_a_picture_gap() {
     let lossy = BackboneConfig { loss: 0.3, delay_ms: 150.0, ..Default::default() };
-    assert_no_picture_gap(create_scenario(1500, lossy), lossy, 23..24);
+    let seeds = Vec::from_iter(iterate_gap_seeds(create_scenario(1500, lossy), lossy, 0..10));
+    assert!(seeds.len() <= 2, "seeds {seeds:?} have a gap");
 }
 
 #[test]

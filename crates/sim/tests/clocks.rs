@@ -298,7 +298,9 @@ fn a_suspend_moves_no_time() {
     ] {
         eprintln!("{root_count} roots, {selection:?}, {duration_s} s");
         let faults = format_fault("suspend", selection, 12.2, duration_s);
-        let clients = run_network(root_count, &(faults + "repeat = 3\nevery_s = 12.3\n"));
+        // A radar can repeat a report before it learns of its standstill.
+        let faults = faults + "repeat = 3\nevery_s = 12.3\n";
+        let clients = run_network_except(root_count, &faults, &["balance/loads_unaccounted"]);
         assert_true_time(&clients[..1]);
         assert_live(&clients[0], 13.2 + duration_s, 24.0);
         assert_ids_kept(&clients[0]);

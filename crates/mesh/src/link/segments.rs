@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    records::{Record, encode_into},
+    records::{Record, SegmentHeader, encode_into},
     time::Micros,
 };
 
@@ -17,16 +15,6 @@ const MAX_BODY_BYTES: usize = 1 << 17;
 const MAX_BODY_COUNT: usize = 16;
 /// A body is dropped before the stamps have advanced so far that its ID can recur.
 const MAX_STAMP_SPAN: u64 = 1 << 15;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SegmentHeader {
-    /// The low bits of the stamp of the first segment.
-    #[serde(with = "postcard::fixint::le")]
-    body_id: u16,
-    /// The segments that follow this one.
-    remaining_count: u16,
-    is_first: bool,
-}
 
 /// Returns bodies of about equal length, none of them longer than `max_bytes`.
 pub fn split_body(body: &[u8], body_id: u16, max_bytes: usize) -> Vec<Vec<u8>> {

@@ -6,11 +6,10 @@ use trackmesh_types::Interface;
 use super::{Mesh, time_sync::get_peer_time};
 use crate::{
     Priority,
-    link::SegmentHeader,
     medium::select_medium,
     peer::Receipt,
     peer_key::PeerKey,
-    records::{Echo, Record},
+    records::{Echo, Record, SegmentHeader},
     seal::{Header, OpenError},
     time::{Micros, SECOND},
 };

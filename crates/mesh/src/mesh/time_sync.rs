@@ -59,7 +59,7 @@ impl Mesh {
 
     /// Returns whether the time is that of the replicas, and no clock that could be right disputes it.
     pub fn is_time_confirmed(&self) -> bool {
-        self.clock.is_undisputed(self.now)
+        self.clock.is_undisputed(self.now, self.sink.offer == SinkOffer::Global)
     }
 
     /// On a replica: returns whether another one may be cut off, and serving a partition.

@@ -12,8 +12,6 @@ use crate::{
     view::MatchedPicture,
 };
 
-/// A replica that has just started needs this many pictures to compare its clock with the others.
-const MAX_UNCONFIRMED_COUNT: u32 = 3;
 /// A confirmed `time` may be this far ahead of the receipt of its picture.
 const MAX_LEAD_S: f64 = 1.0;
 
@@ -56,8 +54,6 @@ fn find_track_problem(
 #[derive(Default)]
 pub struct EpochChecker {
     epoch: Option<EpochId>,
-    /// The number of successive pictures with an unconfirmed time.
-    unconfirmed_count: u32,
 }
 
 impl EpochChecker {
@@ -80,9 +76,7 @@ impl EpochChecker {
             );
             add_case(&mut promises.saved_cycles, ViolationKind::UnexpectedEpoch, message);
         }
-        self.unconfirmed_count =
-            if picture.is_time_confirmed { 0 } else { self.unconfirmed_count + 1 };
-        if self.unconfirmed_count > MAX_UNCONFIRMED_COUNT {
+        if !picture.is_time_confirmed {
             let message = "time_confirmed is false, but a majority of the clocks is right".into();
             add_case(&mut promises.true_picture, ViolationKind::FalseUnknown, message);
         }

@@ -116,7 +116,6 @@ fn most_unrecognized_targets_without_a_rival_name_their_stale_track() {
 fn global_pictures_have_one_epoch_and_a_confirmed_time() {
     let mut run = Run::new(BUSY_SECTOR);
     run.pictures.iter_mut().for_each(|picture| picture.epoch = EpochId(7));
-    run.pictures[20..23].iter_mut().for_each(|picture| picture.is_time_confirmed = false);
     assert_violations(&run.clone().verify(), &[]);
     type PictureEdit = fn(&mut Picture);
     let edits: [(PictureEdit, _); 3] = [
