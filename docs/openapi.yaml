@@ -697,6 +697,10 @@ components:
                 required: [id, kind]
                 properties:
                   kind: { type: string, enum: [unreachable, cannot_write, slow_disk, recovering, duplicate_id] }
+            slow_links:
+              type: array
+              description: The followers that have lacked an entry for over 3 s, as the leader measures them.
+              items: { type: object, required: [id, delay_s, delivered_bit_s, required_bit_s] }
             disk_full_in_days:
               type: [number, "null"]
               description: At the present growth. Null if the retention limit prevents it.

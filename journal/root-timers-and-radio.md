@@ -47,6 +47,25 @@ What remains: clients get their first full picture after 11 s, and over 60 cycle
 
 Followers could acknowledge to each other and learn of a commit one hop sooner. That gains 2 ms on a backbone for 12 more messages a cycle.
 
+## A sudden rise of the delay
+
+When the backbone's delay rose to 220 ms, the leader heard no answer for one round trip, stepped down after its lease of 100 ms, and the tier then held an election with timers that were still adapting. Simulated, three roots:
+
+| change | seeds with a gap of over 3 s, at 220 ms | longest gap after a leader's death | after a cut of its output |
+|---|---|---|---|
+| none | 14 of 60 | 1,104 ms | 1,150 ms |
+| a tick of at least 50 ms | 0 of 60 | 1,457 ms | 1,503 ms |
+| the leader waits 700 ms for an answer | 0 of 60 | 1,104 ms | 1,150 ms |
+| **a follower's status counts as an answer for 280 ms** | 0 of 60 | unchanged | unchanged |
+
+The followers never needed a longer timeout: the delayed heartbeats reach them before each other's pre-votes do. So only the leader's check had to wait. Waiting 700 ms failed `a_deaf_leader_steps_down`. A follower's status crosses the link only once, so it resumes after half the time, and a leader that hears nothing now steps down about 280 ms later than before. A first version also counted a follower with a full disk, which kept a leader that blocked a recovery.
+
+Neither the tick nor the wait changed the gaps at 240 kbit/s (3 of 10 seeds each) or in a failover with 20% loss (16, 14 and 17 of 30).
+
+## A link that cannot carry the pictures
+
+The leader knows the size of each entry and the index that each follower has received, so it states both rates once a follower is 3 s behind. The list was first a field of the status. Its one byte changed the outcome of `a_slow_radio_keeps_its_leader`, and so did a message of its own: with 7,000 tracks that radio is at its capacity, and 13 of 24 seeds save fewer than 28 of 30 cycles with neither. The list is now sent only on a backbone, and only if it is not empty.
+
 ## A shorter lease on the radio
 
 An attempt at `a_failover_over_a_lossy_radio`. The lease is 10 ticks. 100 seeds of that test's network, each with 60 cycles before the failover:

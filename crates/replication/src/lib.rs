@@ -32,6 +32,7 @@ mod relation;
 mod replica;
 mod storage;
 mod term;
+mod throughput;
 mod topology;
 mod transfers;
 mod window;

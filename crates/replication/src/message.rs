@@ -88,6 +88,8 @@ pub enum Body {
         position: LogPosition,
         committed_index: u64,
     },
+    /// An output of `encode_slow_links`. It follows a leader's status, unless the list is empty.
+    SlowLinks(Vec<u8>),
 }
 
 impl Envelope {

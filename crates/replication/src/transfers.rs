@@ -12,7 +12,9 @@ use raft::{
 };
 use trackmesh_types::Instant;
 
-use crate::{Incarnation, delivery_timer::DeliveryTimer, window::LogWindow};
+use crate::{
+    Incarnation, delivery_timer::DeliveryTimer, throughput::Throughput, window::LogWindow,
+};
 
 /// Followers and reports share the link of the leader, and relays are half duplex. The factor is
 /// generous, because the mesh repairs long messages and a timeout discards all that has arrived.
@@ -41,12 +43,13 @@ pub struct Transfers {
     /// The last entry for which each receiver has sent a receipt.
     receipts: BTreeMap<u64, u64>,
     pub delivery_timer: DeliveryTimer,
+    pub throughput: Throughput,
 }
 
 impl Transfers {
     pub fn new(link_rate_bit_s: f64) -> Self {
-        let (in_flight, receipts, delivery_timer) = Default::default();
-        Self { link_rate_bit_s, in_flight, receipts, delivery_timer }
+        let (in_flight, receipts, delivery_timer, throughput) = Default::default();
+        Self { link_rate_bit_s, in_flight, receipts, delivery_timer, throughput }
     }
 
     pub fn compute_airtime(&self, byte_count: usize) -> Duration {
@@ -97,6 +100,9 @@ impl Transfers {
             _ if has_entries(message) => Content::EntriesAfter(message.index),
             _ => return timeout,
         };
+        for entry in &message.entries {
+            self.throughput.record_entry(now, entry.index, entry.data.len());
+        }
         let previous =
             self.in_flight.get(&(message.to, content)).filter(|_| byte_count >= MIN_BACKOFF_BYTES);
         let backoff_factor =
@@ -145,6 +151,12 @@ impl Transfers {
         if node.raft.state != raft::StateRole::Leader {
             self.in_flight.clear();
             self.receipts.clear();
+            self.throughput.clear_measurements();
+        } else {
+            let followers = node.raft.prs().iter().filter(|&(&id, _)| id != node.raft.id);
+            let indexes = followers
+                .map(|(&id, progress)| (Incarnation(id), self.get_received_index(id, progress)));
+            self.throughput.record_progress(now, &indexes.collect());
         }
         self.receipts.retain(|&receiver, _| node.raft.prs().get(receiver).is_some());
         let first_index = node.raft.raft_log.first_index();

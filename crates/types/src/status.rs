@@ -285,6 +285,19 @@ pub struct ReplicaStatus {
     pub disk_full_in_days: Option<f64>,
     /// What this replica sees wrong with the members. `None` from an earlier release.
     pub member_faults: Option<Vec<MemberFault>>,
+    #[serde(default)]
+    pub slow_links: Vec<SlowLink>,
+}
+
+/// A follower that receives the log too slowly to serve the pictures, as its leader measures it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowLink {
+    pub id: NodeId,
+    /// The age of the oldest entry that it lacks.
+    pub delay_s: u64,
+    pub delivered_bit_s: u64,
+    /// One picture a second, without the overhead of frames.
+    pub required_bit_s: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

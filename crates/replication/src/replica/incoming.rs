@@ -2,6 +2,7 @@
 
 use raft::{StateRole, eraftpb::MessageType};
 use trackmesh_types::{Instant, NodeId};
+use trackmesh_wire::messages::slow_links::decode_slow_links;
 
 use super::{Replica, log_copy::is_log_copy};
 use crate::{
@@ -49,6 +50,10 @@ impl Replica {
             Body::Synced(position) => self.consensus.handle_sync_announcement(sender, position),
             Body::Receipt { term, index } => self.handle_receipt(sender, term, index),
             Body::Status(status) => self.handle_status(now, sender, status),
+            Body::SlowLinks(bytes) => {
+                let links = decode_slow_links(&bytes).unwrap_or_default();
+                self.transfers.throughput.record_report(now, links);
+            }
             Body::Proposal(proposal) => {
                 if self.borrow_recovery().handle_proposal(now, &proposal) {
                     self.send_status(now, from);

@@ -65,6 +65,7 @@ impl Replica {
                 .picture
                 .as_ref()
                 .map(|picture| picture.cycle),
+            slow_links: self.list_slow_links(self.deadlines.tick),
             history_complete,
             partial_history,
             waiting_for: self.describe_wait(obstacle),

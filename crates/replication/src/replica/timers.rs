@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use raft::StateRole;
-use trackmesh_types::{Instant, NodeId};
+use trackmesh_types::{Instant, NodeId, SlowLink};
+use trackmesh_wire::messages::slow_links::encode_slow_links;
 
 use super::Replica;
 use crate::{
@@ -27,6 +28,8 @@ const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
 /// With the grace period of `has_majority`, a picture that is overdue for longer is too old to serve.
 const MAX_OVERDUE_TIME: Duration = Duration::from_millis(600);
+/// On a backbone, a follower counts as active for this long after its status has arrived.
+const MAX_ACTIVE_AGE: Duration = Duration::from_millis(280);
 
 /// Returns whether `deadline` has come, and if so clears it.
 fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
@@ -87,6 +90,7 @@ impl Replica {
         } else if self.is_running() {
             let round_trip_ticks = self.peers.round_trip.div_duration_f32(self.peers.tick).ceil();
             let round_trip_ticks = (round_trip_ticks as usize).clamp(1, MAX_ROUND_TRIP_TICKS);
+            self.record_active_followers(now);
             self.consensus.tick_timers(round_trip_ticks);
             self.borrow_sender().repeat_vote_requests(now, round_trip_ticks);
             self.transfers.expire_transfers(now, &mut self.consensus.node);
@@ -112,6 +116,39 @@ impl Replica {
         }
         self.hand_over_leadership(now);
         self.process_output(now);
+    }
+
+    /// Lets the status of a follower count for the leader's quorum check. After a sudden rise of the
+    /// delay, answers to heartbeats pause for a round trip, and statuses for only half of that.
+    fn record_active_followers(&mut self, now: Instant) {
+        let raft = &mut self.consensus.node.raft;
+        if raft.state != StateRole::Leader || !self.has_backbone {
+            return;
+        }
+        let is_recent = |peer: &&Peer| {
+            let Standing { is_voter, can_write, .. } = peer.status.standing;
+            is_voter && can_write && now - peer.received_at < MAX_ACTIVE_AGE
+        };
+        for peer in self.peers.iterate_reachable(now).filter(is_recent) {
+            if let Some(progress) = raft.mut_prs().get_mut(peer.status.standing.incarnation.0) {
+                progress.recent_active = true;
+            }
+        }
+    }
+
+    /// Lists the followers that cannot keep up, as the leader measures them. Another fault of a
+    /// follower explains its lag better.
+    pub(super) fn list_slow_links(&self, now: Instant) -> Vec<SlowLink> {
+        if !self.is_leader() {
+            return self.transfers.throughput.list_reported_links(now);
+        }
+        let mut links = self.transfers.throughput.list_slow_links(now);
+        links.retain(|link| {
+            self.peers.list_standings(now).iter().any(|standing| {
+                standing.get_node() == link.id && standing.is_voter && standing.can_write
+            })
+        });
+        links
     }
 
     /// Returns whether each commit needs a slow disk, although a majority of the members has faster
@@ -318,8 +355,18 @@ impl Replica {
         nodes.sort_unstable();
         nodes.dedup();
         nodes.retain(|&node| node != self.consensus.get_incarnation().get_node());
+        // A radio that cannot carry the entries has no airtime for the list.
+        let slow_links = if self.is_leader() && self.has_backbone {
+            self.list_slow_links(now)
+        } else {
+            Vec::new()
+        };
         for node in nodes {
             self.send_status(now, node);
+            if !slow_links.is_empty() {
+                self.borrow_sender()
+                    .send_body(node, Body::SlowLinks(encode_slow_links(&slow_links)));
+            }
             if let Some((round, _)) = &self.recovery.round {
                 let body = Body::Proposal(round.proposal.clone());
                 self.borrow_sender().send_body(node, body);

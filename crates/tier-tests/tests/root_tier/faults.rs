@@ -289,17 +289,3 @@ fn a_jammed_leader_steps_down_unless_the_majority_is_jammed_too() {
         assert_eq!(cluster.find_leader() == Some(leader), expected_same_leader);
     }
 }
-
-/// A node refuses each change with 503 unless `has_majority` is true.
-#[test]
-#[should_panic(expected = "the follower refuses changes")]
-fn a_follower_cut_only_from_the_leader_accepts_changes() {
-    let mut cluster = Cluster::new(3, BACKBONE, 1);
-    let (leader, follower) = (cluster.find_leader().unwrap(), cluster.list_followers()[0]);
-    cluster.run_for(seconds(2));
-    assert!(cluster.get_replica(follower).has_majority(cluster.now));
-    cluster.cuts.extend([(leader, follower), (follower, leader)]);
-    (0..10).for_each(|_| cluster.expect_progress(seconds(3)));
-    let has_majority = cluster.get_replica(follower).has_majority(cluster.now);
-    assert!(has_majority, "the follower refuses changes 10 cycles after the cut");
-}

@@ -179,23 +179,27 @@ fn a_leader_that_the_majority_needs_keeps_leading_over_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "offers the global scope without the saved picture")]
-fn a_follower_behind_a_slow_link_leaves_the_global_scope() {
+fn every_replica_reports_a_follower_behind_a_slow_link_until_it_has_caught_up() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     cluster.track_count = 1500;
     cluster.expect_progress(seconds(2));
     let (leader, follower) = (cluster.find_leader().unwrap(), cluster.list_followers()[0]);
+    let list_links = |cluster: &Cluster| {
+        [0, 1, 2].map(|index| cluster.get_replica(index).get_status().slow_links)
+    };
     // The follower misses one entry, and the repetition is sent at the slow rate.
     cluster.run_for(millis(960));
+    assert_eq!(list_links(&cluster), [[]; 3]);
     cluster.cuts.insert((leader, follower));
     cluster.expect_progress(millis(80));
     cluster.cuts.clear();
     (cluster.is_proposing, cluster.network.rate_bit_s) = (false, SLOW_RATE_BIT_S / 4.0);
-    cluster.run_for(seconds(3));
-    let replica = cluster.get_replica(follower);
-    assert!(
-        replica.get_newest_saved() == cluster.get_replica(leader).get_newest_saved()
-            || !replica.has_majority(cluster.now),
-        "the follower offers the global scope without the saved picture"
-    );
+    cluster.run_for(millis(3500));
+    for links in list_links(&cluster) {
+        assert_eq!(Vec::from_iter(links.iter().map(|link| link.id.0 as usize)), [follower]);
+        assert!(links[0].delivered_bit_s < links[0].required_bit_s, "{links:?}");
+    }
+    cluster.network = BACKBONE;
+    let has_recovered = |cluster: &Cluster| list_links(cluster) == [[]; 3];
+    assert!(cluster.run_until(seconds(60), has_recovered).is_some());
 }

@@ -198,6 +198,16 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
             "will fill its disk in {days:.1} days: add space, or run `root retention`"
         ));
     }
+    alarms.extend(status.replica.iter().flat_map(|replica| &replica.slow_links).map(|link| {
+        format!(
+            "reports that replica {} cannot keep up: it is {} s behind, and gets {} kbit/s of the \
+             {} kbit/s that the pictures need from the leader to each follower",
+            link.id,
+            link.delay_s,
+            link.delivered_bit_s / 1000,
+            link.required_bit_s.div_ceil(1000)
+        )
+    }));
     alarms.extend(status.frame_limits.iter().map(|limit| {
         let table = if limit.is_backbone { "backbone" } else { "radio" };
         format!(
