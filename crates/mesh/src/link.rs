@@ -252,7 +252,7 @@ impl Link {
             self.acked_departure = self.acked_departure.max(flight.departed_at);
             (self.failure_count, self.lost_frame_count) = (0, 0);
             self.probes.end_test();
-            self.frame_limit.record_delivery(now, flight.body_bytes);
+            self.frame_limit.record_delivery(now, medium.interface, flight.body_bytes);
             if self.flights.front().is_some_and(|oldest| oldest.stamp < flight.stamp) {
                 self.lossy_until = now + LOSS_MEMORY;
             }

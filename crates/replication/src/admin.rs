@@ -25,6 +25,10 @@ pub enum Command {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a command has one response, which is rarely a refusal"
+)]
 pub enum AdminResponse {
     Accepted(GroupStatus),
     Refused(String),
