@@ -663,7 +663,7 @@ components:
           items: { type: integer }
         transponder_losses:
           type: array
-          description: The nodes that shed or delay AIS or ADS-B; all on the node that runs the root merge, elsewhere at most this one.
+          description: The nodes that shed or delay AIS or ADS-B, or hear a distress beacon without a position (`unlocated_mmsi`); all on the node that runs the root merge, elsewhere at most this one.
           items: { type: object, required: [node, dropped_count, backlog_s] }
         heads:
           type: array

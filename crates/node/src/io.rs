@@ -55,6 +55,8 @@ pub enum Input<'a> {
     SelfReports(Vec<SelfReport>),
     /// The number of such messages that an input has dropped at one of its limits.
     SelfReportsDropped(u64),
+    /// The beacon with this MMSI is in distress, and has stated no position.
+    UnlocatedDistress(u32),
     /// The time that `Node::next_deadline` named has come.
     Timeout,
     /// Clients of this node want pictures of `area` (`None`: all). Holds for 3 s, so repeat it.

@@ -134,6 +134,9 @@ impl Node {
             Input::SelfReportsDropped(count) => {
                 roles.transponders.record_dropped_messages(&context, count)
             }
+            Input::UnlocatedDistress(mmsi) => {
+                roles.transponders.record_unlocated_distress(&context, mmsi)
+            }
             Input::SelfReports(reports) => roles.transponders.add_self_reports(&context, reports),
             Input::Timeout => {
                 roles.drive_feed(&mut context, |feed, network_time| {

@@ -39,6 +39,10 @@ impl TransponderReceiver {
         self.outbox.record_dropped_messages(message_count, context.get_cycle());
     }
 
+    pub fn record_unlocated_distress(&mut self, context: &Context, mmsi: u32) {
+        self.outbox.record_unlocated_distress(mmsi, context.get_cycle());
+    }
+
     pub fn set_statements(&mut self, statements: Vec<TrackDescription>) {
         self.outbox.set_statements(statements);
     }

@@ -83,7 +83,7 @@ pub struct NodeStatus {
     pub counters: BTreeMap<String, u64>,
 }
 
-/// A limit keeps transponder messages of a node out of the picture.
+/// A limit or a missing position keeps transponder messages of a node out of the picture.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransponderLoss {
     pub node: NodeId,
@@ -91,6 +91,9 @@ pub struct TransponderLoss {
     pub dropped_count: u64,
     /// The longest time for which a fix has waited for airtime.
     pub backlog_s: u64,
+    /// The last beacon that is in distress and has stated no position.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unlocated_mmsi: Option<u32>,
 }
 
 impl TransponderLoss {
@@ -98,9 +101,18 @@ impl TransponderLoss {
     const MAX_BACKLOG_S: u64 = 8;
 
     /// Returns `None` if the values are no loss.
-    pub fn new(node: NodeId, dropped_count: u64, backlog_s: u64) -> Option<Self> {
-        let is_loss = dropped_count > 0 || backlog_s > Self::MAX_BACKLOG_S;
-        is_loss.then_some(Self { node, dropped_count, backlog_s })
+    pub fn new(
+        node: NodeId,
+        dropped_count: u64,
+        backlog_s: u64,
+        unlocated_mmsi: Option<u32>,
+    ) -> Option<Self> {
+        let loss = Self { node, dropped_count, backlog_s, unlocated_mmsi };
+        (loss.is_at_limit() || unlocated_mmsi.is_some()).then_some(loss)
+    }
+
+    pub fn is_at_limit(&self) -> bool {
+        self.dropped_count > 0 || self.backlog_s > Self::MAX_BACKLOG_S
     }
 }
 

@@ -20,6 +20,8 @@ const MAX_URGENT_FIX_COUNT: usize = 100;
 const URGENT_REPEAT_CYCLES: u64 = 2;
 /// The count of dropped messages returns to 0 after this long without one.
 const LOSS_HOLD_CYCLES: u64 = 60;
+/// A beacon sends one burst a minute, and a receiver can miss one.
+const UNLOCATED_HOLD_CYCLES: u64 = 150;
 /// A fix is sent again after this long, because its report may have been lost.
 const REPEAT_CYCLES: u64 = 15;
 /// An address without a current fix is reported this often, and for this long after its last message.
@@ -58,6 +60,9 @@ pub struct TransponderOutbox {
     total_dropped_count: u64,
     recent_dropped_count: u64,
     dropped_cycle: Cycle,
+    /// As in `TransponderLoss`, and the cycle of its last message.
+    unlocated_mmsi: Option<u32>,
+    unlocated_cycle: Cycle,
     is_active: bool,
 }
 
@@ -76,7 +81,19 @@ impl TransponderOutbox {
 
     /// Returns the alarm of `node`, which owns this outbox, if it sheds or delays data.
     pub fn find_loss(&self, node: NodeId) -> Option<TransponderLoss> {
-        TransponderLoss::new(node, self.recent_dropped_count, self.backlog_cycles)
+        TransponderLoss::new(
+            node,
+            self.recent_dropped_count,
+            self.backlog_cycles,
+            self.unlocated_mmsi,
+        )
+    }
+
+    /// Records that the beacon `mmsi` has signalled distress in `cycle`, without a position.
+    pub fn record_unlocated_distress(&mut self, mmsi: u32, cycle: Cycle) {
+        (self.unlocated_mmsi, self.unlocated_cycle) = (Some(mmsi), cycle);
+        // The next heartbeat is due at once.
+        (self.is_active, self.report_cycle) = (true, Cycle(0));
     }
 
     /// Counts messages that a limit has dropped in `cycle`.
@@ -100,6 +117,8 @@ impl TransponderOutbox {
         if self.entries.len() >= max_count && !self.entries.contains_key(&report.id) {
             return self.record_dropped_messages(1, now.to_cycle());
         }
+        self.unlocated_mmsi
+            .take_if(|mmsi| report.id == TransponderId::Mmsi(*mmsi) && report.fix.is_some());
         self.entries.entry(report.id).or_default().add_report(report, now);
     }
 
@@ -170,12 +189,15 @@ impl TransponderOutbox {
         if cycle.0.abs_diff(self.dropped_cycle.0) > LOSS_HOLD_CYCLES {
             self.recent_dropped_count = 0;
         }
+        self.unlocated_mmsi
+            .take_if(|_| cycle.0.abs_diff(self.unlocated_cycle.0) > UNLOCATED_HOLD_CYCLES);
         let empty = TransponderReport {
             cycle,
             boot,
             epoch: self.epoch,
             backlog_cycles: self.backlog_cycles,
             dropped_count: self.recent_dropped_count,
+            unlocated_mmsi: self.unlocated_mmsi,
             has_repeated_statements: self.unrepeated.is_empty(),
             ..Default::default()
         };

@@ -48,7 +48,8 @@ fn the_root_names_a_receiver_that_refuses_addresses_until_a_minute_after_the_las
     assert_eq!(harbour.sector.registry.list_transponder_losses(), []);
     run_crowded_cycle(&mut harbour, 120);
     harbour.run_cycles(55);
-    let expected = TransponderLoss { node: NodeId(0), dropped_count: 20, backlog_s: 0 };
+    let expected =
+        TransponderLoss { node: NodeId(0), dropped_count: 20, backlog_s: 0, unlocated_mmsi: None };
     assert_eq!(harbour.sector.registry.list_transponder_losses(), [expected]);
     assert_eq!(harbour.receivers[0].as_ref().unwrap().find_loss(NodeId(0)), Some(expected));
     harbour.run_cycles(10);
@@ -75,4 +76,36 @@ fn the_root_counts_the_fixes_that_it_has_no_room_for() {
     }
     harbour.run_cycles(3);
     assert_eq!(harbour.sector.registry.list_transponder_losses()[0].dropped_count, 1);
+}
+
+#[test]
+fn the_root_names_a_beacon_without_a_position_until_it_has_one_or_stops() {
+    const BEACON: u32 = 970_010_808;
+    for has_fix in [false, true] {
+        let mut harbour = create_harbour(100);
+        let list_beacons = |harbour: &Harbour| {
+            Vec::from_iter(
+                harbour
+                    .sector
+                    .registry
+                    .list_transponder_losses()
+                    .iter()
+                    .map(|loss| loss.unlocated_mmsi),
+            )
+        };
+        harbour.run_cycles(3);
+        harbour.receivers[0]
+            .as_mut()
+            .unwrap()
+            .record_unlocated_distress(BEACON, harbour.sector.cycle);
+        for cycle_count in [2, 120] {
+            harbour.run_cycles(cycle_count);
+            assert_eq!(list_beacons(&harbour), [Some(BEACON)]);
+        }
+        if has_fix {
+            harbour.add_fix(TransponderId::Mmsi(BEACON), Target::new([80e3, 0.0], [0.0; 2]), 60);
+        }
+        harbour.run_cycles(if has_fix { 2 } else { 40 });
+        assert_eq!(list_beacons(&harbour), []);
+    }
 }

@@ -89,6 +89,10 @@ impl AddressMemory {
         report
     }
 
+    pub fn has_fix(&self, id: TransponderId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.newest_fix.is_some())
+    }
+
     /// A ship states all of it in one message, and so has no entry unless it is in distress.
     fn find_entry(
         &mut self,

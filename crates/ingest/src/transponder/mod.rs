@@ -39,8 +39,6 @@ pub enum ReceiverError {
          of the receiver is wrong, correct it or set transponders.clock = \"arrival\""
     )]
     TooOld { id: TransponderId, age_s: f64 },
-    #[error("{0} is in distress, and has stated no position")]
-    DistressWithoutPosition(TransponderId),
 }
 
 enum LineDecoder {
@@ -60,6 +58,7 @@ pub struct TransponderInput {
     last_live_time: Option<UnixTime>,
     reports: Vec<SelfReport>,
     dropped_count: u64,
+    unlocated_mmsi: Option<u32>,
 }
 
 fn is_distress_signal(report: &SelfReport) -> bool {
@@ -84,6 +83,7 @@ impl TransponderInput {
             last_live_time: None,
             reports: Vec::new(),
             dropped_count: 0,
+            unlocated_mmsi: None,
         }
     }
 
@@ -135,6 +135,11 @@ impl TransponderInput {
         std::mem::take(&mut self.dropped_count)
     }
 
+    /// Returns the last beacon since the last call that is in distress and has stated no position.
+    pub fn take_unlocated_mmsi(&mut self) -> Option<u32> {
+        self.unlocated_mmsi.take().filter(|&mmsi| !self.memory.has_fix(TransponderId::Mmsi(mmsi)))
+    }
+
     fn add_transmission(
         &mut self,
         now: UnixTime,
@@ -171,9 +176,13 @@ impl TransponderInput {
                 });
             }
         }
-        let lacks_position =
-            statement == Some(DistressStatement::Status(Distress::Active)) && report.fix.is_none();
+        if let (TransponderId::Mmsi(mmsi), Some(DistressStatement::Status(Distress::Active))) =
+            (id, statement)
+            && report.fix.is_none()
+        {
+            self.unlocated_mmsi = Some(mmsi);
+        }
         self.reports.push(report);
-        if lacks_position { Err(ReceiverError::DistressWithoutPosition(id)) } else { Ok(()) }
+        Ok(())
     }
 }

@@ -86,14 +86,6 @@ fn the_free_text_of_a_ship_is_no_distress_signal() {
 }
 
 #[test]
-fn a_beacon_without_a_position_is_named() {
-    let error = Receiver::new(Ais, TimeBase::Unknown)
-        .add_text(0.0, &build_position_report(970_010_808, 14, 91))
-        .1;
-    assert!(error.unwrap().to_string().contains("970010808 is in distress"));
-}
-
-#[test]
 fn an_emergency_flag_holds_until_a_squawk_revokes_it_or_it_is_not_repeated() {
     let position = "MSG,3,1,1,47A001,1,,,,,,3000,,,63.0,4.0,,,0,0,0,0\n";
     let build_squawk = |flag| format!("MSG,6,1,1,47A001,1,,,,,,,,,,,,1200,0,{flag},0,0\n");
@@ -164,4 +156,15 @@ fn a_class_b_position_of_a_beacon_is_a_distress_signal() {
             [(18, 6), (0, 2), (mmsi, 30), (0, 19), (2_400_000, 28), (37_800_000, 27), (0, 56)];
         assert_eq!(read_distress(&build_ais_sentence(&fields)), expected);
     }
+}
+
+#[test]
+fn an_active_beacon_is_named_until_it_has_stated_a_position() {
+    let mut receiver = Receiver::new(Ais, TimeBase::Unknown);
+    // Latitude 91 means "not available".
+    let results = [(15, 91), (14, 91), (14, 63), (14, 91)].map(|(status, lat_deg)| {
+        receiver.add_text(0.0, &build_position_report(970_010_808, status, lat_deg));
+        receiver.input.take_unlocated_mmsi()
+    });
+    assert_eq!(results, [None, Some(970_010_808), None, None]);
 }

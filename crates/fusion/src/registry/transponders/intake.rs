@@ -83,7 +83,9 @@ impl Transponders {
         let receivers =
             self.receivers.iter().filter(|(_, r)| r.is_in_contact(self.listening_cycle));
         let mut losses: Vec<_> = receivers
-            .filter_map(|(&node, r)| TransponderLoss::new(node, r.dropped_count, r.backlog_cycles))
+            .filter_map(|(&node, r)| {
+                TransponderLoss::new(node, r.dropped_count, r.backlog_cycles, r.unlocated_mmsi)
+            })
             .collect();
         losses.sort_unstable_by_key(|loss| loss.node);
         losses
@@ -100,7 +102,8 @@ impl Transponders {
             let is_own_epoch = [receiver.epoch, receiver.previous_epoch].contains(&report.epoch);
             if receiver.boot == boot && receiver.is_in_contact(cycle) && is_own_epoch {
                 (receiver.heard_cycle, receiver.backlog_cycles) = (cycle, backlog_cycles);
-                receiver.dropped_count = dropped_count;
+                (receiver.dropped_count, receiver.unlocated_mmsi) =
+                    (dropped_count, report.unlocated_mmsi);
                 receiver.has_repeated_statements |=
                     report.epoch == receiver.epoch && report.has_repeated_statements;
                 return Some(receiver.epoch);
@@ -115,6 +118,7 @@ impl Transponders {
             previous_epoch: report.epoch,
             backlog_cycles,
             dropped_count,
+            unlocated_mmsi: report.unlocated_mmsi,
             has_repeated_statements: false,
             heard_cycle: cycle,
             paused,

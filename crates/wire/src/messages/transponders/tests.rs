@@ -39,6 +39,7 @@ fn create_report() -> TransponderReport {
         epoch: 0xAB,
         backlog_cycles: 2,
         dropped_count: 5,
+        unlocated_mmsi: None,
         fixes: vec![ReportedFix {
             id: SHIP,
             fix,
@@ -108,7 +109,7 @@ proptest! {
 
     #[test]
     fn any_fixes_round_trip(fixes in vec(generate_fix(), 0..50)) {
-        let report = TransponderReport { fixes, ..create_report() };
+        let report = TransponderReport { fixes, unlocated_mmsi: Some(970_010_808), ..create_report() };
         prop_assert_eq!(decode_transponder_report(&encode_transponder_report(&report)), Ok(report));
     }
 
