@@ -21,6 +21,8 @@ mod limits;
 mod outages;
 #[path = "transponders/partitions.rs"]
 mod partitions;
+#[path = "transponders/random_faults.rs"]
+mod random_faults;
 
 use std::ops::Range;
 

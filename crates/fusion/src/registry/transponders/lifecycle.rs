@@ -146,7 +146,9 @@ impl Transponders {
             jumps.extend(list_transmitters().find(is_successor).map(|new| (old_key, new.0)));
         }
         for (old_key, new_key) in jumps {
-            if !self.transmitters[old_key].has_echo() {
+            // An aircraft with two addresses can be in two of the jumps.
+            let Some(old) = self.transmitters.get(old_key) else { continue };
+            if !old.has_echo() {
                 self.merge_transmitters(store, new_key, old_key);
             } else if let Some(new) = self.merge_transmitters(store, old_key, new_key) {
                 let old = &mut self.transmitters[old_key];

@@ -1,7 +1,7 @@
 //! Relates transmitters to each other: the two of one aircraft, and a distress beacon to a vessel.
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Domain, Estimate, Fix, GeoPoint, LocalPlane, TransponderId};
+use trackmesh_types::{Cycle, Domain, Estimate, Fix, GeoPoint, LocalPlane, TrackId, TransponderId};
 
 use super::{
     Transponders,
@@ -77,16 +77,17 @@ impl Transponders {
                 self.transmitters.get(other).is_some_and(|other| other.other_address.is_none())
             };
             let Some(partner) = partner.filter(is_single) else { continue };
-            let keys = match [partner, key].map(|key| store.tracks.find_pinned_track(key)) {
-                [Some(_), Some(_)] if !is_corroborated => continue,
-                [Some(first), Some(second)]
-                    if store.order_by_seniority([first, second])[0] == second =>
-                {
-                    [key, partner]
-                }
-                [None, Some(_)] => [key, partner],
-                _ => [partner, key],
-            };
+            let tracks = [partner, key].map(|key| store.tracks.find_pinned_track(key));
+            if tracks.iter().all(Option::is_some) && !is_corroborated {
+                continue;
+            }
+            // The first address keeps the ID if they part, so it is the one that owns the older.
+            let mut keys = [partner, key];
+            keys.sort_by_key(|&key| {
+                let id =
+                    store.tracks.find_pinned_track(key).and_then(|track| store.tracks[track].id);
+                (!self.transmitters[key].owns_id, id.is_none(), id.map(TrackId::get_issue_order))
+            });
             if let Some(other) = self.merge_transmitters(store, keys[0], keys[1]) {
                 self.keys.entry(other.id).or_default().push(keys[0]);
                 self.transmitters[keys[0]].other_address = Some(other.id);
