@@ -97,14 +97,18 @@ impl ManoeuvreMonitor {
         // Each with whether its displacement follows its velocity.
         let mut manoeuvres = Vec::new();
         for track in &list.tracks {
-            let motion = self.tracks.entry(track.number).or_insert(TrackMotion {
+            let new_motion = TrackMotion {
                 last_update: *track,
                 acceleration_mps2: 0.0,
                 last_acceleration_mps2: [0.0; 2],
                 sustained_acceleration_mps2: [0.0; 2],
                 velocity_change_mps: None,
                 is_listed: true,
-            });
+            };
+            let motion = self.tracks.entry(track.number).or_insert(new_motion);
+            if motion.last_update.generation != track.generation {
+                *motion = new_motion;
+            }
             motion.is_listed = true;
             let is_slant_plot = track.altitude_m.is_none()
                 && assume_domain(track.domain, track.velocity_mps) == Domain::Air;
@@ -268,6 +272,15 @@ mod tests {
             monitor.observe_list(&create_list(seconds, position, velocity_mps, Some(900.0)), 0.0);
         }
         monitor
+    }
+
+    #[test]
+    fn a_number_that_names_another_target_has_no_manoeuvre() {
+        let mut monitor = observe_aircraft(10.0, 0.0);
+        let mut list = create_list(20.0, GeoPoint::default(), [-100.0, 0.0], Some(900.0));
+        list.tracks[0].generation = 1;
+        monitor.observe_list(&list, 0.0);
+        assert_eq!(monitor.describe_track(1), Manoeuvre::default());
     }
 
     #[test]

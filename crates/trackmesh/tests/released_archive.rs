@@ -95,6 +95,12 @@ fn a_root_continues_an_archive_that_is_ahead_with_the_true_time() {
     });
     assert!((start_time.add_seconds(-1.0)..read_wall_clock()).contains(&first_new.time));
     assert_eq!(first_new.previous_cycle, Some(last.cycle));
+    // The released picture has no root state, and still starts the leader with its track.
+    let ([track], [old]) = (&first_new.tracks[..], &last.tracks[..]) else {
+        panic!("{first_new:?}")
+    };
+    assert_eq!((track.id, &track.sources, track.position), (old.id, &old.sources, old.position));
+    assert!(track.is_stale() && track.observation_age_s >= track.age_cycles, "{track:?}");
     for picture in &released {
         assert_eq!(client.fetch_picture(picture.cycle).unwrap().as_ref(), Some(picture));
     }

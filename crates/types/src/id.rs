@@ -104,7 +104,7 @@ impl TrackId {
         Self(cycle.cycles_since(Self::EPOCH) * Self::RESERVED_PER_CYCLE + 1)
     }
 
-    /// Returns the first ID of a partition that `node` starts to serve in `cycle`.
+    /// Returns the first ID that `node` issues in `cycle` as the root of a partition.
     ///
     /// Each cycle reserves 2^20 IDs, so two partitions of one node share no ID within two years.
     pub fn first_partial(node: NodeId, cycle: Cycle) -> Self {
@@ -120,7 +120,7 @@ impl TrackId {
         self.0 & Self::PARTIAL_FLAG != 0
     }
 
-    /// Returns a key that sorts global IDs first, and the others by the start of their partition.
+    /// Returns a key that sorts global IDs first, and the others by the cycle of their issue.
     /// `Ord` sorts those by their node.
     pub fn get_issue_order(self) -> (Option<u64>, Self) {
         (self.is_partial().then_some(self.0 & Self::SEQUENCE_MASK), self)

@@ -201,6 +201,11 @@ impl Registry {
     /// Closes `cycle`, which must be later than the cycle of the last picture.
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
         self.store.open_cycle = cycle;
+        if let Scope::Partial { root, .. } = self.store.scope {
+            // An ID states the cycle of its issue, so that the older one survives when partitions meet.
+            let tracks = &mut self.store.tracks;
+            tracks.next_id = tracks.next_id.max(TrackId::first_partial(root, cycle));
+        }
         if !self.survey.is_current(&self.store, cycle) {
             self.survey.examine_tracks(&mut self.store, cycle);
         } else if !self.early_passes.has_run(cycle) {

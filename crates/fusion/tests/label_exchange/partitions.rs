@@ -131,9 +131,7 @@ fn the_ids_of_the_earlier_partition_survive_although_its_root_has_the_higher_nod
     assert_older_ids_survive(0);
 }
 
-/// Known bug: an ID holds the first cycle of its partition, and not the cycle of its issue.
 #[test]
-#[should_panic(expected = "the newer IDs survived")]
 fn the_older_id_survives_although_its_partition_began_later() {
     assert_older_ids_survive(20);
 }

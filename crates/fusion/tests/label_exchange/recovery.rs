@@ -214,3 +214,21 @@ fn a_new_leader_lists_each_source_of_a_new_duplicate_once() {
     let source_counts = network.run_cycles(4).tracks.into_iter().map(|track| track.sources.len());
     assert_eq!(source_counts.sum::<usize>(), 3);
 }
+
+/// Pictures of encodings 1 and 2, and those that a radar has pulled, have no root state.
+#[test]
+fn a_picture_without_root_state_starts_a_leader_that_keeps_every_id() {
+    for has_rebooted in [false, true] {
+        let mut network = Network::new(3, 20);
+        let saved = Picture { root_state: RootState::default(), ..network.run_cycles(30) };
+        network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+        for radar in network.radars.iter_mut().filter(|_| has_rebooted) {
+            let number_by_target = (0..20).map(|target| (target, 19 - target)).collect();
+            *radar = Radar { boot: 1, number_by_target, ..Radar::default() };
+        }
+        let picture = network.run_cycles(4);
+        assert_eq!(list_ids(&picture), list_ids(&saved));
+        network.assert_consistent(&picture);
+        assert!(picture.root_state.live_sources.values().map(|sources| sources.len()).eq([20; 3]));
+    }
+}
