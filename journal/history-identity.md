@@ -53,6 +53,7 @@ Wrong guesses:
 - The former members first included the default membership of an empty log, which is only the configuration. A station that had never been a member then counted as replaced.
 - A recovery that copied the best log from a read-only disk left the history on that disk, in the old epoch. It now waits for the refill.
 - The last commit marks are not synced. After a loss of power, a station that has left an epoch cannot tell whether its last pictures were saved, so it states that instead of answering 404.
+- Dropping a radar's labels at its change of epoch did not stop them from leaking. Its next request went through the retired root, which was by then a partition root, consumed it, and returned the old labels. Packets for the sink now use only next hops of the own epoch, and the change also drops queued messages and reports.
 
 ## What failed
 

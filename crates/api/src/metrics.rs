@@ -103,6 +103,8 @@ impl Gauges<'_> {
         self.add_value("replica_recovering", "1 if the replica has no vote yet", is_recovering);
         let is_complete = replica.history_complete;
         self.add_value("history_complete", "1 if the archive has every saved cycle", is_complete);
+        let has_conflict = replica.epoch.conflicts_with.is_some();
+        self.add_value("epoch_conflict", "1 if another epoch saves too", has_conflict);
         if let Some(cycle) = replica.newest_saved_cycle {
             self.add_value("newest_saved_cycle", "The newest saved cycle", cycle.0 as f64);
         }

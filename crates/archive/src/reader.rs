@@ -13,7 +13,7 @@ use trackmesh_wire::decode_picture;
 use crate::{
     ArchiveError, FileSystem,
     catalog::{SegmentFile, Store, contains_archive, list_log_paths},
-    segment::Segment,
+    segment::{Segment, contains_commit_mark},
     timeline::TimelineCache,
     track_history::{TrackHistory, read_track_history},
 };
@@ -30,6 +30,8 @@ pub struct ArchiveReader {
     timeline_cache: Arc<Mutex<TimelineCache>>,
     /// No writer checks the segments.
     is_unmaintained: bool,
+    /// A damaged segment of the log, which can hold any cycle after those of the catalog.
+    damaged_log_path: Option<String>,
     /// Replaces the epoch of each picture.
     epoch_label: Option<EpochId>,
 }
@@ -81,6 +83,7 @@ impl ArchiveReader {
             last_replay: Arc::default(),
             timeline_cache: Arc::default(),
             is_unmaintained: false,
+            damaged_log_path: None,
             epoch_label: None,
         }
     }
@@ -100,8 +103,19 @@ impl ArchiveReader {
         }
         let store = Store::open(file_system)?;
         let mut paths = list_log_paths(store.file_system.as_ref())?.into_iter().peekable();
+        let mut damaged_log_path = None;
         while let Some(path) = paths.next() {
-            let mut segment = store.read_segment(&path)?;
+            let bytes = store.file_system.read_file(&path)?;
+            let mut segment = match Segment::parse(&path, &bytes) {
+                Err(ArchiveError::Damaged { path }) => {
+                    damaged_log_path = Some(path);
+                    continue;
+                }
+                result => result?,
+            };
+            if contains_commit_mark(&bytes[segment.valid_length as usize..]) {
+                damaged_log_path = Some(path.clone());
+            }
             if has_tail && paths.peek().is_none() {
                 segment.committed_count = segment.entries.len();
             }
@@ -109,7 +123,7 @@ impl ArchiveReader {
             catalog.expired_before = catalog.expired_before.max(segment.compute_expiry());
             catalog.insert_segment(SegmentFile::describe(path, &segment));
         }
-        Ok(Self::new(store))
+        Ok(Self { damaged_log_path, ..Self::new(store) })
     }
 
     pub(crate) fn into_unmaintained(self, epoch_label: Option<EpochId>) -> Self {
@@ -182,7 +196,12 @@ impl ArchiveReader {
             Some(replay) => replay,
             None => match self.store.load_segment_from(cycle, to)? {
                 Some(segment) => Replay { segment, decoded_count: 0, picture: None },
-                None => return Ok(None),
+                None => {
+                    return self
+                        .damaged_log_path
+                        .clone()
+                        .map_or(Ok(None), |path| Err(ArchiveError::Damaged { path }));
+                }
             },
         };
         replay.advance_to(cycle)?;

@@ -464,7 +464,19 @@ impl Mesh {
             id, now, ref clock, ref radio, ref peers, ref routes, ref reverse_paths, ..
         } = *self;
         let (packet_capacity, locator) = (self.get_packet_capacity(), self.borrow_locator());
-        Router { id, now, packet_capacity, locator, clock, radio, peers, routes, reverse_paths }
+        let global_epoch = self.epochs.epoch.filter(|_| self.has_global_candidacy());
+        Router {
+            id,
+            now,
+            packet_capacity,
+            global_epoch,
+            locator,
+            clock,
+            radio,
+            peers,
+            routes,
+            reverse_paths,
+        }
     }
 
     fn borrow_scheduler(&self) -> LinkScheduler<'_> {

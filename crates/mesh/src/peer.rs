@@ -1,7 +1,7 @@
 //! What a node knows of one other node on one interface.
 
 use smallvec::SmallVec;
-use trackmesh_types::{GeoPoint, Interface, NodeId};
+use trackmesh_types::{EpochId, GeoPoint, Interface, NodeId};
 
 use crate::{
     jamming::MIN_LOST_COUNT,
@@ -118,6 +118,8 @@ pub struct Peer {
     pub time_evidence: u8,
     /// The candidacy that the peer is a sink of.
     pub served_candidacy: Option<Candidacy>,
+    /// The epoch that the last hello of the peer states.
+    pub epoch: Option<EpochId>,
     /// Set while the peer has the global candidacy of another epoch than this node has.
     pub foreign_interface: Option<Interface>,
     /// The nodes that the peer hears well.
@@ -162,6 +164,7 @@ impl Default for Peer {
             is_time_confirmed: false,
             time_evidence: 0,
             served_candidacy: None,
+            epoch: None,
             foreign_interface: None,
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use trackmesh_replication::Replica;
-use trackmesh_types::{Cycle, Picture, Scope, TrackId, UnixTime};
+use trackmesh_types::{Cycle, EpochId, Picture, Scope, TrackId, UnixTime};
 
 use crate::context::Context;
 
@@ -70,7 +70,7 @@ impl Continuity {
             let base = Arc::make_mut(&mut base);
             base.next_track_id.0 +=
                 missing_count.max(1).saturating_mul(TrackId::RESERVED_PER_CYCLE);
-            skip_to_time_based_id(base, context.get_cycle());
+            skip_to_time_based_id(base, context.get_cycle(), replica.get_epoch());
         }
         if skipped_count > 0 {
             let Picture { cycle, ending, .. } = Arc::make_mut(&mut base);
@@ -91,7 +91,7 @@ impl Continuity {
         let mut base = Picture::create_empty(Cycle(0), Scope::Global);
         base.next_track_id.0 += missing_count * TrackId::RESERVED_PER_CYCLE;
         if replica.may_lack_saved_cycles() {
-            skip_to_time_based_id(&mut base, context.get_cycle());
+            skip_to_time_based_id(&mut base, context.get_cycle(), replica.get_epoch());
         }
         self.base_cycles = Some((base.cycle, None));
         Some(base.into())
@@ -149,7 +149,11 @@ fn count_offset_cycles(base: &Picture, cycle: Cycle, time: UnixTime) -> u64 {
 
 /// Skips the IDs that any history can have issued before `cycle`. A count of the missing cycles does
 /// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
-fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle) {
-    let first_id = TrackId::compute_time_based(cycle);
+///
+/// Two saving epochs can skip in one cycle, as after a loss of power, so each has its own offset.
+fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle, epoch: EpochId) {
+    let quarter = TrackId::RESERVED_PER_CYCLE / 4;
+    let offset = if epoch == EpochId::RELEASED { 0 } else { quarter + epoch.0 % (2 * quarter) };
+    let first_id = TrackId(TrackId::compute_time_based(cycle).0 + offset);
     base.next_track_id = base.next_track_id.max(first_id);
 }

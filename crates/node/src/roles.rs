@@ -11,6 +11,7 @@ use crate::{
     backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
+    dispatch::Dispatcher,
     feed::{CycleList, Feed},
     head::Head,
     intake::Intake,
@@ -106,12 +107,23 @@ impl Roles {
         }
     }
 
+    /// Discards the labels of the previous epoch, and the buffered reports that carry them.
+    fn discard_labelled_state(&mut self, context: &Context) {
+        if let Some(radar) = &mut self.radar {
+            radar.forget_labels();
+            radar.dispatcher = Dispatcher::new(context.id);
+        }
+        self.head = Head::new(context.id, context.mesh.get_radio_rate_bit_s());
+        self.intake = Intake::default();
+        while self.backlog.pop_message(context.now.monotonic).is_some() {}
+        self.scope = None;
+    }
+
     pub(crate) fn handle_timeouts(&mut self, context: &mut Context) {
         let epoch = context.mesh.get_epoch();
         if std::mem::replace(&mut self.epoch, epoch).is_some_and(|previous| Some(previous) != epoch)
         {
-            self.radar.iter_mut().for_each(Radar::forget_labels);
-            self.scope = None;
+            self.discard_labelled_state(context);
         }
         if let Some((_, list)) = self.deferred_list.take_if(|(time, _)| context.is_due(*time)) {
             self.handle_list(context, list);

@@ -365,7 +365,7 @@ impl Sink {
     fn update_merge(&mut self, context: &mut Context, pictures: &Pictures) {
         let local_scope =
             context.mesh.get_sink().filter(|sink| sink.is_local).map(|sink| sink.scope);
-        let is_leader = self.replica.as_ref().is_some_and(Replica::is_leader);
+        let is_leader = self.replica.as_ref().is_some_and(|it| it.is_leader() && !it.is_retired());
         let scope = local_scope.filter(|&scope| scope != Scope::Global || is_leader);
         let replica = self.replica.as_ref().filter(|replica| !replica.is_leader_backlogged());
         let leadership =

@@ -12,6 +12,8 @@ use trackmesh_types::*;
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 const LINK: LinkConfig = LinkConfig { rate_bit_s: 1e9, mtu_bytes: 1200 };
 const STATION_COUNT: usize = 3;
+/// The radars follow the stations. The first is on the side of an isolated station.
+const NODE_COUNT: usize = STATION_COUNT + 2;
 /// See "Track IDs" in `docs/root-tier.md`.
 const MAX_IDS_PER_CYCLE: u64 = 100_000;
 
@@ -26,16 +28,42 @@ struct Station {
 
 #[derive(Default)]
 struct Tier {
-    stations: [Station; STATION_COUNT],
+    stations: [Station; NODE_COUNT],
     time: Instant,
     start_count: u8,
     isolated_index: Option<usize>,
+    /// Each station is configured as the only member.
+    is_alone: bool,
     /// What the clients of all stations ask for.
     area: Option<BoundingBox>,
 }
 
 fn to_node_id(index: usize) -> NodeId {
     NodeId(index as u16 + 1)
+}
+
+/// Each radar holds one target of its own, 1 km from that of the other.
+fn create_list(index: usize, time: UnixTime) -> TrackList {
+    let track = LocalTrack {
+        number: 1,
+        generation: 0,
+        time,
+        domain: Domain::Surface,
+        position: GeoPoint { lat_deg: index as f64 * 0.009, lon_deg: 0.0 },
+        velocity_mps: [0.0; 2],
+        altitude_m: None,
+        position_covariance: Covariance { xx: 100.0, xy: 0.0, yy: 100.0 },
+        velocity_sigma_mps: 1.0,
+        altitude_sigma_m: 60.0,
+    };
+    TrackList {
+        time,
+        sensor_position: GeoPoint::default(),
+        sensor_range_m: 3e4,
+        profile: SensorProfile::default(),
+        tracks: vec![track],
+        unobserved_numbers: Vec::new(),
+    }
 }
 
 impl Tier {
@@ -59,7 +87,10 @@ impl Tier {
         self.start_count += 1;
         let config = ReplicaConfig {
             id: to_node_id(index),
-            members: (0..STATION_COUNT).map(to_node_id).collect(),
+            members: (0..STATION_COUNT)
+                .filter(|&it| it == index || !self.is_alone)
+                .map(to_node_id)
+                .collect(),
             seed: self.start_count.into(),
             link_rate_bit_s: LINK.rate_bit_s,
             has_backbone: true,
@@ -69,19 +100,23 @@ impl Tier {
 
     fn start_node(&mut self, index: usize, archive: Archive) {
         let replica = self.create_replica(index, archive);
-        let config = NodeConfig {
+        let config = NodeConfig { backbone: Some(LINK), ..self.create_config(index) };
+        self.stations[index].node = Some(Node::new_root(config, replica, self.get_now()));
+    }
+
+    fn create_config(&self, index: usize) -> NodeConfig {
+        NodeConfig {
             id: to_node_id(index),
             boot: 0,
-            seed: [self.start_count; 32],
+            seed: [self.start_count + 50 * index as u8; 32],
             keys: KeyRing { primary: NetworkKey([2; 32]), secondary: None },
             radio: LinkConfig { rate_bit_s: 1e7, ..LINK },
-            backbone: Some(LINK),
+            backbone: None,
             position: Some(GeoPoint::default()),
             clustering: ClusteringPolicy::Balanced,
             stale_limit: Duration::from_secs(600),
             declared_radars: Vec::new(),
-        };
-        self.stations[index].node = Some(Node::new_root(config, replica, self.get_now()));
+        }
     }
 
     fn open_archive(&self, index: usize) -> Archive {
@@ -132,7 +167,7 @@ impl Tier {
     fn run_for_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             self.time = self.time + Duration::from_millis(1);
-            (0..STATION_COUNT).for_each(|index| self.step_station(index));
+            (0..NODE_COUNT).for_each(|index| self.step_station(index));
         }
     }
 
@@ -144,6 +179,9 @@ impl Tier {
         if self.time.0.is_multiple_of(500_000) {
             let after = publications.last().map(|last| last.picture.cycle);
             node.handle_input(now, Input::Subscribe { area: self.area, after });
+        }
+        if index >= STATION_COUNT && self.time.0.is_multiple_of(1_000_000) {
+            node.handle_input(now, Input::TrackList(create_list(index, now.wall)));
         }
         if node.next_deadline() <= self.time {
             node.handle_input(now, Input::Timeout);
@@ -164,7 +202,10 @@ impl Tier {
                 if let Some(node) = &mut station.node
                     && other_index != index
                     && receiver.is_none_or(|id| id == to_node_id(other_index))
-                    && self.isolated_index.is_none_or(|it| it != index && it != other_index)
+                    && self.isolated_index.is_none_or(|isolated| {
+                        [isolated, STATION_COUNT].contains(&index)
+                            == [isolated, STATION_COUNT].contains(&other_index)
+                    })
                 {
                     node.handle_input(now, Input::Frame { interface, bytes: &bytes });
                 }
@@ -305,5 +346,67 @@ fn two_epochs_state_their_conflict_and_the_kept_one_skips_the_ids_of_the_other()
         let picture = tier.get_last_picture(kept);
         assert_eq!((picture.epoch, picture.has_epoch_conflict), (epochs[kept], false));
         assert!(picture.cycle > last.cycle + 8);
+    }
+}
+
+#[test]
+fn two_epochs_that_restart_in_one_cycle_issue_different_ids() {
+    let mut tier = Tier::start_tier();
+    tier.isolated_index = Some(0);
+    tier.run_for_ms(4000);
+    tier.begin_epoch(0, 1);
+    tier.run_for_ms(4000);
+    tier.begin_epoch(1, 1);
+    tier.run_for_ms(4000);
+    (0..2).for_each(|index| tier.restart_station(index));
+    tier.run_for_ms(3000);
+    let [first, second] = [0, 1].map(|index| tier.get_last_picture(index).next_track_id.0);
+    assert!((1000..MAX_IDS_PER_CYCLE - 1000).contains(&(first.abs_diff(second) % MAX_IDS_PER_CYCLE)), "{first} and {second}");
+}
+
+/// Two tiers have given one ID to different targets, before the first began an epoch.
+#[test]
+fn a_radar_takes_no_label_into_another_epoch() {
+    (0..1000).step_by(50).for_each(check_labels_after_retirement);
+}
+
+/// Retires one of two epochs that use the same track ID, at `phase_ms` after the start of a cycle.
+fn check_labels_after_retirement(phase_ms: u64) {
+    let mut tier = Tier { is_alone: true, isolated_index: Some(0), ..Tier::default() };
+    for index in 0..2 {
+        tier.start_node(index, Archive::create(tier.stations[index].disk.clone()).unwrap());
+        let radar = Node::new_radar(tier.create_config(STATION_COUNT + index), tier.get_now());
+        tier.stations[STATION_COUNT + index].node = Some(radar);
+    }
+    tier.run_for_ms(6000);
+    let epoch = tier.begin_epoch(0, 1);
+    tier.run_for_ms(6000);
+    tier.isolated_index = None;
+    tier.run_for_ms(4000 + phase_ms);
+    let list_radars = |picture: &Picture| -> Vec<Vec<NodeId>> {
+        picture
+            .tracks
+            .iter()
+            .map(|it| it.sources.iter().map(|source| source.radar).collect())
+            .collect()
+    };
+    let (pictures, radars) = ([0, 1].map(|it| tier.get_last_picture(it)), [3, 4].map(to_node_id));
+    assert_eq!(pictures[0].tracks[0].id, pictures[1].tracks[0].id);
+    for (picture, radar) in pictures.iter().zip(radars) {
+        assert_eq!((list_radars(picture), picture.has_epoch_conflict), (vec![vec![radar]], true));
+    }
+
+    let replica = tier.stations[1].node.as_mut().unwrap().replica_mut().unwrap();
+    replica.handle_admin(tier.time, AdminRequest::Submit(Command::Retire));
+    for _ in 0..10 {
+        let picture = tier.wait_for_publication(0).picture;
+        assert_eq!(list_radars(&picture)[0], [radars[0]], "phase_ms={phase_ms}");
+    }
+    for index in [0, 4] {
+        let picture = tier.get_last_picture(index);
+        assert_eq!(
+            (picture.epoch, list_radars(&picture)),
+            (epoch, radars.map(|it| vec![it]).to_vec())
+        );
     }
 }

@@ -135,3 +135,18 @@ fn the_timeline_of_a_long_earlier_epoch_needs_no_writer() {
     let spans = timeline.unwrap().spans.into_iter().map(|it| (it.first_cycle, it.last_cycle));
     assert!(spans.eq([(get_cycle(1), get_cycle(200))]));
 }
+
+#[test]
+fn a_damaged_log_of_an_earlier_epoch_costs_only_its_cycles_and_denies_none() {
+    let pictures = generate_pictures(25, 2);
+    for divisor in [100, 2] {
+        let (disk, path) = (write_disk(&pictures, 10), "log/000000000020.seg");
+        let mut bytes = disk.read_file(path).unwrap();
+        let offset = bytes.len() / divisor;
+        bytes[offset] ^= 0xFF;
+        disk.write_file_atomically(path, &bytes).unwrap();
+        let reader = StoredEpochs::new(disk).open_epoch(EpochId::RELEASED).unwrap().unwrap();
+        assert_eq!(reader.read_picture(get_cycle(20)).unwrap().as_deref(), Some(&pictures[19]));
+        assert!(matches!(reader.read_picture(get_cycle(25)), Err(ArchiveError::Damaged { .. })));
+    }
+}

@@ -8,7 +8,7 @@ use trackmesh_types::{EpochId, Interface};
 
 use super::{Mesh, receive::Arrival};
 use crate::{
-    records::{Candidacy, NodeState, RivalRecord},
+    records::{Candidacy, NodeState, RivalRecord, RouteRole},
     time::{LONG_AGO, Micros, NEVER, SECOND, decode_age, encode_age},
 };
 
@@ -55,7 +55,7 @@ impl Mesh {
         (age < RIVAL_TIMEOUT).then(|| RivalRecord { epoch, age_ms: encode_age(age) })
     }
 
-    fn has_global_candidacy(&self) -> bool {
+    pub(super) fn has_global_candidacy(&self) -> bool {
         self.borrow_locator().get_active_candidacy() == Some(Candidacy::Global)
     }
 
@@ -68,8 +68,23 @@ impl Mesh {
     pub(super) fn follow_epoch(&mut self, epoch: EpochId) {
         if self.epochs.epoch != Some(epoch) && self.has_global_candidacy() {
             tracing::debug!(%epoch, "following an epoch");
+            if self.epochs.epoch.is_some() {
+                self.drop_queued_messages();
+                // A gateway of the previous epoch would answer with the labels of its partition.
+                self.routes
+                    .withdraw_anchors(|role| matches!(role, RouteRole::GlobalGateway { .. }));
+            }
             self.epochs = EpochView { global_since: self.now, ..EpochView::new(Some(epoch)) };
         }
+    }
+
+    /// Drops all queued messages, since their labels are track IDs of the previous epoch.
+    fn drop_queued_messages(&mut self) {
+        self.packets.values_mut().for_each(|packet| packet.expires_at = self.now);
+        self.remove_expired_packets();
+        self.outgoing = Default::default();
+        self.reassembler = Default::default();
+        self.events.clear();
     }
 
     /// Call it after each change of the election.
@@ -89,6 +104,7 @@ impl Mesh {
         let is_other = self.epochs.epoch != Some(epoch);
         let foreign = global.filter(|_| is_other && self.has_global_candidacy());
         let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
+        peer.epoch = Some(epoch);
         peer.foreign_interface = foreign.and(Some(arrival.peer.interface));
         peer.served_candidacy.take_if(|_| is_other && global.is_some());
         let rival = match foreign {

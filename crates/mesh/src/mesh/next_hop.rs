@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
-use trackmesh_types::{Interface, NodeId};
+use trackmesh_types::{EpochId, Interface, NodeId};
 
 use super::sink_locator::{SinkLocator, Uplink};
 use crate::{
@@ -100,6 +100,8 @@ pub struct Router<'a> {
     pub now: Micros,
     /// The longest payload that fits a frame on every interface.
     pub packet_capacity: usize,
+    /// The epoch of this node while its global candidacy is active.
+    pub global_epoch: Option<EpochId>,
     pub locator: SinkLocator<'a>,
     pub clock: &'a NetworkClock,
     pub radio: &'a Medium,
@@ -219,7 +221,14 @@ impl Router<'_> {
     /// Lists the next hops that the packet may still take.
     pub(super) fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
         let way = self.find_way(packet);
-        let hops: SmallVec<[_; 32]> = self.list_hops(way).collect();
+        // A sink of another epoch would consume the packet, and reply with its own labels.
+        let sink_epoch =
+            self.global_epoch.filter(|_| matches!(packet.header.target, Target::Sink { .. }));
+        let hops: SmallVec<[_; 32]> = (self.list_hops(way))
+            .filter(|(_, peer, _)| {
+                sink_epoch.zip(peer.epoch).is_none_or(|(own, other)| own == other)
+            })
+            .collect();
         let own_cost = hops
             .iter()
             .map(|&(_, peer, cost)| cost.saturating_add(peer.get_cost()))

@@ -231,6 +231,11 @@ impl Replica {
         self.consensus.is_ready_leader()
     }
 
+    /// Returns whether the epoch of this replica has been retired, and so accepts no proposal.
+    pub fn is_retired(&self) -> bool {
+        self.consensus.is_retired()
+    }
+
     pub fn get_leader(&self) -> Option<NodeId> {
         self.consensus.get_leader().filter(|_| self.is_running()).map(Incarnation::get_node)
     }

@@ -345,8 +345,11 @@ pub fn recover_tier(config: &Config, arguments: RecoverArguments) -> anyhow::Res
             join_ids(&absent)
         ))?;
     }
-    for other in replica.epoch.foreign_replicas.iter().filter(|other| other.is_saving) {
-        print_line(format_args!("- Replica {} saves in epoch {} now.", other.id, other.epoch))?;
+    for ForeignReplica { id, epoch, is_saving, .. } in &replica.epoch.foreign_replicas {
+        let verb = if *is_saving { "saves in" } else { "pins" };
+        print_line(format_args!(
+            "- Replica {id} {verb} epoch {epoch}. To follow that, run `root join` instead."
+        ))?;
     }
     ensure!(arguments.accept_data_loss, "nothing was changed; pass --accept-data-loss to recover");
     check_pin_access(config, &status)?;

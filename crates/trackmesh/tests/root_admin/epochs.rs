@@ -106,7 +106,7 @@ fn parse_epoch(text: &str, prefix: &str) -> EpochId {
 }
 
 #[test]
-fn a_dead_station_is_replaced_although_a_survivor_restarts_meanwhile() {
+fn a_dead_and_a_running_station_are_replaced_although_a_survivor_restarts_meanwhile() {
     let mut tier = Tier::start_tier(20, 3);
     let cycle = tier.wait_for_cycles(&[20, 21, 22]);
     let picture = read_picture(tier.get_path(), 20, cycle);
@@ -123,6 +123,19 @@ fn a_dead_station_is_replaced_although_a_survivor_restarts_meanwhile() {
     wait_until("status has no alarm", || {
         run_command(tier.get_path(), &format!("status {urls}")).ok()
     });
+
+    tier.erase_disk(22);
+    tier.write_config(22, &[20, 22, 23]);
+    tier.join_epoch(&[22], epoch);
+    tier.start_root(22);
+    let replacement =
+        Program::start(tier.get_path(), "root replace --old 21 --new 22 --config 23.toml");
+    tier.start_root(20);
+    assert_eq!(replacement.wait_for_exit_code(), Some(0));
+    tier.wait_for_cycles(&[22]);
+    tier.roots.remove(&21);
+    tier.wait_for_cycles(&[20, 22, 23]);
+    assert_eq!(read_picture(tier.get_path(), 22, cycle), picture);
 }
 
 #[test]
