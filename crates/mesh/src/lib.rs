@@ -9,6 +9,7 @@ mod counters;
 mod density;
 mod driver_queue;
 mod election;
+mod epoch_view;
 mod jamming;
 mod key_mismatch;
 mod link;

@@ -8,30 +8,15 @@ use trackmesh_types::{EpochId, Interface};
 
 use super::{Mesh, receive::Arrival};
 use crate::{
+    epoch_view::EpochView,
     records::{Candidacy, NodeState, RivalRecord, RouteRole},
-    time::{LONG_AGO, Micros, NEVER, SECOND, decode_age, encode_age},
+    time::{Micros, NEVER, SECOND, decode_age, encode_age},
 };
 
 /// Another epoch counts as saving for this long after its last confirmation.
 const RIVAL_TIMEOUT: Micros = 4 * SECOND;
 /// Beacons travel away from the sink, so news of a rival triggers a hello this often.
 const RIVAL_TRIGGER_INTERVAL: Micros = SECOND;
-
-pub struct EpochView {
-    /// `None` until a radar has heard a global candidacy.
-    pub epoch: Option<EpochId>,
-    /// Since when the global candidacy of `epoch` has stood.
-    global_since: Micros,
-    /// Another epoch, and when it was last known to save.
-    rival: Option<(EpochId, Micros)>,
-    rival_triggered_at: Micros,
-}
-
-impl EpochView {
-    pub fn new(epoch: Option<EpochId>) -> Self {
-        Self { epoch, global_since: NEVER, rival: None, rival_triggered_at: LONG_AGO }
-    }
-}
 
 impl Mesh {
     /// On a replica: follows `epoch` in place of the first. Call it before the first frame.
