@@ -24,6 +24,8 @@ const LOSS_HOLD_CYCLES: u64 = 60;
 const UNLOCATED_HOLD_CYCLES: u64 = 150;
 /// A fix is sent again after this long, because its report may have been lost.
 const REPEAT_CYCLES: u64 = 15;
+/// The first repetition of a rare fix whose transmitter has no track ID yet.
+const EARLY_REPEAT_CYCLES: u64 = 3;
 /// An address without a current fix is reported this often, and for this long after its last message.
 const CONTACT_PERIOD_CYCLES: u64 = 5;
 const CONTACT_LIFETIME_S: f64 = 15.0;
@@ -292,7 +294,12 @@ impl TransponderOutbox {
         let waiting = due.split_off(packer.budget_bytes.div_ceil(FIX_BYTES).min(due.len()));
         for (_, id, index) in due {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
-            entry.fixes[index].due_cycle = cycle + REPEAT_CYCLES;
+            let held = &mut entry.fixes[index];
+            let is_unacknowledged = entry.label.is_none()
+                && u64::from(held.fix.interval_s) > REPEAT_CYCLES
+                && cycle < held.get_heard_time().to_cycle() + EARLY_REPEAT_CYCLES;
+            held.due_cycle =
+                cycle + if is_unacknowledged { EARLY_REPEAT_CYCLES } else { REPEAT_CYCLES };
             let mut reported = report_fix(id, entry, index, cycle);
             reported.fix.interval_s = reported.fix.interval_s.saturating_add(delay_s);
             packer.reserve_bytes(FIX_BYTES).fixes.push(reported);

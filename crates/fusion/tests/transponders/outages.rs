@@ -317,3 +317,17 @@ fn a_moored_ship_in_a_picture_without_control_state_stays_fresh_until_its_next_f
     harbour.restart_root_merge();
     assert!(!harbour.run_cycles(170)[0].is_stale(), "the moored ship is stale");
 }
+
+#[test]
+fn the_only_fix_of_a_moored_ship_or_a_beacon_is_soon_repeated_after_a_lost_report() {
+    for (mmsi, interval_s) in [(MMSI, 180), (970_000_001, 60)] {
+        let mut harbour = Harbour::new(1, &[Target::new([80e3, 0.0], [0.0; 2])], 0);
+        harbour.set_visible(false);
+        harbour.receivers[0].as_mut().unwrap().start_heartbeats();
+        harbour.run_cycles(5);
+        harbour.add_fix(TransponderId::Mmsi(mmsi), harbour.sector.targets[0], interval_s);
+        let (outbox, now) = (harbour.receivers[0].as_mut().unwrap(), harbour.sector.cycle + 1);
+        assert_eq!(outbox.take_reports(now.start_time(), 1, 1000, 1)[0].fixes.len(), 1);
+        assert_eq!(harbour.run_cycles(6).len(), 1);
+    }
+}
