@@ -1,6 +1,6 @@
 # Transponders as further sensors
 
-[docs/identity.md](../docs/identity.md) describes what was built. This note has the reasons.
+This note has the reasons for the exchange and the input. [transmitter-owns-id.md](transmitter-owns-id.md) has replaced its rules for IDs.
 
 ## Options
 
