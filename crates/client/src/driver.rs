@@ -8,7 +8,7 @@ use tokio::{
     task::{self, JoinHandle},
     time::sleep,
 };
-use trackmesh_types::{BoundingBox, Changes, Cursor, Instant, Picture, PictureId, Scope, TrackId};
+use trackmesh_types::{BoundingBox, Changes, Cursor, Instant, Picture, PictureId, Scope};
 use trackmesh_wire::{compute_picture_checksum, stream::Announcement};
 
 use crate::{
@@ -55,8 +55,6 @@ struct Driver {
     stream: Option<Stream>,
     /// The last decoded picture. No other copy is kept, so the next can be decoded in its memory.
     last_picture: Option<Arc<Picture>>,
-    /// The IDs of the last accepted picture, if that picture is whole and a stream has been opened since.
-    resumed_ids: Vec<TrackId>,
 }
 
 pub async fn follow_pictures(
@@ -77,7 +75,6 @@ pub async fn follow_pictures(
         started_at: boot_time::Instant::now(),
         stream: None,
         last_picture: None,
-        resumed_ids: Vec::new(),
     };
     loop {
         let now = driver.read_clock();
@@ -161,8 +158,6 @@ impl Driver {
         if picture.cycle != next.cycle {
             Arc::make_mut(&mut picture).cycle = next.cycle;
         }
-        // Only a replica that still has the base in memory can tell that it is of another history.
-        changes.reset |= changes.has_vanished_track(self.resumed_ids.drain(..), &picture);
         let endpoint_index = route.endpoint_index;
         self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
     }
@@ -177,9 +172,6 @@ impl Driver {
     fn apply_route(&mut self) {
         let route = self.failover.update_route(self.read_clock());
         if route != self.stream.as_ref().map(|stream| stream.route) {
-            if let Some(picture) = self.get_accepted_picture().filter(|_| self.area.is_none()) {
-                self.resumed_ids = picture.tracks.iter().map(|track| track.id).collect();
-            }
             self.stream = route.map(|route| self.open_stream(route));
         }
     }

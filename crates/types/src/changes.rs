@@ -58,18 +58,6 @@ impl Changes {
         self.origins.sort_by_key(|(id, _)| *id);
     }
 
-    /// Returns whether `picture` lacks one of `previous_ids` for which these changes have no end.
-    pub fn has_vanished_track(
-        &self,
-        previous_ids: impl IntoIterator<Item = TrackId>,
-        picture: &Picture,
-    ) -> bool {
-        previous_ids.into_iter().any(|id| {
-            picture.find_track(id).is_none()
-                && self.ended.binary_search_by_key(&id, |ended| ended.id).is_err()
-        })
-    }
-
     pub fn find_origin(&self, id: TrackId) -> Option<TrackOrigin> {
         let index = self.origins.binary_search_by_key(&id, |(id, _)| *id).ok()?;
         Some(self.origins[index].1)

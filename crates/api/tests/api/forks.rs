@@ -4,7 +4,7 @@ use std::{io::Read, sync::Arc};
 
 use reqwest::blocking::Response;
 use trackmesh_client::{Client, ClientConfig};
-use trackmesh_types::Picture;
+use trackmesh_types::{EpochId, Picture};
 use trackmesh_wire::{
     compute_picture_checksum, decode_picture, encode_picture,
     stream::{StreamFrame, StreamHeader},
@@ -72,7 +72,7 @@ fn a_client_that_fails_over_to_another_history_gets_its_picture_and_a_reset() {
 fn a_client_gets_a_reset_from_another_history_whose_node_cannot_compare_the_base() {
     let pictures = generate_pictures(8, 50);
     let mut forked = (*pictures[0]).clone();
-    forked.tracks.last_mut().unwrap().id.0 = 9999;
+    (forked.tracks.last_mut().unwrap().id.0, forked.epoch) = (9999, EpochId(7));
     for (first, is_fork) in [(pictures[0].clone(), false), (forked.into(), true)] {
         for current in [TestNode::start_root(&pictures), TestNode::start_radar()] {
             let stopped = TestNode::start_root(&[]);

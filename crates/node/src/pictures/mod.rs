@@ -79,8 +79,6 @@ pub struct Pictures {
     is_behind: bool,
     /// Also covers the pictures that were not published.
     pub change_log: ChangeLog,
-    /// The newest global picture that is not cropped to an area, and whether it was pulled.
-    last_whole_picture: Option<(Arc<Picture>, bool)>,
 }
 
 impl Pictures {
@@ -95,7 +93,6 @@ impl Pictures {
             annotations: AnnotationKeeper::default(),
             is_behind: true,
             change_log: ChangeLog::default(),
-            last_whole_picture: None,
         }
     }
 
@@ -312,33 +309,8 @@ impl Pictures {
         Publication { picture, area: None, change_log: self.change_log.clone(), pulled_after: None }
     }
 
-    /// Abandons the earlier global pictures if `publication` lacks one of their tracks without an end.
-    /// Only another history does, and no checksum shows that unless they are the base of the pull.
-    fn detect_history_change(&mut self, publication: &mut Publication) {
-        let (picture, is_pulled) = (&publication.picture, publication.pulled_after.is_some());
-        if picture.scope != Scope::Global
-            || publication.area.is_some()
-            || self.last_whole_picture.as_ref().is_some_and(|(last, _)| last.cycle >= picture.cycle)
-        {
-            return;
-        }
-        if let Some((last, was_pulled)) =
-            self.last_whole_picture.replace((picture.clone(), is_pulled))
-            && (is_pulled || was_pulled)
-            && let Some(changes) = self.change_log.collect_changes(last.cycle, picture)
-            && changes.has_vanished_track(last.tracks.iter().map(|track| track.id), picture)
-        {
-            self.change_log.abandon_history(last.cycle);
-            for entry in publication.change_log.iterate_entries(last.cycle, picture) {
-                self.change_log.insert_entry(Scope::Global, entry.clone());
-            }
-            publication.change_log = self.change_log.clone();
-        }
-    }
-
     /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
     fn offer_publication(&mut self, context: &mut Context, mut publication: Publication) {
-        self.detect_history_change(&mut publication);
         self.roster.record_picture(&publication.picture);
         self.annotations.update_picture(&mut publication.picture);
         self.subscriber.annotations = publication.picture.annotations.clone();

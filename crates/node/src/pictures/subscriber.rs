@@ -302,7 +302,8 @@ mod tests {
     fn a_replica_that_pulls_another_history_resets_its_streams() {
         let [sink_base, newest] = generate_sink_pictures();
         let (mut saved, abandoned_id) = (sink_base.clone(), TrackId(9999));
-        saved.tracks.last_mut().unwrap().id = abandoned_id;
+        (saved.tracks.last_mut().unwrap().id, saved.epoch) =
+            (abandoned_id, trackmesh_types::EpochId(7));
         let (id, after) = (NodeId(2), saved.cycle);
         let now = Now { monotonic: Instant(0), wall: newest.cycle.start_time() };
         let radio = LinkConfig { rate_bit_s: 1e6, mtu_bytes: 1200 };
