@@ -19,6 +19,7 @@ Only the client knows its last picture, so it states it. A cursor holds the epoc
 | Cursors | Exact resets. `scopes.rs` and the use of the peer address are gone. |
 | Numbering for each client | No wrong clock blocks a client. The client library needs no test of plausibility, and a lone replica with a wrong clock serves its clients. |
 | `time_confirmed` | Five cases that no rule can decide now state their doubt. |
+| The epoch in the cursor | Two tests for tracks that vanish without an end are gone, in the node and in the client. Neither worked for an area. |
 | No stored offset on radars | No foreign offset spreads. The conversion of pictures to a node's own cycles is gone. |
 | Ages from `time` where the offset has grown in a lost history | A restore after a clock error of an hour keeps 20 of 20 IDs. |
 

@@ -27,9 +27,11 @@ On real processes with that limit, all 200 ships are fresh in 8 of 8 pictures, a
 
 A relay is slower, because it sends fewer short frames on that link.
 
-## Wrong guess
+## Wrong guesses
 
 The first receiver held the segments of one body. Copies of a report leave in a row and arrive mixed, so behind a relay only about half of the reports arrived at 548 bytes. It now holds 16 bodies, and all arrive.
+
+The backbone first had the same detection. A byte policer drops long frames first, so it passed for a size limit, raised the wrong alarm, and got more load. With 1,500 tracks and 20 kB/s into each root, three runs of 21 s had 4 to 6 global pictures with it, 5 to 11 without it, and 8 to 12 in the release. Only radios now split frames. A backbone that drops long frames raises the alarm of a root that cannot keep up.
 
 ## Cost and limits
 

@@ -252,7 +252,7 @@ impl Link {
             self.acked_departure = self.acked_departure.max(flight.departed_at);
             (self.failure_count, self.lost_frame_count) = (0, 0);
             self.probes.end_test();
-            self.frame_limit.record_delivery(now, medium.interface, flight.body_bytes);
+            self.frame_limit.record_delivery(now, flight.body_bytes);
             if self.flights.front().is_some_and(|oldest| oldest.stamp < flight.stamp) {
                 self.lossy_until = now + LOSS_MEMORY;
             }
@@ -322,7 +322,10 @@ impl Link {
                     self.failed_at = now;
                 }
             }
-            self.frame_limit.record_loss(flight.body_bytes);
+            // On a backbone, a policer is the likelier cause, and segments then add to its load.
+            if medium.interface == Interface::Radio {
+                self.frame_limit.record_loss(flight.body_bytes);
+            }
             copies.extend(&flight.copies);
             if self.lost_flights.len() == MAX_LOST_FLIGHTS {
                 self.lost_flights.pop_front();

@@ -140,11 +140,10 @@ pub struct ChannelLoad {
     pub queue_delay_ms: u32,
 }
 
-/// A link that drops frames of the configured `mtu_bytes`, so that the node sends them in segments.
+/// A radio link that drops frames of the configured `mtu_bytes`, so that the node sends them in segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameLimitStatus {
     pub id: NodeId,
-    pub is_backbone: bool,
     /// The longest UDP payload that the node sends on that link.
     pub max_bytes: usize,
 }

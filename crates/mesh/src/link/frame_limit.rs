@@ -1,10 +1,8 @@
-//! Detects a link that drops long frames, as in the black hole detection of RFC 8899.
+//! Detects a radio link that drops long frames, as in the black hole detection of RFC 8899.
 //!
 //! Beacons and acknowledgements are short, so such a link looks good while it carries no report.
 
 use std::collections::VecDeque;
-
-use trackmesh_types::Interface;
 
 use crate::time::{Micros, SECOND};
 
@@ -15,8 +13,6 @@ const MIN_ALTERNATION_COUNT: usize = 5;
 const MAX_OUTCOME_COUNT: usize = 256;
 /// No link is taken to carry less than this, which keeps the number of segments small.
 const MIN_BODY_BYTES: usize = 160;
-/// Every IP path carries packets of 576 bytes.
-const MIN_BACKBONE_BODY_BYTES: usize = 460;
 /// A link that also loses the shortest segments limits its rate, and not the length of a frame.
 /// Segments only add to its load, so it gets none for this long.
 const SUSPENSION_TIME: Micros = 300 * SECOND;
@@ -68,7 +64,7 @@ impl FrameLimit {
         }
     }
 
-    pub(super) fn record_delivery(&mut self, now: Micros, interface: Interface, body_bytes: usize) {
+    pub(super) fn record_delivery(&mut self, now: Micros, body_bytes: usize) {
         self.limit.take_if(|limit| {
             limit.body_bytes = limit.body_bytes.max(body_bytes);
             body_bytes >= limit.lost_bytes
@@ -98,14 +94,10 @@ impl FrameLimit {
             let lost_bytes = long.map(|outcome| usize::from(outcome.body_bytes)).max().unwrap_or(0);
             let body_bytes = passed_bytes.max(lost_bytes * 3 / 5);
             let lost_bytes = self.limit.map_or(lost_bytes, |limit| limit.lost_bytes);
-            let min_bytes = match interface {
-                Interface::Radio => MIN_BODY_BYTES + 1,
-                Interface::Backbone => MIN_BACKBONE_BODY_BYTES,
-            };
-            if body_bytes < min_bytes && self.limit.is_some() {
+            if body_bytes <= MIN_BODY_BYTES && self.limit.is_some() {
                 self.suspended_until = Some(now + SUSPENSION_TIME);
             }
-            let (body_bytes, trial_at) = (body_bytes.max(min_bytes), now + TRIAL_INTERVAL);
+            let trial_at = now + TRIAL_INTERVAL;
             self.limit = (Some(now) >= self.suspended_until && body_bytes < lost_bytes)
                 .then_some(Limit { body_bytes, lost_bytes, trial_at });
             self.outcomes.clear();
@@ -130,16 +122,16 @@ mod tests {
 
     /// As behind a policer whose budget the short frames use up.
     #[test]
-    fn a_backbone_that_loses_short_segments_too_gets_whole_frames() {
+    fn a_link_that_loses_short_segments_too_gets_whole_frames() {
         let (mut limit, mut sizes) = (FrameLimit::default(), Vec::new());
         for _ in 0..200 {
             let body_bytes = limit.select_segment_bytes(0, 1370).unwrap_or(1370);
             sizes.push(body_bytes);
             limit.record_loss(body_bytes);
-            limit.record_delivery(0, Interface::Backbone, 100);
+            limit.record_delivery(0, 100);
         }
         sizes.dedup();
-        assert_eq!(sizes, [1370, 822, 493, 1370]);
+        assert_eq!(sizes, [1370, 822, 493, 295, 177, 1370]);
     }
 
     #[test]
@@ -150,7 +142,7 @@ mod tests {
                 let body_bytes = [3, 3, 90, 400, 1170][rng.random_range(0..5)];
                 match index % 500 < 100 || rng.random_bool(loss) {
                     true => limit.record_loss(body_bytes),
-                    false => limit.record_delivery(0, Interface::Radio, body_bytes),
+                    false => limit.record_delivery(0, body_bytes),
                 }
                 assert_eq!(limit.get_max_body_bytes(), None, "loss {loss}, frame {index}");
             }
