@@ -36,8 +36,8 @@ function getHost(id: number): string {
   return `127.${SUBNET_SUFFIX}.${id}:7480`;
 }
 
-function runCommand(line: string) {
-  execFileSync(BINARY_PATH, line.split(" "), { cwd: directory, stdio: "pipe" });
+function runCommand(line: string): string {
+  return execFileSync(BINARY_PATH, line.split(" "), { cwd: directory, stdio: "pipe" }).toString();
 }
 
 function startNode(role: string, id: number) {
@@ -166,6 +166,12 @@ void test("a zone needs the write token, and survives the loss of all disks thro
     if (id < 3) runCommand(`root restore --from backup --config root-${id}.toml`);
     startNode("root", id);
   }
+  const output = await waitUntil(() =>
+    runCommand("root recover --accept-data-loss --config root-1.toml"),
+  );
+  const joinCommand = /root join --epoch \w+/.exec(output)?.[0];
+  assert.ok(joinCommand, output);
+  for (const id of [2, 3]) runCommand(`${joinCommand} --config root-${id}.toml`);
   const newPage = await waitUntil(() => openPage(`https://${getHost(3)}/?pinned`));
   await enterToken(newPage);
   await waitForHeadline(newPage, "GLOBAL");
