@@ -378,3 +378,28 @@ fn an_aircraft_on_the_ground_is_not_unseen() {
         );
     }
 }
+
+#[test]
+fn a_slow_track_of_unknown_domain_joins_an_aircraft_only_if_a_radar_states_its_squawk() {
+    for (seed, has_squawk) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [8.0, 0.0])], 0);
+        for radar in &mut harbour.sector.radars {
+            radar.filter = Box::new(|list| list.tracks[0].domain = Domain::Unknown);
+        }
+        let description = Description { squawk: Some(0o1234), ..Description::default() };
+        harbour.statements[0] = has_squawk.then_some(description);
+        harbour.run_cycles(10);
+        for _ in 0..10 {
+            harbour.add_fix(HELICOPTER, harbour.sector.targets[0], 1);
+            harbour.run_cycles(1);
+        }
+        let tracks =
+            harbour.picture.tracks.iter().map(|track| (track.domain, track.possibly.len()));
+        let expected: &[_] = if has_squawk {
+            &[(Domain::Air, 0)]
+        } else {
+            &[(Domain::Unknown, 0), (Domain::Air, 1)]
+        };
+        assert_eq!(Vec::from_iter(tracks), expected, "seed {seed}");
+    }
+}
