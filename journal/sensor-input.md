@@ -88,6 +88,9 @@ Zones in steps of 30 minutes took one wrong clock in six for a delay, and whole 
 A line takes 2 µs to decode. The rate limit therefore applies after decoding, where it can spare
 distress signals, and only a flood of four times that rate is dropped unread.
 
+A beacon transmits before its first fix. Drawing it at the receiver would be a false position, so it
+raises an alarm in `status` and has no track.
+
 ## TCP
 
 One unanswered keepalive probe closed a connection, so that no retransmitted line could pass as
