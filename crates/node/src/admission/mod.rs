@@ -254,6 +254,22 @@ pub mod tests {
     }
 
     #[test]
+    fn the_credit_admits_neighbours_together_whatever_their_numbers_are() {
+        let neighbour = LocalPlane::new(GeoPoint::default()).unproject([2e3, 100.0]).to_geo_point();
+        let limits = create_limits(2, Some(vec![neighbour; PRIMARY_SOURCE_COUNT]));
+        let mut admission = Admission::default();
+        let [.., admitted] = [100, 101, 102].map(|cycle| {
+            let keys = (0..40).map(|index| TrackKey::Unlabelled(index * 7 % 40));
+            let mut report = create_report(Cycle(cycle), keys);
+            // All lie in one tile, 2 km east of the radar.
+            report.tracks.iter_mut().for_each(|t| t.position_m[0] = 2e3 + t.position_m[0] / 96.0);
+            admission.limit_report(&mut report, Some(&limits));
+            report.tracks.iter().map(|t| t.position_m[0] as u32).collect::<Vec<_>>()
+        });
+        assert_eq!(admitted, Vec::from_iter(2000..2020));
+    }
+
+    #[test]
     fn primary_sources_are_repeated_without_labels_and_secondary_ones_wait_for_a_limited_time() {
         let counts: Vec<_> = admit_in_stages(100).iter().map(Vec::len).collect();
         assert_eq!(counts, [53, 0, 0, 53, 0, 0, 53 + 16, 16]);

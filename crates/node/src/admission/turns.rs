@@ -23,9 +23,12 @@ pub fn has_turn(plane: &LocalPlane, track: &ReportedTrack, cycle: Cycle, period:
 
 /// Returns a key by which all radars order their secondary sources. Those of one target then mostly
 /// leave in one cycle, and share a row to the root.
-pub fn compute_secondary_order(plane: &LocalPlane, track: &ReportedTrack) -> u64 {
+///
+/// The credit ends at a line, and not at a track number. A source that leaves without its neighbours
+/// can take the vacancy of one of them.
+pub fn compute_secondary_order(plane: &LocalPlane, track: &ReportedTrack) -> (u64, i64) {
     let position = plane.unproject(track.position_m).to_geo_point();
-    compute_phase(position, SECONDARY_TILE_SIZE_M, MAX_PERIOD)
+    (compute_phase(position, SECONDARY_TILE_SIZE_M, MAX_PERIOD), track.position_m[0] as i64)
 }
 
 /// Returns the phase of the tile of `position`. Adjacent tiles have different phases.
