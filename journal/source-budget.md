@@ -87,3 +87,67 @@ A radar counted with its share of unbound tracks, which is small once only one t
 1001 to 1064 of `reference` (13 cycles), 4 runs moved an ID in cycles 3 to 8. With each radar counted in full from 5% of
 unbound tracks on, none did, and the ambiguous cases of `stable_ids` fell from 89 to 42 (limit 0.1 for each source) and to
 49 (0.3, with one duplicate in cycle 10).
+
+## Later: a staged start
+
+With [charged computing](simulator.md#charging-for-computing), the leader of `scale` takes in about 150,000 of its 980,000 sources a cycle, so the last tile has its turn in
+cycle 9 at best. But a target needs only three sources for a confirmed track, and a radar knows from its neighbours' beacons whether it is among the nearest three.
+The other sources can follow in any order, because their head [matches them to the label](grouping-at-heads.md).
+
+Each row is one run of seed 7 at compute factor 1, over 13 cycles, and adds to the one above.
+
+| change | formed in cycle | violations | p50 / p99, ms |
+|---|---|---|---|
+| none | 12 | 142,946 | 1,035 / 2,954 |
+| grouping at the heads | 10 | 481 | 334 / 537 |
+| three primary sources, all in one cycle; the others 2 cycles later | 2 | 221,037 | 1,096 / 2,015 |
+| primary sources in two turns; the others wait for their labels; a constant budget | 3 | 28 | 493 / 918 |
+| a rate that does not fall with the backlog | 3 | 2 | 281 / 316 |
+| secondary sources in the order of their tiles, which cuts their rows from 362,000 to 204,000 | 3 | 0 | 288 / 382 |
+
+| not kept | result |
+|---|---|
+| one primary source | Formed in 4, with 75 tracks too old, 14 doubles and 6 changed IDs. The root has to associate 95,000 single rows |
+| a budget that follows the time of the merge's jobs | Most of that time is the steady load, so the budget fell to a sixth on one seed of three, with 1,100,000 unlisted sources |
+| publishing a track with fewer than three sources at once | Forms in 3 and not in 5. But on seed 22 a target at the edge of a tile got an ID from one source, and lost it to a neighbour |
+| rejecting a whole proposal if one member's radar is in the track | Its members then form a duplicate. Seed 23 had 6 doubles and a moved ID, and none with this and the previous row changed |
+| passing a source singly if it fits only as a long hull | A wrong guess at the cause of a missing target on seed 31, which remained |
+| credit that the heads grant | Not built. A secondary source needs no other radar's timing, so its own radar can pace it. Grants would be about 500 messages a cycle in the corridor, by estimate |
+
+With all changes, seeds 31 to 35 form in cycle 5, with a p99 of 336 to 463 ms. Three keep every promise. On the other two, the root binds a false track of 2 or 3 cycles to a ship 90 or 170 m
+away, at a cost of 20 nats and a score of 0.3 and 2.7: one moved ID, and one missing target. The likely cause is that all sources are young at a start, so age does not tell clutter.
+Ordering a tile's secondary sources by position, and not by track number, was a second wrong guess for those two. It stays, since it keeps neighbours together; seed 22 lost its last double with it.
+
+At compute factor 1.6, seed 7 collapses before and after: the completeness in cycles 10 to 13 is 0.66 and 0.99, with about 1,400,000 unlisted sources in both. The first close takes
+870 ms, and the queue of the merge drops the reports of the second turn after 900 ms. By the model, the start is about 10 s of work at that speed, so it needs a faster leader.
+
+### Why slow radios are not staged
+
+Commit e3db6f11 stages every start, and has no adaptive budget. The picture is complete much sooner. But the updates of all targets then share the channel with the
+remaining sources, so those are listed later, which the rate budgets forbid. Means over the failing seeds of 6, as 4375386 / staged:
+
+| | formed in cycle, median | missing targets | too old | unlisted sources |
+|---|---|---|---|---|
+| `cold_start` | 11 / 7 | 189 / 7 | 142 / 184 | 1,343 / 26,899 |
+| `saturated_corridor` | 15.5 / 5 | 15 / 4 | 346 / 94 | 6,842 / 11,240 |
+| `saturated_channel` | never / 15 | 2,929 / 73 | 16,689 / 11,962 | 40,437 / 103,786 |
+
+That commit also lets a track of one source be published at once. Holding it cut the ambiguous cases of `saturated_corridor` from about 14 a run to under 2, and
+delayed its formation to cycle 7 to 16.
+
+### What fewer sources and safe bases would gain
+
+Commit e91186a2 has the switches. One run each, seed 31. Redundant sources are audited in every 33rd cycle, or never with two sources.
+
+| sources a target | `reference`: p50 / p99, ms; accuracy ratio | `shared-channel` |
+|---|---|---|
+| as the load allows | 87 / 105; 0.48 | 258 / 394; 0.54 |
+| 5 | 84 / 95; 0.54 | |
+| 3 | 86 / 126; 0.66 | 186 / 289; 0.68 |
+| 2 | | 169 / 282; 0.81 |
+
+A receiver that never lacks a base bounds the gain of acknowledged bases. On 4 seeds it took the tracks that were too old from 16,500 a run to 4,000 on `saturated_channel`, and from 410 to 80
+on `saturated_corridor`. It halved the unlisted sources of both.
+
+Even with that, staged and with two sources, `shared-narrowband` stays saturated: completeness 0.997 against 0.95, p99 5.9 s, and 68,000 sources unbound in cycle 22. A sixth to
+two fifths of the radars' labelled rows still have no residual. Which of the changes of responsibility, moving heads, audits and messages of under 12 rows causes most was not counted.
