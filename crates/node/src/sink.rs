@@ -292,6 +292,7 @@ impl Sink {
                 self.drain_replica(context, pictures);
             }
             None => {
+                Arc::make_mut(&mut picture).epoch = context.mesh.get_epoch().unwrap_or_default();
                 merge.release_picture(context.now.monotonic, picture.cycle);
                 if self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope) {
                     pictures.add_local_picture(context, picture);

@@ -24,6 +24,8 @@ struct Station {
     node: Option<Node>,
     /// The global ones.
     publications: Vec<Publication>,
+    /// The epoch of each partial picture.
+    partial_epochs: Vec<EpochId>,
 }
 
 #[derive(Default)]
@@ -173,7 +175,9 @@ impl Tier {
 
     fn step_station(&mut self, index: usize) {
         let now = self.get_now();
-        let Station { node: Some(node), publications, .. } = &mut self.stations[index] else {
+        let Station { node: Some(node), publications, partial_epochs, .. } =
+            &mut self.stations[index]
+        else {
             return;
         };
         if self.time.0.is_multiple_of(500_000) {
@@ -192,6 +196,7 @@ impl Tier {
                     node.handle_input(now, Input::ReplicaJobFinished(job.run()))
                 }
                 Output::Picture(it) if it.picture.scope == Scope::Global => publications.push(it),
+                Output::Picture(it) => partial_epochs.push(it.picture.epoch),
                 _ => {}
             }
         }
@@ -412,4 +417,21 @@ fn check_labels_after_retirement(phase_ms: u64) {
             (epoch, radars.map(|it| vec![it]).to_vec())
         );
     }
+}
+
+#[test]
+fn a_partial_picture_states_the_epoch_that_it_continues() {
+    let mut tier = Tier { is_alone: true, ..Tier::default() };
+    tier.start_node(0, Archive::create(tier.stations[0].disk.clone()).unwrap());
+    tier.run_for_ms(5000);
+    let epoch = tier.begin_epoch(0, 1);
+    let radar = Node::new_radar(tier.create_config(STATION_COUNT), tier.get_now());
+    tier.stations[STATION_COUNT].node = Some(radar);
+    tier.run_for_ms(6000);
+    tier.stations[0].node = None;
+    tier.stations[STATION_COUNT].partial_epochs.clear();
+    tier.run_for_ms(8000);
+    let mut epochs = tier.stations[STATION_COUNT].partial_epochs.clone();
+    epochs.dedup();
+    assert_eq!(epochs, [epoch]);
 }

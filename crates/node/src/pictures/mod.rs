@@ -187,6 +187,7 @@ impl Pictures {
         // A scope that no other picture has makes this one and the next a reset for every client.
         let scope = context.mesh.reserve_partial_scope();
         picture.scope = scope;
+        picture.epoch = context.mesh.get_epoch().unwrap_or_default();
         self.annotations.complete_picture(&mut picture, None);
         let mut picture = Arc::new(picture);
         context.stamp_picture(&mut picture);
