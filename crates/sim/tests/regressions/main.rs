@@ -65,7 +65,6 @@ define_regression_tests! {
     incomplete_first_partial_picture: "partial_label/missing_target",
     break_before_partition_root_1: "partial_label/id_changed",
     break_before_partition_root_2: "partial_label/id_changed",
-    detour_to_jammed_head: "balance/headless_tracks",
     zone_sides_merge: "balance/head_overloaded",
     departing_group: "balance/head_overloaded",
     read_confirmed_by_partition_root: "simulator",

@@ -133,3 +133,9 @@ fn numbers_that_are_reused_during_a_pause_move_no_id() {
         },
     ));
 }
+
+#[test]
+fn a_radar_that_restarts_just_before_a_picture_is_not_watching_without_its_tracks() {
+    let add_restart = |offset_s| Case::default().add_fault("kill", WEST_RADAR, offset_s, 0.1);
+    assert_promises_hold([0.58, 0.7, 0.85].map(add_restart));
+}

@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use trackmesh_types::{EndReason, EndedTrack, NodeId, Picture, Source, Track, TrackId};
-use trackmesh_verify::{ViolationKind::*, recording::FaultAction};
+use trackmesh_verify::{
+    ViolationKind::*,
+    recording::{Entry, FaultAction},
+};
 
 use crate::{
     defects::{END_STEP, UNUSED_ID, add_end},
@@ -143,12 +146,17 @@ fn an_unrecognizable_target_ends_up_under_its_older_id() {
 /// The only ship vanishes in step 20, but its track stands. All radars are cut off from `cut_step`,
 /// and the pictures hold their data until `last_data_step`.
 fn count_ghosts(cut_step: usize, last_data_step: usize) -> usize {
+    count_ghosts_after(last_data_step, |run, radars| {
+        run.add_fault(FaultAction::Partition { one_way: false }, radars, cut_step..30)
+    })
+}
+
+/// Like `count_ghosts`, with the fault that `add_fault` adds to the run, given its radars.
+fn count_ghosts_after(last_data_step: usize, add_fault: impl Fn(&mut Run, &[NodeId])) -> usize {
     let ship =
         "{ domain = 'surface', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0], end_s = 20 }";
     let mut run =
         Run::new(&describe_still_sector(ship).replace("duration_s = 20", "duration_s = 30"));
-    let radars = [4, 5, 6, 7, 8].map(NodeId);
-    run.add_fault(FaultAction::Partition { one_way: false }, &radars, cut_step..30);
     let track = run.pictures[19].tracks[0].clone();
     for (step, picture) in run.pictures.iter_mut().enumerate().skip(20) {
         let age_cycles = step as u32 - 19;
@@ -157,7 +165,22 @@ fn count_ghosts(cut_step: usize, last_data_step: usize) -> usize {
         let radar_age = step.saturating_sub(last_data_step) as u32;
         picture.radars.iter_mut().for_each(|radar| radar.age_cycles = radar_age);
     }
+    add_fault(&mut run, &[4, 5, 6, 7, 8].map(NodeId));
     run.verify().promises.exactly_once.kinds.get(&Ghost).map_or(0, |kind| kind.by_step.len())
+}
+
+#[test]
+fn a_missing_picture_or_a_short_reboot_excuses_a_ghost_only_within_four_cycles_of_the_end() {
+    for (step, expected_count) in [(24, 0), (25, 2)] {
+        assert_eq!(count_ghosts_after(30, |run, _| _ = run.pictures.remove(step)), expected_count);
+        let reboot_radars = |run: &mut Run, radars: &[NodeId]| {
+            for &node in radars {
+                run.events.push((step as f64 + 0.2, Entry::NodeDied { node, is_crash: false }));
+                run.events.push((step as f64 + 0.6, Entry::NodeStarted { node, boot: 2 }));
+            }
+        };
+        assert_eq!(count_ghosts_after(30, reboot_radars), expected_count, "reboot in step {step}");
+    }
 }
 
 #[test]
@@ -237,6 +260,8 @@ fn a_number_that_a_cut_off_radar_reuses_does_not_change_a_stale_track() {
     let new_tracks = &run.partial_pictures[100].tracks;
     let is_reused = |track: &&Track| new_tracks.iter().any(|new| new.sources == track.sources);
     let id = run.pictures[100].tracks.iter().find(is_reused).unwrap().id;
+    // A radar that is shown as heard changes the meaning only for the same target.
+    run.pictures[120].radars[0].age_cycles = 0;
     // Under the newest meaning of its source, this observation age would pass.
     run.edit_track(id, 120..121, |track| track.observation_age_s = 0);
     let kinds = run.verify().promises.no_silent_drop.kinds;
