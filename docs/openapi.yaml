@@ -654,7 +654,7 @@ components:
         key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
         has_secondary_key: { type: boolean, description: The node also opens frames with a second key. }
         frame_limits:
-          description: The radio links that drop frames of the configured mtu_bytes, each with id and max_bytes.
+          description: The links that drop frames of the configured mtu_bytes, each with id, is_backbone and max_bytes.
           type: array
           items: { type: object }
         key_mismatches:

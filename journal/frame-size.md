@@ -31,7 +31,12 @@ A relay is slower, because it sends fewer short frames on that link.
 
 The first receiver held the segments of one body. Copies of a report leave in a row and arrive mixed, so behind a relay only about half of the reports arrived at 548 bytes. It now holds 16 bodies, and all arrive.
 
-The backbone first had the same detection. A byte policer drops long frames first, so it passed for a size limit, raised the wrong alarm, and got more load. With 1,500 tracks and 20 kB/s into each root, three runs of 21 s had 4 to 6 global pictures with it, 5 to 11 without it, and 8 to 12 in the release. Only radios now split frames. A backbone that drops long frames raises the alarm of a root that cannot keep up.
+A byte policer drops long frames first, so it passes for a size limit, and segments add to its load. With 1,500 tracks and 20 kB/s into each root, three runs of 21 s had 4 to 6 global pictures with segments, 5 to 11 without them, and 8 to 12 in the release. At 23 kB/s all had 12 to 17. Two remedies were undone:
+
+| Remedy | Why it was undone |
+|---|---|
+| No segments for 5 minutes after short ones fail too | It did not help behind the policer. After a restart it also took a true limit of 600 bytes for one, and the tier saved nothing. |
+| No segments on the backbone | A limit below 1,200 bytes then stops all saving. That is worse than fewer pictures on a link that is too slow in any case. |
 
 ## Cost and limits
 

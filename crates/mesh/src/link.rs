@@ -322,10 +322,7 @@ impl Link {
                     self.failed_at = now;
                 }
             }
-            // On a backbone, a policer is the likelier cause, and segments then add to its load.
-            if medium.interface == Interface::Radio {
-                self.frame_limit.record_loss(flight.body_bytes);
-            }
+            self.frame_limit.record_loss(flight.body_bytes);
             copies.extend(&flight.copies);
             if self.lost_flights.len() == MAX_LOST_FLIGHTS {
                 self.lost_flights.pop_front();

@@ -140,11 +140,12 @@ pub struct ChannelLoad {
     pub queue_delay_ms: u32,
 }
 
-/// A radio link that drops frames of the configured `mtu_bytes`, so that the node sends them in segments.
+/// A link that drops frames of the configured `mtu_bytes`, so that the node sends them in segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameLimitStatus {
     pub id: NodeId,
-    /// The longest UDP payload that the node sends on that link.
+    pub is_backbone: bool,
+    /// The longest UDP payload that has arrived over that link since.
     pub max_bytes: usize,
 }
 

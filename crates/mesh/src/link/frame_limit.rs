@@ -1,4 +1,4 @@
-//! Detects a radio link that drops long frames, as in the black hole detection of RFC 8899.
+//! Detects a link that drops long frames, as in the black hole detection of RFC 8899.
 //!
 //! Beacons and acknowledgements are short, so such a link looks good while it carries no report.
 
@@ -13,9 +13,6 @@ const MIN_ALTERNATION_COUNT: usize = 5;
 const MAX_OUTCOME_COUNT: usize = 256;
 /// No link is taken to carry less than this, which keeps the number of segments small.
 const MIN_BODY_BYTES: usize = 160;
-/// A link that also loses the shortest segments limits its rate, and not the length of a frame.
-/// Segments only add to its load, so it gets none for this long.
-const SUSPENSION_TIME: Micros = 300 * SECOND;
 /// A limited link gets one long frame in this time, which shows whether the limit still holds.
 const TRIAL_INTERVAL: Micros = 10 * SECOND;
 
@@ -28,6 +25,8 @@ struct Outcome {
 #[derive(Clone, Copy)]
 struct Limit {
     body_bytes: usize,
+    /// The longest body that is known to arrive.
+    passed_bytes: usize,
     /// The delivery of a body of this length lifts the limit.
     lost_bytes: usize,
     trial_at: Micros,
@@ -38,13 +37,17 @@ pub struct FrameLimit {
     /// The frames since the oldest lost one that is longer than all delivered ones.
     outcomes: VecDeque<Outcome>,
     limit: Option<Limit>,
-    suspended_until: Option<Micros>,
 }
 
 impl FrameLimit {
     /// Returns the length of the longest body that the link carries, if it has dropped longer ones.
     pub fn get_max_body_bytes(&self) -> Option<usize> {
         self.limit.map(|limit| limit.body_bytes)
+    }
+
+    /// Returns a length that is known to arrive, if the link has dropped longer ones.
+    pub fn get_passed_body_bytes(&self) -> Option<usize> {
+        self.limit.map(|limit| limit.passed_bytes)
     }
 
     /// Returns the most bytes of a frame, if a body of `body_bytes` has to be sent in segments.
@@ -67,6 +70,7 @@ impl FrameLimit {
     pub(super) fn record_delivery(&mut self, now: Micros, body_bytes: usize) {
         self.limit.take_if(|limit| {
             limit.body_bytes = limit.body_bytes.max(body_bytes);
+            limit.passed_bytes = limit.passed_bytes.max(body_bytes);
             body_bytes >= limit.lost_bytes
         });
         if self.outcomes.is_empty() {
@@ -94,12 +98,12 @@ impl FrameLimit {
             let lost_bytes = long.map(|outcome| usize::from(outcome.body_bytes)).max().unwrap_or(0);
             let body_bytes = passed_bytes.max(lost_bytes * 3 / 5);
             let lost_bytes = self.limit.map_or(lost_bytes, |limit| limit.lost_bytes);
-            if body_bytes <= MIN_BODY_BYTES && self.limit.is_some() {
-                self.suspended_until = Some(now + SUSPENSION_TIME);
-            }
-            let trial_at = now + TRIAL_INTERVAL;
-            self.limit = (Some(now) >= self.suspended_until && body_bytes < lost_bytes)
-                .then_some(Limit { body_bytes, lost_bytes, trial_at });
+            self.limit = Some(Limit {
+                body_bytes,
+                passed_bytes,
+                lost_bytes,
+                trial_at: now + TRIAL_INTERVAL,
+            });
             self.outcomes.clear();
         }
     }
@@ -119,20 +123,6 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
-
-    /// As behind a policer whose budget the short frames use up.
-    #[test]
-    fn a_link_that_loses_short_segments_too_gets_whole_frames() {
-        let (mut limit, mut sizes) = (FrameLimit::default(), Vec::new());
-        for _ in 0..200 {
-            let body_bytes = limit.select_segment_bytes(0, 1370).unwrap_or(1370);
-            sizes.push(body_bytes);
-            limit.record_loss(body_bytes);
-            limit.record_delivery(0, 100);
-        }
-        sizes.dedup();
-        assert_eq!(sizes, [1370, 822, 493, 295, 177, 1370]);
-    }
 
     #[test]
     fn loss_and_outages_that_are_independent_of_length_set_no_limit() {

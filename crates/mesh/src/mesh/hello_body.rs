@@ -82,11 +82,12 @@ impl Mesh {
         limits.fold(self.get_medium(interface).get_body_capacity(), usize::min)
     }
 
-    /// Lists the radio links that drop frames of the configured length.
+    /// Lists the links that drop frames of the configured length.
     pub fn list_frame_limits(&self) -> Vec<FrameLimitStatus> {
         let describe = |(key, peer): (&PeerKey, &Peer)| {
-            let max_bytes = peer.link.frame_limit.get_max_body_bytes()? + SEAL_OVERHEAD_BYTES;
-            Some(FrameLimitStatus { id: key.id, max_bytes })
+            let max_bytes = peer.link.frame_limit.get_passed_body_bytes()? + SEAL_OVERHEAD_BYTES;
+            let is_backbone = key.interface == Interface::Backbone;
+            Some(FrameLimitStatus { id: key.id, is_backbone, max_bytes })
         };
         self.peers.iter().filter_map(describe).collect()
     }

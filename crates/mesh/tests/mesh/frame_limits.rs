@@ -33,6 +33,7 @@ fn reports_pass_a_link_that_drops_long_frames_until_its_limit_is_lifted() {
             count_delivered_reports(&mut network, detection_s);
             assert!(count_delivered_reports(&mut network, 30) >= 30, "{case}");
             let limits = network.get_mesh(receiver + 1).list_frame_limits();
+            assert!(limits.iter().all(|it| it.max_bytes <= max_frame_bytes), "{limits:?}");
             assert_eq!(Vec::from_iter(limits.iter().map(|it| it.id)), [NodeId(receiver as u16)]);
 
             network.stations[receiver].max_frame_bytes = usize::MAX;

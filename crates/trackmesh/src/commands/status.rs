@@ -209,9 +209,10 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
         )
     }));
     alarms.extend(status.frame_limits.iter().map(|limit| {
+        let table = if limit.is_backbone { "backbone" } else { "radio" };
         format!(
-            "loses long frames to node {}, and splits them: repair the radio, or set \
-             radio.mtu_bytes to {} on all nodes",
+            "loses long frames to node {}, and splits them: check the link's rate and MTU, or set \
+             {table}.mtu_bytes to {} on all nodes",
             limit.id, limit.max_bytes
         )
     }));
