@@ -62,6 +62,18 @@ The followers never needed a longer timeout: the delayed heartbeats reach them b
 
 Neither the tick nor the wait changed the gaps at 240 kbit/s (3 of 10 seeds each) or in a failover with 20% loss (16, 14 and 17 of 30).
 
+## The longest tick on a backbone
+
+Simulated seeds with a gap of over 3 s:
+
+| longest tick, ms | failover at 90 ms and 20% loss | no fault at 150 ms and 30% loss | failover at 220 ms, median gap |
+|---|---|---|---|
+| 120 | 14 of 30 | 0 of 20 | 4.0 s |
+| **80** | 2 of 30 | 1 of 20 | 3.4 s |
+| 60 | 3 of 30 | 0 of 20 | 3.1 s |
+
+80 ms keeps a lease of 800 ms for a leader on a saturated host, which was not measured with a shorter one.
+
 ## A link that cannot carry the pictures
 
 The leader knows the size of each entry and the index that each follower has received, so it states both rates once a follower is 3 s behind. The list was first a field of the status. Its one byte changed the outcome of `a_slow_radio_keeps_its_leader`, and so did a message of its own: with 7,000 tracks that radio is at its capacity, and 13 of 24 seeds save fewer than 28 of 30 cycles with neither. The list is now sent only on a backbone, and only if it is not empty.

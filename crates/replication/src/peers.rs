@@ -21,6 +21,8 @@ const MIN_BACKBONE_TICK: Duration = Duration::from_millis(10);
 pub const MIN_RADIO_TICK: Duration = Duration::from_millis(20);
 const MIN_BACKBONE_RATE_BIT_S: f64 = 1e8;
 const MAX_TICK: Duration = Duration::from_millis(120);
+/// A longer lease makes a failover on a distant or lossy backbone take over 3 s.
+const MAX_BACKBONE_TICK: Duration = Duration::from_millis(80);
 const RETRY_TICKS: u32 = 5;
 
 const MAX_PEER_COUNT: usize = 16;
@@ -219,7 +221,8 @@ impl Peers {
         self.measured_round_trip = round_trip.unwrap_or_default().max(self.longest_step);
         let reported = self.iterate_reachable(now).map(|peer| peer.status.measured_round_trip);
         self.round_trip = reported.fold(self.measured_round_trip, Duration::max);
-        self.tick = (self.round_trip / 5 * 2).clamp(self.min_tick, MAX_TICK);
+        let max_tick = if self.is_backbone { MAX_BACKBONE_TICK } else { MAX_TICK };
+        self.tick = (self.round_trip / 5 * 2).clamp(self.min_tick, max_tick);
     }
 
     /// Returns the time that an answer may take before its request is repeated.

@@ -90,10 +90,12 @@ fn a_lossy_backbone_with_a_long_delay_rarely_causes_a_picture_gap() {
     assert!(seeds.len() <= 2, "seeds {seeds:?} have a gap");
 }
 
+/// About one seed in 15 has a gap.
 #[test]
-#[should_panic(expected = "exactly_once/picture_gap")]
-fn a_failover_on_a_lossy_backbone_causes_no_picture_gap() {
+fn a_failover_on_a_lossy_backbone_rarely_causes_a_picture_gap() {
     let lossy = BackboneConfig { loss: 0.2, delay_ms: 90.0, ..Default::default() };
     let faults = "faults = [{ at_s = 18, action = 'kill', select = 'root_leader' }]";
-    assert_no_picture_gap(create_faulty_scenario(50, lossy, faults), lossy, 0..30);
+    let seeds = iterate_gap_seeds(create_faulty_scenario(50, lossy, faults), lossy, 0..30);
+    let seeds = Vec::from_iter(seeds);
+    assert!(seeds.len() <= 7, "seeds {seeds:?} have a gap");
 }
