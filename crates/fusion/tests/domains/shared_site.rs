@@ -17,8 +17,8 @@ fn list_source_counts(picture: &Picture) -> Vec<usize> {
     picture.tracks.iter().map(|track| track.sources.len()).collect()
 }
 
-/// Returns the picture of a marine radar that holds the first target, and an air radar the last.
-fn observe_with_marine_radar(seed: u64, targets: Vec<Target>) -> Picture {
+/// Returns a marine radar that holds the first target, and an air radar the last.
+fn create_marine_sector(seed: u64, targets: Vec<Target>) -> Sector {
     let last_index = targets.len() - 1;
     let mut sector = create_sector(seed, targets);
     sector.radars[0].hidden_targets.extend(1..=last_index);
@@ -27,7 +27,7 @@ fn observe_with_marine_radar(seed: u64, targets: Vec<Target>) -> Picture {
         list.profile.domains = DomainSet { surface: true, air: false };
         list.tracks.iter_mut().for_each(|t| (t.domain, t.altitude_m) = (Domain::Surface, None));
     });
-    sector.run_cycles(15)
+    sector
 }
 
 fn create_aircraft(north_m: f64, speed_mps: f64) -> Target {
@@ -45,7 +45,7 @@ fn a_slow_aircraft_hides_no_vessel_and_a_fast_one_has_one_track() {
             (vec![create_aircraft(15e3, 60.0)], &[2]),
         ] {
             assert_eq!(
-                list_source_counts(&observe_with_marine_radar(seed, targets)),
+                list_source_counts(&create_marine_sector(seed, targets).run_cycles(15)),
                 expected,
                 "seed {seed}"
             );
@@ -110,4 +110,83 @@ fn a_small_range_bias_between_two_sensors_doubles_no_ship() {
 #[should_panic(expected = "a ship is doubled")]
 fn a_range_bias_between_two_sensors_doubles_no_ship() {
     check_range_bias(400.0);
+}
+
+#[test]
+fn a_ship_of_three_sensors_keeps_one_id_whichever_of_them_hold_it() {
+    for seed in SEEDS {
+        let mut sector = Sector::new(seed, 3, vec![Target::new([0.0, 5e3], [0.0; 2])]);
+        sector.radars.iter_mut().for_each(|radar| radar.position_m = [0.0; 2]);
+        let id = sector.run_cycles(10).tracks[0].id;
+        for mask in [6, 4, 5, 1, 3, 2, 7] {
+            for (index, radar) in sector.radars.iter_mut().enumerate() {
+                radar.hidden_targets = (mask >> index & 1 == 0).then_some(0).into_iter().collect();
+            }
+            let picture = sector.run_cycles(5);
+            assert_eq!(sector.get_pure_ids(&picture), [id], "seed {seed}, mask {mask}");
+        }
+    }
+}
+
+#[test]
+fn the_shared_ships_of_a_lane_have_one_track_each() {
+    for axis in 0..2 {
+        let create_ship = |index: i32| {
+            let mut position_m = [500.0; 2];
+            position_m[axis] = 150.0 * f64::from(index - 100);
+            Target::new(position_m, [0.0; 2])
+        };
+        let mut sector = create_sector(1, (0..200).map(create_ship).collect());
+        sector.radars[1].true_bias.position_m[1 - axis] = 60.0;
+        assert_eq!(sector.run_cycles(10).tracks.len(), 200, "axis {axis}");
+    }
+}
+
+#[test]
+fn an_aircraft_that_turns_between_the_scans_of_two_sensors_has_one_track() {
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, vec![create_aircraft(20e3, 100.0)]);
+        for (phase, radar) in (0..).step_by(10).zip(&mut sector.radars) {
+            let mut last_scan = Vec::new();
+            radar.filter = Box::new(move |list| {
+                list.profile.scan_period_s = 12.0;
+                if list.time.to_seconds() % 12 == phase {
+                    last_scan = list.tracks.clone();
+                }
+                list.tracks = last_scan.clone();
+            });
+        }
+        for cycle_index in 0..60 {
+            sector.targets[0].turn_by(3.0);
+            let track_count = sector.run_cycle().tracks.len();
+            assert!(cycle_index < 16 || track_count == 1, "a turning aircraft is doubled");
+        }
+    }
+}
+
+#[test]
+fn a_passing_boat_does_not_take_the_coasting_track_of_another_sensor() {
+    for seed in SEEDS {
+        let targets =
+            vec![Target::new([0.0, 5e3], [0.0; 2]), Target::new([0.0, 4600.0], [0.0, 2.0])];
+        let mut sector = create_sector(seed, targets);
+        (0..2).for_each(|index| _ = sector.radars[index].hidden_targets.insert(1 - index));
+        sector.run_cycles(10);
+        let mut last_scan = None;
+        sector.radars[0].filter =
+            Box::new(move |list| list.tracks[0] = *last_scan.get_or_insert(list.tracks[0]));
+        for _ in 0..390 {
+            assert_eq!(sector.run_cycle().tracks.len(), 2, "the boat has taken the coasting track");
+        }
+    }
+}
+
+#[test]
+fn a_helicopter_that_slows_to_a_hover_keeps_one_track() {
+    let mut sector = create_marine_sector(0, vec![create_aircraft(15e3, 45.0)]);
+    assert_eq!(list_source_counts(&sector.run_cycles(15)), [2]);
+    for speed_mps in (0..45).rev() {
+        sector.targets[0].velocity_mps = [speed_mps.into(), 0.0];
+        assert_eq!(sector.run_cycle().tracks.len(), 1, "the helicopter is doubled");
+    }
 }

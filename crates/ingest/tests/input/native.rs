@@ -104,7 +104,8 @@ fn the_profile_of_a_version_1_feed_is_observed() {
             assert_eq!(received.tracks, list.tracks);
             profile = received.profile;
             assert!(
-                time_s < 140 || (time_s - observation_s) as f64 <= profile.compute_coasting_age_s()
+                time_s < 100 + 4 * scan_period_s + latency_s
+                    || (time_s - observation_s) as f64 <= profile.compute_coasting_age_s()
             );
         }
         assert_eq!(profile.scan_period_s, scan_period_s as f64);

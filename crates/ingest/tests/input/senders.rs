@@ -1,7 +1,7 @@
 //! Each sender of targets on one feed is a sensor of its own.
 
 use trackmesh_ingest::{MAX_SENSOR_COUNT, SensorError};
-use trackmesh_types::FeedFault;
+use trackmesh_types::{FeedFault, LocalPlane};
 
 use crate::{record::Record, support::*};
 
@@ -50,7 +50,12 @@ fn a_tag_block_or_an_address_tells_two_radars_apart() {
                 Vec::from_iter(list_sensors(&mut sensor, seconds + 1.0).into_iter().map(|s| s.0)),
                 expected
             );
-            assert_eq!(list_positions(&mut sensor, seconds + 1.0)[0], (7, [3000, 0]));
+            let outputs = sensor.feed.take_outputs(get_time(seconds + 1.0)).into_iter();
+            let tracks = outputs.flat_map(|output| output.list.unwrap().tracks);
+            let positions_m = tracks.map(|t| {
+                LocalPlane::new(SITE).project(t.position.to_ecef()).map(|m| m.round() as i64)
+            });
+            assert_eq!(Vec::from_iter(positions_m), [[3000, 0], [0, 3000]]);
         }
     }
 }
@@ -97,4 +102,18 @@ fn a_sender_beyond_the_limit_raises_an_alarm() {
     }
     let sensors = list_sensors(&mut sensor, 0.0);
     assert_eq!((sensors.len(), sensors[0].1), (MAX_SENSOR_COUNT, Some(FeedFault::AmbiguousSender)));
+}
+
+#[test]
+fn each_sensor_states_its_own_description_and_altitude() {
+    let mut sensor = create_fixed_sensor();
+    Record { squawk: Some(0o7700), ..Record::default() }.add_to(&mut sensor, 0);
+    Record { sic: 1, has_callsign: true, altitude_ft: Some(2000), ..Record::default() }
+        .add_to(&mut sensor, 0);
+    let values = sensor.feed.take_outputs(MIDNIGHT).into_iter().map(|output| {
+        let (description, track) =
+            (&output.descriptions[0].description, output.list.unwrap().tracks[0]);
+        (description.squawk, description.callsign.len(), track.altitude_m.map(f64::round))
+    });
+    assert_eq!(Vec::from_iter(values), [(Some(0o7700), 0, None), (None, 8, Some(610.0))]);
 }
