@@ -116,7 +116,7 @@ Each row is one run of seed 7 at compute factor 1, over 13 cycles, and adds to t
 
 With all changes, seeds 31 to 35 form in cycle 5, with a p99 of 336 to 463 ms. Three keep every promise. On the other two, the root binds a false track of 2 or 3 cycles to a ship 90 or 170 m
 away, at a cost of 20 nats and a score of 0.3 and 2.7: one moved ID, and one missing target. The likely cause is that all sources are young at a start, so age does not tell clutter.
-Ordering a tile's secondary sources by position, and not by track number, was a second wrong guess for those two. It stays, since it keeps neighbours together; seed 22 lost its last double with it.
+Ordering a tile's secondary sources by position, and not by track number, was a second wrong guess for those two. It stays because it keeps neighbours together, without a measured gain.
 
 At compute factor 1.6, seed 7 collapses before and after: the completeness in cycles 10 to 13 is 0.66 and 0.99, with about 1,400,000 unlisted sources in both. The first close takes
 870 ms, and the queue of the merge drops the reports of the second turn after 900 ms. By the model, the start is about 10 s of work at that speed, so it needs a faster leader.

@@ -74,7 +74,7 @@ impl SourceBudget {
         let goal_s = mean_arrival_time_s.clamp(EARLY_ARRIVAL_TIME_S, LATE_ARRIVAL_TIME_S);
         if mean_arrival_time_s > 0.0 && max_budget > 0.0 {
             let mut budget = self.radio_budget.min(max_budget) * goal_s / mean_arrival_time_s;
-            if 2 * backlog.saturated_count > backlog.unbound_count {
+            if backlog.is_saturated() {
                 budget = SATURATED_GAIN * new_source_count as f64;
             }
             self.radio_budget = budget.max(MIN_RADIO_SHARE * max_budget);
@@ -93,7 +93,7 @@ impl SourceBudget {
         last_load: SinkLoad,
     ) -> SinkLoad {
         let max_budget = SOURCES_PER_BIT_S * backlog.sink_rate_bit_s;
-        let has_fast_radios = max_budget >= INITIAL_BUDGET;
+        let has_fast_radios = max_budget >= INITIAL_BUDGET && !backlog.is_saturated();
         let budget = match has_fast_radios {
             // The credit of the radars follows the lateness of the labels.
             true => INITIAL_BUDGET,
@@ -114,6 +114,12 @@ pub struct Backlog {
     /// Those of them whose radars are on a saturated channel.
     pub saturated_count: usize,
     pub sink_rate_bit_s: f64,
+}
+
+impl Backlog {
+    fn is_saturated(self) -> bool {
+        2 * self.saturated_count > self.unbound_count
+    }
 }
 
 #[cfg(test)]
@@ -189,6 +195,16 @@ mod tests {
         let mut budget = SourceBudget::default();
         run_cycle(&mut budget, 36_000, 100);
         assert_eq!(run_cycle(&mut budget, 500, 3000), 2);
+    }
+
+    #[test]
+    fn fast_root_radios_do_not_lift_the_budget_of_a_saturated_channel() {
+        let backlog =
+            Backlog { unbound_count: 150_000, saturated_count: 100_000, sink_rate_bit_s: 50e6 };
+        let mut budget = SourceBudget::default();
+        record_sources(&mut budget, 20_000, 500);
+        budget.finish_cycle(backlog);
+        assert_eq!(compute_exponent(&budget, backlog), 3);
     }
 
     #[test]
