@@ -90,7 +90,8 @@ opposite, so it changed too, in exchange for a stricter `stable_ids`.
 - The ghost rule first waited only for a cut in the 3 cycles after an end. 6 of 64 generated seeds then
   had ghosts. The statement leaves in the middle of the third cycle and is saved in the fourth, and
   outages of under a step are invisible to the connectivity. The rule now covers 4 cycles, reboots and
-  missing pictures. A leader's death together with a restart of the radar can still exceed it.
+  missing pictures. A leader's death together with a restart of the radar can still exceed it, as can
+  a radar that is jammed but not cut off: 1 of 200 fresh generated seeds had a ghost, and 0 of 832 before.
 - A page and an upload of labels each had a full budget. Together they never fitted a slow link, and
   the exchange stalled for good.
 - Without root state, the last observation of a track with one source seemed to date that source. It
