@@ -166,3 +166,50 @@ fn a_second_number_of_one_radar_names_the_first_track_while_both_stand() {
         }
     }
 }
+
+#[test]
+fn one_possible_speed_does_not_outweigh_equally_new_observations_that_agree() {
+    let mut speed_sum_mps = 0.0;
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, 3, [Target::new([500.0, 4e3], [0.0; 2]); 2]);
+        for (index, radar) in sector.radars.iter_mut().enumerate() {
+            let mut list_count = 0;
+            radar.filter = Box::new(move |list| {
+                list_count += 1;
+                let north_mps = if index == 0 && list_count == 31 { 6.0 } else { 0.0 };
+                (list.tracks[0].velocity_mps, list.tracks[0].velocity_sigma_mps) =
+                    ([0.0, north_mps], 0.5);
+            });
+        }
+        let picture = sector.run_cycles(31);
+        speed_sum_mps += find_fresh_track(&sector, &picture, 0).unwrap().velocity_mps()[1];
+    }
+    assert!(speed_sum_mps < 0.5 * SEEDS.end as f64, "the speeds sum to {speed_sum_mps} m/s");
+}
+
+/// Radar 0 plots a boat 2 km off for 6 cycles. That is an outlier, or its tracker follows clutter.
+#[test]
+fn a_long_bound_source_that_leaves_its_track_names_it() {
+    let mut sector = create_sector(0, 4, [Target::new([500.0, 4e3], [5.0, 0.0]); 2]);
+    let before = sector.run_cycles(30);
+    let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
+    sector.radars[0].filter = Box::new(|list| {
+        list.tracks[0].position.lat_deg -= 0.02;
+        list.tracks[0].velocity_mps = [0.0, 9.0];
+    });
+    let during = sector.run_cycles(6);
+    let new_tracks = during.tracks.iter().filter(|track| before.find_track(track.id).is_none());
+    assert_eq!(Vec::from_iter(new_tracks.map(|track| &track.possibly[..])), [[old_id]]);
+}
+
+#[test]
+fn the_accuracy_of_boats_whose_sources_may_be_mixed_covers_their_distance() {
+    let [close_m, apart_m] = [45.0, 450.0].map(|distance_m| {
+        let boats = [0.0, distance_m].map(|east_m| Target::new([east_m, 1e3], [0.0; 2]));
+        let mut sector = create_sector(0, 6, boats);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
+        let picture = sector.run_cycles(8);
+        find_fresh_track(&sector, &picture, 0).unwrap().accuracy_m
+    });
+    assert!(close_m > apart_m + 5, "accuracy_m is {close_m} beside a boat, and {apart_m} without");
+}

@@ -27,7 +27,6 @@ fn a_reboot_merges_no_two_ids_of_a_dense_grid() {
 }
 
 #[test]
-#[should_panic(expected = "the ID of another boat")]
 fn a_reboot_of_all_radars_moves_no_id_in_a_harbour() {
     let create_boat =
         |index: i32| Target::new([index % 10, index / 10].map(|n| 150.0 * f64::from(n)), [0.0; 2]);

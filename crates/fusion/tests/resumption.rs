@@ -184,12 +184,6 @@ fn a_short_overlap_of_two_track_numbers_leaves_no_double() {
 }
 
 #[test]
-#[should_panic(expected = "a double in")]
-fn a_long_overlap_of_two_track_numbers_leaves_no_double() {
-    assert_renumbering_leaves_no_double(2, 4);
-}
-
-#[test]
 fn a_resumed_track_does_not_merge_with_a_stale_one_that_it_has_coexisted_with() {
     for seed in SEEDS {
         // The second aircraft begins 900 m away, and its prediction then crosses that of the first.

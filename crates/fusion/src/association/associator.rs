@@ -17,7 +17,10 @@ use super::{
     history::{History, NEUTRAL_COST},
     row::Row,
 };
-use crate::model::score::Shares;
+use crate::{
+    estimate::{dot, subtract},
+    model::score::Shares,
+};
 
 /// A binding is confirmed once every alternative is less likely by this many nats.
 pub const CONFIRMATION_MARGIN: f64 = 6.0;
@@ -140,6 +143,18 @@ impl<K: Copy + PartialEq> Associator<K> {
                 self.groups[group].elements.push(element);
             }
         }
+    }
+
+    /// Returns the sum of the squared distances from the group of `row` to its rivals, each times the
+    /// probability that `row` belongs there.
+    pub fn compute_mixing_variance(&self, row: &Row<K>) -> f64 {
+        let find_position_m =
+            |group: usize| Some(self.groups[group].summary?.fused.estimate.position_m);
+        let compute_term = |(group, probability)| {
+            let offset_m = subtract(find_position_m(group)?, find_position_m(row.group?)?);
+            Some(probability * dot(offset_m, offset_m))
+        };
+        row.list_rival_probabilities().filter_map(compute_term).sum()
     }
 
     /// Adds the fits of `cycle` to the history of each row with current data.

@@ -34,6 +34,7 @@ pub struct Resumption {
     /// No score proves the match otherwise: one radar holds both, the predecessor was probably
     /// clutter, or only an unseen manoeuvre, which could explain any newcomer, explains it.
     pub can_merge: bool,
+    pub has_long_gap: bool,
 }
 
 /// Scores each of `predecessors` whose target `element` can be.
@@ -63,6 +64,7 @@ pub fn score_resumptions(
     let choices = context.list_choices(element, prior, &History::default(), &candidates);
     let to_resumption = |choice: &Choice| Resumption {
         index: choice.group,
+        has_long_gap: predecessors[choice.group].has_long_gap(),
         score: choice.score
             + if predecessors[choice.group].has_ended { 0.0 } else { HELD_TARGET_ODDS },
         can_merge: !choice.is_blocked

@@ -106,6 +106,16 @@ impl<K> Row<K> {
         })
     }
 
+    /// Returns each other group with current data, and the probability that it belongs there.
+    pub fn list_rival_probabilities(&self) -> impl Iterator<Item = (usize, f64)> {
+        let own_score = self.find_own_choice().map_or(0.0, |own| own.score);
+        let rivals = self.options.iter().filter(|c| !c.is_coasting && Some(c.group) != self.group);
+        rivals.map(move |choice| {
+            let lead = (own_score - choice.score).max(self.margin).max(0.0);
+            (choice.group, 1.0 / (1.0 + libm::exp(lead)))
+        })
+    }
+
     /// Returns what it loses if it has to leave its group for one that `is_free`, or for none.
     fn compute_displacement_cost(&self, is_free: impl Fn(usize) -> bool) -> f64 {
         let (mut own_score, mut best_score) = (0.0, 0.0_f64);

@@ -10,7 +10,7 @@ use super::headings::{HeadingError, SharedTargets, add_rate_error};
 use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},
-    estimate::{Measurement, PlaneTransform, split_vector},
+    estimate::{Measurement, PlaneTransform, split_vector, subtract},
     model::{
         fuse::{Fusion, Measurements, fuse_consistent_with_hulls},
         hull::HullShares,
@@ -34,6 +34,8 @@ const MAX_CALIBRATION_ENTRY_COUNT: usize = 6000;
 const HULL_SAMPLE_COUNT: usize = 200;
 /// A wrong velocity is off by its acceleration times at least this interval, however new it is.
 const MIN_UPDATE_INTERVAL_S: f64 = 1.0;
+/// Two velocities of one target exceed this chi-square with a probability of 1%.
+const REFUTATION_GATE: f64 = 9.2;
 
 pub type Indexes = SmallVec<[u32; 12]>;
 /// A fusion, and the positions of the measurements that it leaves out.
@@ -228,28 +230,48 @@ impl Entries {
     }
 
     /// Returns the measurements of entries of one target. The acceleration that any of its radars
-    /// has seen widens those of all, unless it is impossible: then it widens only that radar's own.
+    /// has seen widens those of all, unless it is impossible or refuted: then it widens only its own.
     pub fn list_measurements(&self, indexes: &[u32]) -> Measurements {
         let entries = indexes.iter().map(|&index| self.get_entry(index));
         let limits_mps2 = entries.clone().map(|Entry { track, .. }| {
             compute_max_acceleration_mps2(track.domain, split_vector(track.velocity_mps).0)
         });
         let limit_mps2 = limits_mps2.fold(f64::INFINITY, f64::min);
-        let shared_mps2 = (entries.clone().map(|entry| entry.track.acceleration_mps2))
-            .filter(|&acceleration_mps2| acceleration_mps2 <= limit_mps2)
-            .fold(0.0, f64::max);
-        let widen = |&Entry { radar, ref track, mut measurement }| {
+        let is_shared = |entry: &Entry| {
+            let own_mps2 = entry.track.acceleration_mps2;
+            own_mps2 == 0.0 || (own_mps2 <= limit_mps2 && !self.is_refuted(entry, entries.clone()))
+        };
+        let shared = entries.clone().filter(|entry| is_shared(entry));
+        let shared_mps2 = shared.map(|entry| entry.track.acceleration_mps2).fold(0.0, f64::max);
+        let widen = |entry: &Entry| {
+            let &Entry { radar, ref track, mut measurement } = entry;
             let Radar { position_m, tracker_lag_s, .. } = self.radars[radar];
             self.heading_errors[radar].correct_estimate(&mut measurement.estimate, position_m);
             let delay_s = track.prediction_s + tracker_lag_s;
-            let (acceleration_mps2, delay_s) = match track.acceleration_mps2 {
-                own_mps2 if own_mps2 > limit_mps2 => (own_mps2, delay_s.max(MIN_UPDATE_INTERVAL_S)),
-                _ => (shared_mps2, delay_s),
+            let (acceleration_mps2, delay_s) = match is_shared(entry) {
+                true => (shared_mps2, delay_s),
+                false => (track.acceleration_mps2, delay_s.max(MIN_UPDATE_INTERVAL_S)),
             };
             add_acceleration_error(&mut measurement.estimate, acceleration_mps2, delay_s);
             measurement
         };
-        entries.map(widen).collect()
+        entries.clone().map(widen).collect()
+    }
+
+    /// Returns whether two of `entries` that are no older than `entry` show no acceleration, and
+    /// another velocity.
+    fn is_refuted<'a>(&self, entry: &Entry, entries: impl Iterator<Item = &'a Entry>) -> bool {
+        let get_delay_s = |e: &Entry| e.track.prediction_s + self.radars[e.radar].tracker_lag_s;
+        let own = &entry.measurement.estimate;
+        let refutes = |other: &&Entry| {
+            let estimate = &other.measurement.estimate;
+            let change_mps = split_vector(subtract(own.velocity_mps, estimate.velocity_mps)).0;
+            other.track.acceleration_mps2 == 0.0
+                && get_delay_s(other) <= get_delay_s(entry)
+                && change_mps.powi(2)
+                    > REFUTATION_GATE * (own.velocity_variance + estimate.velocity_variance)
+        };
+        entries.filter(refutes).count() >= 2
     }
 
     pub fn fuse_consistent(&self, measurements: &[Measurement], gate: f64) -> GatedFusion {

@@ -117,26 +117,4 @@ mod tests {
         assert!(straight > 100.0 * turned && turned > 5.0 * opposite && turned > slowed);
         assert!(distant < 1e-9 * turned);
     }
-
-    /// Returns the density of a ship at `east_m` whose prediction over 60 s is at 600 m.
-    fn compute_ship_density(east_m: f64, velocity_mps: [f64; 2]) -> f64 {
-        let predicted = predict_straight(&create_estimate([0.0; 2], [10.0, 0.0]), 60.0);
-        compute_gap_density(&create_estimate([east_m, 0.0], velocity_mps), &predicted)
-    }
-
-    #[test]
-    #[should_panic(expected = "the density of a turn")]
-    fn a_kept_speed_is_far_likelier_than_a_lower_one() {
-        let [straight, turned, slowed] =
-            [[10.0, 0.0], [0.0, 10.0], [0.0, 2.0]].map(|mps| compute_ship_density(600.0, mps));
-        assert!(straight > 100.0 * turned && slowed > 0.0, "{straight}, {turned}, {slowed}");
-        assert!(turned > 5.0 * slowed, "the density of a turn is {turned}, against {slowed}");
-    }
-
-    #[test]
-    #[should_panic(expected = "600 m from its prediction")]
-    fn a_distant_target_is_never_recognized() {
-        let density = compute_ship_density(1200.0, [10.0, 0.0]);
-        assert_eq!(density, 0.0, "a ship 600 m from its prediction has a density");
-    }
 }

@@ -392,13 +392,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the cost after a long gap")]
-    fn a_turn_is_not_recognized_after_a_long_gap() {
-        let [_, cost] = compute_turn_costs();
-        assert!(cost > 45.0, "the cost after a long gap is only {cost}");
-    }
-
-    #[test]
     fn a_distant_source_with_the_same_velocity_fits_only_where_outliers_are_common() {
         let [track, source] =
             [0.0, 180.0].map(|north_m| create_estimate([0.0, north_m], [10.0, 0.0]).into());

@@ -5,7 +5,7 @@ use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
     identity::assign_identities,
-    possibly::record_duplicate_hints,
+    possibly::{create_split_hint, record_duplicate_hints, record_mixing_errors},
     prefetch::{prefetch_bindings, prefetch_tracks},
     problem::{Granularity, Origin, Problem},
     store::Store,
@@ -81,7 +81,10 @@ pub fn apply_decisions(
         let survivor = owners.first().copied().unwrap_or_else(|| {
             let parent = &store.tracks[problem.origins[first].track];
             let origin = parent.id.filter(|_| parent.is_published).map(TrackOrigin::SplitFrom);
-            store.tracks.create_track(problem.cycle, origin)
+            let hint = create_split_hint(store, &problem.origins[first], problem.cycle);
+            let handle = store.tracks.create_track(problem.cycle, origin);
+            store.tracks[handle].hints.replace_hints(hint, |_| false);
+            handle
         });
         for &element in &group.elements {
             destinations[element] = survivor;
@@ -98,6 +101,7 @@ pub fn apply_decisions(
             .for_each(|&track| store.tracks.merge_track(track, owners[0], problem.cycle));
     }
     record_duplicate_hints(store, &problem, &rows, &destinations);
+    record_mixing_errors(store, &problem, &rows, &destinations);
     for row in rows {
         let track = destinations[row.element];
         let is_ship =

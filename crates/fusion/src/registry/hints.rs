@@ -2,6 +2,8 @@
 
 use trackmesh_types::{Cycle, Track, TrackId};
 
+/// Errors are correlated for about this long, so a doubtful binding is no safer before that.
+const MIXING_HOLD_CYCLES: u64 = 10;
 /// A hint lapses if its pair has not been scored for this long.
 const MAX_UNSCORED_CYCLES: u64 = 3;
 
@@ -12,12 +14,24 @@ pub struct Hint {
     pub log_odds: f32,
     /// In which the pair was last scored.
     pub cycle: Cycle,
+    /// The last cycle in which it holds without a new score.
+    pub last_cycle: Cycle,
     pub lead: Option<Lead>,
 }
 
 impl Hint {
+    pub fn new(id: TrackId, log_odds: f64, cycle: Cycle) -> Self {
+        Self {
+            id,
+            log_odds: log_odds as f32,
+            cycle,
+            last_cycle: cycle + MAX_UNSCORED_CYCLES,
+            lead: None,
+        }
+    }
+
     pub fn is_current(&self, cycle: Cycle) -> bool {
-        cycle <= self.cycle + MAX_UNSCORED_CYCLES
+        cycle <= self.last_cycle
     }
 }
 
@@ -25,7 +39,7 @@ impl Hint {
 #[derive(Clone, Copy, Debug)]
 pub struct Lead {
     pub first_cycle: Cycle,
-    /// The sum of its log odds, without the last cycle.
+    /// The decaying sum of its log odds, without the last cycle.
     pub earlier_odds: f32,
 }
 
@@ -36,7 +50,7 @@ pub struct Hints(Vec<Hint>);
 impl Hints {
     /// Returns the hints of a track that the picture of `cycle` lists with `possibly`.
     pub fn restore(possibly: &[TrackId], cycle: Cycle) -> Self {
-        Self(possibly.iter().map(|&id| Hint { id, log_odds: 0.0, cycle, lead: None }).collect())
+        Self(possibly.iter().map(|&id| Hint::new(id, 0.0, cycle)).collect())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Hint> {
@@ -55,10 +69,24 @@ impl Hints {
     ) {
         self.0.retain(|hint| !is_replaced(hint));
         for hint in hints {
-            self.0.retain(|other| other.id != hint.id);
-            self.0.push(hint);
+            let earlier = self.0.extract_if(.., |other| other.id == hint.id);
+            let last_cycle = earlier.map(|other| other.last_cycle).fold(hint.last_cycle, Ord::max);
+            self.0.push(Hint { last_cycle, ..hint });
         }
         self.0.sort_by(|a, b| b.log_odds.total_cmp(&a.log_odds));
         self.0.truncate(2 * Track::MAX_POSSIBLY_COUNT);
+    }
+}
+
+/// The error of position that doubtful bindings add to a track, as of `cycle`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MixingError {
+    pub cycle: Cycle,
+    pub variance_m2: f32,
+}
+
+impl MixingError {
+    pub fn get_variance_m2(self, cycle: Cycle) -> f64 {
+        if cycle <= self.cycle + MIXING_HOLD_CYCLES { self.variance_m2.into() } else { 0.0 }
     }
 }

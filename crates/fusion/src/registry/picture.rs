@@ -267,6 +267,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         converted.or_else(|| GeodeticState::compute(&store.atlas, estimate))?;
     let mut variance = estimate.position_covariance.trace()
         + COMMON_ERROR_M.powi(2)
+        + track.mixing_error.get_variance_m2(cycle)
         + SlantPlot::compute_slant_variance(&measurement);
     if age_cycles > 0 {
         let seconds = estimate.observation_age_s;

@@ -4,16 +4,20 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Picture, Track, TrackId};
 
 use super::{
-    hints::Hint,
-    problem::Problem,
+    hints::{Hint, MixingError},
+    problem::{Origin, Problem},
     store::Store,
     track::{Handle, TrackState},
     tracks::TrackManager,
 };
-use crate::association::row::Row;
+use crate::association::{associator::CONFIRMATION_MARGIN, row::Row};
 
 /// A track may be a duplicate if each of its parts would lose less than this by joining another.
 const MAX_DUPLICATE_LOSS: f64 = 4.0;
+/// The limit for a single source with few neighbours, which may be an outlier of one that lacks its radar.
+const MAX_OUTLIER_LOSS: f64 = 8.0;
+/// A source that leaves its track after this long, for no other, names that track for as long again.
+const SETTLED_CYCLES: u64 = 15;
 
 /// Returns the IDs that the hints of `track` name in `cycle`, through any merges.
 pub fn list_possibly(tracks: &TrackManager, track: &TrackState, cycle: Cycle) -> Box<[TrackId]> {
@@ -60,26 +64,56 @@ pub fn record_duplicate_hints(
                 (members.len() == 1 && own.radars.len() == 1)
                     || groups[group].elements.iter().all(|&e| !elements[e].shares_radar(own))
             };
+            let max_loss = |group: usize| {
+                let is_vacant =
+                    groups[group].elements.iter().all(|&e| !elements[e].shares_radar(own));
+                if members.len() == 1 && row.options.len() <= 2 && is_vacant {
+                    MAX_OUTLIER_LOSS
+                } else {
+                    MAX_DUPLICATE_LOSS
+                }
+            };
             for (group, log_odds) in row
                 .list_current_rivals()
-                .filter(|rival| rival.1 > -MAX_DUPLICATE_LOSS && is_open(rival.0))
+                .filter(|rival| rival.1 > -max_loss(rival.0) && is_open(rival.0))
             {
                 let other = groups[group]
                     .elements
                     .first()
                     .map(|&element| &store.tracks[destinations[element]]);
                 let id = other.filter(|other| other.is_published).and_then(|other| other.id);
-                hints.extend(id.map(|id| Hint {
-                    id,
-                    log_odds: log_odds as f32,
-                    cycle: problem.cycle,
-                    lead: None,
-                }));
+                hints.extend(id.map(|id| Hint::new(id, log_odds, problem.cycle)));
             }
             hints.len() > old_count
         };
         if rows.len() == members.len() && rows.iter().all(add_hints) {
             store.tracks[handle].hints.replace_hints(hints, |_| false);
+        }
+    }
+}
+
+/// Returns the hint of a new track that `origin` forms by itself. A long-bound source that fits no
+/// other track has either an outlier, or has passed to a target that no other radar holds.
+pub fn create_split_hint(store: &Store, origin: &Origin, cycle: Cycle) -> Option<Hint> {
+    let binding = store.find_binding(origin.tentative?)?;
+    let hint = Hint::new(store.tracks[origin.track].id?, 0.0, cycle);
+    (binding.bound_cycle + SETTLED_CYCLES < cycle)
+        .then_some(Hint { last_cycle: cycle + SETTLED_CYCLES, ..hint })
+}
+
+/// Records for the track of each of `rows` how far its target is expected to be from the target of
+/// its sources, which may be those of a neighbour.
+pub fn record_mixing_errors(
+    store: &mut Store,
+    problem: &Problem,
+    rows: &[Row<Handle>],
+    destinations: &[Handle],
+) {
+    for row in rows.iter().filter(|row| row.margin < CONFIRMATION_MARGIN) {
+        let variance_m2 = problem.associator.compute_mixing_variance(row) as f32;
+        let error = &mut store.tracks[destinations[row.element]].mixing_error;
+        if f64::from(variance_m2) >= error.get_variance_m2(problem.cycle) {
+            *error = MixingError { cycle: problem.cycle, variance_m2 };
         }
     }
 }

@@ -30,12 +30,16 @@ use crate::{
 };
 
 /// A pair with these log odds is merged at once.
-const CERTAIN_ODDS: f64 = 5.0;
+const CERTAIN_ODDS: f64 = 8.0;
 /// A pair that has been mutually best for `LEAD_CYCLES` further cycles needs these log odds. Errors
 /// are correlated in time, so those of each earlier cycle count only with a small weight.
 const LEAD_ODDS: f64 = 1.5;
 const LEAD_CYCLES: u64 = 2;
 const EARLIER_CYCLE_WEIGHT: f32 = 0.2;
+/// No scan reduces the error of the stale prediction, so all earlier cycles at most double the odds.
+const EARLIER_ODDS_DECAY_FACTOR: f32 = 0.8;
+/// Replaces `LEAD_ODDS` after a long gap, in which any neighbour can have manoeuvred to the prediction.
+const LONG_GAP_LEAD_ODDS: f64 = 2.5;
 /// A pair with lower log odds is no hint.
 const HINT_ODDS: f64 = -3.0;
 /// A track that has had data for at most this long is compared with the tracks that can have reached
@@ -77,7 +81,7 @@ pub fn resume_tracks(
             let is_final = is_last_chance(store, pair, &hint);
             let handles = [pair.predecessor, claimant];
             if pair.resumption.can_merge
-                && is_proved(&hint, is_final)
+                && is_proved(&hint, pair.resumption.has_long_gap, is_final)
                 && handles.iter().all(|handle| !merged.contains(handle))
             {
                 merged.extend(handles);
@@ -98,11 +102,12 @@ pub fn resume_tracks(
 }
 
 /// Returns whether the pair of `hint` has no plausible rival. With `is_final` no further scan can count.
-fn is_proved(hint: &Hint, is_final: bool) -> bool {
+fn is_proved(hint: &Hint, has_long_gap: bool, is_final: bool) -> bool {
     let Some(lead) = hint.lead else { return false };
     let has_led = is_final || lead.first_cycle + LEAD_CYCLES <= hint.cycle;
+    let min_odds = if has_long_gap { LONG_GAP_LEAD_ODDS } else { LEAD_ODDS };
     let total_odds = hint.log_odds + EARLIER_CYCLE_WEIGHT * lead.earlier_odds;
-    f64::from(hint.log_odds) >= CERTAIN_ODDS || (has_led && f64::from(total_odds) >= LEAD_ODDS)
+    f64::from(hint.log_odds) >= CERTAIN_ODDS || (has_led && f64::from(total_odds) >= min_odds)
 }
 
 /// Returns whether the predecessor of `pair` has waited for a restart for long enough, and its best
@@ -208,13 +213,14 @@ fn create_hint(store: &Store, pair: &Match, log_odds: f64, cycle: Cycle) -> Opti
     );
     let earlier = claimant.hints.iter().find(|hint| hint.id == id);
     let lead = (log_odds > 0.0).then(|| match earlier.and_then(|hint| Some((hint, hint.lead?))) {
-        Some((hint, lead)) if hint.cycle < cycle => {
-            Lead { earlier_odds: lead.earlier_odds + hint.log_odds, ..lead }
-        }
+        Some((hint, lead)) if hint.cycle < cycle => Lead {
+            earlier_odds: EARLIER_ODDS_DECAY_FACTOR * lead.earlier_odds + hint.log_odds,
+            ..lead
+        },
         Some((_, lead)) => lead,
         None => Lead { first_cycle: cycle, earlier_odds: 0.0 },
     });
-    (log_odds >= HINT_ODDS).then_some(Hint { id, log_odds: log_odds as f32, cycle, lead })
+    (log_odds >= HINT_ODDS).then_some(Hint { lead, ..Hint::new(id, log_odds, cycle) })
 }
 
 /// Replaces the hints of `claimant` to predecessors.

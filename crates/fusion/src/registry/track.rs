@@ -7,7 +7,11 @@ use trackmesh_types::{
     Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin,
 };
 
-use super::{atlas::Atlas, hints::Hints, pin::Pin};
+use super::{
+    atlas::Atlas,
+    hints::{Hints, MixingError},
+    pin::Pin,
+};
 use crate::{
     association::{
         element::{BoundaryData, Vacancy},
@@ -153,6 +157,7 @@ pub struct TrackState {
     /// The last source of some radars that has ended.
     pub vacancies: SmallVec<[Vacancy; 1]>,
     pub hints: Hints,
+    pub mixing_error: MixingError,
     /// It has ended, and a new track that may be its target has failed to prove that.
     pub is_superseded: bool,
     /// The evidence that its confirmed sources belong to other tracks.
