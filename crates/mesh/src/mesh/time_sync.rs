@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
-use trackmesh_types::{Cycle, NodeId, Now, Picture, UnixTime};
+use trackmesh_types::{Cycle, NodeId, Now, Picture, Scope, UnixTime};
 
 use super::{Mesh, replica_contact::ReplicaContact};
 use crate::{
@@ -62,9 +62,18 @@ impl Mesh {
         self.clock.is_undisputed(self.now, self.sink.offer == SinkOffer::Global)
     }
 
-    /// On a replica: returns whether another one may be cut off, and serving a partition.
-    pub fn has_silent_replica(&self) -> bool {
-        self.replicas.values().any(|contact| contact.answered_at + REPLICA_SILENCE_TIME < self.now)
+    /// On a replica: returns whether another one may be cut off, or a neighbour serves a partition, as
+    /// a root does that is no member.
+    pub fn may_have_partition(&self) -> bool {
+        let serves_partition = |peer: &Peer| {
+            peer.heard_at + REPLICA_SILENCE_TIME >= self.now
+                && peer.served_candidacy.is_some_and(|it| it.to_scope() != Scope::Global)
+        };
+        self.peers.values().any(serves_partition)
+            || self
+                .replicas
+                .values()
+                .any(|contact| contact.answered_at + REPLICA_SILENCE_TIME < self.now)
     }
 
     /// Returns for how long in all the monotonic clock is known to have stood still.

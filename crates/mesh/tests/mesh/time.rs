@@ -699,6 +699,17 @@ fn a_restore_after_a_loss_with_clocks_ahead_keeps_the_cycles_increasing() {
 }
 
 #[test]
+fn a_replica_knows_that_a_cut_off_member_may_serve_a_partition() {
+    let mut network = create_stopped_network(3, 4);
+    (0..4).for_each(|index| network.start(index));
+    for (group, expected) in [(0, false), (1, true), (0, false)] {
+        network.stations[2].group = group;
+        network.run_for(4 * SECOND);
+        assert_eq!(network.get_mesh(0).may_have_partition(), expected);
+    }
+}
+
+#[test]
 fn a_restored_replica_spreads_no_foreign_cycle_offset() {
     let mut network = create_stopped_network(3, 4);
     (0..2).for_each(|index| network.start(index));

@@ -131,7 +131,7 @@ impl Pictures {
     /// Takes a picture that this node has saved, or built as a partition root.
     pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
         if picture.scope == Scope::Global {
-            self.change_log.record_silent_nodes(&picture, context.mesh.has_silent_replica());
+            self.change_log.record_silent_nodes(&picture, context.mesh.may_have_partition());
         }
         let publication = self.create_publication(picture.clone());
         self.offer_publication(context, publication);
