@@ -114,9 +114,10 @@ Each row is one run of seed 7 at compute factor 1, over 13 cycles, and adds to t
 | passing a source singly if it fits only as a long hull | A wrong guess at the cause of a missing target on seed 31, which remained |
 | credit that the heads grant | Not built. A secondary source needs no other radar's timing, so its own radar can pace it. Grants would be about 500 messages a cycle in the corridor, by estimate |
 
-With all changes, seeds 31 to 35 form in cycle 5, with a p99 of 336 to 463 ms. Three keep every promise. On the other two, the root binds a false track of 2 or 3 cycles to a ship 90 or 170 m
-away, at a cost of 20 nats and a score of 0.3 and 2.7: one moved ID, and one missing target. The likely cause is that all sources are young at a start, so age does not tell clutter.
-Ordering a tile's secondary sources by position, and not by track number, was a second wrong guess for those two. It stays because it keeps neighbours together, without a measured gain.
+With all changes, seeds 31 to 37 form in cycle 5, with a p99 of 334 to 463 ms. Four keep every promise. On the other three, a false track is bound to a ship 90 to 220 m
+away: two moved IDs, and one missing target. On the two traced seeds the root did so, at a cost of 20 nats and a score of 0.3 and 2.7. A doubtful source waits for its first 2 cycles
+only, and a secondary source has used those up when it arrives. That is open.
+Ordering a tile's secondary sources by position, and not by track number, was a second wrong guess for them. It stays because it keeps neighbours together, without a measured gain.
 
 At compute factor 1.6, seed 7 collapses before and after: the completeness in cycles 10 to 13 is 0.66 and 0.99, with about 1,400,000 unlisted sources in both. The first close takes
 870 ms, and the queue of the merge drops the reports of the second turn after 900 ms. By the model, the start is about 10 s of work at that speed, so it needs a faster leader.

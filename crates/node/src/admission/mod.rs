@@ -219,6 +219,15 @@ pub mod tests {
     }
 
     #[test]
+    fn the_period_of_the_tiles_is_a_bounded_power_of_two_and_shorter_in_a_staged_start() {
+        let periods = [(1, false), (5, false), (200, false), (3, true), (5, true), (200, true)]
+            .map(|(period, is_staged)| {
+                create_limits(period, is_staged.then(Vec::new)).compute_tile_period()
+            });
+        assert_eq!(periods, [1, 8, 16, 1, 2, 16]);
+    }
+
+    #[test]
     fn the_head_counts_the_waiting_tracks() {
         for period in [1, 4] {
             let (numbers, waiting_count) = admit_tracks(&mut Admission::default(), 10, period);
