@@ -66,7 +66,11 @@ One of three roots heard 100,000 vessels every 10 s, with a 2 Mbit/s radio and a
 | vessels | stale | picture age, ms | leader: cores, MB | a new beacon, s |
 |---|---|---|---|---|
 | 1,000 | 0 | 385 | 0.04, 79 | 1.0 |
-| 100,000 | 0 | 625 | 0.58, 760 | 2.0 |
+| 100,000, heard by the leader | 0 | 625 | 0.58, 760 | 2.0 |
+| 100,000, heard by a follower | 0 | 495 | 0.27, 709 | 1.0 |
 
 After the leader, which was also the receiver, was killed, no ID changed, and no track was stale 15 s later. The release
 showed 10,000 vessels, and left 3,938 of 5,000 stale on that radio.
+
+The first version asked the mesh whether the node is the sink. Every replica of a majority is one, so a follower without a
+backbone sent its AIS over the radio without a limit or an alarm. The path now follows the node that runs the root merge.

@@ -44,10 +44,10 @@ pub enum Priority {
     Background,
 }
 
-/// What carries the messages of a node for [`Destination::Sink`].
+/// What carries the messages of a node to the node that runs the root merge.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SinkPath {
-    /// The node is the sink.
+    /// The node runs it.
     Local,
     Backbone {
         rate_bit_s: f64,

@@ -190,7 +190,8 @@ impl Roles {
             self.head.set_limits(&radar.rate_control);
         }
         let level = self.radar.as_ref().map(|radar| radar.rate_control.get_sink_level());
-        self.transponders.send_reports(context, level.unwrap_or_default());
+        let merge_node = self.sink.find_merge_node(context);
+        self.transponders.send_reports(context, merge_node, level.unwrap_or_default());
         self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
             context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
         } else {

@@ -121,15 +121,20 @@ impl Sink {
             .min(merge.map_or(self.standby.next_deadline(), |m| m.next_deadline(context)))
     }
 
+    /// Returns the node that runs the root merge, if this node is that one or a gateway to it.
+    pub fn find_merge_node(&self, context: &Context) -> Option<NodeId> {
+        match context.mesh.get_sink().map(|sink| sink.scope) {
+            _ if self.merge.is_some() => Some(context.id),
+            Some(Scope::Partial { root, .. }) if self.has_backbone => Some(root),
+            _ => self.leadership.map(|(leader, _)| leader),
+        }
+    }
+
     /// Handles a payload that `origin` sent to the sink, and that reached this node by radio.
     pub fn handle_payload(&mut self, context: &mut Context, origin: NodeId, payload: &[u8]) {
         let scope = context.mesh.get_sink().map(|sink| sink.scope);
         // A message of several fragments ends at its gateway, even if that is not the sink.
-        let merge_node = match scope {
-            _ if self.merge.is_some() => None,
-            Some(Scope::Partial { root, .. }) if self.has_backbone => Some(root),
-            _ => self.leadership.map(|(leader, _)| leader),
-        };
+        let merge_node = self.find_merge_node(context).filter(|_| self.merge.is_none());
         if let Some(merge_node) = merge_node {
             forward_payload(context, merge_node, origin, payload);
         }

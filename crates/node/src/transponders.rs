@@ -52,9 +52,15 @@ impl TransponderReceiver {
     }
 
     /// Call it once a cycle, after the picture. A node without an input sends nothing.
-    pub fn send_reports(&mut self, context: &mut Context, level: LoadLevel) {
+    pub fn send_reports(
+        &mut self,
+        context: &mut Context,
+        merge_node: Option<NodeId>,
+        level: LoadLevel,
+    ) {
         let now = context.mesh.get_network_time(context.now);
-        let (rate_bit_s, period_cycles) = match context.mesh.get_sink_path() {
+        let path = merge_node.map_or(SinkPath::Radio, |node| context.mesh.get_sink_path(node));
+        let (rate_bit_s, period_cycles) = match path {
             SinkPath::Local => (f64::INFINITY, 1),
             SinkPath::Backbone { rate_bit_s } => (BACKBONE_SHARE * rate_bit_s, 1),
             SinkPath::Radio => (

@@ -1,11 +1,8 @@
 //! This node's part in the election of the sink.
 
-use trackmesh_types::{Cycle, Scope};
+use trackmesh_types::{Cycle, NodeId, Scope};
 
-use super::{
-    Mesh,
-    sink_locator::{Gateway, Uplink},
-};
+use super::{Mesh, sink_locator::Gateway};
 use crate::{
     SinkOffer, SinkPath,
     records::{Candidacy, RouteRole},
@@ -39,10 +36,11 @@ impl Mesh {
             * self.borrow_locator().get_gateways().filter(has_backbone).count().max(1) as f64
     }
 
-    pub fn get_sink_path(&self) -> SinkPath {
-        match (self.borrow_locator().get_uplink(), &self.backbone) {
-            (Some(Uplink::Local), _) => SinkPath::Local,
-            (Some(Uplink::Backbone(_)), Some(backbone)) => {
+    /// Every replica of a majority is a sink for the mesh, so the caller names the `merge_node`.
+    pub fn get_sink_path(&self, merge_node: NodeId) -> SinkPath {
+        match (self.borrow_locator().get_backbone_peer(merge_node), &self.backbone) {
+            _ if merge_node == self.id => SinkPath::Local,
+            (Some(_), Some(backbone)) => {
                 SinkPath::Backbone { rate_bit_s: backbone.config.rate_bit_s }
             }
             _ => SinkPath::Radio,
