@@ -15,6 +15,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Sensor error models: compass, hull, slant range and error scale](sensor-models.md)
 - [Bias estimation: one rigid patch for each head](bias-estimation.md)
 - [A radar that is degrees or kilometres off](misalignment.md)
+- [The source log and the root state](source-log.md)
+- [The transmitter owns the ID](transmitter-owns-id.md)
+- [Grouping new sources at the heads](grouping-at-heads.md)
 
 ## Speed of the merge
 
@@ -45,6 +48,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The cold start on slow radios](cold-start.md)
 - [Overdue tracks](overdue-tracks.md)
 - [Late track lists](late-lists.md)
+- [Links that drop long frames](frame-size.md)
 
 ## Clustering
 
@@ -80,6 +84,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Marks, zones and alarms](marks-and-zones.md)
 - [Distress alarms](distress-alarms.md)
 - [Pacing the output to a display](output-pacing.md)
+- [Cursors](cursors.md)
 
 ## Input
 
@@ -87,6 +92,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Feed health, several senders, and what CAT062 says](feed-health-and-senders.md)
 - [A multicast interface that is replugged](multicast-replug.md)
 - [Fleet and replay files from spreadsheets](spreadsheet-input.md)
+- [One path for sensor input](sensor-input.md)
 
 ## Test bed and structure
 
@@ -102,3 +108,4 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An independent feeder](independent-feeder.md)
 - [An independent check of the promises](independent-promise-check.md)
 - [Import cycles, and types that span many files](module-structure.md)
+- [Rate budgets](rate-budgets.md)
