@@ -53,21 +53,23 @@ fn assert_no_picture_gap(scenario: Scenario, config: BackboneConfig, seeds: Rang
 }
 
 /// Reduces a backbone of 10 Mbit/s and 50 ms to `rate_mbit_s`, with a queue of 8 frames.
-fn assert_no_picture_gap_at_rate(rate_mbit_s: f64, seeds: Range<u32>) {
+fn iterate_gap_seeds_at_rate(rate_mbit_s: f64, seeds: Range<u32>) -> impl Iterator<Item = u32> {
     let backbone = BackboneConfig { rate_mbit_s: 10.0, delay_ms: 50.0, ..Default::default() };
     let reduced = BackboneConfig { rate_mbit_s, queue_frames: 8, ..backbone };
-    assert_no_picture_gap(create_scenario(1500, backbone), reduced, seeds);
+    iterate_gap_seeds(create_scenario(1500, backbone), reduced, seeds)
 }
 
+/// About one seed in 50 has a gap, and two in three do if every retry is sent twice.
 #[test]
 fn retries_do_not_congest_a_backbone_reduced_to_330_kbit_s() {
-    assert_no_picture_gap_at_rate(0.33, 0..3);
+    let seeds = Vec::from_iter(iterate_gap_seeds_at_rate(0.33, 0..48));
+    assert!(seeds.len() <= 3, "seeds {seeds:?} have a gap");
 }
 
 #[test]
 #[should_panic(expected = "exactly_once/picture_gap")]
 fn a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap() {
-    assert_no_picture_gap_at_rate(0.24, 0..30);
+    assert_eq!(iterate_gap_seeds_at_rate(0.24, 0..30).next(), None, "exactly_once/picture_gap");
 }
 
 #[test]
