@@ -156,14 +156,19 @@ fn a_second_number_of_one_radar_names_the_first_track_while_both_stand() {
         let before = sector.run_cycles(20);
         let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
         sector.radars[0].hidden_targets.clear();
+        let mut double_count = 0;
         for cycle_index in 0..24 {
             sector.radars[0].hidden_targets.extend((cycle_index == 8).then_some(0));
             let picture = sector.run_cycle();
             for track in picture.tracks.iter().filter(|t| before.find_track(t.id).is_none()) {
                 assert!(cycle_index < 20, "seed {seed}: a double in cycle {cycle_index}");
                 assert_eq!(track.possibly[..], [old_id], "seed {seed}, cycle {cycle_index}");
+                double_count += 1;
             }
         }
+        let after = sector.run_cycle();
+        assert_eq!(find_fresh_track(&sector, &after, 1).unwrap().id, old_id, "seed {seed}");
+        assert!(double_count > 0, "seed {seed}: the second number had no track");
     }
 }
 

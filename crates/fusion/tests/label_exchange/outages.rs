@@ -163,3 +163,18 @@ fn a_manoeuvring_target_with_two_handovers_in_an_outage_keeps_its_id() {
     network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     assert_eq!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the IDs after the outage");
 }
+
+#[test]
+fn a_restart_at_the_old_position_in_an_outage_keeps_its_id() {
+    for radar_count in [1, 2] {
+        let mut network = Network::new(radar_count, 3);
+        let saved = network.run_cycles(15);
+        run_outage(&mut network, 5);
+        network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.remove(&2));
+        run_outage(&mut network, 3);
+        network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(2, 70));
+        run_outage(&mut network, 172);
+        network.registry = Registry::new(Scope::Global, Some(&saved), 600);
+        assert_eq!(list_ids(&network.run_cycles(12)), list_ids(&saved), "{radar_count} radars");
+    }
+}
