@@ -83,10 +83,20 @@ fn run_network_filtered(
     read_receipts(directory.path(), is_included)
 }
 
-fn run_unchecked_network(root_count: usize, faults: &str) -> Vec<Receipts> {
+/// Asserts only `saved_cycles`, which holds under any clock, apart from `ignored_kinds`.
+fn run_network_with_wrong_time(
+    root_count: usize,
+    faults: &str,
+    ignored_kinds: &[&str],
+) -> Vec<Receipts> {
     let directory = tempfile::tempdir().unwrap();
     let scenario = create_scenario(root_count, DURATION_S, faults);
-    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    let mut failures =
+        check_scenario(&scenario, Options::default(), directory.path()).unwrap().failures;
+    failures.retain(|it| {
+        it.kind.starts_with("saved_cycles") && !ignored_kinds.contains(&it.kind.as_str())
+    });
+    assert_eq!(failures, [], "{faults}");
     read_receipts(directory.path(), |_, _| true)
 }
 
@@ -356,7 +366,7 @@ fn start_one_replica_first(offset_s: f64, ignored_kinds: &[&str]) {
         |server, time_s| offset_s == 0.0 || server != NodeId(1) || !(13.0..20.1).contains(&time_s);
     let clients = run_network_filtered(3, &faults.concat(), ignored_kinds, is_included);
     assert_true_time(&clients[1..]);
-    let receipts = &run_unchecked_network(3, &faults.concat())[0];
+    let receipts = &run_network_with_wrong_time(3, &faults.concat(), &[])[0];
     assert!(count_unconfirmed_pictures(receipts, 0.0) >= 5);
     for (_, picture) in receipts.iter().filter(|(time_s, _)| (13.0..16.0).contains(time_s)) {
         assert!(picture.radars.iter().all(|radar| radar.age_cycles > 0), "no radar is running");
@@ -385,7 +395,7 @@ fn pictures_confirm_no_time_while_all_wall_clocks_are_ahead_of_it() {
     let everywhere = "area_km = [-99, -99, 99, 99]";
     let suspend = format_fault("suspend", everywhere, 20.2, 8.0);
     // The checker takes the `time` of a picture as true, which it is not in this case.
-    let suspended = run_unchecked_network(3, &suspend);
+    let suspended = run_network_with_wrong_time(3, &suspend, &[]);
     let stepped = run_network(3, &format_skew(everywhere, 20.2, 23.5, 8.0));
     for clients in [suspended, stepped] {
         assert!((3..=5).contains(&count_unconfirmed_pictures(&clients[0], 10.0)));
@@ -422,7 +432,8 @@ fn a_radar_that_restarts_out_of_contact_confirms_no_time_until_it_rejoins() {
 fn the_cycle_offset_of_a_lost_history_ages_no_track() {
     let rollback = format_kill(30.0, 1.0) + "disk = 'old'\n";
     let faults = format_skew(ALL_ROOTS, 11.0, 19.0, HOUR_S) + &rollback;
-    let receipts = &run_unchecked_network(1, &faults)[0];
+    // The only disk has lost those cycles.
+    let receipts = &run_network_with_wrong_time(1, &faults, &["saved_cycles/not_read_back"])[0];
     assert_eq!(get_final_offset_s(receipts), HOUR_S);
     assert_ids_kept(receipts);
 }
