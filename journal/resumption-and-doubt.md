@@ -56,6 +56,9 @@ too, so both tracks of every close pair had a hint, and crowded scenarios exceed
 radar now counts only for a single source, at 8 nats. On `harsh_sensors` 0.9% of the tracks then have a hint, and so
 have 33 of 41 doubles. A loss of 8 nats for every single source gave 1.6%, so it applies only beside at most one other track.
 
+After a long gap a hint lasts for minutes. On `long_partition`, hints from odds of −3 marked 2.2% of the tracks, from −1.5
+1.7%, and from −0.5 1.5%, which is used. One seed in ten still exceeds 2%.
+
 ## The accuracy of mixed tracks
 
 In the feeder's replay, 1.69% of the tracks lay over 3 `accuracy_m` off, and two thirds of those were moored boats with

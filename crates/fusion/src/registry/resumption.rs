@@ -42,6 +42,8 @@ const EARLIER_ODDS_DECAY_FACTOR: f32 = 0.8;
 const LONG_GAP_LEAD_ODDS: f64 = 2.5;
 /// A pair with lower log odds is no hint.
 const HINT_ODDS: f64 = -3.0;
+/// After a long gap many tracks are in reach, and such a hint lasts for minutes.
+const LONG_GAP_HINT_ODDS: f64 = -0.5;
 /// A track that has had data for at most this long is compared with the tracks that can have reached
 /// it by any manoeuvre. So are only this many in one pass, which bounds its time.
 const REACH_SEARCH_CYCLES: u64 = 3;
@@ -220,7 +222,8 @@ fn create_hint(store: &Store, pair: &Match, log_odds: f64, cycle: Cycle) -> Opti
         Some((_, lead)) => lead,
         None => Lead { first_cycle: cycle, earlier_odds: 0.0 },
     });
-    (log_odds >= HINT_ODDS).then_some(Hint { lead, ..Hint::new(id, log_odds, cycle) })
+    let min_odds = if pair.resumption.has_long_gap { LONG_GAP_HINT_ODDS } else { HINT_ODDS };
+    (log_odds >= min_odds).then_some(Hint { lead, ..Hint::new(id, log_odds, cycle) })
 }
 
 /// Replaces the hints of `claimant` to predecessors.
