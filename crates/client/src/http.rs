@@ -31,6 +31,8 @@ pub enum ClientError {
     Refused { status: StatusCode, message: String },
     #[error("the server answered 404, and does not report the status of a root replica")]
     NotReplica,
+    #[error("no node has a saved cycle")]
+    NoSavedCycle,
     #[error("the node closed the stream")]
     Closed,
     #[error("the answer is longer than {0} bytes")]

@@ -107,6 +107,37 @@ impl NodeClient {
         Ok(serde_json::from_slice::<serde_json::Value>(&body)?["confirmed"] == true)
     }
 
+    /// Keeps only the node that has the newest cycle of `self.epoch`, since the stations can hold
+    /// different lengths of an epoch that has ended. Returns that cycle, and the errors of the nodes
+    /// that may hold more. Fails if no node answers with a cycle.
+    pub fn select_longest_history(&mut self) -> Result<(Cycle, Vec<ClientError>), ClientError> {
+        let (mut newest, mut errors) = (None::<(Cycle, Endpoint)>, Vec::new());
+        for endpoint in std::mem::take(&mut self.endpoints) {
+            self.endpoints.push(endpoint);
+            let result = self.fetch_approximate_timeline(true);
+            let endpoint = self.endpoints.remove(0);
+            match result.map(|timeline| timeline.spans.last().map(|span| span.last_cycle)) {
+                Ok(cycle) if cycle > newest.as_ref().map(|(cycle, _)| *cycle) => {
+                    newest = cycle.map(|cycle| (cycle, endpoint));
+                }
+                Ok(_) => {}
+                Err(error) => errors.push(error),
+            }
+        }
+        let Some((cycle, endpoint)) = newest else {
+            return Err(errors.pop().unwrap_or(ClientError::NoSavedCycle));
+        };
+        self.endpoints.push(endpoint);
+        errors.retain(|error| {
+            !matches!(
+                error,
+                ClientError::NotReplica
+                    | ClientError::Refused { status: StatusCode::NOT_FOUND, .. }
+            )
+        });
+        Ok((cycle, errors))
+    }
+
     fn fetch_saved(
         &mut self,
         path: &str,

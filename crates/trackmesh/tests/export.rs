@@ -100,6 +100,22 @@ fn an_export_of_times_that_a_replica_lacks_needs_the_majority() {
     }
 }
 
+#[test]
+fn an_export_of_an_epoch_reads_the_station_that_holds_most_of_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let servers = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = servers.each_ref().map(|server| format!("http://{}", server.local_addr().unwrap()));
+    let arguments = format!("export {} --epoch 0000000000000000", urls.join(" "));
+    let _export = Program::start(directory.path(), &arguments);
+    for (server, last_cycle) in servers.iter().zip([70, 90, 80]) {
+        let span =
+            format!(r#"{{"first_cycle": 60, "last_cycle": {last_cycle}, "first_time": 60}}"#);
+        answer_request(server, 200, &format!(r#"{{"spans": [{span}]}}"#));
+    }
+    servers[1].set_nonblocking(true).unwrap();
+    wait_until("the station with cycle 90 is read", || servers[1].accept().ok());
+}
+
 fn interrupt_export(signal: Signal) {
     // A background job ignores SIGINT, and its children inherit that. They inherit no handler.
     flag::register_conditional_default(SIGINT, Arc::new(AtomicBool::new(true))).unwrap();

@@ -76,6 +76,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
     client.epoch = arguments.epoch;
+    if let Some(epoch) = arguments.epoch {
+        let (last_cycle, errors) = client
+            .select_longest_history()
+            .with_context(|| format!("cannot read epoch {epoch}"))?;
+        print_diagnostic!(
+            "the given nodes hold epoch {epoch} up to cycle {last_cycle}; another station can hold more"
+        );
+        errors.iter().for_each(|error| print_diagnostic!("warning: a node was left out: {error}"));
+    }
     let timeline = fetch_timeline_up_to(&mut client, arguments.from, arguments.to)
         .context("cannot list the saved cycles")?;
     let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
