@@ -22,3 +22,7 @@ Of 600 search seeds from 800,000, `head_overloaded` went from 3 to 1, `headless_
 their tracks would otherwise grow too old. `detour_to_jammed_head` shows that on 8 of 100 other seeds. A head whose receipts take over 90 ms
 after its outage still loses its range for a cycle (800,454).
 Seed 700,021 now breaks `head_overloaded` in cycle 20 instead (`a_small_network_keeps_balance_after_its_only_head_resigns`), which was not traced.
+
+Seed 700,484 shows the open case too since the source log changed its timing: its head elects itself partition root just as
+the link returns. That scenario fails 2 of 300 seeds, as it does at 4375386, there by `loads_unaccounted` both times. Its test of one seed became
+the budget `briefly_cut_only_head`, with the counts of violations of 4375386.
