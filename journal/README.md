@@ -17,6 +17,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A radar that is degrees or kilometres off](misalignment.md)
 - [The source log and the root state](source-log.md)
 - [The transmitter owns the ID](transmitter-owns-id.md)
+- [Passing an ID on, or stating the doubt](resumption-and-doubt.md)
+- [A domain that no source knows](unknown-domain.md)
 - [Grouping new sources at the heads](grouping-at-heads.md)
 
 ## Speed of the merge
