@@ -24,5 +24,7 @@ after its outage still loses its range for a cycle (800,454).
 Seed 700,021 now breaks `head_overloaded` in cycle 20 instead (`a_small_network_keeps_balance_after_its_only_head_resigns`), which was not traced.
 
 Seed 700,484 shows the open case too since the source log changed its timing: its head elects itself partition root just as
-the link returns. That scenario fails 2 of 300 seeds, as it does at 4375386, there by `loads_unaccounted` both times. Its test of one seed became
-the budget `briefly_cut_only_head`, with the counts of violations of 4375386.
+the link returns. That scenario fails 2 of 300 seeds, as it does at 4375386, there by `loads_unaccounted` both times. Its test is an expected
+failure, beside the budget `briefly_cut_only_head` with the counts of violations of 4375386. Waiting 200 ms for the receipts of a head that has
+reported in this cycle did not help. The head exchanges messages with the leader from 18 ms into the cycle, but only a hello renews the global
+candidacy, and that arrives at 265 ms.

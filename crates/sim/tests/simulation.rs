@@ -21,6 +21,26 @@ fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> 
     verify_run(&[run_directory], &VerifyOptions::default()).unwrap()
 }
 
+/// Returns each seed that fails, with the kind of the failure.
+fn search_failures(seeds: impl Iterator<Item = u64> + Send) -> Vec<(u64, String)> {
+    let directory = tempfile::tempdir().unwrap();
+    let mut failed = Vec::new();
+    let search = Search {
+        scenario: None,
+        options: Options::default(),
+        thread_count: 2,
+        output_directory: directory.path().to_owned(),
+        max_recording_count: 0,
+    };
+    search
+        .run_seeds(seeds, |seed, result| {
+            failed.extend(result.failures.into_iter().map(|failure| (seed, failure.kind)));
+            Ok(())
+        })
+        .unwrap();
+    failed
+}
+
 #[test]
 fn small_keeps_every_promise() {
     let directory = tempfile::tempdir().unwrap();
@@ -148,6 +168,12 @@ fn a_collapsed_network_exceeds_the_budget_of_a_working_one() {
     assert!(budget.list_excesses(&working).is_empty());
     let mut excesses = budget.list_excesses(&collapsed).into_iter().filter(Excess::is_significant);
     assert!(excesses.any(|excess| excess.description.starts_with(ANY_KIND)));
+}
+
+#[test]
+#[should_panic(expected = "balance/head_overloaded")]
+fn a_second_head_of_a_small_network_keeps_balance() {
+    assert_eq!(search_failures(700_484..=700_484), []);
 }
 
 #[test]
