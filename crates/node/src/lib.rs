@@ -28,7 +28,6 @@ mod rate_control;
 mod roles;
 mod roster;
 mod sink;
-mod source_budget;
 mod sync_reply;
 mod sync_request;
 mod transponders;

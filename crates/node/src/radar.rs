@@ -17,8 +17,8 @@ use trackmesh_types::{
 
 use crate::{
     Stage,
-    admission::Admission,
-    clustering::Clustering,
+    admission::{Admission, Limits},
+    clustering::{Clustering, list_radar_positions},
     clutter::ClutterFilter,
     context::Context,
     dispatch::{Dispatcher, withhold_report},
@@ -173,11 +173,10 @@ impl Radar {
         if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
-            let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
-            let period = fallback_head
-                .and_then(|_| self.rate_control.get_admission_period(unlabelled.count()));
+            let limits = self.find_admission_limits(context, &report);
             let track_count = report.tracks.len();
-            absent_tracks.extend(self.admission.limit_report(&mut report, period));
+            absent_tracks.extend(self.admission.limit_report(&mut report, &limits));
+            self.reporting.iter_mut().for_each(|r| r.reported_count -= self.admission.unsampled_count);
             self.shedding.waiting_count = (track_count - report.tracks.len()) as u32;
             self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
         }
@@ -192,6 +191,16 @@ impl Radar {
         }
         let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
         self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
+    }
+
+    fn find_admission_limits(&self, context: &mut Context, report: &RadarReport) -> Limits {
+        let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
+        let period = (self.rate_control.get_admission_period(unlabelled.count()))
+            .or(self.admission.is_draining().then_some(1))
+            .filter(|_| self.has_election_ended(context));
+        let positions = period.map(|_| list_radar_positions(context.now, context.mesh));
+        let is_congested = self.rate_control.is_congested && (trackmesh_fusion::knob!("TM_OWN", 0) == 0.0 || context.mesh.get_own_busy_share() > trackmesh_fusion::knob!("TM_OWN", 0));
+        Limits { period, is_congested, radar_positions: positions.unwrap_or_default() }
     }
 
     fn record_rejected_tracks(&mut self, list: &TrackList, rejected_count: usize) {

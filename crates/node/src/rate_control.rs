@@ -9,8 +9,11 @@ use trackmesh_types::{ChannelLoad, LoadLevel};
 /// that the heads can follow the load that returns.
 const RISING_GAIN: f64 = 0.3;
 const FALLING_GAIN: f64 = 0.1;
-/// New tracks wait for at most 2 to this power cycles.
-const MAX_EXPONENT: u8 = 4;
+/// The new sources that the root tier takes in each cycle: for each bit/s of its radios, and at most.
+const SOURCES_PER_BIT_S: f64 = 0.0058;
+const MAX_SOURCES_PER_CYCLE: f64 = 200_000.0;
+/// A channel that was busier in the last second has no room for secondary sources.
+const CONGESTED_SHARE: f32 = 0.8;
 /// So few new tracks fit in the frames that a radar sends anyway.
 const MAX_UNLIMITED_COUNT: usize = 10;
 /// Until a radar knows the load of the sink, more new tracks than this take the period below.
@@ -22,8 +25,16 @@ const INITIAL_PERIOD: u64 = 4;
 pub struct SinkLoad {
     /// Of the busiest part of the network.
     pub level: LoadLevel,
-    /// The root tier needs 2 to this power cycles to take in the sources that are unbound.
-    pub backlog_exponent: u8,
+    /// The further cycles that the root tier needs for the unbound sources, if they exceed one cycle.
+    pub backlog_cycles: u8,
+}
+
+impl SinkLoad {
+    /// `sink_rate_bit_s` is the sum over the root radios.
+    pub fn new(level: LoadLevel, unbound_count: usize, sink_rate_bit_s: f64) -> Self {
+        let budget = (SOURCES_PER_BIT_S * sink_rate_bit_s).min(trackmesh_fusion::knob!("TM_FIX", MAX_SOURCES_PER_CYCLE));
+        Self { level, backlog_cycles: (unbound_count as f64 / budget) as u8 }
+    }
 }
 
 #[derive(Default)]
@@ -31,6 +42,7 @@ pub struct RateControl {
     /// The smoothed busy shares of this radio, and of the busiest among it and its neighbours.
     own_share: f64,
     channel_share: f64,
+    pub is_congested: bool,
     /// `None` until the root merge has heard the network.
     pub sink_load: Option<SinkLoad>,
 }
@@ -40,6 +52,7 @@ impl RateControl {
     pub fn record_load(&mut self, channel: ChannelLoad, own_share: f64) {
         smooth_share(&mut self.own_share, own_share);
         smooth_share(&mut self.channel_share, channel.busy_share.into());
+        self.is_congested = channel.busy_share > trackmesh_fusion::knob!("TM_CONG", CONGESTED_SHARE) as f32;
     }
 
     /// Returns the level that limits the radar's reports. It leaves out the neighbours, because
@@ -57,8 +70,7 @@ impl RateControl {
         self.get_channel_level().max(self.sink_load.unwrap_or_default().level)
     }
 
-    /// Returns the cycles in which each new track has one turn. It is a power of two, so a turn at
-    /// a long period is also one at each shorter period.
+    /// Returns the cycles over which the new tracks are to be spread.
     ///
     /// `None` sets no limit. On a saturated channel, even a period of 1 delays the repeats.
     pub fn get_admission_period(&self, unlabelled_count: usize) -> Option<u64> {
@@ -67,20 +79,16 @@ impl RateControl {
         }
         let is_limited = self.is_rate_limited() || self.get_channel_level().is_saturated();
         (is_limited && unlabelled_count > MAX_UNLIMITED_COUNT)
-            .then(|| 1 << self.get_admission_exponent())
+            .then(|| u64::from(self.sink_load.unwrap_or_default().backlog_cycles).max(1))
     }
 
     /// Returns whether new tracks take turns.
     pub fn is_rate_limited(&self) -> bool {
-        self.get_admission_exponent() > 0
+        self.sink_load.is_some_and(|load| load.backlog_cycles > 0)
     }
 
     pub fn is_channel_busy(&self) -> bool {
         self.is_rate_limited() || self.get_sink_level().get_sync_period() > 1
-    }
-
-    fn get_admission_exponent(&self) -> u8 {
-        self.sink_load.unwrap_or_default().backlog_exponent.min(MAX_EXPONENT)
     }
 }
 
@@ -106,13 +114,13 @@ mod tests {
 
     #[test]
     fn a_backlog_at_the_sink_limits_a_radar_with_more_than_a_few_new_tracks() {
-        let get_period = |(backlog_exponent, unlabelled_count)| {
-            let sink_load = Some(SinkLoad { level: LoadLevel(0), backlog_exponent });
+        let get_period = |(backlog_cycles, unlabelled_count)| {
+            let sink_load = Some(SinkLoad { level: LoadLevel(0), backlog_cycles });
             RateControl { sink_load, ..RateControl::default() }
                 .get_admission_period(unlabelled_count)
         };
-        let periods = [(0, 500), (2, 500), (200, 500), (2, 5)].map(get_period);
-        assert_eq!(periods, [None, Some(4), Some(16), None]);
+        let periods = [(0, 500), (3, 500), (3, 5)].map(get_period);
+        assert_eq!(periods, [None, Some(4), None]);
         assert_eq!(RateControl::default().get_admission_period(500), Some(4), "load unknown");
     }
 }

@@ -28,6 +28,7 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_bac
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         store.tracks[handle].is_incomplete = has_backlog
             && !has_been_repeated
+            && (crate::knob!("TM_HOLD", 1) < 2.0 || (track.sources.len() as f64) < crate::knob!("TM_HOLD", 1))
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
     }
 }

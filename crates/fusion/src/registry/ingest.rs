@@ -242,6 +242,11 @@ impl Row {
         if let Some(track) = proposed.filter(has_vacancies) {
             tracks.extend((!tracks.contains(&track)).then_some(track));
             store.bind_sources(track, &new_sources);
+            if crate::knob!("TM_SPARE", 0) > 0.0 {
+                for (source, _) in &new_sources {
+                    store.radars.get_mut(&source.radar).unwrap().bindings.get_mut(&source.number).unwrap().is_redundant = true;
+                }
+            }
         } else if !new_sources.is_empty() {
             tracks.push(store.tracks.create_track(self.report_cycle, None));
             store.bind_sources(tracks[tracks.len() - 1], &new_sources);

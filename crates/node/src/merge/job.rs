@@ -10,12 +10,12 @@ use trackmesh_fusion::{
     TransponderReport,
 };
 use trackmesh_types::{
-    Cycle, GeoPoint, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    Cycle, GeoPoint, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
 use trackmesh_wire::ClusterMessage;
 
 use super::Work;
-use crate::{message::SyncReply, source_budget::Backlog};
+use crate::{message::SyncReply, rate_control::SinkLoad};
 
 /// The state that tasks work on.
 pub struct Fuser {
@@ -131,14 +131,9 @@ impl Fuser {
         self.registry.compute_totals(cycle)
     }
 
-    /// Returns the level of the busiest part of the network, and the sources that wait.
-    pub fn compute_load(&self, cycle: Cycle, sink_rate_bit_s: f64) -> (LoadLevel, Backlog) {
-        let backlog = Backlog {
-            unbound_count: self.registry.count_unbound_sources(cycle),
-            saturated_count: self.registry.count_saturated_sources(cycle),
-            sink_rate_bit_s,
-        };
-        (self.registry.compute_network_level(cycle), backlog)
+    pub fn compute_load(&self, cycle: Cycle, sink_rate_bit_s: f64) -> SinkLoad {
+        let level = self.registry.compute_network_level(cycle);
+        SinkLoad::new(level, self.registry.count_unbound_sources(cycle), sink_rate_bit_s)
     }
 
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {

@@ -17,7 +17,7 @@ use std::{
 
 use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
-    ClusterTrack, Cycle, HeadStatus, Instant, LoadLevel, NetworkTotals, NodeId, Picture,
+    ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture,
     RadarStatus, Scope,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
@@ -34,7 +34,7 @@ use crate::{
     arrivals::ArrivalTimes,
     context::Context,
     message::HeadSummary,
-    source_budget::{Backlog, SourceBudget},
+    rate_control::SinkLoad,
 };
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
@@ -92,10 +92,7 @@ pub struct Merge {
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
-    /// Of the busiest part of the network.
-    level: LoadLevel,
-    backlog: Backlog,
-    budget: SourceBudget,
+    load: SinkLoad,
     /// The last picture with very many new tracks.
     burst_cycle: Cycle,
 }
@@ -151,9 +148,7 @@ impl Merge {
             heads: BTreeMap::new(),
             detours,
             totals: None,
-            level: LoadLevel::default(),
-            backlog: Backlog::default(),
-            budget: SourceBudget::default(),
+            load: SinkLoad::default(),
             burst_cycle: Cycle(0),
         }
     }
@@ -202,7 +197,6 @@ impl Merge {
         // Otherwise the first picture would show this data at an instant before its observation.
         self.urgent_cycle = self.urgent_cycle.map(|urgent_cycle| urgent_cycle.max(cycle));
         self.arrival_times.record_arrival(cycle, elapsed, track_count);
-        self.budget.record_report(elapsed, &message.report.tracks);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
         if cycle >= arrival_cycle {
             // Tentative sources of known tracks follow their report, and no picture waits for them.

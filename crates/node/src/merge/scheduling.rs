@@ -13,7 +13,7 @@ use super::{
     },
     job::{Job, Outcome, Task},
 };
-use crate::{Event, Stage, context::Context, message::SyncReply, rate_control::SinkLoad};
+use crate::{Event, Stage, context::Context, message::SyncReply};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -84,7 +84,6 @@ impl Merge {
         let now = context.now.monotonic;
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
-        self.budget.record_job(now - job.start_time);
         let mut results = JobResults::default();
         for outcome in job.outcomes {
             match outcome {
@@ -92,7 +91,7 @@ impl Merge {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    reply.totals = self.totals.map(|totals| (totals, self.get_sink_load()));
+                    reply.totals = self.totals.map(|totals| (totals, self.load));
                     results.replies.push((requester, *reply));
                 }
                 Outcome::TransponderReply(requester, reply) => {
@@ -105,7 +104,7 @@ impl Merge {
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
-                    self.budget.finish_cycle(self.backlog);
+                    if trackmesh_fusion::knob!("TM_LOG", 0) > 0.0 && self.scope == Scope::Global { eprintln!("   exp {} dropped {} start {:?} end {:?}", self.load.backlog_cycles, self.get_dropped_count(), job.start_time - context.get_cycle_start(picture.cycle), now - context.get_cycle_start(picture.cycle)); }
                     self.closed_at = job.start_time;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
@@ -168,7 +167,7 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
-        let is_current = self.queue.is_empty() && self.get_sink_load().backlog_exponent == 0;
+        let is_current = self.queue.is_empty() && self.load.backlog_cycles == 0;
         let closing_time = if is_current {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
@@ -218,11 +217,7 @@ impl Merge {
         self.totals = totals.filter(|totals| totals.radar_count > 0);
         self.detours.set_totals(self.totals.unwrap_or_default());
         let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
-        (self.level, self.backlog) =
+        self.load =
             fuser.map(|fuser| fuser.compute_load(cycle, sink_rate_bit_s)).unwrap_or_default();
-    }
-
-    fn get_sink_load(&self) -> SinkLoad {
-        SinkLoad { level: self.level, backlog_exponent: self.budget.compute_exponent(self.backlog) }
     }
 }
