@@ -18,7 +18,7 @@ Every other source goes singly.
 | the head proposes | the root |
 |---|---|
 | sources of a new target | creates a track of them, and associates that as a whole |
-| sources for a label, if they have been held for 3 cycles | binds them if that track is published, current, within the gate and without their radars. Otherwise as above |
+| sources for a label, if they have been held for 3 cycles | binds those whose radars the track lacks, if it is published, current and within the gate. The others as above |
 
 A younger source may be clutter or a restart, which needs the root's history. In a steady network every source has its label by then, so
 only a backlog uses the second kind. It lets the sources of a target arrive in different cycles ([source-budget.md](source-budget.md)).

@@ -83,6 +83,12 @@ pub(crate) fn read_peers(network: &dyn Network) -> Vec<Peer> {
         .collect()
 }
 
+/// Returns the positions of the neighbouring radars that hold tracks.
+pub fn list_radar_positions(network: &dyn Network) -> Vec<GeoPoint> {
+    let peers = read_peers(network).into_iter();
+    peers.filter(|peer| peer.beacon.track_count > 0).map(|peer| peer.position).collect()
+}
+
 pub(crate) fn is_own_sink(network: &dyn Network) -> bool {
     network.get_sink_hop_count() == Some(0)
 }

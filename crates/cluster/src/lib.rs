@@ -12,5 +12,6 @@ mod policy;
 mod region;
 mod whole_radar;
 
+pub use beacon::list_radar_positions;
 pub use clusterer::{Clusterer, UndeliverableReport};
 pub use network::*;

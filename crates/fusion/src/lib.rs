@@ -30,7 +30,7 @@ pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
-pub use registry::{Progress, Registry};
+pub use registry::{PRIMARY_SOURCE_COUNT, Progress, Registry};
 pub use source_log::ListedSource;
 pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

@@ -105,6 +105,11 @@ impl Clustering {
     }
 }
 
+/// Returns the positions of the neighbouring radars that hold tracks.
+pub fn list_radar_positions(now: Now, mesh: &mut Mesh) -> Vec<GeoPoint> {
+    cluster::list_radar_positions(&MeshNetwork { now, mesh })
+}
+
 struct MeshNetwork<'a> {
     now: Now,
     mesh: &'a mut Mesh,

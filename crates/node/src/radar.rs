@@ -17,8 +17,8 @@ use trackmesh_types::{
 
 use crate::{
     Stage,
-    admission::Admission,
-    clustering::Clustering,
+    admission::{Admission, Limits},
+    clustering::{Clustering, list_radar_positions},
     clutter::ClutterFilter,
     context::Context,
     dispatch::{Dispatcher, withhold_report},
@@ -173,11 +173,9 @@ impl Radar {
         if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
-            let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
-            let period = fallback_head
-                .and_then(|_| self.rate_control.get_admission_period(unlabelled.count()));
+            let limits = fallback_head.and_then(|_| self.find_admission_limits(context, &report));
             let track_count = report.tracks.len();
-            absent_tracks.extend(self.admission.limit_report(&mut report, period));
+            absent_tracks.extend(self.admission.limit_report(&mut report, limits.as_ref()));
             self.shedding.waiting_count = (track_count - report.tracks.len()) as u32;
             self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
         }
@@ -197,6 +195,15 @@ impl Radar {
     /// Lets the root merge keep the tracks of the last boot while no list can be built.
     pub fn hold_unlocated_tracks(&mut self, cycle: Cycle, numbers: &[TrackNumber]) {
         self.labels.record_list(cycle, numbers.iter().map(create_unlocated_source));
+    }
+
+    fn find_admission_limits(&self, context: &mut Context, report: &RadarReport) -> Option<Limits> {
+        let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
+        let control = &self.rate_control;
+        let period = control.get_admission_period(unlabelled.count())?;
+        let is_staged = control.sink_load.is_some_and(|load| load.is_staged);
+        let neighbours = is_staged.then(|| list_radar_positions(context.now, context.mesh));
+        Some(Limits { period, is_congested: control.is_congested, neighbours })
     }
 
     fn record_rejected_tracks(&mut self, list: &TrackList, rejected_count: usize) {

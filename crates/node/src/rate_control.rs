@@ -9,8 +9,8 @@ use trackmesh_types::{ChannelLoad, LoadLevel};
 /// that the heads can follow the load that returns.
 const RISING_GAIN: f64 = 0.3;
 const FALLING_GAIN: f64 = 0.1;
-/// New tracks wait for at most 2 to this power cycles.
-const MAX_EXPONENT: u8 = 4;
+/// A channel that was busier in the last second has no room for secondary sources.
+const CONGESTED_SHARE: f32 = 0.95;
 /// So few new tracks fit in the frames that a radar sends anyway.
 const MAX_UNLIMITED_COUNT: usize = 10;
 /// Until a radar knows the load of the sink, more new tracks than this take the period below.
@@ -22,8 +22,10 @@ const INITIAL_PERIOD: u64 = 4;
 pub struct SinkLoad {
     /// Of the busiest part of the network.
     pub level: LoadLevel,
-    /// The root tier needs 2 to this power cycles to take in the sources that are unbound.
-    pub backlog_exponent: u8,
+    /// The cycles that the root tier needs to take in the unbound sources, or 0 if one is enough.
+    pub backlog_cycles: u8,
+    /// The nearest radars of each target are to introduce it first.
+    pub is_staged: bool,
 }
 
 #[derive(Default)]
@@ -31,6 +33,7 @@ pub struct RateControl {
     /// The smoothed busy shares of this radio, and of the busiest among it and its neighbours.
     own_share: f64,
     channel_share: f64,
+    pub is_congested: bool,
     /// `None` until the root merge has heard the network.
     pub sink_load: Option<SinkLoad>,
 }
@@ -40,6 +43,7 @@ impl RateControl {
     pub fn record_load(&mut self, channel: ChannelLoad, own_share: f64) {
         smooth_share(&mut self.own_share, own_share);
         smooth_share(&mut self.channel_share, channel.busy_share.into());
+        self.is_congested = channel.busy_share > CONGESTED_SHARE;
     }
 
     /// Returns the level that limits the radar's reports. It leaves out the neighbours, because
@@ -57,8 +61,7 @@ impl RateControl {
         self.get_channel_level().max(self.sink_load.unwrap_or_default().level)
     }
 
-    /// Returns the cycles in which each new track has one turn. It is a power of two, so a turn at
-    /// a long period is also one at each shorter period.
+    /// Returns the cycles over which the new tracks are to be spread.
     ///
     /// `None` sets no limit. On a saturated channel, even a period of 1 delays the repeats.
     pub fn get_admission_period(&self, unlabelled_count: usize) -> Option<u64> {
@@ -67,20 +70,16 @@ impl RateControl {
         }
         let is_limited = self.is_rate_limited() || self.get_channel_level().is_saturated();
         (is_limited && unlabelled_count > MAX_UNLIMITED_COUNT)
-            .then(|| 1 << self.get_admission_exponent())
+            .then(|| self.sink_load.unwrap_or_default().backlog_cycles.max(1).into())
     }
 
     /// Returns whether new tracks take turns.
     pub fn is_rate_limited(&self) -> bool {
-        self.get_admission_exponent() > 0
+        self.sink_load.is_some_and(|load| load.backlog_cycles > 0)
     }
 
     pub fn is_channel_busy(&self) -> bool {
         self.is_rate_limited() || self.get_sink_level().get_sync_period() > 1
-    }
-
-    fn get_admission_exponent(&self) -> u8 {
-        self.sink_load.unwrap_or_default().backlog_exponent.min(MAX_EXPONENT)
     }
 }
 
@@ -106,13 +105,13 @@ mod tests {
 
     #[test]
     fn a_backlog_at_the_sink_limits_a_radar_with_more_than_a_few_new_tracks() {
-        let get_period = |(backlog_exponent, unlabelled_count)| {
-            let sink_load = Some(SinkLoad { level: LoadLevel(0), backlog_exponent });
+        let get_period = |(backlog_cycles, unlabelled_count)| {
+            let sink_load = Some(SinkLoad { backlog_cycles, ..SinkLoad::default() });
             RateControl { sink_load, ..RateControl::default() }
                 .get_admission_period(unlabelled_count)
         };
-        let periods = [(0, 500), (2, 500), (200, 500), (2, 5)].map(get_period);
-        assert_eq!(periods, [None, Some(4), Some(16), None]);
+        let periods = [(0, 500), (4, 500), (4, 5)].map(get_period);
+        assert_eq!(periods, [None, Some(4), None]);
         assert_eq!(RateControl::default().get_admission_period(500), Some(4), "load unknown");
     }
 }

@@ -2,11 +2,13 @@
 //!
 //! All radars follow this one budget, so the sources of a target arrive together. It starts from the
 //! rate of the root radios, and follows the measured lateness of the radio and of the merge itself.
-//! See journal/source-budget.md.
+//! If those radios carry more than a merge computes, the start is staged. See journal/source-budget.md.
 
 use std::time::Duration;
 
-use trackmesh_types::ClusterTrack;
+use trackmesh_types::{ClusterTrack, LoadLevel};
+
+use crate::rate_control::SinkLoad;
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.0058;
@@ -53,7 +55,10 @@ impl Default for SourceBudget {
 impl SourceBudget {
     /// `arrival_time` counts from the start of the cycle of `tracks`.
     pub fn record_report(&mut self, arrival_time: Duration, tracks: &[ClusterTrack]) {
-        let new_tracks = tracks.iter().filter(|track| track.label.is_none());
+        let is_new = |track: &&ClusterTrack| {
+            track.label.is_none() || track.members.iter().any(|m| m.ages.held_cycles > 0)
+        };
+        let new_tracks = tracks.iter().filter(is_new);
         self.measurements.new_source_count += new_tracks.map(|t| t.members.len()).sum::<usize>();
         self.measurements.row_count += tracks.len();
         self.measurements.arrival_time_sum_s += arrival_time.as_secs_f64() * tracks.len() as f64;
@@ -83,11 +88,25 @@ impl SourceBudget {
         }
     }
 
-    /// Returns the power of two of the cycles that the sources of `backlog` need.
-    pub fn compute_exponent(&self, backlog: Backlog) -> u8 {
+    /// Returns what the radars are told about `backlog`. `last_load` is what they were told before.
+    pub fn compute_load(
+        &self,
+        level: LoadLevel,
+        backlog: Backlog,
+        last_load: SinkLoad,
+    ) -> SinkLoad {
         let max_budget = SOURCES_PER_BIT_S * backlog.sink_rate_bit_s;
-        let budget = max_budget.min(self.radio_budget).min(self.merge_budget);
-        libm::log2(backlog.unbound_count as f64 / budget).ceil() as u8
+        let has_fast_radios = max_budget >= INITIAL_BUDGET;
+        let budget = match has_fast_radios {
+            // The credit of the radars follows the lateness of the labels.
+            true => INITIAL_BUDGET,
+            false => max_budget.min(self.radio_budget).min(self.merge_budget),
+        };
+        let cycle_count = (backlog.unbound_count as f64 / budget).ceil() as u8;
+        // An overloaded merge hears few radars, and would take that for the end of the backlog.
+        let min_cycles = last_load.backlog_cycles.saturating_sub(1) * u8::from(last_load.is_staged);
+        let backlog_cycles = if cycle_count > 1 { cycle_count } else { 0 }.max(min_cycles);
+        SinkLoad { level, backlog_cycles, is_staged: has_fast_radios && backlog_cycles > 0 }
     }
 }
 
@@ -107,7 +126,14 @@ mod tests {
     use super::*;
 
     const BACKLOG: Backlog =
-        Backlog { unbound_count: 1_000_000, saturated_count: 0, sink_rate_bit_s: 50e6 };
+        Backlog { unbound_count: 600_000, saturated_count: 0, sink_rate_bit_s: 30e6 };
+
+    /// Returns the power of two of the period of the tiles, if the start is not staged.
+    fn compute_exponent(budget: &SourceBudget, backlog: Backlog) -> u32 {
+        let load = budget.compute_load(LoadLevel(0), backlog, SinkLoad::default());
+        assert!(!load.is_staged);
+        load.backlog_cycles.next_power_of_two().ilog2()
+    }
 
     fn record_sources(budget: &mut SourceBudget, source_count: usize, arrival_time_ms: u64) {
         let reporter = Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) };
@@ -118,54 +144,64 @@ mod tests {
     }
 
     /// Returns the exponent for `BACKLOG` after a cycle with timely reports.
-    fn run_cycle(budget: &mut SourceBudget, source_count: usize, job_time_ms: u64) -> u8 {
+    fn run_cycle(budget: &mut SourceBudget, source_count: usize, job_time_ms: u64) -> u32 {
         record_sources(budget, source_count, 90);
         budget.record_job(Duration::from_millis(job_time_ms));
         budget.finish_cycle(BACKLOG);
-        budget.compute_exponent(BACKLOG)
+        compute_exponent(budget, BACKLOG)
     }
 
     #[test]
     fn the_period_follows_the_backlog() {
         let compute_exponent = |unbound_count| {
             let backlog = Backlog { unbound_count, sink_rate_bit_s: 1e6, ..BACKLOG };
-            SourceBudget::default().compute_exponent(backlog)
+            compute_exponent(&SourceBudget::default(), backlog)
         };
         assert_eq!([0, 5000, 6000, 20_000].map(compute_exponent), [0, 0, 1, 2]);
     }
 
     #[test]
-    fn the_period_starts_long_and_follows_the_speed_of_the_merge() {
+    fn the_period_follows_the_speed_of_the_merge() {
         let mut budget = SourceBudget::default();
-        assert_eq!(budget.compute_exponent(BACKLOG), 3);
-        assert_eq!(run_cycle(&mut budget, 60_000, 100), 2, "the radios are the limit");
-        assert_eq!(run_cycle(&mut budget, 250_000, 2500), 4);
-        assert_eq!(run_cycle(&mut budget, 60_000, 300), 3);
+        assert_eq!(run_cycle(&mut budget, 36_000, 100), 2, "the radios are the limit");
+        assert_eq!(run_cycle(&mut budget, 150_000, 2500), 4);
+        assert_eq!(run_cycle(&mut budget, 36_000, 300), 3);
     }
 
     #[test]
     fn late_reports_lengthen_the_period_and_a_straggler_does_not() {
         let mut budget = SourceBudget::default();
         record_sources(&mut budget, 100, 2500);
-        assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
-        record_sources(&mut budget, 60_000, 1400);
+        assert_eq!(run_cycle(&mut budget, 36_000, 0), 2);
+        record_sources(&mut budget, 36_000, 1400);
         assert_eq!(run_cycle(&mut budget, 0, 0), 3);
-        assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
+        assert_eq!(run_cycle(&mut budget, 36_000, 0), 2);
     }
 
     #[test]
     fn on_a_saturated_channel_the_budget_follows_the_sources_that_arrive() {
         let mut budget = SourceBudget::default();
-        assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
-        record_sources(&mut budget, 60_000, 500);
-        budget.finish_cycle(Backlog { saturated_count: 600_000, ..BACKLOG });
-        assert_eq!(budget.compute_exponent(BACKLOG), 4);
+        assert_eq!(run_cycle(&mut budget, 36_000, 0), 2);
+        record_sources(&mut budget, 36_000, 500);
+        budget.finish_cycle(Backlog { saturated_count: 400_000, ..BACKLOG });
+        assert_eq!(compute_exponent(&budget, BACKLOG), 4);
     }
 
     #[test]
     fn a_merge_that_is_slow_without_new_sources_keeps_its_budget() {
         let mut budget = SourceBudget::default();
-        run_cycle(&mut budget, 60_000, 100);
+        run_cycle(&mut budget, 36_000, 100);
         assert_eq!(run_cycle(&mut budget, 500, 3000), 2);
+    }
+
+    #[test]
+    fn a_start_on_fast_radios_is_staged_and_its_period_falls_by_one_cycle_at_most() {
+        let (budget, mut load) = (SourceBudget::default(), SinkLoad::default());
+        let loads = [150_000, 700_000, 0, 500_000, 0, 0, 0].map(|unbound_count| {
+            let backlog = Backlog { unbound_count, sink_rate_bit_s: 50e6, ..BACKLOG };
+            load = budget.compute_load(LoadLevel(0), backlog, load);
+            load.is_staged.then_some(load.backlog_cycles)
+        });
+        assert_eq!(loads, [None, Some(4), Some(3), Some(3), Some(2), Some(1), None]);
     }
 }

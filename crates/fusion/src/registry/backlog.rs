@@ -9,6 +9,8 @@ use trackmesh_types::Cycle;
 use super::{radar::RadarState, store::Store, track::TrackState};
 use crate::sensor::CoverageMap;
 
+/// The nearest radars that introduce a target in a staged start. The root confirms a proposal of so many.
+pub const PRIMARY_SOURCE_COUNT: usize = 3;
 /// A track waits for data that is this much newer than its first. Its radars repeat it then, together
 /// with the sources that were lost.
 const MAX_HOLD_CYCLES: u64 = 3;
@@ -19,8 +21,14 @@ const CROWD_SHARE: f64 = 0.05;
 /// A source whose track lacks all other radars goes before one with a margin this many nats lower.
 const DUPLICATE_WEIGHT: f32 = 30.0;
 
-/// Sets `is_incomplete` of each unpublished track. No track is incomplete without `has_backlog`.
-pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_backlog: bool) {
+/// Sets `is_incomplete` of each unpublished track. No track is incomplete without `has_backlog`, nor
+/// with its primary sources if the start `is_staged`.
+pub fn mark_incomplete_tracks(
+    store: &mut Store,
+    coverage: &CoverageMap,
+    has_backlog: bool,
+    is_staged: bool,
+) {
     for index in 0..store.tracks.unpublished.len() {
         let handle = store.tracks.unpublished[index];
         let Some(track) = store.tracks.states.get(handle) else { continue };
@@ -28,6 +36,7 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_bac
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         store.tracks[handle].is_incomplete = has_backlog
             && !has_been_repeated
+            && !(is_staged && track.sources.len() >= PRIMARY_SOURCE_COUNT)
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
     }
 }

@@ -233,16 +233,19 @@ impl Row {
             }
             last_source = Some(source);
         }
-        let has_vacancies = |&track: &Handle| {
-            let mut radars = new_sources.iter().map(|(source, _)| source.radar);
-            radars.all(|radar| store.tracks[track].find_live_source(radar).is_none())
-        };
-        let label = label.filter(|_| !new_sources.is_empty());
-        let proposed = label.and_then(|label| self.find_proposed_track(store, label));
-        if let Some(track) = proposed.filter(has_vacancies) {
-            tracks.extend((!tracks.contains(&track)).then_some(track));
-            store.bind_sources(track, &new_sources);
-        } else if !new_sources.is_empty() {
+        let new_count = new_sources.len();
+        let label = label.filter(|_| new_count > 0);
+        if let Some(track) = label.and_then(|label| self.find_proposed_track(store, label)) {
+            // The associator decides between a member and the source that its radar has in the track.
+            let (accepted, blocked): (SmallVec<[_; 16]>, _) =
+                (new_sources.into_iter()).partition(|(source, _)| {
+                    store.tracks[track].find_live_source(source.radar).is_none()
+                });
+            tracks.extend((!accepted.is_empty() && !tracks.contains(&track)).then_some(track));
+            store.bind_sources(track, &accepted);
+            new_sources = blocked;
+        }
+        if !new_sources.is_empty() {
             tracks.push(store.tracks.create_track(self.report_cycle, None));
             store.bind_sources(tracks[tracks.len() - 1], &new_sources);
             if new_sources.len() < MIN_CONFIRMED_PROPOSAL_COUNT {
@@ -253,6 +256,6 @@ impl Row {
         for track in tracks {
             self.add_input(store, track, source);
         }
-        new_sources.len()
+        new_count
     }
 }

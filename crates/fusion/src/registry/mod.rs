@@ -45,7 +45,7 @@ use trackmesh_types::{
     NodeId, Picture, RadarStatus, Scope, Source, TrackId,
 };
 
-pub use self::tracks::Progress;
+pub use self::{backlog::PRIMARY_SOURCE_COUNT, tracks::Progress};
 use self::{
     early::EarlyPasses,
     expiry::ExpiryClock,
@@ -72,6 +72,8 @@ const LABEL_DELAY_CYCLES: u64 = 2;
 
 #[derive(Debug)]
 pub struct Registry {
+    /// Most sources of a new target wait for its label, so its track must not wait for them.
+    pub is_staged: bool,
     store: Store,
     survey: Survey,
     early_passes: EarlyPasses,
@@ -109,6 +111,7 @@ impl Registry {
         }
         let transponders = Transponders::new(&mut store, saved, stale_limit_cycles);
         let mut registry = Self {
+            is_staged: false,
             expected_count: store.tracks.count_awaited(),
             store,
             survey: Survey::default(),
@@ -208,7 +211,12 @@ impl Registry {
             tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
         let has_backlog = self.has_backlog(cycle);
-        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
+        backlog::mark_incomplete_tracks(
+            &mut self.store,
+            &self.survey.coverage,
+            has_backlog,
+            self.is_staged,
+        );
         self.expiry_clock.record_picture(cycle);
         let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
         self.transponders.update_tracks(&mut self.store, &mut self.survey, expiry_cycle);

@@ -82,6 +82,17 @@ fn in_a_backlog_a_new_track_waits_for_its_other_sources() {
 }
 
 #[test]
+fn in_a_staged_start_a_new_track_waits_only_for_its_primary_sources() {
+    let count_tracks = |(is_staged, heard_count)| {
+        let mut network = create_partial_network(400);
+        network.registry.is_staged = is_staged;
+        (1..heard_count).for_each(|index| network.radars[index].has_dead_head = false);
+        network.run_cycle().tracks.len()
+    };
+    assert_eq!([(true, 2), (true, 3), (false, 3)].map(count_tracks), [0, 400, 0]);
+}
+
+#[test]
 fn a_new_track_waits_for_three_cycles_at_most_and_only_in_a_backlog() {
     let mut network = create_partial_network(400);
     assert_eq!([0; 4].map(|_| network.run_cycle().tracks.len()), [0, 0, 0, 400]);

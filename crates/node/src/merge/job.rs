@@ -133,6 +133,10 @@ impl Fuser {
         (self.registry.compute_network_level(cycle), backlog)
     }
 
+    pub fn set_staged(&mut self, is_staged: bool) {
+        self.registry.is_staged = is_staged;
+    }
+
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {
         let mut radars = self.registry.list_radar_statuses(cycle);
         for radar in &mut radars {

@@ -17,8 +17,7 @@ use std::{
 
 use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
-    ClusterTrack, Cycle, HeadStatus, Instant, LoadLevel, NetworkTotals, NodeId, Picture,
-    RadarStatus, Scope,
+    ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -34,6 +33,7 @@ use crate::{
     arrivals::ArrivalTimes,
     context::Context,
     message::HeadSummary,
+    rate_control::SinkLoad,
     source_budget::{Backlog, SourceBudget},
 };
 
@@ -92,8 +92,7 @@ pub struct Merge {
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
-    /// Of the busiest part of the network.
-    level: LoadLevel,
+    load: SinkLoad,
     backlog: Backlog,
     budget: SourceBudget,
     /// The last picture with very many new tracks.
@@ -151,7 +150,7 @@ impl Merge {
             heads: BTreeMap::new(),
             detours,
             totals: None,
-            level: LoadLevel::default(),
+            load: SinkLoad::default(),
             backlog: Backlog::default(),
             budget: SourceBudget::default(),
             burst_cycle: Cycle(0),

@@ -13,7 +13,7 @@ use super::{
     },
     job::{Job, Outcome, Task},
 };
-use crate::{Event, Stage, context::Context, message::SyncReply, rate_control::SinkLoad};
+use crate::{Event, Stage, context::Context, message::SyncReply};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -92,7 +92,7 @@ impl Merge {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    reply.totals = self.totals.map(|totals| (totals, self.get_sink_load()));
+                    reply.totals = self.totals.map(|totals| (totals, self.load));
                     results.replies.push((requester, *reply));
                 }
                 Outcome::TransponderReply(requester, reply) => {
@@ -168,7 +168,7 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
-        let is_current = self.queue.is_empty() && self.get_sink_load().backlog_exponent == 0;
+        let is_current = self.queue.is_empty() && self.load.backlog_cycles == 0;
         let closing_time = if is_current {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
@@ -218,11 +218,9 @@ impl Merge {
         self.totals = totals.filter(|totals| totals.radar_count > 0);
         self.detours.set_totals(self.totals.unwrap_or_default());
         let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
-        (self.level, self.backlog) =
+        let (level, backlog) =
             fuser.map(|fuser| fuser.compute_load(cycle, sink_rate_bit_s)).unwrap_or_default();
-    }
-
-    fn get_sink_load(&self) -> SinkLoad {
-        SinkLoad { level: self.level, backlog_exponent: self.budget.compute_exponent(self.backlog) }
+        (self.backlog, self.load) = (backlog, self.budget.compute_load(level, backlog, self.load));
+        self.fuser.iter_mut().for_each(|fuser| fuser.set_staged(self.load.is_staged));
     }
 }
