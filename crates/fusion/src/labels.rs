@@ -173,7 +173,7 @@ impl LabelTable {
         let mut withheld = WithheldTracks::default();
         // One batch needs no further messages in the other cycles, but a large one would overload a head.
         let is_one_batch = report.tracks.len() <= MAX_AUDIT_BATCH_LENGTH;
-        let audit_period = self.level.get_audit_period();
+        let audit_period = self.level.get_audit_period().max(crate::knob!("TM_AUDIT", 0) as u64);
         let has_changed_scope = self.scope != self.sink_scope;
         let is_joining = has_changed_scope || report.cycle <= self.scope_cycle + JOINING_CYCLES;
         report.tracks.retain_mut(|track| {

@@ -7,6 +7,7 @@ mod association;
 mod bias;
 mod combiner;
 mod estimate;
+pub mod lab;
 mod labels;
 mod manoeuvres;
 mod model;

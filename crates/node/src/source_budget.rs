@@ -56,7 +56,7 @@ impl SourceBudget {
     /// `arrival_time` counts from the start of the cycle of `tracks`.
     pub fn record_report(&mut self, arrival_time: Duration, tracks: &[ClusterTrack]) {
         let is_new = |track: &&ClusterTrack| {
-            track.label.is_none() || track.members.iter().any(|m| m.ages.held_cycles > 0)
+            track.label.is_none() || trackmesh_fusion::knob!("TM_COUNT", 1) > 0.0 && track.members.iter().any(|m| m.ages.held_cycles > 0)
         };
         let new_tracks = tracks.iter().filter(is_new);
         self.measurements.new_source_count += new_tracks.map(|t| t.members.len()).sum::<usize>();
@@ -96,10 +96,10 @@ impl SourceBudget {
         last_load: SinkLoad,
     ) -> SinkLoad {
         let max_budget = SOURCES_PER_BIT_S * backlog.sink_rate_bit_s;
-        let has_fast_radios = max_budget >= INITIAL_BUDGET;
+        let has_fast_radios = max_budget >= INITIAL_BUDGET || trackmesh_fusion::knob!("TM_STAGED", 0) > 0.0;
         let budget = match has_fast_radios {
             // The credit of the radars follows the lateness of the labels.
-            true => INITIAL_BUDGET,
+            true => INITIAL_BUDGET.min(max_budget),
             false => max_budget.min(self.radio_budget).min(self.merge_budget),
         };
         let cycle_count = (backlog.unbound_count as f64 / budget).ceil() as u8;

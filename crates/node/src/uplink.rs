@@ -135,6 +135,7 @@ impl CycleState {
         }
         let is_deferrable = |track: &ClusterTrack| {
             is_tentative(track)
+                && (trackmesh_fusion::knob!("TM_DEFER", 1) > 0.0 || track.members[0].ages.held_cycles == 0)
                 && track.label.is_some_and(|id| self.contents[&id] >= get_content(track))
         };
         let row_count = report.tracks.iter().filter(|track| is_deferrable(track)).count();

@@ -26,7 +26,7 @@ pub fn write_new_sources<'a>(
     cycle: Cycle,
 ) -> Vec<(ClusterTrack, Indexes)> {
     let get_ages = |index: u32| entries.get_entry(index).track.ages;
-    let may_join = |&index: &u32| get_ages(index).held_cycles >= MIN_JOINING_CYCLES;
+    let may_join = |&index: &u32| get_ages(index).held_cycles >= crate::knob!("TM_JOIN", MIN_JOINING_CYCLES) as u32;
     let is_current = |&index: &u32| get_ages(index).coasting_cycles == 0;
     let needs_labels = new_entries.iter().any(may_join);
     let (labels, tracks): (Vec<_>, Vec<_>) = (labels.take_while(|_| needs_labels))

@@ -243,6 +243,11 @@ impl Row {
                 });
             tracks.extend((!accepted.is_empty() && !tracks.contains(&track)).then_some(track));
             store.bind_sources(track, &accepted);
+            if crate::knob!("TM_SPARE", 0) > 0.0 {
+                for (source, _) in &accepted {
+                    store.radars.get_mut(&source.radar).unwrap().bindings.get_mut(&source.number).unwrap().is_redundant = true;
+                }
+            }
             new_sources = blocked;
         }
         if !new_sources.is_empty() {

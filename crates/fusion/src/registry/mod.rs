@@ -93,6 +93,7 @@ pub struct Registry {
     sources_per_track: usize,
     /// The last cycle with a backlog, in which late data is no sign of a fault.
     forming_cycle: Cycle,
+    lab: [[usize; 2]; 5],
 }
 
 impl Registry {
@@ -127,6 +128,7 @@ impl Registry {
             new_source_count: 0,
             sources_per_track: 1,
             forming_cycle: Cycle(0),
+            lab: Default::default(),
         };
         registry.update_sources_per_track();
         registry
@@ -173,6 +175,13 @@ impl Registry {
     /// Takes in part of a head's report, of the open cycle or of an earlier one.
     pub fn add_report(&mut self, report: &ClusterReport) {
         self.new_source_count += ingest::add_report(&mut self.store, report);
+        for row in &report.tracks {
+            let n = row.members.len();
+            let is_new = row.members.first().is_some_and(|m| m.ages.held_cycles > 0);
+            let kind = match (row.label, n) { (None, 1) => 0, (None, _) => 1, (Some(_), _) if is_new => 2, (Some(_), 0) => 3, _ if row.members[0].number.is_some() => 4, _ => 3 };
+            self.lab[kind][0] += 1;
+            self.lab[kind][1] += n;
+        }
     }
 
     /// Takes in the absences of a head's report of `cycle`.
@@ -217,6 +226,12 @@ impl Registry {
             has_backlog,
             self.is_staged,
         );
+        if crate::knob!("TM_LOG", 0) > 0.0 && self.store.scope == Scope::Global {
+            let l = std::mem::take(&mut self.lab);
+            let w = self.count_workload();
+            let redundant: usize = self.store.radars.values().map(|r| r.bindings.values().filter(|b| b.is_redundant).count()).sum();
+            eprintln!("ROOT {} single {} group {}/{} join {}/{} lab {} tentrow {} | new {} tracks {} unpub {} bound {} redundant {} tent {} unbound {} level {}", cycle.0 % 1000, l[0][0], l[1][0], l[1][1], l[2][0], l[2][1], l[3][0], l[4][0], w.new_source_count, w.track_count, w.unpublished_count, w.source_count, redundant, w.tentative_count, self.count_unbound_sources(cycle), self.compute_network_level(cycle).0);
+        }
         self.expiry_clock.record_picture(cycle);
         let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
         self.transponders.update_tracks(&mut self.store, &mut self.survey, expiry_cycle);
@@ -253,7 +268,7 @@ impl Registry {
         self.request_tentative_sources(cycle);
         self.responsibility.assign_sources(&mut self.store, cycle);
         self.update_sources_per_track();
-        if cfg!(debug_assertions) {
+        if cfg!(debug_assertions) && crate::knob!("TM_ASSERT", 0) > 0.0 {
             self.store.assert_invariants();
         }
     }

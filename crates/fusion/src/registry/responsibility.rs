@@ -150,7 +150,7 @@ fn list_candidates(
         let weight = weigh(!is_redundant, INCUMBENT_WEIGHT)
             * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
             * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
-        limit_sum += reporting.level.get_source_limit();
+        limit_sum += reporting.level.get_source_limit().min(crate::knob!("TM_SOURCES", 1000));
         let covariance = reporting.errors.compute_covariance(range_m, direction);
         Some(Candidate { source, information: covariance.invert().scale(weight), is_redundant })
     };

@@ -31,6 +31,10 @@ const BACKOFF_CYCLES: u64 = 1;
 const RETAINED_CYCLES: u64 = 3;
 const MAX_LEAF_ROW_COUNT: usize = 8;
 
+static ORACLE: std::sync::Mutex<BTreeMap<(u8, MessageId), Arc<BasePart>>> = std::sync::Mutex::new(BTreeMap::new());
+static IS_ORACLE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TM_ORACLE").is_ok());
+static IS_ROWS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TM_ROWS").is_ok());
+
 pub struct ReportDecoder<M> {
     parts: BTreeMap<MessageId, Arc<BasePart>>,
     message: PhantomData<M>,
@@ -48,8 +52,10 @@ impl<M: Report> ReportDecoder<M> {
         let body = bytes.strip_prefix(&[M::TAG]).ok_or(DecodeError::InvalidField("tag"))?;
         let reader = &mut BitReader::new(body);
         let Header { id, track_count, origin, base_sequences, .. } = Header::read(reader)?;
-        let find_part =
-            |sequence| self.parts.get(&MessageId { cycle: id.cycle - 1, sequence, ..id }).cloned();
+        let find_part = |sequence| {
+            let id = MessageId { cycle: id.cycle - 1, sequence, ..id };
+            self.parts.get(&id).cloned().or_else(|| ORACLE.lock().unwrap().get(&(M::TAG, id)).cloned())
+        };
         let parts: Option<Vec<_>> = base_sequences.into_iter().map(find_part).collect();
         let base = Base::new(parts.ok_or(DecodeError::MissingBase)?, origin);
         let predictions = read_predictions(reader, &base)?;
@@ -64,6 +70,7 @@ impl<M: Report> ReportDecoder<M> {
         let is_confirmed = |track: &&M::Track| matches!(M::get_key(track), TrackKey::Labelled(_));
         if message.get_tracks().iter().filter(is_confirmed).count() >= MIN_BASE_ROW_COUNT {
             self.parts.insert(id, Arc::new(BasePart { origin, rows }));
+            if *IS_ORACLE { ORACLE.lock().unwrap().insert((M::TAG, id), self.parts[&id].clone()); }
         }
         Ok(message)
     }
@@ -316,6 +323,7 @@ fn split_into_messages<M: Report>(
         // The margin of 2% makes it likely that the next attempt fits.
         row_limit = (end - start) * max_bytes * 49 / (bytes.len() * 50);
         if bytes.len() <= max_bytes || end - start == 1 {
+            if *IS_ROWS { eprintln!("MSG {} {} {} {} {} {} {}", M::TAG, header.id.cycle.0 % 1000, header.id.sender.0, bytes.len(), header.track_count, predicted.len(), clip(0, labelled_count).len()); }
             messages.push(bytes);
             header.id.sequence += 1;
             start = end;
