@@ -108,3 +108,58 @@ fn ships_that_turn_during_a_long_cut_exchange_no_ids_after_a_reboot() {
     assert_no_id_moves_after_long_cut([0.0; 2]);
     assert_no_id_moves_after_long_cut([-50.0, 80.0]);
 }
+
+#[test]
+fn slow_boats_that_turn_in_a_power_loss_of_40_cycles_keep_their_ids() {
+    let create_boat = |index: i32| {
+        let mut boat = Target::new(
+            [index % 20 - 10, index / 20 - 5].map(|n| 350.0 * f64::from(n)),
+            [2.0, 0.0],
+        );
+        boat.turn_by(57.0 * f64::from(index));
+        boat
+    };
+    let mut sector = Sector::new(0, 4, (0..200).map(create_boat).collect());
+    let before = sector.run_cycles(12);
+    let old_ids = sector.get_pure_ids(&before);
+    sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    for _ in 0..40 {
+        sector.targets.iter_mut().for_each(|boat| boat.turn_by(2.9));
+        sector.run_cycle();
+    }
+    for radar in &mut sector.radars {
+        radar.is_silent = false;
+        radar.reboot();
+        // The requests of a new boot precede its first reports.
+        radar.filter = Box::new(|list| list.tracks.clear());
+    }
+    sector.run_cycles(3);
+    sector.radars.iter_mut().for_each(|radar| radar.filter = Box::new(|_| {}));
+    let after = sector.run_cycles(12);
+    let ids = sector.get_pure_ids(&after);
+    let changed: Vec<_> = ids.iter().zip(&old_ids).filter(|(id, old_id)| id != old_id).collect();
+    assert!(changed.iter().all(|(id, _)| !old_ids.contains(id)), "an ID has moved: {changed:?}");
+    assert!(changed.len() <= 10, "{} of 200 boats have a new ID", changed.len());
+}
+
+/// Each of two rebooted radars first reports one of the boats, with an error towards the other.
+#[test]
+fn two_boats_that_different_rebooted_radars_resume_are_not_merged() {
+    let boats = [-130.0, 130.0].map(|east_m| Target::new([east_m, 0.0], [0.0; 2]));
+    for seed in 0..10 {
+        let mut sector = Sector::new(seed, 2, boats.to_vec());
+        let before = sector.run_cycles(12);
+        for (index, radar) in sector.radars.iter_mut().enumerate() {
+            radar.reboot();
+            radar.hidden_targets.insert(1 - index);
+        }
+        sector.run_cycles(3);
+        sector.radars.iter_mut().for_each(|radar| radar.true_bias.heading_deg = -1.1);
+        for _ in 0..4 {
+            let picture = sector.run_cycle();
+            let has_both_ids =
+                before.tracks.iter().all(|track| picture.find_track(track.id).is_some());
+            assert!(has_both_ids, "seed {seed}: {:?}", picture.ended);
+        }
+    }
+}

@@ -146,6 +146,9 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             // A radar that restarts a track sees the same end of the hull as before.
             let overlapped = track.as_ref().filter(|track| track.has_overlapped(element));
             let is_other_echo = overlapped.is_some() && fit.long_hull_probability > 0.5;
+            // A rebooted radar has lost its alignment, so its first sources fit several tracks.
+            let was_distinct =
+                track.as_ref().is_some_and(|track| track.was_distinct_before_reboot(element));
             (compatibility != Compatibility::Distinct).then_some(Choice {
                 group,
                 score,
@@ -158,7 +161,7 @@ impl<K: Copy + PartialEq> Context<'_, K> {
                 velocity_mps: summary.fused.estimate.velocity_mps.map(|value| value as f32),
                 is_blocked: compatibility == Compatibility::SameRadar,
                 is_coasting,
-                is_premature: !is_coasting && (is_early || is_other_echo),
+                is_premature: !is_coasting && (is_early || is_other_echo || was_distinct),
             })
         };
         candidates.iter().zip(fits).filter_map(create_choice).collect()

@@ -39,7 +39,7 @@ pub struct Vacancy {
 impl Vacancy {
     /// Returns whether one radar held both sources at once. An overlap of one cycle does not count,
     /// since a tracker may list both numbers when it renumbers a track.
-    fn overlaps(&self, other: &Self) -> bool {
+    pub fn overlaps(&self, other: &Self) -> bool {
         self.radar == other.radar
             && self.first_cycle.max(other.first_cycle) + 1
                 < self.earliest_end_cycle.min(other.earliest_end_cycle)

@@ -59,6 +59,13 @@ impl<K> Lineage<K> {
         })
     }
 
+    /// Returns whether a radar held both this track and that of `element` until it rebooted.
+    pub fn was_distinct_before_reboot(&self, element: &Element) -> bool {
+        let mut reboots = self.vacancies.iter().filter(|vacancy| vacancy.is_reboot);
+        reboots
+            .any(|own| element.vacancies.iter().any(|other| other.is_reboot && own.overlaps(other)))
+    }
+
     /// Returns the evidence against `element` being a duplicate of this track, if it is a whole track.
     pub fn compute_coexistence_cost(&self, element: &Element, cycle: Cycle) -> f64 {
         if !element.is_whole_track {

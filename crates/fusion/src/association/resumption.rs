@@ -22,6 +22,8 @@ const NEWCOMER_SHARE: f64 = 0.1;
 /// A radar that still holds the target of a stale track has seen its neighbours too, so a newcomer is
 /// less likely by these log odds. See journal/resumption-and-doubt.md for the calibration.
 const HELD_TARGET_ODDS: f64 = 1.5;
+/// The same for a radar that held the target until a reboot, and now watches the same area again.
+const REBOOT_ODDS: f64 = 4.0;
 /// The detection weight of about two reliable radars.
 const MIN_MISSED_SUPPORT: f64 = 6.0;
 
@@ -65,8 +67,7 @@ pub fn score_resumptions(
     let to_resumption = |choice: &Choice| Resumption {
         index: choice.group,
         has_long_gap: predecessors[choice.group].has_long_gap(),
-        score: choice.score
-            + if predecessors[choice.group].has_ended { 0.0 } else { HELD_TARGET_ODDS },
+        score: choice.score + compute_survival_odds(element, &predecessors[choice.group]),
         can_merge: !choice.is_blocked
             && is_recognizable(element, &predecessors[choice.group])
             && !is_unconfirmed(element, &predecessors[choice.group]),
@@ -98,4 +99,16 @@ fn is_unconfirmed(element: &Element, predecessor: &Element) -> bool {
         && predecessor.vacancies.len() <= 1
         && !predecessor.has_long_gap()
         && missed_support > MIN_MISSED_SUPPORT
+}
+
+/// Returns by how much a newcomer is less likely than the density of all targets suggests.
+fn compute_survival_odds(element: &Element, predecessor: &Element) -> f64 {
+    let mut reboots = predecessor.vacancies.iter().filter(|vacancy| vacancy.is_reboot);
+    if !predecessor.has_ended {
+        HELD_TARGET_ODDS
+    } else if reboots.any(|vacancy| element.radars.contains(&vacancy.radar)) {
+        REBOOT_ODDS
+    } else {
+        0.0
+    }
 }

@@ -20,7 +20,6 @@ use crate::{
     estimate::CovarianceExt,
     model::{
         motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
-        score::MAX_MANOEUVRE_GAP_S,
         slant::SlantPlot,
     },
 };
@@ -223,15 +222,7 @@ fn find_end_reason(
         // A root merge that has skipped cycles may have missed the restart too.
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
             && track.sources.iter().all(could_report_restart);
-        // A source can have been observed long after its last data that has arrived.
-        let alive_cycles = track.ended_sources.iter().map(|ended| ended.end_cycle - 1);
-        let alive_cycle = alive_cycles.fold(data_cycle, Ord::max);
-        let cycle_count = match was_heard {
-            // The restart of a source that ended so long ago is in the first report of its radar.
-            _ if cycle.cycles_since(alive_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,
-            true => RESUMPTION_CYCLES,
-            false => MAX_RESUMPTION_CYCLES,
-        };
+        let cycle_count = if was_heard { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES };
         // An upload of labels binds a reused number before the report that may resume `track`.
         let is_reported_again = |&source: &Source| {
             store.find_binding(source).is_some_and(|b| store.tracks[b.track].data.is_some())
