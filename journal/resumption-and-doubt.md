@@ -72,7 +72,7 @@ a neighbour's sources. Adding the squared distance to the best rival, times its 
 | A false merge costs 2 nats, in place of 1 | `squall-line` 56 to 86 |
 | No misses count against any track in the first round of a new source | A misaligned radar in dense traffic was no longer corrected |
 | Count the misses of a track that ended as evidence of clutter | The score fell so far that the pair was no hint either. It is now a condition of the merge |
-| A hint to a track that has ended | Clients and the checker expect tracks of the picture. The old track now stays for long enough |
+| Hints only to tracks of the picture | After a reboot the old track is lost within 0 to 3 pictures, so an officer never saw the link. A hint now outlasts that end by 30 cycles |
 
 ## Still open
 

@@ -67,6 +67,19 @@ fn a_hint_survives_a_failover() {
     }
 }
 
+#[test]
+fn a_hint_outlasts_the_loss_of_its_track_for_a_limited_time() {
+    let (mut sector, old_id) = run_long_gap(0, 0);
+    sector.run_cycles(5);
+    sector.radars[0].reboot();
+    sector.radars[0].is_silent = false;
+    for (cycle_count, expected_ids) in [(15, &[old_id][..]), (30, &[])] {
+        let picture = sector.run_cycles(cycle_count);
+        assert!(picture.find_track(old_id).is_none());
+        assert_eq!(&find_fresh_track(&sector, &picture, 0).unwrap().possibly[..], expected_ids);
+    }
+}
+
 /// Returns a filter that replaces the first tracks of a list by the exact states of stationary `targets`.
 fn create_exact_filter(plane: LocalPlane, targets: &[Target]) -> ListFilter {
     let positions: Vec<_> =
@@ -156,14 +169,19 @@ fn a_second_number_of_one_radar_names_the_first_track_while_both_stand() {
         let before = sector.run_cycles(20);
         let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
         sector.radars[0].hidden_targets.clear();
+        let mut double_count = 0;
         for cycle_index in 0..24 {
             sector.radars[0].hidden_targets.extend((cycle_index == 8).then_some(0));
             let picture = sector.run_cycle();
             for track in picture.tracks.iter().filter(|t| before.find_track(t.id).is_none()) {
                 assert!(cycle_index < 20, "seed {seed}: a double in cycle {cycle_index}");
                 assert_eq!(track.possibly[..], [old_id], "seed {seed}, cycle {cycle_index}");
+                double_count += 1;
             }
         }
+        let after = sector.run_cycle();
+        assert_eq!(find_fresh_track(&sector, &after, 1).unwrap().id, old_id, "seed {seed}");
+        assert!(double_count > 0, "seed {seed}: the second number had no track");
     }
 }
 

@@ -4,6 +4,8 @@ use trackmesh_types::{Cycle, Track, TrackId};
 
 /// Errors are correlated for about this long, so a doubtful binding is no safer before that.
 const MIXING_HOLD_CYCLES: u64 = 10;
+/// A hint to a track that is lost stays this long, so that an officer can transfer its mark.
+pub const LOST_HINT_CYCLES: u64 = 30;
 /// A hint lapses if its pair has not been scored for this long.
 const MAX_UNSCORED_CYCLES: u64 = 3;
 
@@ -28,6 +30,11 @@ impl Hint {
             last_cycle: cycle + MAX_UNSCORED_CYCLES,
             lead: None,
         }
+    }
+
+    /// Like `is_current`, once the track of `id` is lost.
+    pub fn outlasts_loss(&self, cycle: Cycle) -> bool {
+        cycle < self.cycle + LOST_HINT_CYCLES
     }
 
     pub fn is_current(&self, cycle: Cycle) -> bool {

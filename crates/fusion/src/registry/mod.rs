@@ -83,6 +83,7 @@ pub struct Registry {
     overdue: OverdueTracks,
     responsibility: Responsibility,
     transponders: Transponders,
+    recent_losses: possibly::RecentLosses,
     expiry_clock: ExpiryClock,
     max_tentative_count: usize,
     root_position: Option<Ecef>,
@@ -122,6 +123,7 @@ impl Registry {
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
             transponders,
+            recent_losses: Default::default(),
             expiry_clock: ExpiryClock::new(stale_limit_cycles),
             max_tentative_count: usize::MAX,
             root_position: None,
@@ -232,7 +234,7 @@ impl Registry {
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
         self.transponders.describe_tracks(&mut self.store, &mut picture);
         saved_state::save_state(&mut self.store, &mut picture);
-        possibly::remove_absent_hints(&mut picture);
+        possibly::remove_absent_hints(&mut picture, &mut self.recent_losses);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
         self.last_picture_cycle = Some(cycle);

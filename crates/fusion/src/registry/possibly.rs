@@ -1,10 +1,11 @@
 //! Finds the current tracks that may be duplicates, and writes all hints into the picture.
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Picture, Track, TrackId};
+use trackmesh_types::{Cycle, EndReason, Picture, Track, TrackId};
 
 use super::{
-    hints::{Hint, MixingError},
+    hints::{Hint, LOST_HINT_CYCLES, MixingError},
     problem::{Origin, Problem},
     store::Store,
     track::{Handle, TrackState},
@@ -22,8 +23,11 @@ const SETTLED_CYCLES: u64 = 15;
 /// Returns the IDs that the hints of `track` name in `cycle`, through any merges.
 pub fn list_possibly(tracks: &TrackManager, track: &TrackState, cycle: Cycle) -> Box<[TrackId]> {
     let mut ids = SmallVec::<[TrackId; Track::MAX_POSSIBLY_COUNT]>::new();
-    for hint in track.hints.iter().filter(|hint| hint.is_current(cycle)) {
-        let id = tracks.resolve_label(hint.id).and_then(|handle| tracks[handle].id);
+    for hint in track.hints.iter() {
+        let id = match tracks.resolve_label(hint.id) {
+            Some(handle) => tracks[handle].id.filter(|_| hint.is_current(cycle)),
+            None => hint.outlasts_loss(cycle).then_some(hint.id),
+        };
         let is_listed = |id: &TrackId| {
             Some(*id) != track.id && !ids.contains(id) && ids.len() < Track::MAX_POSSIBLY_COUNT
         };
@@ -32,11 +36,20 @@ pub fn list_possibly(tracks: &TrackManager, track: &TrackState, cycle: Cycle) ->
     ids[..].into()
 }
 
-/// Removes from `possibly` the tracks that `picture` ends, or that a partition has not published.
-pub fn remove_absent_hints(picture: &mut Picture) {
+/// The IDs that recent pictures have ended as `lost`, each with the cycle of that picture.
+#[derive(Debug, Default)]
+pub struct RecentLosses(FxHashMap<TrackId, Cycle>);
+
+/// Removes from `possibly` each ID that is neither in `picture` nor lost lately, such as one that a
+/// partition has not published.
+pub fn remove_absent_hints(picture: &mut Picture, RecentLosses(losses): &mut RecentLosses) {
+    losses.retain(|_, cycle| picture.cycle < *cycle + LOST_HINT_CYCLES);
+    let lost = picture.ended.iter().filter(|ended| ended.reason == EndReason::Lost);
+    losses.extend(lost.map(|ended| (ended.id, picture.cycle)));
     for index in 0..picture.tracks.len() {
         let ids = picture.tracks[index].possibly.iter().copied();
-        let is_present = |&id: &TrackId| picture.find_track(id).is_some();
+        let is_present =
+            |&id: &TrackId| picture.find_track(id).is_some() || losses.contains_key(&id);
         if !ids.clone().all(|id| is_present(&id)) {
             picture.tracks[index].possibly = ids.filter(is_present).collect();
         }

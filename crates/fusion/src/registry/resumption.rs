@@ -231,9 +231,9 @@ fn record_hints(store: &mut Store, claimant: Handle, hints: &[Hint], cycle: Cycl
     }
     let mut own = std::mem::take(&mut tracks[claimant].hints);
     own.replace_hints(hints.iter().copied(), |hint| {
-        let other = tracks.resolve_label(hint.id);
-        !hint.is_current(cycle)
-            || other.is_none_or(|other| other == claimant || tracks[other].is_predecessor(cycle))
+        tracks.resolve_label(hint.id).map_or(!hint.outlasts_loss(cycle), |other| {
+            !hint.is_current(cycle) || other == claimant || tracks[other].is_predecessor(cycle)
+        })
     });
     // Its first picture waits, since a merge before that issues no second ID.
     tracks[claimant].is_doubtful |= !hints.is_empty();

@@ -96,9 +96,9 @@ fn a_radar_that_is_cut_off_after_the_first_request_of_a_boot_keeps_its_ids() {
 }
 
 /// Ends target 2 in a gap of 180 cycles in the global history, and starts another 1 km away after
-/// `break_cycle_count` cycles. Returns whether that one gets the ID. With `is_restore`, a root merge
+/// `break_cycle_count` cycles. Returns whether that one gets the ID, and whether it names it. With `is_restore`, a root merge
 /// whose pictures are lost has confirmed the end.
-fn is_id_passed_on(radar_count: usize, break_cycle_count: usize, is_restore: bool) -> bool {
+fn find_id_and_hint(radar_count: usize, break_cycle_count: usize, is_restore: bool) -> [bool; 2] {
     let mut network = Network::new(radar_count, 3);
     let saved = network.run_cycles(15);
     let run_gap = |network: &mut Network, cycle_count| match is_restore {
@@ -114,23 +114,27 @@ fn is_id_passed_on(radar_count: usize, break_cycle_count: usize, is_restore: boo
     let picture = network.run_cycles(12);
     network.assert_consistent(&picture);
     assert_eq!((picture.tracks.len(), &list_ids(&picture)[..2]), (3, &list_ids(&saved)[..2]));
-    list_ids(&picture) == list_ids(&saved)
+    let (track, old_id) = (&picture.tracks[2], saved.tracks[2].id);
+    [track.id == old_id, track.possibly[..] == [old_id]]
 }
 
 #[test]
 fn a_target_that_ended_in_an_outage_passes_no_id_to_a_later_one() {
-    assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 145, false)), [false; 2]);
+    assert_eq!([1, 2].map(|radar_count| find_id_and_hint(radar_count, 145, false)[0]), [false; 2]);
 }
 
 #[test]
 fn a_target_that_ended_after_a_backup_passes_no_id_to_a_later_one() {
-    assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 145, true)), [false; 2]);
+    assert_eq!([1, 2].map(|radar_count| find_id_and_hint(radar_count, 145, true)[0]), [false; 2]);
 }
 
 /// The same reports come from one target that has moved, and from a second that follows the first.
 #[test]
-fn a_distant_restart_in_an_outage_does_not_take_the_old_id() {
-    assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 3, false)), [false; 2]);
+fn a_distant_restart_in_an_outage_names_the_old_id_and_does_not_take_it() {
+    assert_eq!(
+        [1, 2].map(|radar_count| find_id_and_hint(radar_count, 3, false)),
+        [[false, true]; 2]
+    );
 }
 
 #[test]
@@ -162,4 +166,19 @@ fn a_manoeuvring_target_with_two_handovers_in_an_outage_keeps_its_id() {
     run_outage(&mut network, 40);
     network.registry = Registry::new(Scope::Global, Some(&saved), 600);
     assert_eq!(list_ids(&network.run_cycles(12)), list_ids(&saved), "the IDs after the outage");
+}
+
+#[test]
+fn a_restart_at_the_old_position_in_an_outage_keeps_its_id() {
+    for radar_count in [1, 2] {
+        let mut network = Network::new(radar_count, 3);
+        let saved = network.run_cycles(15);
+        run_outage(&mut network, 5);
+        network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.remove(&2));
+        run_outage(&mut network, 3);
+        network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(2, 70));
+        run_outage(&mut network, 172);
+        network.registry = Registry::new(Scope::Global, Some(&saved), 600);
+        assert_eq!(list_ids(&network.run_cycles(12)), list_ids(&saved), "{radar_count} radars");
+    }
 }

@@ -3,15 +3,22 @@
 use std::collections::BTreeMap;
 
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{Domain, Track, TrackId};
+use trackmesh_types::{Domain, EndReason, Track, TrackId};
 
-use super::{Case, Example, Tally, ViolationKind, exactly_once::DUPLICATE_PICTURE_COUNT};
-use crate::{figures::compute_ratio, history::History, truth::GRACE_CYCLES, view::MatchedPicture};
+use super::{Case, Example, Tally, ViolationKind, ends, exactly_once::DUPLICATE_PICTURE_COUNT};
+use crate::{
+    figures::compute_ratio,
+    history::{History, Step},
+    truth::GRACE_CYCLES,
+    view::MatchedPicture,
+};
 
 const MIN_FRESH_COUNT: u64 = 1000;
 const MAX_HINTED_SHARE: f64 = 0.02;
 const MIN_UNRECOGNIZED_COUNT: u64 = 50;
 const MIN_RECALL: f64 = 0.8;
+/// A hint may name an ID for this long after it has ended as lost.
+const LOST_HINT_CYCLES: Step = 30;
 
 /// Sums over the pictures of a run.
 #[derive(Default)]
@@ -57,6 +64,10 @@ impl HintCounts {
 pub struct HintChecker {
     /// For how many successive pictures each stale track has had an unrecognizable target.
     picture_counts: BTreeMap<(TrackId, TargetId), u32>,
+    /// The step in which each ID was lost.
+    lost_steps: BTreeMap<TrackId, Step>,
+    /// The last step before which pictures may have ended IDs that no client was told of.
+    unobserved_step: Option<Step>,
 }
 
 impl HintChecker {
@@ -66,10 +77,20 @@ impl HintChecker {
         counts: &mut HintCounts,
         tally: &mut Tally,
     ) {
+        let step = matched.scene.step;
+        let is_recent = |other: Step| step <= other + LOST_HINT_CYCLES;
+        self.lost_steps.retain(|_, lost_step| is_recent(*lost_step));
+        let lost = ends::collect_ends(matched).into_iter().filter(|end| end.1 == EndReason::Lost);
+        self.lost_steps.extend(lost.map(|(id, _)| (id, step)));
+        if ends::has_unobserved_ends(matched) {
+            self.unobserved_step = Some(step);
+        }
+        let may_be_lost =
+            |id| self.lost_steps.contains_key(&id) || self.unobserved_step.is_some_and(is_recent);
         for track in &matched.picture.tracks {
             counts.fresh_count += u64::from(!track.is_stale());
             counts.hinted_count += u64::from(!track.is_stale() && !track.possibly.is_empty());
-            check_hinted_ids(matched, track, tally);
+            check_hinted_ids(matched, track, may_be_lost, tally);
         }
         let count_picture = |entry| (entry, self.picture_counts.get(&entry).unwrap_or(&0) + 1);
         self.picture_counts = matched.unrecognizable.list_current().map(count_picture).collect();
@@ -105,19 +126,24 @@ fn has_rival(matched: &MatchedPicture, target_index: usize, id: TrackId) -> bool
     })
 }
 
-fn check_hinted_ids(matched: &MatchedPicture, track: &Track, tally: &mut Tally) {
+fn check_hinted_ids(
+    matched: &MatchedPicture,
+    track: &Track,
+    may_be_lost: impl Fn(TrackId) -> bool,
+    tally: &mut Tally,
+) {
     let is_valid = |(index, &id): (usize, &TrackId)| {
         index < Track::MAX_POSSIBLY_COUNT
             && id != track.id
             && !track.possibly[..index].contains(&id)
-            && matched.picture.find_track(id).is_some()
+            && (matched.picture.find_track(id).is_some() || may_be_lost(id))
     };
     if !track.possibly.iter().enumerate().all(is_valid) {
         tally.add_case(
             Case::new(ViolationKind::InvalidHint, matched.scene.step, track.id.0),
             |case| {
                 let message = format!(
-                    "possibly of track {} is {:?}, not up to 3 other tracks of the picture",
+                    "possibly of track {} is {:?}, not up to 3 other present or lately lost tracks",
                     track.id, track.possibly
                 );
                 Example::in_scene(matched.scene, case, message).with_track(matched, track)
