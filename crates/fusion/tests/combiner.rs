@@ -69,6 +69,20 @@ fn new_sources_with_a_doubtful_assignment_go_singly() {
 }
 
 #[test]
+fn only_sources_without_a_rival_form_a_group() {
+    // Source 2 of radar 2 fits both source 2 and source 3 of radar 1.
+    let positions_m: [&[f64]; 3] = [&[1000.0, 6000.0, 6060.0], &[1020.0, 6010.0], &[985.0]];
+    let reports = Vec::from_iter((1..).zip(positions_m).map(|(radar, east_m)| {
+        let keys = (1..).map(TrackKey::Unlabelled);
+        create_report(radar, &Vec::from_iter(keys.zip(east_m.iter().copied())))
+    }));
+    let mut groups: Vec<_> = combine_reports(&reports).iter().map(list_members).collect();
+    groups.sort();
+    let group = [1, 2, 3].map(|radar| (radar, Some(1)));
+    assert_eq!(groups, [&group[..], &[(1, Some(2))], &[(1, Some(3))], &[(2, Some(2))]]);
+}
+
+#[test]
 fn new_sources_form_proposals_in_a_crowd() {
     // Each boat is within the gates of its neighbours, and each radar holds all of them.
     let boats: Vec<_> =

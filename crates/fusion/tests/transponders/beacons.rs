@@ -53,12 +53,18 @@ fn a_beacon_aboard_and_one_in_the_water_are_neither_confirmed_nor_marked() {
 fn a_beacon_names_the_turning_vessel_that_it_is_aboard() {
     for seed in SEEDS {
         let mut harbour = Harbour::new(seed, &[Target::new([0.0, 1000.0], [3.0, 0.0])], 0);
-        harbour.run_cycles(20);
+        let vessel_id = harbour.run_cycles(20)[0].id;
+        let mut first_beacon_id = None;
         for cycle_index in 0..300 {
             harbour.sector.targets[0].turn_by(1.0);
             harbour.run_beacon_cycle(cycle_index, harbour.sector.targets[0]);
             if cycle_index >= 3 {
                 harbour.assert_beacon_names_vessel();
+                let beacon = harbour.get_track_of(BEACON);
+                let vessel = harbour.picture.find_track(vessel_id).expect("the vessel's track");
+                assert_eq!(beacon.id, *first_beacon_id.get_or_insert(beacon.id), "seed {seed}");
+                assert_eq!(*beacon.possibly, [vessel_id], "seed {seed}");
+                assert_eq!((vessel.sources.len(), beacon.sources.len()), (2, 0), "seed {seed}");
             }
         }
     }

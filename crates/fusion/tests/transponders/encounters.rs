@@ -29,6 +29,13 @@ impl Harbour {
         tracks.find(|t| t.identity.is_some() && get_transponder(t).id == id).expect("a track")
     }
 
+    /// Returns whether either track has the ID of the other in `possibly`.
+    pub fn has_hint_between(&self, first_id: TrackId, second_id: TrackId) -> bool {
+        [(first_id, second_id), (second_id, first_id)].iter().any(|(id, hinted_id)| {
+            self.picture.find_track(*id).unwrap().possibly.contains(hinted_id)
+        })
+    }
+
     fn create_with_marine_radars(seed: u64, target: Target) -> Self {
         let mut harbour = Self::new(seed, &[target], 0);
         for radar in &mut harbour.sector.radars {
@@ -134,8 +141,10 @@ fn check_boat_beside_moored_ship(speed_mps: f64) {
         harbour.set_visible(true);
         assert_eq!(harbour.run_cycles(100).len(), 2, "seed {seed}: the boat has the identity");
         harbour.add_fix(id, harbour.sector.targets[0], INTERVAL_S);
-        let (id, _, source_count) = harbour.run_single_track(4);
-        assert_eq!((id, source_count), (ship_id, 2), "seed {seed}");
+        assert_eq!(harbour.run_single_track(4), (ship_id, Probable, 2), "seed {seed}");
+        harbour.run_cycles(6);
+        harbour.add_fix(id, harbour.sector.targets[0], INTERVAL_S);
+        assert_eq!(harbour.run_single_track(4), (ship_id, Confirmed, 2), "seed {seed}");
     }
 }
 
@@ -266,31 +275,58 @@ fn two_vessels_alongside_with_one_echo_keep_their_ids() {
     }
 }
 
+/// Moves a boat's fixes `distance_m` away from a ship, while the boat's radar track stays on the ship.
+/// Asserts that both keep their track IDs, and returns these, the ship's first.
+fn run_boat_departure(seed: u64, distance_m: u32) -> (Harbour, [TrackId; 2]) {
+    let targets = [Target::new([0.0, 1000.0], [4.0, 0.0]), Target::new([0.0, 1300.0], [4.0, -5.0])];
+    let mut harbour = Harbour::new(seed, &targets, 2);
+    for (index, radar) in harbour.sector.radars.iter_mut().enumerate() {
+        radar.hidden_targets.insert(index);
+    }
+    harbour.run_cycles(60);
+    harbour.sector.targets[1].velocity_mps[1] = 0.0;
+    harbour.run_cycles(30);
+    harbour.transmitters[1].is_on = false;
+    let addresses = [MMSI, MMSI + 1].map(TransponderId::Mmsi);
+    let expected_ids = addresses.map(|address| harbour.get_track_of(address).id);
+    for north_m in (1000..1000 + distance_m).step_by(20).map(f64::from) {
+        let boat = Target::new([harbour.sector.targets[0].position_m[0], north_m], [4.0, 2.0]);
+        harbour.add_fix(TransponderId::Mmsi(MMSI + 1), boat, INTERVAL_S);
+        harbour.run_cycles(10);
+    }
+    assert_eq!(addresses.map(|address| harbour.get_track_of(address).id), expected_ids);
+    (harbour, expected_ids)
+}
+
 #[test]
 fn a_radar_track_that_has_moved_from_a_boat_to_a_ship_joins_that_ship() {
     for seed in SEEDS {
-        let targets =
-            [Target::new([0.0, 1000.0], [4.0, 0.0]), Target::new([0.0, 1300.0], [4.0, -5.0])];
-        let mut harbour = Harbour::new(seed, &targets, 2);
-        for (index, radar) in harbour.sector.radars.iter_mut().enumerate() {
-            radar.hidden_targets.insert(index);
-        }
-        harbour.run_cycles(60);
-        harbour.sector.targets[1].velocity_mps[1] = 0.0;
-        harbour.run_cycles(30);
-        harbour.transmitters[1].is_on = false;
-        let addresses = [MMSI, MMSI + 1].map(TransponderId::Mmsi);
-        let expected_ids = addresses.map(|address| harbour.get_track_of(address).id);
         // Each radar has an error of 45 m, so the boat must go well beyond that.
-        for north_m in (1000..1300).step_by(20).map(f64::from) {
-            let boat = Target::new([harbour.sector.targets[0].position_m[0], north_m], [4.0, 2.0]);
-            harbour.add_fix(TransponderId::Mmsi(MMSI + 1), boat, INTERVAL_S);
-            harbour.run_cycles(10);
-        }
+        let (harbour, [ship_id, _]) = run_boat_departure(seed, 300);
         let track_count = harbour.picture.tracks.iter().filter(|t| !t.sources.is_empty()).count();
         assert!(track_count < 2, "seed {seed}: the ship has two radar tracks");
-        assert_eq!(addresses.map(|address| harbour.get_track_of(address).id), expected_ids);
-        assert_eq!(harbour.get_track_of(addresses[0]).sources.len(), 2, "seed {seed}");
+        assert_eq!(harbour.picture.find_track(ship_id).unwrap().sources.len(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_ship_and_a_boat_keep_their_ids_100_m_after_a_radar_track_has_moved() {
+    for seed in SEEDS {
+        run_boat_departure(seed, 100);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no hint links the ship to its second radar track")]
+fn a_radar_track_that_has_moved_to_a_ship_100_m_from_its_boat_is_linked_to_that_ship() {
+    for seed in SEEDS {
+        let (harbour, [ship_id, _]) = run_boat_departure(seed, 100);
+        for track in harbour.picture.tracks.iter().filter(|t| !t.sources.is_empty()) {
+            assert!(
+                track.id == ship_id || harbour.has_hint_between(ship_id, track.id),
+                "seed {seed}: no hint links the ship to its second radar track"
+            );
+        }
     }
 }
 
@@ -334,6 +370,26 @@ fn a_track_that_appears_near_a_berth_joins_the_ship_only_if_its_next_fix_agrees(
         }
         assert_eq!(harbour.run_cycles(4).len(), 2 - usize::from(has_ship_left), "seed {seed}");
         assert_eq!(harbour.get_track_of(id).id, ship_id);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no hint links the ship to the track near its berth")]
+fn a_track_that_appears_near_a_berth_is_linked_to_the_ship_before_its_next_fix() {
+    let (id, berth) = (TransponderId::Mmsi(MMSI), Target::new([0.0, 1000.0], [0.0; 2]));
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[berth], 0);
+        harbour.set_visible(false);
+        harbour.add_fix(id, berth, 180);
+        let (ship_id, ..) = harbour.run_single_track(20);
+        harbour.sector.targets[0].velocity_mps[0] = 4.0;
+        harbour.run_cycles(20);
+        harbour.set_visible(true);
+        let radar_id = harbour.run_cycles(30).iter().find(|t| !t.sources.is_empty()).unwrap().id;
+        assert!(
+            radar_id == ship_id || harbour.has_hint_between(ship_id, radar_id),
+            "seed {seed}: no hint links the ship to the track near its berth"
+        );
     }
 }
 

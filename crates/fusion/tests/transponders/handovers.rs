@@ -390,12 +390,21 @@ fn a_track_that_appears_after_a_sharp_turn_is_linked_to_the_boat_until_its_next_
                 harbour.run_cycles(1);
             }
             harbour.set_visible(true);
-            let tracks = harbour.run_cycles(7);
-            let is_linked = tracks.iter().any(|track| !track.possibly.is_empty());
-            let is_probable = get_transponder(&tracks[0]).status != Confirmed;
-            assert!(turn_rate_deg > 10.0 || tracks.len() == 1, "seed {seed}");
-            assert!(turn_rate_deg < 10.0 || is_probable, "seed {seed}");
-            assert!(tracks.len() == 1 || is_linked, "seed {seed}: {tracks:?}");
+            let track_ids = Vec::from_iter(harbour.run_cycles(7).iter().map(|track| track.id));
+            let boat_track = harbour.get_track_of(TransponderId::Mmsi(MMSI));
+            assert_eq!(boat_track.id, id, "seed {seed}");
+            if turn_rate_deg < 10.0 {
+                assert_eq!(track_ids, [id], "seed {seed}");
+            } else {
+                let expected_status = if track_ids.len() == 1 { Probable } else { Unverified };
+                assert_eq!(get_transponder(boat_track).status, expected_status, "seed {seed}");
+            }
+            for other_id in track_ids.into_iter().filter(|&other_id| other_id != id) {
+                assert!(
+                    harbour.has_hint_between(id, other_id),
+                    "seed {seed}: no hint for {other_id}"
+                );
+            }
             straight.position_m = straight.predict_position(13.0);
             for _ in 0..2 {
                 let boat = if has_turned { harbour.sector.targets[0] } else { straight };
