@@ -66,11 +66,15 @@ fn add_case(
 fn check_order(history: &History, client: ClientId, deliveries: &[Delivery], tally: &mut Tally) {
     tally.checked += deliveries.len() as u64;
     for [earlier, later] in deliveries.array_windows() {
-        if later.client_cycle <= earlier.client_cycle {
+        // A renumbered picture always gets a higher number, so its own cycle is compared too.
+        let continues_scope = later.scope == earlier.scope && !later.reset;
+        if later.client_cycle <= earlier.client_cycle
+            || continues_scope && later.cycle <= earlier.cycle
+        {
             let [earlier_text, later_text] = [earlier, later].map(|d| {
                 format!(
-                    "cycle {} ({:?}, node {}, {:.3} s)",
-                    d.client_cycle, d.scope, d.server, d.time_s
+                    "cycle {} (sequence {}, {:?}, node {}, {:.3} s)",
+                    d.client_cycle, d.cycle, d.scope, d.server, d.time_s
                 )
             });
             let message = format!("client {client} got {later_text} after {earlier_text}");

@@ -150,3 +150,15 @@ fn a_global_picture_is_never_renumbered() {
     receipt.changes.cursor = Some(Cursor { epoch, scope, sequence, cycle: sequence + 1 });
     assert_violations(&recording.verify(), &[("saved_cycles", ConflictingPictures)]);
 }
+
+#[test]
+fn a_new_number_does_not_hide_a_repeated_picture_of_a_partition() {
+    let mut recording = make_partitioned_run().deliver();
+    let receipts = recording.receipts.iter().filter(|receipt| receipt.client == PARTITION_CLIENT);
+    let mut repeated = receipts.max_by_key(|receipt| receipt.picture.cycle).unwrap().clone();
+    let Picture { epoch, scope, cycle: sequence, .. } = *repeated.picture;
+    repeated.changes.cursor = Some(Cursor { epoch, scope, sequence, cycle: sequence + 1 });
+    repeated.time = repeated.time.add_seconds(0.1);
+    recording.receipts.push(repeated);
+    assert_violations(&recording.verify(), &[("saved_cycles", CycleNotIncreasing)]);
+}
