@@ -46,3 +46,10 @@ The root learns the share of long hulls from the sources that it associates. Onc
 its prior of 5%, and merged clutter with a boat 320 m away. So in a burst, 16 proposals of each head leave one source out.
 
 An earlier prototype with a plain chi-square cut the single rows of `reference` by 70%, against 49% here. It had no terms for long hulls and convoys.
+
+## Open: `field` on real processes
+
+In three alternating runs of `up field --seed 73519 --duration-s 45`, commit 02855c2b formed in cycles 5, 8 and 8, against 4 for 4375386
+([figures](../docs/figures.md#track-age-with-real-processes)). The cause is not traced, and other changes lie between those commits. Grouping is the
+first suspect: in one simulated run the heads grouped only 7% of the first cycle's sources, and the slowest input of a head took 283 ms against 27.
+That work runs on the head's event loop, for which the simulator does not charge.
