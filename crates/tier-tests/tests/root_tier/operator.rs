@@ -107,11 +107,28 @@ impl Cluster {
     /// Erases every disk, restores `backup` on the first of `indexes`, and recovers all of those.
     pub fn restore_after_total_loss(&mut self, indexes: &[usize], backup: &MemoryFileSystem) {
         (0..self.stations.len()).for_each(|index| self.erase_disk(index));
-        self.stations[indexes[0]].pin.move_to(list_newest_cycles(backup).last().unwrap().1);
+        let epoch = list_newest_cycles(backup).last().unwrap().1;
+        let stored = StoredEpochs::new(share_disk(backup));
+        let expected = read_all_pictures(&stored.open_epoch(epoch).unwrap().unwrap());
+        self.stations[indexes[0]].pin.move_to(epoch);
         self.restore_backup(indexes[0], backup);
         self.run_for(seconds(2));
         self.start_with_configuration(indexes[0], indexes);
         self.recover_tier(indexes[0], indexes);
+        self.expect_inherited_pictures(indexes[0], &expected);
+    }
+
+    /// Asserts that the saved pictures of the station at `index` start with `expected`.
+    #[track_caller]
+    fn expect_inherited_pictures(&self, index: usize, expected: &[Arc<Picture>]) {
+        let actual = read_all_pictures(self.stations[index].reader.as_ref().unwrap());
+        for (position, picture) in expected.iter().enumerate() {
+            assert!(
+                actual.get(position) == Some(picture),
+                "the new epoch of station {index} omits or changes {:?}",
+                picture.cycle
+            );
+        }
     }
 
     /// Expects the cycles of `reader` from now on, and no other earlier ones.
@@ -175,9 +192,12 @@ impl Cluster {
     }
 
     /// `root recover` on the station at `index`, and `root join` on the other `members`.
+    /// Asserts that the new epoch starts with the pictures that the station had saved.
     #[track_caller]
     pub fn recover_tier(&mut self, index: usize, members: &[usize]) -> EpochId {
+        let expected = read_all_pictures(self.stations[index].reader.as_ref().unwrap());
         let epoch = self.begin_epoch(index, members);
+        self.expect_inherited_pictures(index, &expected);
         self.follow_epoch(index);
         members.iter().filter(|&&it| it != index).for_each(|&it| self.join_epoch(it, epoch));
         epoch
