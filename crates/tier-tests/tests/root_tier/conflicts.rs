@@ -50,7 +50,6 @@ fn a_conflicting_log_of_any_length_and_term_neither_stops_nor_enters_the_tier() 
         for (restarted, is_restored) in [(&ALL[..1], true), (&ALL, true), (&ALL, false)] {
             let (mut cluster, newer) = create_rolled_back_tier(duration_s, restart_count);
             cluster.roll_back_disk(0, &newer, is_restored);
-            cluster.checks_promises = false;
             cluster.power_cycle(restarted);
             cluster.expect_progress(millis(1500));
             resolve_conflict(&mut cluster, 0, &newer);
