@@ -6,10 +6,10 @@ use trackmesh_types::NodeId;
 use crate::{
     Event,
     context::Context,
-    dispatch::notify_radar,
     message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent, unwrap_radar_report},
+    radar::dispatch::notify_radar,
     roles::Roles,
-    sink::return_payload,
+    root::sink::return_payload,
 };
 
 impl Roles {

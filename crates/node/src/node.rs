@@ -10,9 +10,15 @@ use trackmesh_types::{
 };
 
 use crate::{
-    Input, NodeConfig, Output, backlog::Backlog, clustering::Clustering, context::Context,
-    head::Head, intake::Intake, pictures::Pictures, radar::Radar, roles::Roles,
-    roster::RosterKeeper, sink::Sink, transponders::TransponderReceiver,
+    Input, NodeConfig, Output,
+    backlog::Backlog,
+    clustering::Clustering,
+    context::Context,
+    head::{intake::Intake, role::Head},
+    publish::Pictures,
+    radar::{role::Radar, transponders::TransponderReceiver},
+    roles::Roles,
+    root::{roster::RosterKeeper, sink::Sink},
 };
 
 /// One radar or root replica.

@@ -11,14 +11,15 @@ use crate::{
     backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
-    dispatch::Dispatcher,
-    feed::{CycleList, Feed},
-    head::Head,
-    intake::Intake,
-    pictures::Pictures,
-    radar::Radar,
-    sink::Sink,
-    transponders::TransponderReceiver,
+    head::{intake::Intake, role::Head},
+    publish::Pictures,
+    radar::{
+        dispatch::Dispatcher,
+        feed::{CycleList, Feed},
+        role::Radar,
+        transponders::TransponderReceiver,
+    },
+    root::sink::Sink,
 };
 
 /// When, after the start of a cycle, a node next to the sink starts its background work.

@@ -9,7 +9,7 @@ use trackmesh_wire::{
     messages::source_log::{decode_log_receipt, encode_log_receipt},
 };
 
-use crate::rate_control::SinkLoad;
+use crate::radar::rate_control::SinkLoad;
 
 const BULK_LABEL_BYTES: usize = 40;
 const MIN_BATCH_RADAR_COUNT: u32 = 50;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use trackmesh_types::{ClusterTrack, LoadLevel};
 
-use crate::rate_control::SinkLoad;
+use crate::radar::rate_control::SinkLoad;
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.0058;

@@ -51,7 +51,7 @@ mod tests {
     use trackmesh_types::{Cycle, NodeId, Scope};
 
     use super::*;
-    use crate::merge::Requester;
+    use crate::root::merge::Requester;
 
     fn create_sync_task() -> Task {
         let request = LabelTable::default().create_request(Cycle(1), 1, None, Scope::Global);

@@ -13,15 +13,17 @@ use trackmesh_wire::{
 use crate::{
     Output, Stage,
     context::{Context, REPORT_LIFETIME},
-    continuity::Continuity,
-    downlink::{Downlink, send_reply},
-    edits::Edits,
-    merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
         wrap_replication, wrap_returned,
     },
-    pictures::Pictures,
+    publish::Pictures,
+    root::{
+        continuity::Continuity,
+        downlink::{Downlink, send_reply},
+        edits::Edits,
+        merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
+    },
 };
 
 /// Bounds the reports that a replica keeps for the next leader.

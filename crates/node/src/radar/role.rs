@@ -17,14 +17,16 @@ use trackmesh_types::{
 
 use crate::{
     Stage,
-    admission::{Admission, Limits},
     clustering::{Clustering, list_radar_positions},
-    clutter::ClutterFilter,
     context::Context,
-    dispatch::{Dispatcher, withhold_report},
-    feed::{CycleList, Feed},
     message::{Message, SyncReply},
-    rate_control::RateControl,
+    radar::{
+        admission::{Admission, Limits},
+        clutter::ClutterFilter,
+        dispatch::{Dispatcher, withhold_report},
+        feed::{CycleList, Feed},
+        rate_control::RateControl,
+    },
 };
 
 /// With more unlabelled tracks than this, the request for their labels is urgent.

@@ -16,10 +16,9 @@ use trackmesh_types::{
 
 use crate::{
     Output,
-    annotations::apply_annotation_edit,
     context::Context,
     message::{EditMessage, EditRequest, Message},
-    roster::apply_action,
+    root::{annotations::apply_annotation_edit, roster::apply_action},
 };
 
 /// Outlasts a failover and the cycle after it.

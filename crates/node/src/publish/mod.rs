@@ -15,10 +15,9 @@ use trackmesh_wire::{AnnotationDigest, BucketSet};
 use self::{selection::Selection, server::Server, subscriber::Subscriber};
 use crate::{
     Output,
-    annotations::AnnotationKeeper,
     context::Context,
     message::{PictureReply, PictureRequest},
-    roster::RosterKeeper,
+    root::{annotations::AnnotationKeeper, roster::RosterKeeper},
 };
 
 /// An older picture is history, such as an entry that commits after an outage, and is not served.

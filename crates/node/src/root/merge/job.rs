@@ -15,7 +15,7 @@ use trackmesh_types::{
 };
 use trackmesh_wire::ClusterMessage;
 
-use crate::{message::SyncReply, source_budget::Backlog};
+use crate::{message::SyncReply, root::source_budget::Backlog};
 
 /// The state that tasks work on.
 pub struct Fuser {

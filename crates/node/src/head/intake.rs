@@ -12,9 +12,9 @@ use trackmesh_wire::{MessageId, RadarMessage, read_message_id, read_replaced_id}
 use crate::{
     clustering::Clustering,
     context::Context,
-    dispatch::notify_radar,
-    head::Head,
+    head::role::Head,
     message::{Attempt, Message, Payload},
+    radar::dispatch::notify_radar,
 };
 
 #[derive(Default)]

@@ -34,8 +34,8 @@ use crate::{
     arrivals::ArrivalTimes,
     context::Context,
     message::HeadSummary,
-    rate_control::SinkLoad,
-    source_budget::{Backlog, SourceBudget},
+    radar::rate_control::SinkLoad,
+    root::source_budget::{Backlog, SourceBudget},
 };
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.

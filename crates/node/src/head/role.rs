@@ -13,14 +13,14 @@ use trackmesh_wire::{ClusterMessage, DecodeError, RadarMessage, ReportDecoder, r
 
 use crate::{
     Event, Stage,
-    admission::take_waiting_positions,
     arrivals::ArrivalTimes,
     clustering::Clustering,
     context::Context,
-    dispatch::compute_positions,
+    head::uplink::Uplink,
     message::{HeadSummary, Message},
-    rate_control::RateControl,
-    uplink::Uplink,
+    radar::{
+        admission::take_waiting_positions, dispatch::compute_positions, rate_control::RateControl,
+    },
 };
 
 /// The first report leaves when this share of the last cycle's load has arrived. Later tracks add

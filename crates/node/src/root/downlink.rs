@@ -10,8 +10,8 @@ use trackmesh_types::{Instant, NodeId};
 
 use crate::{
     context::Context,
-    merge::Requester,
     message::{Message, SyncReply, wrap_returned},
+    root::merge::Requester,
 };
 
 /// The regular requests arrive in this part of the cycle. Its end leaves the replies time to reach

@@ -9,8 +9,8 @@ use trackmesh_wire::{ClusterMessage, ReportEncoder};
 
 use crate::{
     context::{Context, REPORT_LIFETIME},
-    dispatch::rotate_for_cycle,
     message::{FORWARDING_OVERHEAD_BYTES, ResendRequest},
+    radar::dispatch::rotate_for_cycle,
 };
 
 /// Fewer rows cost less in the report than the headers of a message of their own.

@@ -237,13 +237,13 @@ mod tests {
     use trackmesh_types::*;
 
     use super::*;
-    use crate::{head::Head, message::Payload};
+    use crate::{head::role::Head, message::Payload};
 
     const NODE: NodeId = NodeId(1);
 
     fn encode_report(dispatcher: &mut Dispatcher, cycle: Cycle) -> Vec<u8> {
         let tracks = (0..20).map(|label| TrackKey::Labelled(TrackId(label)));
-        let report = crate::admission::tests::create_report(cycle, tracks);
+        let report = crate::radar::admission::tests::create_report(cycle, tracks);
         let message = RadarMessage { report, absences: Vec::new() };
         dispatcher.encoder.encode(Some(NODE), &message, 1200).remove(0)
     }

@@ -1,7 +1,7 @@
 //! The path between the fresh positions of a track is tested against the zones.
 
 use super::*;
-use crate::annotations::zones::MAX_GAP_CYCLES;
+use crate::root::annotations::zones::MAX_GAP_CYCLES;
 
 /// Returns the open alarms after one picture for each of `tracks`, with a zone 100 m wide.
 fn list_alarms_of_path(tracks: &[Track]) -> Vec<(AlarmCause, u64)> {

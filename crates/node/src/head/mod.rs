@@ -1,0 +1,5 @@
+//! What a node does while it is an elected head.
+
+pub mod intake;
+pub mod role;
+pub mod uplink;

@@ -1,0 +1,9 @@
+//! What a node does with the tracks and transponders of its own sensors.
+
+pub mod admission;
+pub mod clutter;
+pub mod dispatch;
+pub mod feed;
+pub mod rate_control;
+pub mod role;
+pub mod transponders;

@@ -1,0 +1,10 @@
+//! What the root leader and a partition root do.
+
+pub mod annotations;
+pub mod continuity;
+pub mod downlink;
+pub mod edits;
+pub mod merge;
+pub mod roster;
+pub mod sink;
+pub mod source_budget;
