@@ -58,3 +58,21 @@ fn two_paths_of_one_certificate_give_it_the_names_of_both_nodes() {
     let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
     assert!(output.contains("127.0.1.1, 127.0.1.2"), "{output}");
 }
+
+#[test]
+fn a_limited_authority_verifies_only_the_permitted_names() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    write_config(path, 1, "node.key");
+    let limits = ["--permit", "127.0.0.0/8", "--permit", "localhost", "--permit", "coast.example"];
+    assert_eq!(issue_certificates(path, &[&["1.toml"], &limits[..]].concat()), Ok(()));
+    let issue = |name| issue_certificates(path, &["1.toml", "--overwrite", "--name", name]);
+    assert_eq!(issue("north.coast.example"), Ok(()));
+    let certificate = fs::read(path.join("1.crt")).unwrap();
+    for name in ["bank.example", "192.0.2.1"] {
+        assert!(issue(name).unwrap_err().contains("does not permit"), "{name}");
+    }
+    assert_eq!(fs::read(path.join("1.crt")).unwrap(), certificate);
+    let error = issue_certificates(path, &["1.toml", "--permit", "bank.example"]).unwrap_err();
+    assert!(error.contains("only a new ca.crt"), "{error}");
+}

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::ensure;
 use trackmesh_runtime::{
-    certificate::CertificateAuthority,
+    certificate::{CertificateAuthority, PermittedName},
     config::{Config, resolve_path},
 };
 
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// [default: that of the first FILE]
     #[arg(long, value_name = "DIRECTORY")]
     ca_directory: Option<PathBuf>,
+    /// Limits a new ca.crt to a domain, an address or a range such as 10.0.0.0/8. Can be repeated
+    #[arg(long = "permit", value_name = "NAME", value_parser = parse_permitted_name)]
+    permitted_names: Vec<PermittedName>,
     /// Replace existing certificates and their keys
     #[arg(long)]
     overwrite: bool,
@@ -35,6 +38,13 @@ fn parse_host(text: &str) -> Result<String, &'static str> {
     let is_name = text.chars().all(|c| c.is_ascii_alphanumeric() || "-._*".contains(c));
     let is_valid = (is_name && !text.is_empty()) || text.parse::<IpAddr>().is_ok();
     is_valid.then(|| text.to_lowercase()).ok_or("expected a host without a scheme or a port")
+}
+
+fn parse_permitted_name(text: &str) -> Result<PermittedName, &'static str> {
+    match text.parse().or_else(|_| text.parse::<IpAddr>().map(Into::into)) {
+        Ok(network) => Ok(PermittedName::Network(network)),
+        Err(_) => Ok(PermittedName::Domain(parse_host(text.trim_start_matches(['*', '.']))?)),
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
@@ -71,6 +81,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     }
     let default_directory = arguments.files[0].with_file_name("");
     let directory = arguments.ca_directory.unwrap_or(default_directory);
+    ensure!(
+        arguments.permitted_names.is_empty() || !directory.join("ca.crt").exists(),
+        "--permit limits only a new ca.crt; delete the present one, and give the clients the new one"
+    );
+    if !arguments.permitted_names.is_empty() {
+        open_authority(&directory, &arguments.permitted_names)?;
+    }
     for (files, mut names) in requests.into_values() {
         let path = &files.certificate_file;
         if path.exists() && !arguments.overwrite {
@@ -80,13 +97,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         names.sort();
         names.dedup();
         let description = format!("wrote {} for {}", path.display(), names.join(", "));
-        open_authority(&directory)?.issue_certificate(names, &files)?;
+        open_authority(&directory, &[])?.issue_certificate(names, &files)?;
         print_line(description)?;
     }
     Ok(Outcome::Success)
 }
 
-fn open_authority(directory: &Path) -> anyhow::Result<CertificateAuthority> {
+fn open_authority(
+    directory: &Path,
+    permitted_names: &[PermittedName],
+) -> anyhow::Result<CertificateAuthority> {
     let [key_file, certificate_file] = ["ca.key", "ca.crt"].map(|name| directory.join(name));
     let [key_name, certificate_name] = [&key_file, &certificate_file].map(|path| path.display());
     if !key_file.exists() {
@@ -97,9 +117,9 @@ fn open_authority(directory: &Path) -> anyhow::Result<CertificateAuthority> {
         );
         CertificateAuthority::create_key_file(&key_file)?;
     }
-    let authority = CertificateAuthority::read_key_file(&key_file)?;
+    let mut authority = CertificateAuthority::read_key_file(&key_file, permitted_names)?;
     if certificate_file.exists() {
-        authority.check_certificate(&certificate_file)?;
+        authority.adopt_certificate(&certificate_file)?;
     } else {
         authority.write_certificate(&certificate_file)?;
         print_line(format!("wrote {certificate_name} for clients; keep {key_name} off the nodes"))?;
