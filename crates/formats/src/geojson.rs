@@ -75,9 +75,21 @@ struct Point {
 struct Properties<'a> {
     cycle: Cycle,
     time: i64,
+    /// `time` in RFC 3339. GIS tools read neither a number as a time, nor the members of `identity`.
+    datetime: Option<String>,
+    #[serde(flatten)]
+    names: Option<Names<'a>>,
     scope: &'static str,
     #[serde(flatten)]
     track: TrackJson<'a>,
+}
+
+#[derive(Serialize)]
+struct Names<'a> {
+    mmsi: Option<String>,
+    icao: Option<String>,
+    name: &'a str,
+    callsign: &'a str,
 }
 
 fn iterate_features<'a>(
@@ -95,6 +107,15 @@ impl<'a> Feature<'a> {
             properties: Properties {
                 cycle: picture.cycle,
                 time: picture.time.to_seconds(),
+                datetime: jiff::Timestamp::from_second(picture.time.to_seconds())
+                    .ok()
+                    .map(|time| time.to_string()),
+                names: track.identity.as_ref().map(|identity| Names {
+                    mmsi: identity.mmsi.clone(),
+                    icao: identity.icao.clone(),
+                    name: identity.name,
+                    callsign: identity.callsign,
+                }),
                 scope: get_scope_name(picture.scope),
                 track,
             },

@@ -6,47 +6,53 @@ use trackmesh_types::Picture;
 
 use crate::json::{TrackJson, get_scope_name};
 
-const COLUMNS: [&str; 32] = [
-    "cycle",
-    "time",
-    "scope",
-    "id",
-    "domain",
-    "lat",
-    "lon",
-    "alt_m",
-    "speed_mps",
-    "course_deg",
-    "accuracy_m",
-    "stale",
-    "age_cycles",
-    "sources",
-    "split_from",
-    "replaces",
-    "observation_age_s",
-    "mmsi",
-    "icao",
-    "name",
-    "callsign",
-    "squawk",
-    "ship_type",
-    "length_m",
-    "transponder",
-    "duplicate",
-    "offset_m",
-    "radar_squawk",
-    "possibly",
-    "distress",
-    "on_ground",
-    "epoch",
+/// The name of each column, and its type in GDAL.
+const COLUMNS: [(&str, &str); 32] = [
+    ("cycle", "Integer64"),
+    ("time", "DateTime"),
+    ("scope", "String"),
+    ("id", "String"),
+    ("domain", "String"),
+    ("lat", "CoordY"),
+    ("lon", "CoordX"),
+    ("alt_m", "Real"),
+    ("speed_mps", "Real"),
+    ("course_deg", "Real"),
+    ("accuracy_m", "Real"),
+    ("stale", "Integer(Boolean)"),
+    ("age_cycles", "Integer"),
+    ("sources", "String"),
+    ("split_from", "String"),
+    ("replaces", "String"),
+    ("observation_age_s", "Integer"),
+    ("mmsi", "String"),
+    ("icao", "String"),
+    ("name", "String"),
+    ("callsign", "String"),
+    ("squawk", "String"),
+    ("ship_type", "Integer"),
+    ("length_m", "Integer"),
+    ("transponder", "String"),
+    ("duplicate", "Integer(Boolean)"),
+    ("offset_m", "Integer"),
+    ("radar_squawk", "Integer(Boolean)"),
+    ("possibly", "String"),
+    ("distress", "String"),
+    ("on_ground", "Integer(Boolean)"),
+    ("epoch", "String"),
 ];
+
+/// Returns the `.csvt` file of the table. Without it, GDAL reads the address `400E12` as a number.
+pub fn format_column_types() -> String {
+    COLUMNS.map(|(_, column_type)| column_type).join(",") + "\n"
+}
 
 pub struct TableWriter<W: Write>(csv::Writer<W>);
 
 impl<W: Write> TableWriter<W> {
     pub fn new(writer: W) -> io::Result<Self> {
         let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(writer);
-        writer.write_record(COLUMNS)?;
+        writer.write_record(COLUMNS.map(|(name, _)| name))?;
         Ok(Self(writer))
     }
 

@@ -11,7 +11,10 @@ use std::{
 use anyhow::Context;
 use clap::ValueEnum;
 use trackmesh_client::NodeClient;
-use trackmesh_formats::{geojson::CollectionWriter, track_table::TableWriter};
+use trackmesh_formats::{
+    geojson::CollectionWriter,
+    track_table::{TableWriter, format_column_types},
+};
 use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
 use super::{
@@ -95,6 +98,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     match &arguments.out {
         Some(path) => write_new_file(path, write)?,
         None => write_stdout(write)?,
+    }
+    let types_path = arguments.out.as_ref().map(|path| path.with_extension("csvt"));
+    if let Some(path) = types_path.filter(|path| format == Format::Csv && !path.exists()) {
+        write_new_file(&path, |output| Ok(output.write_all(format_column_types().as_bytes())?))?;
     }
     if let (Some(Bound::Time(time)), None) = (arguments.to, arguments.epoch)
         && client.is_time_confirmed(time).is_ok_and(|is_confirmed| !is_confirmed)
@@ -186,7 +193,7 @@ fn visit_selection(
     }
     if unsaved_count > 0 {
         print_diagnostic!(
-            "warning: {unsaved_count} cycles have no saved picture, in gaps too short for the timeline"
+            "warning: {unsaved_count} cycles have no saved picture, in gaps of up to 10 s"
         );
     }
     Ok(row_count)
