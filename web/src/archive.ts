@@ -8,21 +8,14 @@ import { fetchJson, hasStatus, type Nodes, requestAny, sendRequest } from "./req
 const PICTURE_TIMEOUT_MS = 15_000;
 const TIMELINE_TIMEOUT_MS = 2000;
 const HISTORY_TIMEOUT_MS = 20_000;
-/** The timeline lists every longer gap. */
-const MAX_SKIPPED_CYCLE_COUNT = 10;
-/** Asks whether a cycle is saved without downloading its tracks. */
-const PROBE_QUERY = "format=binary&bbox=0,0,0.001,0.001";
 
 export interface SavedRange extends TimeRange {
   gaps: TimeRange[];
 }
 
 export interface ReplayAbsence {
-  /**
-   * `skipped` is a gap too short for the timeline to list. With `unavailable` no replica can tell,
-   * and with `refused` the token is why.
-   */
-  reason: "unsaved" | "skipped" | "unavailable" | "refused";
+  /** With `unavailable` no replica can tell, and with `refused` the token is why. */
+  reason: "unsaved" | "unavailable" | "refused";
   /** The nearest saved times. */
   previousTime?: number;
   nextTime?: number;
@@ -67,39 +60,17 @@ export function fetchSavedPicture(
       nextTime: lookup.next_time ?? undefined,
     };
     if (lookup.cycle === null) return { absence: { reason: "unsaved", ...neighbours } };
-    const { cycle } = lookup;
-    const findSavedTime = async (step: number) => {
-      for (let offset = step; Math.abs(offset) <= MAX_SKIPPED_CYCLE_COUNT; offset += step) {
-        reportProgress();
-        try {
-          await fetchPath(`/v1/pictures/${cycle + offset}?${PROBE_QUERY}`);
-          return time + offset;
-        } catch (error) {
-          if (!hasStatus(error, 404)) throw error;
-        }
+    const query = base?.checksum ? `&base=${base.cycle}&base_checksum=${base.checksum}` : "";
+    const response = await fetchPath(`/v1/pictures/${lookup.cycle}?format=binary${query}`);
+    const checksum = response.headers.get("picture-checksum") ?? undefined;
+    const decoder = new FrameDecoder(base);
+    for (let chunk, reader = response.body?.getReader(); (chunk = (await reader?.read())?.value);) {
+      reportProgress();
+      for (const { picture, encoded } of decoder.decodeChunk(chunk)) {
+        return { picture, encoded: { ...encoded, checksum }, url };
       }
-      return undefined;
-    };
-    try {
-      const query = base?.checksum ? `&base=${base.cycle}&base_checksum=${base.checksum}` : "";
-      const response = await fetchPath(`/v1/pictures/${lookup.cycle}?format=binary${query}`);
-      const checksum = response.headers.get("picture-checksum") ?? undefined;
-      const decoder = new FrameDecoder(base);
-      for (
-        let chunk, reader = response.body?.getReader();
-        (chunk = (await reader?.read())?.value);
-      ) {
-        reportProgress();
-        for (const { picture, encoded } of decoder.decodeChunk(chunk)) {
-          return { picture, encoded: { ...encoded, checksum }, url };
-        }
-      }
-      throw new RangeError(`the answer for cycle ${lookup.cycle} is truncated`);
-    } catch (error) {
-      if (!hasStatus(error, 404)) throw error;
-      const [previousTime, nextTime] = await Promise.all([-1, 1].map(findSavedTime));
-      return { absence: { reason: "skipped", previousTime, nextTime } };
     }
+    throw new RangeError(`the answer for cycle ${lookup.cycle} is truncated`);
   };
   return requestAny(urls, PICTURE_TIMEOUT_MS, request).catch((error: unknown) => ({
     absence: { reason: hasStatus(error, 401) ? "refused" : "unavailable" },

@@ -91,5 +91,5 @@ function advanceReplay() {
   );
   if ((!isUnanswered || isInGap) && nextTime > replay.time) seekToTime(nextTime);
   // A replica may have returned, or the time may have been saved since.
-  else if (result.absence && result.absence.reason !== "skipped") requestPicture(replay.time);
+  else if (result.absence) requestPicture(replay.time);
 }

@@ -65,7 +65,7 @@ void test("a time without a picture shows no tracks and no coverage, and says wh
   const cases: [number, string][] = [
     [firstTime - 1, "The archive begins later"],
     [network.getTime() + 86_400, "The archive ends earlier"],
-    [skippedTime, "None was saved in this second"],
+    [skippedTime, "None was saved in this gap of 7 s"],
     [gap.first + 5, "None was saved in this gap of 10 min"],
   ];
   for (const [time, reason] of cases) {

@@ -87,7 +87,11 @@ pub async fn get_timeline(
         saved.read_range_up_to(Cycle(u64::MAX)).await?;
     }
     let exact_end = Cycle(if query.approximate { 0 } else { u64::MAX });
-    Ok(Json(saved.read_timeline(Cycle(0)..exact_end).await?.into()))
+    let mut timeline = saved.read_timeline(Cycle(0)..exact_end).await?;
+    if query.approximate {
+        timeline.short_gaps.clear();
+    }
+    Ok(Json(timeline.into()))
 }
 
 pub async fn get_time_lookup(
@@ -101,12 +105,12 @@ pub async fn get_time_lookup(
     // A replica that lags or is cut off lacks the newest cycles. After the correction of clocks that
     // were ahead, those also show times before its newest picture.
     if timeline.spans.last().is_none_or(|span| span.get_last_time() < time)
-        || TimeLookup::new(&timeline, time).cycle.is_none()
+        || timeline.find_spanned_cycle(time).is_none()
     {
         saved.read_range_up_to(Cycle(u64::MAX)).await?;
         timeline = saved.read_timeline(Range::default()).await?;
     }
-    if let Some(cycle) = TimeLookup::new(&timeline, time).cycle {
+    if let Some(cycle) = timeline.find_spanned_cycle(time) {
         timeline = saved.read_timeline(cycle..cycle + 1).await?;
     }
     let (lookup, summary) = (TimeLookup::new(&timeline, time), saved.read_range().await?.summary);

@@ -21,7 +21,7 @@ impl From<Timeline> for TimelineJson {
     fn from(timeline: Timeline) -> Self {
         // Later times than that of the newest picture come from a clock that was ahead.
         let last = timeline.spans.last().map(SavedSpan::get_last_time);
-        let mut sorted = timeline.sort_by_time();
+        let mut sorted = timeline.list_saved_runs();
         sorted.retain(|span| Some(span.first_time) <= last);
         let gaps = sorted.windows(2).map(|pair| TimeRange {
             first: pair[0].get_last_time() + 1,
@@ -45,7 +45,7 @@ pub struct TimeLookup {
 
 impl TimeLookup {
     pub fn new(timeline: &Timeline, time: i64) -> Self {
-        let sorted = timeline.sort_by_time();
+        let sorted = timeline.list_saved_runs();
         let crop_spans =
             |first, last| sorted.iter().filter_map(move |span| span.crop_to(first..=last));
         let previous_span = crop_spans(i64::MIN, time.saturating_sub(1)).next_back();

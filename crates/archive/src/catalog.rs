@@ -15,7 +15,7 @@ use trackmesh_types::Cycle;
 
 use crate::{
     ArchiveError, DirectoryEntry, FileSystem,
-    segment::{Segment, Span},
+    segment::{Segment, Span, list_short_gaps},
 };
 
 /// Its presence tells an initialized archive from a lost disk.
@@ -149,21 +149,26 @@ pub struct SegmentFile {
     pub length: u64,
     /// Includes the picture of the checkpoint. `None` until the file has been read.
     pub picture_count: Option<u64>,
+    /// Known with `picture_count`.
+    pub short_gaps: Vec<RangeInclusive<Cycle>>,
 }
 
 impl SegmentFile {
     pub fn describe(path: String, segment: &Segment) -> Self {
         let picture_count = Some(segment.iterate_pictures().count() as u64);
-        Self { path, span: segment.compute_span(), length: segment.valid_length, picture_count }
+        let (span, length) = (segment.compute_span(), segment.valid_length);
+        Self { path, span, length, picture_count, short_gaps: segment.list_short_gaps() }
     }
 
     fn from_entry(directory: &str, entry: &DirectoryEntry) -> Option<Self> {
         let (path, span) =
             (format!("{directory}/{}", entry.name), parse_history_name(&entry.name)?);
-        Some(Self { path, span, length: entry.length, picture_count: None })
+        Some(Self { path, span, length: entry.length, ..Self::default() })
     }
 
     pub fn extend_by(&mut self, entries: &[Entry]) {
+        let cycles = entries.iter().filter_map(Entry::get_picture).map(|picture| picture.cycle);
+        self.short_gaps.extend(list_short_gaps([self.span.last_cycle].into_iter().chain(cycles)));
         self.span.extend_by(entries);
         let added_count = entries.iter().filter_map(Entry::get_picture).count() as u64;
         self.picture_count = self.picture_count.map(|count| count + added_count);

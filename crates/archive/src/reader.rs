@@ -152,12 +152,14 @@ impl ArchiveReader {
             .cloned()
             .collect();
         for file in files {
-            let count = self.store.read_segment(&file.path)?.iterate_pictures().count() as u64;
+            let segment = self.store.read_segment(&file.path)?;
+            let SegmentFile { picture_count, short_gaps, .. } =
+                SegmentFile::describe(file.path, &segment);
             let mut catalog = self.store.lock_catalog();
             catalog
                 .segments
                 .entry(file.span.first_index)
-                .and_modify(|it| it.picture_count = Some(count));
+                .and_modify(|it| (it.picture_count, it.short_gaps) = (picture_count, short_gaps));
         }
         Ok(())
     }

@@ -1,10 +1,12 @@
 //! The format of a segment file: a header, a checkpoint, then entries, terms and commit marks.
 
+use std::ops::RangeInclusive;
+
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_replication::{Checkpoint, EncodedPicture, Entry, GroupState, LogPosition};
-use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES};
+use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES, find_short_gap};
 
 use crate::ArchiveError;
 
@@ -153,6 +155,12 @@ impl Span {
     }
 }
 
+/// Returns the short gaps between the successive saved `cycles`.
+pub fn list_short_gaps(cycles: impl Iterator<Item = Cycle>) -> Vec<RangeInclusive<Cycle>> {
+    let cycles = Vec::from_iter(cycles.filter(|&cycle| cycle != Cycle(0)));
+    cycles.array_windows().filter_map(|&[earlier, later]| find_short_gap(earlier, later)).collect()
+}
+
 /// The valid prefix of a segment file.
 #[derive(Debug, Default)]
 pub struct Segment {
@@ -164,6 +172,10 @@ pub struct Segment {
 }
 
 impl Segment {
+    pub fn list_short_gaps(&self) -> Vec<RangeInclusive<Cycle>> {
+        list_short_gaps(self.iterate_pictures().map(|picture| picture.cycle))
+    }
+
     /// `path` is only for errors.
     pub fn parse(path: &str, bytes: &[u8]) -> Result<Self, ArchiveError> {
         let damaged = || ArchiveError::Damaged { path: path.to_owned() };

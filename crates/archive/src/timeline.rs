@@ -50,7 +50,7 @@ impl SegmentSummary {
 #[derive(Default)]
 pub struct TimelineCache {
     /// The segments that have been read, by first index.
-    segments: BTreeMap<u64, (Span, Vec<SavedSpan>)>,
+    segments: BTreeMap<u64, (Span, Timeline)>,
 }
 
 impl TimelineCache {
@@ -71,6 +71,8 @@ impl TimelineCache {
             .collect();
         let missing_cycles = catalog.find_missing_cycles(catalog.expired_before);
         let oldest_cycle = catalog.find_oldest_cycle().unwrap_or_default();
+        let files = catalog.iterate_outer_segments();
+        let mut short_gaps = Vec::from_iter(files.flat_map(|(_, file)| file.short_gaps.clone()));
         drop(catalog);
         if let Some(cycles) = missing_cycles.first().filter(|_| !spans_gaps) {
             return Err(ArchiveError::MissingCycles {
@@ -93,6 +95,11 @@ impl TimelineCache {
                 timeline.append_span(SavedSpan { first_cycle, first_time, ..part });
             }
         }
+        // The catalog lacks the gaps of the unchecked segments, which have been read.
+        short_gaps.extend(self.segments.values().flat_map(|(_, part)| part.short_gaps.clone()));
+        timeline.short_gaps.extend(short_gaps);
+        timeline.short_gaps.sort_unstable_by_key(|gap| *gap.start());
+        timeline.short_gaps.dedup();
         Ok(timeline)
     }
 
@@ -176,8 +183,8 @@ impl TimelineCache {
                 let header = read_picture_header(&encoded.bytes)?;
                 timeline.append_span(SavedSpan::from_picture(header.cycle, header.time));
             }
-            self.segments.insert(span.first_index, (span, timeline.spans));
+            self.segments.insert(span.first_index, (span, timeline));
         }
-        Ok(&self.segments[&span.first_index].1)
+        Ok(&self.segments[&span.first_index].1.spans)
     }
 }

@@ -45,6 +45,15 @@ impl SavedSpan {
 pub struct Timeline {
     /// In order of cycle. After a clock error, their times can overlap and be out of order.
     pub spans: Vec<SavedSpan>,
+    /// The runs of cycles that the spans lack, ascending.
+    #[serde(default)]
+    pub short_gaps: Vec<RangeInclusive<Cycle>>,
+}
+
+/// Returns the gap between two successive saved cycles, if there is one that a span may have.
+pub fn find_short_gap(earlier: Cycle, later: Cycle) -> Option<RangeInclusive<Cycle>> {
+    let is_short = (1..=MAX_SPAN_GAP_CYCLES).contains(&later.cycles_since(earlier + 1));
+    is_short.then(|| earlier + 1..=later - 1)
 }
 
 impl Timeline {
@@ -55,6 +64,7 @@ impl Timeline {
                 if last.get_cycle_offset_s() == span.get_cycle_offset_s()
                     && span.first_cycle <= last.last_cycle + 1 + MAX_SPAN_GAP_CYCLES =>
             {
+                self.short_gaps.extend(find_short_gap(last.last_cycle, span.first_cycle));
                 last.last_cycle = span.last_cycle;
             }
             _ => self.spans.push(span),
@@ -80,6 +90,29 @@ impl Timeline {
         }
         sorted
     }
+
+    /// Returns the cycle that a span gives `time`, even if that is in a short gap.
+    pub fn find_spanned_cycle(&self, time: i64) -> Option<Cycle> {
+        Some(self.sort_by_time().iter().find_map(|span| span.crop_to(time..=time))?.first_cycle)
+    }
+
+    /// Like `sort_by_time`, but the spans are split at the short gaps.
+    pub fn list_saved_runs(&self) -> Vec<SavedSpan> {
+        let mut runs = Vec::new();
+        for span in self.sort_by_time() {
+            let to_time = |cycle: Cycle| (cycle.0 as i64).wrapping_sub(span.get_cycle_offset_s());
+            let index = self.short_gaps.partition_point(|gap| *gap.end() < span.first_cycle);
+            let mut first_time = span.first_time;
+            for gap in
+                self.short_gaps[index..].iter().take_while(|gap| *gap.start() <= span.last_cycle)
+            {
+                runs.extend(span.crop_to(first_time..=to_time(*gap.start()) - 1));
+                first_time = to_time(*gap.end()) + 1;
+            }
+            runs.extend(span.crop_to(first_time..=i64::MAX));
+        }
+        runs
+    }
 }
 
 #[cfg(test)]
@@ -100,7 +133,7 @@ mod tests {
     fn find_cycle(timeline: &Timeline, time: i64) -> Option<u64> {
         let spans = timeline.sort_by_time();
         assert!(spans.is_sorted_by(|earlier, later| earlier.get_last_time() < later.first_time));
-        spans.iter().find_map(|span| span.crop_to(time..=time)).map(|span| span.first_cycle.0)
+        timeline.find_spanned_cycle(time).map(|cycle| cycle.0)
     }
 
     #[test]
@@ -108,6 +141,14 @@ mod tests {
         let timeline = build_timeline(&[(10, 20, 0), (31, 40, 0), (52, 60, 0), (61, 70, 5)]);
         let ends: Vec<_> = timeline.spans.iter().map(|span| span.last_cycle.0).collect();
         assert_eq!(ends, [40, 60, 70]);
+    }
+
+    #[test]
+    fn a_gap_of_any_length_ends_a_saved_run() {
+        let timeline = build_timeline(&[(10, 20, 5), (22, 22, 5), (33, 40, 5), (60, 70, 5)]);
+        let runs = timeline.list_saved_runs().into_iter();
+        let times = Vec::from_iter(runs.map(|run| (run.first_time, run.get_last_time())));
+        assert_eq!(times, [(5, 15), (17, 17), (28, 35), (55, 65)]);
     }
 
     #[test]

@@ -142,7 +142,6 @@ function describeAbsence({ reason, previousTime, nextTime }: ReplayAbsence): str
   if (reason === "unavailable") {
     return "No replica that can tell is answering. The page keeps asking.";
   }
-  if (reason === "skipped") return "None was saved in this second, in a gap of at most 10 s.";
   if (previousTime === undefined) {
     return nextTime === undefined ? "The archive is empty." : "The archive begins later.";
   }

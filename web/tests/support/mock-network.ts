@@ -156,17 +156,20 @@ export class MockNetwork {
       return { first: this.firstTime, last, gaps: [this.gap], spans } satisfies Timeline;
     }
     const time = resource === "pictures" ? parameter - this.cycleOffset : parameter;
-    if (cutTime !== undefined && this.lookUpTime(time, last).cycle === null) return 503;
+    const isSaved = this.lookUpTime(time, last).cycle !== null;
+    if (cutTime !== undefined && !isSaved && !this.isSkipped(time)) return 503;
     if (resource === "timeline") return this.lookUpTime(time, last);
-    const isSkipped = time >= this.skippedTime && time < this.skippedTime + SKIPPED_S;
-    const isSaved = this.lookUpTime(time, last).cycle !== null && !isSkipped;
     return resource === "pictures" && isSaved ? encodeFrame(this.buildPictureAt(time)) : 404;
+  }
+
+  private isSkipped(time: number): boolean {
+    return time >= this.skippedTime && time < this.skippedTime + SKIPPED_S;
   }
 
   private lookUpTime(time: number, last: number): TimeLookup {
     const length = last - this.firstTime + 1;
     const times = Array.from({ length }, (_, index) => this.firstTime + index).filter(
-      (saved) => saved < this.gap.first || saved > this.gap.last,
+      (saved) => (saved < this.gap.first || saved > this.gap.last) && !this.isSkipped(saved),
     );
     return {
       cycle: times.includes(time) ? time + this.cycleOffset : null,

@@ -205,6 +205,17 @@ fn the_timeline_shows_every_gap_and_change_of_the_cycle_offset() {
 }
 
 #[test]
+fn the_timeline_has_the_short_gaps_of_written_and_of_reopened_segments() {
+    let (disk, mut pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(60, 2));
+    let expected = [(5, 5), (12, 21), (33, 34), (58, 58)].map(|(a, b)| get_cycle(a)..=get_cycle(b));
+    pictures.retain(|picture| !expected.iter().any(|gap| gap.contains(&picture.cycle)));
+    let archive = write_archive(disk.clone(), &pictures, 10);
+    for reader in [archive.create_reader(), ArchiveReader::open(disk).unwrap()] {
+        assert_eq!(reader.read_timeline(false).unwrap().short_gaps, expected);
+    }
+}
+
+#[test]
 fn entries_without_a_picture_hide_no_gap_of_the_timeline() {
     let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(20, 2));
     let mut archive = write_archive(disk, &pictures[..8], 100);

@@ -159,7 +159,7 @@ mod tests {
                 first_time,
             },
         );
-        let timeline = Timeline { spans: spans.to_vec() };
+        let timeline = Timeline { spans: spans.to_vec(), ..Timeline::default() };
         let select = |from, to| {
             let ranges = select_cycles(&timeline, from, to).ok()?;
             Some(ranges.iter().map(|range| (range.start().0, range.end().0)).collect::<Vec<_>>())
