@@ -130,7 +130,7 @@ fn find_age_objection(
         // A fix is fresh for longer than radar data, so a newer radar observation can be more stale.
         let fix_age_s = u64::from(previous_track.observation_age_s) + elapsed_cycles;
         let replaces_older_fix = has_transponder_data(matched, previous_track)
-            && u64::from(track.age_cycles) <= fix_age_s;
+            && (u64::from(track.age_cycles)..=fix_age_s).contains(&track.observation_age_s.into());
         if u64::from(track.age_cycles) > coasting_age
             && previous_track.sources == track.sources
             && !replaces_older_fix
