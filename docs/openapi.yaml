@@ -498,12 +498,14 @@ components:
       required: [id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time]
       properties:
         id: { type: integer, description: A later alarm has a larger ID. }
-        cause: { type: string, enum: [entry, stale, ended, distress] }
+        cause: { type: string, enum: [entry, stale, ended, distress, unlocated_distress] }
         signal: { enum: [sart, man_overboard, epirb, unlawful_interference, radio_failure, emergency] }
         zone: { type: [integer, "null"], description: The zone of an entry. }
-        track: { $ref: "#/components/schemas/TrackId" }
+        mmsi: { type: string, description: The beacon of an unlocated_distress. That alone has no track and no sighting. }
+        receiver: { type: integer, description: A node that heard that beacon. }
+        track: { oneOf: [{ $ref: "#/components/schemas/TrackId" }, { type: "null" }] }
         time: { $ref: "#/components/schemas/Time" }
-        sighting: { $ref: "#/components/schemas/Sighting" }
+        sighting: { oneOf: [{ $ref: "#/components/schemas/Sighting" }, { type: "null" }] }
         overflow_count: { type: integer, description: Earlier open alarms that a limit has dropped. }
         acknowledgement_time: { type: [integer, "null"], description: Null while the alarm is open. }
     Partition:
@@ -663,7 +665,7 @@ components:
           items: { type: integer }
         transponder_losses:
           type: array
-          description: The nodes that shed or delay AIS or ADS-B, or hear a distress beacon without a position (`unlocated_mmsi`); all on the node that runs the root merge, elsewhere at most this one.
+          description: The nodes that shed or delay AIS or ADS-B, or hear a distress beacon without a position (`unlocated_mmsis`); all on the node that runs the root merge, elsewhere at most this one.
           items: { type: object, required: [node, dropped_count, backlog_s] }
         heads:
           type: array

@@ -259,8 +259,8 @@ void test("a zone across the antimeridian raises alarms, whose rows stay in plac
   assert.deepEqual(await readRow(), secondRow);
   await waitUntil(async () => {
     const { alarms } = await fetchAnnotations();
-    assert.ok(alarms.every(({ sighting }) => Math.abs(sighting.lon) > 179.9));
-    return new Set(alarms.map(({ sighting }) => Math.sign(sighting.lon))).size === 2;
+    assert.ok(alarms.every(({ sighting }) => sighting && Math.abs(sighting.lon) > 179.9));
+    return new Set(alarms.map(({ sighting }) => Math.sign(sighting?.lon ?? 0))).size === 2;
   });
 });
 

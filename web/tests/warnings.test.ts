@@ -44,6 +44,13 @@ void test("a distress alarm opens the list, also behind a full one and under a l
   assert.equal(await page.getByText("see nothing there").count(), 0);
 });
 
+void test("a beacon without a position is an alarm that names a receiver", async (t) => {
+  const { page, network } = await openConsole(t, { tracks: [] });
+  network.setAnnotations({ alarms: [buildAlarm(1, { mmsi: "972000001", receiver: 17 })] });
+  const name = /MMSI 972000001 DISTRESS: man overboard no position; node 17 hears it/i;
+  await page.getByRole("button", { name }).waitFor();
+});
+
 void test("a hint shows the other track's mark as a question, from both tracks", async (t) => {
   const tracks = [buildTrack("63", { age_cycles: 30 }), buildTrack("64", { possibly: ["63"] })];
   const { page, network } = await openConsole(t, { tracks });

@@ -26,6 +26,9 @@ fn main() -> Result<(), Box<dyn Error>> {
             let cause = AlarmCause::Distress { signal: DistressSignal::Epirb, is_ongoing: true };
             let track = picture.tracks[0].id;
             picture.annotations.alarms.insert_record(Alarm { id: 1 << 40, cause, track, ..alarm });
+            let beacon = UnlocatedBeacon { mmsi: 972_000_001, receiver: NodeId(300) };
+            let cause = AlarmCause::UnlocatedDistress { beacon, is_ongoing: true };
+            picture.annotations.alarms.insert_record(Alarm { id: (1 << 40) + 1, cause, ..alarm });
         }
         let cursor = Some(Cursor::from_first_picture(PictureId::from_picture(&picture)));
         let changes = Changes { cursor, ..Changes::from_picture(&picture) };

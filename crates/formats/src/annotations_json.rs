@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     Alarm, AlarmCause, Cycle, DistressSignal, Domain, EndedTrack, FixedPoint, GeoPoint, Mark,
-    MarkFields, Picture, Sighting, Zone, ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
+    MarkFields, Picture, Sighting, TransponderId, UnlocatedBeacon, Zone, ZoneFields, ZoneFilter,
+    ZoneKind, convert_to_cm_s,
 };
 
 use crate::json::{EndJson, IdText, get_scope_name};
@@ -155,28 +156,45 @@ struct AlarmJson {
     zone: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     signal: Option<DistressSignal>,
-    track: IdText,
+    #[serde(flatten)]
+    beacon: Option<BeaconJson>,
+    track: Option<IdText>,
     time: i64,
-    sighting: SightingJson,
+    sighting: Option<SightingJson>,
     overflow_count: u32,
     acknowledgement_time: Option<i64>,
+}
+
+#[derive(Serialize)]
+struct BeaconJson {
+    mmsi: String,
+    receiver: u16,
 }
 
 impl AlarmJson {
     fn new(alarm: &Alarm) -> Self {
         let Alarm { id, track, time, sighting, overflow_count, acknowledgement_time, .. } = *alarm;
+        let mut beacon = None;
         let (cause, zone, signal) = match alarm.cause {
             AlarmCause::Entry { zone } => ("entry", Some(zone), None),
             AlarmCause::Stale => ("stale", None, None),
             AlarmCause::Ended => ("ended", None, None),
             AlarmCause::Distress { signal, .. } => ("distress", None, Some(signal)),
+            AlarmCause::UnlocatedDistress {
+                beacon: UnlocatedBeacon { mmsi, receiver }, ..
+            } => {
+                let id = TransponderId::Mmsi(mmsi);
+                beacon = Some(BeaconJson { mmsi: id.to_string(), receiver: receiver.0 });
+                ("unlocated_distress", None, Some(DistressSignal::from_address(id)))
+            }
         };
-        let (track, sighting) = (IdText(track), sighting.into());
+        let (track, sighting) = beacon.is_none().then(|| (IdText(track), sighting.into())).unzip();
         Self {
             id,
             cause,
             zone,
             signal,
+            beacon,
             track,
             time,
             sighting,

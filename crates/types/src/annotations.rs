@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track, TrackId};
+use crate::{
+    Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track, TrackId,
+    UnlocatedBeacon,
+};
 
 /// Part of every picture, so it is saved, replayed and backed up with it.
 ///
@@ -77,7 +80,7 @@ pub struct Mark {
 }
 
 /// Where a track was at one time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sighting {
     /// A Unix second.
     pub time: i64,
@@ -160,6 +163,11 @@ pub enum AlarmCause {
         signal: DistressSignal,
         is_ongoing: bool,
     },
+    /// Like `Distress`, but the alarm has neither a track nor a sighting.
+    UnlocatedDistress {
+        beacon: UnlocatedBeacon,
+        is_ongoing: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -181,7 +189,11 @@ pub struct Alarm {
 
 impl Alarm {
     pub fn is_ongoing(&self) -> bool {
-        matches!(self.cause, AlarmCause::Distress { is_ongoing: true, .. })
+        matches!(
+            self.cause,
+            AlarmCause::Distress { is_ongoing: true, .. }
+                | AlarmCause::UnlocatedDistress { is_ongoing: true, .. }
+        )
     }
 }
 

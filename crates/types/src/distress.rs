@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Description, Distress, Identity, TransponderId};
+use crate::{Description, Distress, Identity, NodeId, TransponderId, TransponderLoss};
 
 /// The order of the variants is that of the picture encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,6 +18,42 @@ pub enum DistressSignal {
     RadioFailure,
     /// Squawk 7700, or any other transmitter that states distress.
     Emergency,
+}
+
+impl DistressSignal {
+    /// Returns the signal of the transmitter `id`, given that it is in distress.
+    pub fn from_address(id: TransponderId) -> Self {
+        match id {
+            TransponderId::Mmsi(972_000_000..973_000_000) => Self::ManOverboard,
+            TransponderId::Mmsi(974_000_000..975_000_000) => Self::Epirb,
+            id if id.is_distress_beacon() => Self::Sart,
+            _ => Self::Emergency,
+        }
+    }
+}
+
+/// A beacon in distress that has stated no position, and therefore has no track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnlocatedBeacon {
+    pub mmsi: u32,
+    /// A node that hears it.
+    pub receiver: NodeId,
+}
+
+impl UnlocatedBeacon {
+    /// The most beacons that one node reports, and that one picture lists.
+    pub const MAX_COUNT: usize = 100;
+
+    /// Returns each beacon of `losses` once, in the order of the MMSIs.
+    pub fn list_from_losses(losses: &[TransponderLoss]) -> Vec<Self> {
+        let mut beacons = Vec::from_iter(losses.iter().flat_map(|loss| {
+            loss.unlocated_mmsis.iter().map(|&mmsi| Self { mmsi, receiver: loss.node })
+        }));
+        beacons.sort_unstable();
+        beacons.dedup_by_key(|beacon| beacon.mmsi);
+        beacons.truncate(Self::MAX_COUNT);
+        beacons
+    }
 }
 
 impl Description {
@@ -36,12 +72,8 @@ impl Identity {
     pub fn find_distress_signal(&self) -> Option<DistressSignal> {
         self.description.find_squawk_signal().or_else(|| {
             let transponder = self.transponder.filter(|t| t.distress != Some(Distress::Test))?;
-            match transponder.id {
-                TransponderId::Mmsi(972_000_000..973_000_000) => Some(DistressSignal::ManOverboard),
-                TransponderId::Mmsi(974_000_000..975_000_000) => Some(DistressSignal::Epirb),
-                id if id.is_distress_beacon() => Some(DistressSignal::Sart),
-                _ => transponder.distress.map(|_| DistressSignal::Emergency),
-            }
+            (transponder.id.is_distress_beacon() || transponder.distress.is_some())
+                .then(|| DistressSignal::from_address(transponder.id))
         })
     }
 }

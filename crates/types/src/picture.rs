@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Annotations, BoundingBox, ControlState, Cycle, EndReason, EndedTrack, EpochId, RadarCoverage,
-    RadarRecord, RootState, Scope, Track, TrackId, UnixTime,
+    RadarRecord, RootState, Scope, Track, TrackId, UnixTime, UnlocatedBeacon,
 };
 
 /// What the root tier remembers of radars beyond `Picture::radars`. Both lists are sorted by ID.
@@ -49,6 +49,9 @@ pub struct Picture {
     pub radars: Vec<RadarCoverage>,
     #[serde(default)]
     pub roster: Roster,
+    /// Sorted by MMSI.
+    #[serde(default)]
+    pub unlocated_beacons: Vec<UnlocatedBeacon>,
     #[serde(default)]
     pub annotations: Annotations,
     #[serde(default)]
@@ -73,6 +76,7 @@ impl Picture {
             is_time_confirmed: true,
             scope,
             network_id: 0,
+            unlocated_beacons: Vec::new(),
             epoch: EpochId::RELEASED,
             has_epoch_conflict: false,
             previous_cycle: None,
@@ -139,6 +143,7 @@ impl Picture {
             ending: self.ending.clone(),
             radars: self.radars.clone(),
             roster: self.roster.clone(),
+            unlocated_beacons: self.unlocated_beacons.clone(),
             annotations: self.annotations.clone(),
             control_state: ControlState::default(),
             root_state: RootState::default(),

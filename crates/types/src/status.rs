@@ -84,16 +84,16 @@ pub struct NodeStatus {
 }
 
 /// A limit or a missing position keeps transponder messages of a node out of the picture.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransponderLoss {
     pub node: NodeId,
     /// The messages that were dropped since the last minute without one.
     pub dropped_count: u64,
     /// The longest time for which a fix has waited for airtime.
     pub backlog_s: u64,
-    /// The last beacon that is in distress and has stated no position.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unlocated_mmsi: Option<u32>,
+    /// The beacons that are in distress and have stated no position.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unlocated_mmsis: Vec<u32>,
 }
 
 impl TransponderLoss {
@@ -105,10 +105,10 @@ impl TransponderLoss {
         node: NodeId,
         dropped_count: u64,
         backlog_s: u64,
-        unlocated_mmsi: Option<u32>,
+        unlocated_mmsis: Vec<u32>,
     ) -> Option<Self> {
-        let loss = Self { node, dropped_count, backlog_s, unlocated_mmsi };
-        (loss.is_at_limit() || unlocated_mmsi.is_some()).then_some(loss)
+        let loss = Self { node, dropped_count, backlog_s, unlocated_mmsis };
+        (loss.is_at_limit() || !loss.unlocated_mmsis.is_empty()).then_some(loss)
     }
 
     pub fn is_at_limit(&self) -> bool {

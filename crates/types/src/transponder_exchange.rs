@@ -12,7 +12,7 @@ pub struct TransponderReport {
     pub backlog_cycles: u64,
     /// As in `TransponderLoss`.
     pub dropped_count: u64,
-    pub unlocated_mmsi: Option<u32>,
+    pub unlocated_mmsis: Vec<u32>,
     pub fixes: Vec<ReportedFix>,
     /// The addresses that are heard although their fixes have stopped, each with the age in cycles of
     /// its last message.

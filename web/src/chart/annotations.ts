@@ -1,7 +1,7 @@
 /** Draws the zones, the marks, the alarms and the handles of a draft. */
 
 import type { Frame } from "../feed/frame";
-import type { MarkFields, Zone } from "../marks/api";
+import { hasTrack, type MarkFields, type Zone } from "../marks/api";
 import * as marks from "../marks/state";
 import { listMidpoints, projectVertices } from "../marks/zone-editor";
 import * as state from "../state";
@@ -84,7 +84,7 @@ export function drawDraft(overlay: Overlay) {
 /** A ring is on a track that has entered a zone, or at the last position of a watched one. */
 export function drawAlarms({ context, view, elapsedS }: Overlay, frame: Frame) {
   let ringCount = 0;
-  for (const { track: id, cause, sighting } of marks.openAlarms.value.toReversed()) {
+  for (const { track: id, cause, sighting } of marks.openAlarms.value.filter(hasTrack).reverse()) {
     const track = cause === "entry" ? marks.findNotableTrack(frame, id) : undefined;
     const point = track ? view.projectTrack(track, elapsedS) : view.project(sighting);
     if (!view.contains(point, ALARM_PIXELS)) continue;

@@ -9,7 +9,14 @@ const ANNOTATIONS_TAG = 3;
 const END_REASONS = ["merged", "lost", "expired"] as const;
 const ZONE_KINDS = ["alarm", "mask"] as const;
 const DOMAINS = ["surface", "air"] as const;
-const ALARM_CAUSES = ["entry", "stale", "ended", "distress"] as const;
+const BEACON_SIGNALS: Partial<Record<string, Alarm["signal"]>> = {
+  970: "sart",
+  971: "sart",
+  972: "man_overboard",
+  973: "sart",
+  974: "epirb",
+};
+const ALARM_CAUSES = ["entry", "stale", "ended", "distress", "unlocated_distress"] as const;
 
 const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
@@ -79,7 +86,8 @@ function readZone(reader: BitReader): Zone {
 
 function readAlarm(reader: BitReader): Alarm {
   const [id, cause] = [readUnsigned(reader), ALARM_CAUSES[readUnsigned(reader)]];
-  return {
+  const beacon = cause === "unlocated_distress" && readBeacon(reader);
+  const alarm: Alarm = {
     id,
     cause,
     zone: cause === "entry" ? readUnsigned(reader) : null,
@@ -90,6 +98,15 @@ function readAlarm(reader: BitReader): Alarm {
     overflow_count: readUnsigned(reader),
     acknowledgement_time: readOption(reader, readSigned),
   };
+  return beacon ? { ...alarm, ...beacon, track: null, sighting: null } : alarm;
+}
+
+/** The signal equals `DistressSignal::from_address`. */
+function readBeacon(reader: BitReader) {
+  const [mmsi, receiver] = [String(readUnsigned(reader)).padStart(9, "0"), readUnsigned(reader)];
+  // Whether the signal is ongoing.
+  readBoolean(reader);
+  return { mmsi, receiver, signal: BEACON_SIGNALS[mmsi.slice(0, 3)] ?? "emergency" };
 }
 
 function readSignal(reader: BitReader) {

@@ -53,14 +53,21 @@ export interface Zone {
 
 export interface Alarm {
   id: number;
-  cause: "entry" | "stale" | "ended" | "distress";
+  cause: "entry" | "stale" | "ended" | "distress" | "unlocated_distress";
   zone: number | null;
   signal?: (typeof DISTRESS_SIGNALS)[number];
-  track: string;
+  /** An `unlocated_distress` names the beacon and a node that hears it, and has no track or sighting. */
+  mmsi?: string;
+  receiver?: number;
+  track: string | null;
   time: number;
-  sighting: Sighting;
+  sighting: Sighting | null;
   overflow_count: number;
   acknowledgement_time: number | null;
+}
+
+export function hasTrack(alarm: Alarm): alarm is Alarm & { track: string; sighting: Sighting } {
+  return alarm.track !== null;
 }
 
 export interface Annotations {

@@ -6,7 +6,7 @@ import type { Track } from "../api";
 import { type Frame, readTrack } from "../feed/frame";
 import * as state from "../state";
 import { formatTrackId } from "../units";
-import { isOpen, NO_ANNOTATIONS, type Sighting, type Zone } from "./api";
+import { type Alarm, isOpen, NO_ANNOTATIONS, type Sighting, type Zone } from "./api";
 import type { ZoneField } from "./compare";
 import { knownIdentities } from "./known-identities";
 
@@ -66,4 +66,8 @@ export function getTrackName(id: string): string {
     findNotableTrack(state.picture.value?.frame, id)?.identity ?? knownIdentities.value.get(id);
   const name = marksByTrack.value.get(id)?.name || identity?.name || identity?.callsign;
   return name ?? `Track ${formatTrackId(id)}`;
+}
+
+export function getAlarmName({ track, mmsi = "" }: Alarm): string {
+  return track === null ? `MMSI ${mmsi}` : getTrackName(track);
 }

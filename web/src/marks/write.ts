@@ -9,7 +9,7 @@ import * as state from "../state";
 import { browserStore, tabStore } from "../storage";
 import { type Alarm, isOpen, type MarkFields, NO_MARK, type Zone } from "./api";
 import { isSameZone, listMarkDifferences } from "./compare";
-import { getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
+import { getAlarmName, getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
 
 const TOKEN_NAME = "write_token";
 const KEY_PREFIX = "unconfirmed_";
@@ -141,7 +141,7 @@ export function buildZoneRemoval({ id, name, revision }: Zone): Change {
 
 export function buildAcknowledgement(alarms: Alarm[]): Change {
   const ids = new Set(alarms.map(({ id }) => id));
-  const description = ids.size > 1 ? `${ids.size} alarms` : getTrackName(alarms[0].track);
+  const description = ids.size > 1 ? `${ids.size} alarms` : getAlarmName(alarms[0]);
   return {
     key: `alarm ${alarms[0].id}`,
     subject: `Acknowledgement of ${description}`,

@@ -104,7 +104,7 @@ function AlarmList({ time }: { time: number }) {
   const isRecent = (alarm: Alarm) =>
     (alarm.acknowledgement_time ?? Infinity) > hold.time - ACKNOWLEDGED_S;
   const alarms = marks.annotations.value.alarms.filter((a) => showsAll.value || isRecent(a));
-  const rows = alarms.filter(({ cause }, index) => index < MAX_ROW_COUNT || cause === "distress");
+  const rows = alarms.filter(({ signal }, index) => index < MAX_ROW_COUNT || signal);
   const open = marks.openAlarms.value;
   const shownIds = useSignal(new Set<number>());
   const shown = open.filter(({ id }) => shownIds.value.has(id));
@@ -204,13 +204,15 @@ function AlarmRow({
   }, [alarm.id]);
   const { track, cause, time, sighting, overflow_count, acknowledgement_time } = alarm;
   const zone = marks.annotations.value.zones.find(({ id }) => id === alarm.zone);
+  const distress = `DISTRESS: ${SIGNAL_TEXTS[alarm.signal ?? "emergency"]}`;
   const events = {
     entry: `entered ${zone?.name ?? "a deleted zone"}`,
     stale: "went stale",
     ended: "ended",
-    distress: `DISTRESS: ${SIGNAL_TEXTS[alarm.signal ?? "emergency"]}`,
+    distress,
+    unlocated_distress: distress,
   };
-  const name = marks.getTrackName(track);
+  const name = marks.getAlarmName(alarm);
   const isSent = useSignal(false);
   const acknowledge = () => {
     isSent.value = true;
@@ -218,16 +220,24 @@ function AlarmRow({
   };
   return (
     <li ref={row} class={isOpen(alarm) ? "is-open" : "is-note"}>
-      <button title={`${name} ${events[cause]}`} onClick={() => showTrack(track, sighting)}>
+      <button
+        title={`${name} ${events[cause]}`}
+        onClick={() => {
+          if (track && sighting) showTrack(track, sighting);
+        }}
+      >
         <span>
           <time>{units.formatTime(time)}</time> <bdi>{name}</bdi>
         </span>
         <bdi>{events[cause]}</bdi>
-        <small>{units.formatPosition(sighting)}</small>
+        <small>
+          {sighting
+            ? units.formatPosition(sighting)
+            : `no position; node ${String(alarm.receiver)} hears it`}
+        </small>
         {overflow_count > 0 && (
           <b>
-            {units.formatCount(overflow_count)}{" "}
-            {cause === "distress" ? "more not listed" : "older dropped"}
+            {units.formatCount(overflow_count)} {alarm.signal ? "more not listed" : "older dropped"}
           </b>
         )}
       </button>

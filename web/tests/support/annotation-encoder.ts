@@ -46,14 +46,16 @@ function encodeZone({ id, revision, name, kind, vertices }: Zone): number[] {
 function encodeAlarm(alarm: Alarm): number[] {
   return [
     encodeVarint(alarm.id),
-    alarm.signal
-      ? [3, DISTRESS_SIGNALS.indexOf(alarm.signal), 1]
-      : alarm.zone === null
-        ? 2
-        : [0, ...encodeVarint(alarm.zone)],
+    alarm.mmsi
+      ? [4, ...encodeVarint(Number(alarm.mmsi)), ...encodeVarint(alarm.receiver ?? 0), 1]
+      : alarm.signal
+        ? [3, DISTRESS_SIGNALS.indexOf(alarm.signal), 1]
+        : alarm.zone === null
+          ? 2
+          : [0, ...encodeVarint(alarm.zone)],
     encodeVarint(Number(alarm.track)),
     encodeSigned(alarm.time),
-    encodeSighting(alarm.sighting),
+    encodeSighting(alarm.sighting ?? { time: 0, lat: 0, lon: 0, speed_mps: 0, course_deg: 0 }),
     encodeVarint(alarm.overflow_count),
     alarm.acknowledgement_time === null ? 0 : [1, ...encodeSigned(alarm.acknowledgement_time)],
   ].flat();

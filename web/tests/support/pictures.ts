@@ -1,7 +1,7 @@
 /** Builds the pictures of the tests. */
 
 import type { Picture, Radar, Track } from "../../src/api";
-import { type Alarm, type Mark, NO_MARK, type Zone } from "../../src/marks/api";
+import { type Alarm, type Mark, NO_MARK, type Sighting, type Zone } from "../../src/marks/api";
 
 /** As after clocks that were a year ahead, so that no cycle can pass for a time. */
 export const CYCLE_OFFSET = 365 * 86_400;
@@ -57,10 +57,19 @@ export function buildZone(overrides: Partial<Zone> = {}): Zone {
   return { id: 1, revision: 1, name: "Bay", kind: "alarm", vertices, ...filter, ...overrides };
 }
 
-export function buildAlarm(id: number, overrides: Partial<Alarm> = {}): Alarm {
+export function buildAlarm(id: number, overrides: Partial<Alarm & { sighting: Sighting }> = {}) {
   const sighting = { time: 1, lat: 63, lon: 4, speed_mps: 0, course_deg: 0 };
   const status = { overflow_count: 0, acknowledgement_time: null };
-  return { id, cause: "entry", zone: 1, track: "63", time: 1, sighting, ...status, ...overrides };
+  return {
+    id,
+    cause: "entry" as const,
+    zone: 1,
+    track: "63",
+    time: 1,
+    sighting,
+    ...status,
+    ...overrides,
+  };
 }
 
 /** Returns the binary form of the ID p17-<sequence>. */

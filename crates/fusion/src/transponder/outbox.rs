@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
     Boot, Cycle, DatedDescription, NodeId, ReportedFix, SelfReport, TrackDescription, TrackNumber,
-    TransponderId, TransponderLoss, TransponderReply, TransponderReport, UnixTime,
+    TransponderId, TransponderLoss, TransponderReply, TransponderReport, UnixTime, UnlocatedBeacon,
 };
 
 use super::{
@@ -62,9 +62,8 @@ pub struct TransponderOutbox {
     total_dropped_count: u64,
     recent_dropped_count: u64,
     dropped_cycle: Cycle,
-    /// As in `TransponderLoss`, and the cycle of its last message.
-    unlocated_mmsi: Option<u32>,
-    unlocated_cycle: Cycle,
+    /// As in `TransponderLoss`, each with the cycle of its last message.
+    unlocated_cycles: BTreeMap<u32, Cycle>,
     is_active: bool,
 }
 
@@ -87,13 +86,17 @@ impl TransponderOutbox {
             node,
             self.recent_dropped_count,
             self.backlog_cycles,
-            self.unlocated_mmsi,
+            self.unlocated_cycles.keys().copied().collect(),
         )
     }
 
     /// Records that the beacon `mmsi` has signalled distress in `cycle`, without a position.
     pub fn record_unlocated_distress(&mut self, mmsi: u32, cycle: Cycle) {
-        (self.unlocated_mmsi, self.unlocated_cycle) = (Some(mmsi), cycle);
+        let is_full = self.unlocated_cycles.len() >= UnlocatedBeacon::MAX_COUNT;
+        if is_full && !self.unlocated_cycles.contains_key(&mmsi) {
+            return self.record_dropped_messages(1, cycle);
+        }
+        self.unlocated_cycles.insert(mmsi, cycle);
         // The next heartbeat is due at once.
         (self.is_active, self.report_cycle) = (true, Cycle(0));
     }
@@ -119,8 +122,9 @@ impl TransponderOutbox {
         if self.entries.len() >= max_count && !self.entries.contains_key(&report.id) {
             return self.record_dropped_messages(1, now.to_cycle());
         }
-        self.unlocated_mmsi
-            .take_if(|mmsi| report.id == TransponderId::Mmsi(*mmsi) && report.fix.is_some());
+        if let (TransponderId::Mmsi(mmsi), Some(_)) = (report.id, report.fix) {
+            self.unlocated_cycles.remove(&mmsi);
+        }
         self.entries.entry(report.id).or_default().add_report(report, now);
     }
 
@@ -191,15 +195,14 @@ impl TransponderOutbox {
         if cycle.0.abs_diff(self.dropped_cycle.0) > LOSS_HOLD_CYCLES {
             self.recent_dropped_count = 0;
         }
-        self.unlocated_mmsi
-            .take_if(|_| cycle.0.abs_diff(self.unlocated_cycle.0) > UNLOCATED_HOLD_CYCLES);
+        self.unlocated_cycles.retain(|_, last| cycle.0.abs_diff(last.0) <= UNLOCATED_HOLD_CYCLES);
         let empty = TransponderReport {
             cycle,
             boot,
             epoch: self.epoch,
             backlog_cycles: self.backlog_cycles,
             dropped_count: self.recent_dropped_count,
-            unlocated_mmsi: self.unlocated_mmsi,
+            unlocated_mmsis: self.unlocated_cycles.keys().copied().collect(),
             has_repeated_statements: self.unrepeated.is_empty(),
             ..Default::default()
         };

@@ -48,9 +48,13 @@ fn the_root_names_a_receiver_that_refuses_addresses_until_a_minute_after_the_las
     assert_eq!(harbour.sector.registry.list_transponder_losses(), []);
     run_crowded_cycle(&mut harbour, 120);
     harbour.run_cycles(55);
-    let expected =
-        TransponderLoss { node: NodeId(0), dropped_count: 20, backlog_s: 0, unlocated_mmsi: None };
-    assert_eq!(harbour.sector.registry.list_transponder_losses(), [expected]);
+    let expected = TransponderLoss {
+        node: NodeId(0),
+        dropped_count: 20,
+        backlog_s: 0,
+        unlocated_mmsis: Vec::new(),
+    };
+    assert_eq!(harbour.sector.registry.list_transponder_losses(), std::slice::from_ref(&expected));
     assert_eq!(harbour.receivers[0].as_ref().unwrap().find_loss(NodeId(0)), Some(expected));
     harbour.run_cycles(10);
     assert_eq!(harbour.sector.registry.list_transponder_losses(), []);
@@ -90,7 +94,7 @@ fn the_root_names_a_beacon_without_a_position_until_it_has_one_or_stops() {
                     .registry
                     .list_transponder_losses()
                     .iter()
-                    .map(|loss| loss.unlocated_mmsi),
+                    .flat_map(|loss| loss.unlocated_mmsis.clone()),
             )
         };
         harbour.run_cycles(3);
@@ -100,7 +104,7 @@ fn the_root_names_a_beacon_without_a_position_until_it_has_one_or_stops() {
             .record_unlocated_distress(BEACON, harbour.sector.cycle);
         for cycle_count in [2, 120] {
             harbour.run_cycles(cycle_count);
-            assert_eq!(list_beacons(&harbour), [Some(BEACON)]);
+            assert_eq!(list_beacons(&harbour), [BEACON]);
         }
         if has_fix {
             harbour.add_fix(TransponderId::Mmsi(BEACON), Target::new([80e3, 0.0], [0.0; 2]), 60);
@@ -108,4 +112,16 @@ fn the_root_names_a_beacon_without_a_position_until_it_has_one_or_stops() {
         harbour.run_cycles(if has_fix { 2 } else { 40 });
         assert_eq!(list_beacons(&harbour), []);
     }
+}
+
+#[test]
+fn the_root_names_every_beacon_without_a_position_that_one_node_hears() {
+    let mmsis = [970_010_808, 972_000_001];
+    let mut harbour = create_harbour(100);
+    for mmsi in mmsis {
+        let outbox = harbour.receivers[0].as_mut().unwrap();
+        outbox.record_unlocated_distress(mmsi, harbour.sector.cycle);
+        harbour.run_cycles(2);
+    }
+    assert_eq!(harbour.sector.registry.list_transponder_losses()[0].unlocated_mmsis, mmsis);
 }

@@ -58,7 +58,7 @@ pub struct TransponderInput {
     last_live_time: Option<UnixTime>,
     reports: Vec<SelfReport>,
     dropped_count: u64,
-    unlocated_mmsi: Option<u32>,
+    unlocated_mmsis: Vec<u32>,
 }
 
 fn is_distress_signal(report: &SelfReport) -> bool {
@@ -83,7 +83,7 @@ impl TransponderInput {
             last_live_time: None,
             reports: Vec::new(),
             dropped_count: 0,
-            unlocated_mmsi: None,
+            unlocated_mmsis: Vec::new(),
         }
     }
 
@@ -135,9 +135,10 @@ impl TransponderInput {
         std::mem::take(&mut self.dropped_count)
     }
 
-    /// Returns the last beacon since the last call that is in distress and has stated no position.
-    pub fn take_unlocated_mmsi(&mut self) -> Option<u32> {
-        self.unlocated_mmsi.take().filter(|&mmsi| !self.memory.has_fix(TransponderId::Mmsi(mmsi)))
+    /// Returns the beacons since the last call that are in distress and have stated no position.
+    pub fn take_unlocated_mmsis(&mut self) -> Vec<u32> {
+        let lacks_fix = |&mmsi: &u32| !self.memory.has_fix(TransponderId::Mmsi(mmsi));
+        self.unlocated_mmsis.drain(..).filter(lacks_fix).collect()
     }
 
     fn add_transmission(
@@ -180,7 +181,7 @@ impl TransponderInput {
             (id, statement)
             && report.fix.is_none()
         {
-            self.unlocated_mmsi = Some(mmsi);
+            self.unlocated_mmsis.push(mmsi);
         }
         self.reports.push(report);
         Ok(())

@@ -164,7 +164,7 @@ fn an_active_beacon_is_named_until_it_has_stated_a_position() {
     // Latitude 91 means "not available".
     let results = [(15, 91), (14, 91), (14, 63), (14, 91)].map(|(status, lat_deg)| {
         receiver.add_text(0.0, &build_position_report(970_010_808, status, lat_deg));
-        receiver.input.take_unlocated_mmsi()
+        receiver.input.take_unlocated_mmsis()
     });
-    assert_eq!(results, [None, Some(970_010_808), None, None]);
+    assert_eq!(results, [vec![], vec![970_010_808], vec![], vec![]]);
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
-use trackmesh_types::{Cycle, Edit, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{Cycle, Edit, Instant, NodeId, Picture, Scope, UnlocatedBeacon};
 use trackmesh_wire::{
     CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
 };
@@ -277,6 +277,8 @@ impl Sink {
         }
         let Some(mut picture) = results.picture else { return };
         context.stamp_picture(&mut picture);
+        Arc::make_mut(&mut picture).unlocated_beacons =
+            UnlocatedBeacon::list_from_losses(&merge.list_transponder_losses());
         let base = self.replica.as_ref().and_then(match picture.scope {
             Scope::Global => Replica::get_newest_proposed,
             Scope::Partial { .. } => Replica::get_newest_saved,

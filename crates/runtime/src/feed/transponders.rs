@@ -73,7 +73,8 @@ impl Feed for TransponderFeed {
         let dropped_count = self.decoder.take_dropped_count();
         let reports = (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports));
         let dropped = (dropped_count > 0).then_some(Input::SelfReportsDropped(dropped_count));
-        let unlocated = self.decoder.take_unlocated_mmsi().map(Input::UnlocatedDistress);
+        let unlocated =
+            self.decoder.take_unlocated_mmsis().into_iter().map(Input::UnlocatedDistress);
         reports.into_iter().chain(dropped).chain(unlocated).collect()
     }
 

@@ -8,15 +8,19 @@ use trackmesh_types::{NodeStatus, TransponderLoss};
 pub fn list_transponder_alarms<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> Vec<String> {
     let losses = statuses.flat_map(|status| &status.transponder_losses);
     let losses: BTreeMap<_, _> = losses.map(|loss| (loss.node, loss)).collect();
-    let beacons = losses.values().filter_map(|loss| describe_unlocated_beacon(loss));
+    let beacons = losses.values().flat_map(|loss| describe_unlocated_beacons(loss));
     beacons
         .chain(losses.values().copied().filter(|loss| loss.is_at_limit()).map(describe_loss))
         .collect()
 }
 
-fn describe_unlocated_beacon(loss: &TransponderLoss) -> Option<String> {
-    let (node, mmsi) = (loss.node, loss.unlocated_mmsi?);
-    Some(format!("node {node} hears the distress beacon {mmsi:09}, which has stated no position"))
+fn describe_unlocated_beacons(loss: &TransponderLoss) -> impl Iterator<Item = String> {
+    loss.unlocated_mmsis.iter().map(|mmsi| {
+        format!(
+            "node {} hears the distress beacon {mmsi:09}, which has stated no position",
+            loss.node
+        )
+    })
 }
 
 fn describe_loss(

@@ -30,6 +30,7 @@ impl PictureDigest {
             ending,
             radars,
             roster,
+            unlocated_beacons,
             annotations,
             control_state,
             root_state: _,
@@ -47,6 +48,7 @@ impl PictureDigest {
         hash_unless_default(*network_id, 0, &mut hasher);
         let states = (*epoch, *has_epoch_conflict, *is_time_confirmed);
         hash_unless_default(states, (EpochId::RELEASED, false, true), &mut hasher);
+        hash_unless_default(&**unlocated_beacons, &[], &mut hasher);
         Self(hasher.finish())
     }
 }

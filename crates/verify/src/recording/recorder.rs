@@ -114,6 +114,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         ending,
         radars,
         roster,
+        unlocated_beacons,
         annotations,
         control_state,
         root_state: _,
@@ -132,6 +133,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
                 second.next_track_id,
                 second.tracks.len(),
             )
+        && *unlocated_beacons == second.unlocated_beacons
         && (ended, ending, radars, roster)
             == (&second.ended, &second.ending, &second.radars, &second.roster)
         && (annotations, control_state) == (&second.annotations, &second.control_state)

@@ -42,8 +42,8 @@ struct ReportMessage {
     statements: Vec<DescriptionMessage>,
     #[prost(bool, tag = "10")]
     is_repeating_statements: bool,
-    #[prost(uint32, optional, tag = "11")]
-    unlocated_mmsi: Option<u32>,
+    #[prost(uint32, repeated, tag = "11")]
+    unlocated_mmsis: Vec<u32>,
 }
 
 #[derive(Message)]
@@ -114,7 +114,7 @@ pub fn encode_transponder_report(report: &TransponderReport) -> Vec<u8> {
         epoch: report.epoch,
         backlog_cycles: report.backlog_cycles,
         dropped_count: report.dropped_count,
-        unlocated_mmsi: report.unlocated_mmsi,
+        unlocated_mmsis: report.unlocated_mmsis.clone(),
         fixes: pack_fixes(&report.fixes),
         contacts: report.contacts.iter().map(to_contact).collect(),
         descriptions: report
@@ -144,7 +144,7 @@ pub fn decode_transponder_report(bytes: &[u8]) -> Result<TransponderReport, Deco
         epoch: message.epoch,
         backlog_cycles: message.backlog_cycles,
         dropped_count: message.dropped_count,
-        unlocated_mmsi: message.unlocated_mmsi,
+        unlocated_mmsis: message.unlocated_mmsis,
         fixes: unpack_fixes(&message.fixes)?,
         contacts: parse_list(message.contacts, parse_contact)?,
         descriptions: parse_list(message.descriptions, parse_description)?,

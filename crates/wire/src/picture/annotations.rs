@@ -65,7 +65,7 @@ pub fn write_annotations(writer: &mut BitWriter, annotations: &Annotations, base
     write_postcard(writer, &deltas);
 }
 
-fn write_postcard(writer: &mut BitWriter, value: &impl Serialize) {
+pub fn write_postcard(writer: &mut BitWriter, value: &impl Serialize) {
     let bytes = postcard::to_extend(value, Vec::new()).expect("every list has a known length");
     bytes.into_iter().for_each(|byte| writer.write_bits(byte.into(), 8));
 }

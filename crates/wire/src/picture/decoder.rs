@@ -169,6 +169,7 @@ impl<'a> Decoder<'a> {
             ending,
             radars,
             roster: Roster::default(),
+            unlocated_beacons: Vec::new(),
             annotations: Annotations::default(),
             control_state: ControlState::default(),
             root_state: RootState::default(),

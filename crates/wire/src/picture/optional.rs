@@ -6,7 +6,10 @@ use trackmesh_types::{Annotations, ControlState, Cycle, Picture, RootState, Rost
 
 use super::{
     alignment::read_list_length,
-    annotations::{read_annotations, read_control_state, write_annotations, write_control_state},
+    annotations::{
+        read_annotations, read_control_state, write_annotations, write_control_state,
+        write_postcard,
+    },
     root_state::read_root_state,
     roster::{read_roster, write_roster},
     sections::{Sections, Version, append_section},
@@ -21,6 +24,7 @@ const ROSTER_TAG: u8 = 2;
 const ANNOTATIONS_TAG: u8 = 3;
 const CONTROL_STATE_TAG: u8 = 4;
 const NETWORK_ID_TAG: u8 = 5;
+const UNLOCATED_BEACONS_TAG: u8 = 6;
 
 pub fn append_optional_sections(
     bytes: &mut Vec<u8>,
@@ -63,6 +67,11 @@ pub fn append_optional_sections(
             writer.write_bits(picture.network_id.into(), u32::BITS)
         });
     }
+    if !picture.unlocated_beacons.is_empty() {
+        append_tagged_section(UNLOCATED_BEACONS_TAG, &|writer| {
+            write_postcard(writer, &picture.unlocated_beacons)
+        });
+    }
 }
 
 /// Reads the rest of `sections` into `picture`.
@@ -91,6 +100,10 @@ pub fn read_optional_sections(
                 picture.control_state = read_control_state(bytes, base_control_state)?
             }
             NETWORK_ID_TAG => picture.network_id = reader.read_bits(u32::BITS)? as u32,
+            UNLOCATED_BEACONS_TAG => {
+                picture.unlocated_beacons = postcard::from_bytes(bytes)
+                    .map_err(|_| DecodeError::InvalidField("unlocated beacons"))?
+            }
             _ => {}
         }
     }

@@ -171,6 +171,9 @@ prop_compose! {
             network_id: (epoch as u32).saturating_sub(1 << 31),
             epoch: EpochId(epoch),
             has_epoch_conflict,
+            unlocated_beacons: Vec::from_iter((0..epoch % 3).map(|index| {
+                trackmesh_types::UnlocatedBeacon { mmsi: (epoch >> index) as u32, receiver: NodeId(cycle as u16) }
+            })),
             previous_cycle: previous_cycle.map(Cycle),
             scope: partition.map_or(Scope::Global, |(root, since)| {
                 Scope::Partial { root: NodeId(root), since: Cycle(since) }

@@ -84,7 +84,12 @@ impl Transponders {
             self.receivers.iter().filter(|(_, r)| r.is_in_contact(self.listening_cycle));
         let mut losses: Vec<_> = receivers
             .filter_map(|(&node, r)| {
-                TransponderLoss::new(node, r.dropped_count, r.backlog_cycles, r.unlocated_mmsi)
+                TransponderLoss::new(
+                    node,
+                    r.dropped_count,
+                    r.backlog_cycles,
+                    r.unlocated_mmsis.clone(),
+                )
             })
             .collect();
         losses.sort_unstable_by_key(|loss| loss.node);
@@ -102,8 +107,8 @@ impl Transponders {
             let is_own_epoch = [receiver.epoch, receiver.previous_epoch].contains(&report.epoch);
             if receiver.boot == boot && receiver.is_in_contact(cycle) && is_own_epoch {
                 (receiver.heard_cycle, receiver.backlog_cycles) = (cycle, backlog_cycles);
-                (receiver.dropped_count, receiver.unlocated_mmsi) =
-                    (dropped_count, report.unlocated_mmsi);
+                (receiver.dropped_count, receiver.unlocated_mmsis) =
+                    (dropped_count, report.unlocated_mmsis.clone());
                 receiver.has_repeated_statements |=
                     report.epoch == receiver.epoch && report.has_repeated_statements;
                 return Some(receiver.epoch);
@@ -118,7 +123,7 @@ impl Transponders {
             previous_epoch: report.epoch,
             backlog_cycles,
             dropped_count,
-            unlocated_mmsi: report.unlocated_mmsi,
+            unlocated_mmsis: report.unlocated_mmsis.clone(),
             has_repeated_statements: false,
             heard_cycle: cycle,
             paused,

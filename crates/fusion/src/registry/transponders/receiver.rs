@@ -17,7 +17,7 @@ pub struct Receiver {
     /// As in its last report.
     pub(super) backlog_cycles: u64,
     pub(super) dropped_count: u64,
-    pub(super) unlocated_mmsi: Option<u32>,
+    pub(super) unlocated_mmsis: Vec<u32>,
     /// The node has sent all of its statements in `epoch`.
     pub(super) has_repeated_statements: bool,
     pub heard_cycle: Cycle,

@@ -76,7 +76,7 @@ pub fn limit_alarms(annotations: &mut Annotations) {
         let group = match alarm.cause {
             AlarmCause::Entry { zone } => Group::Zone(zone),
             AlarmCause::Stale | AlarmCause::Ended => Group::WatchList,
-            AlarmCause::Distress { .. } => Group::Distress,
+            AlarmCause::Distress { .. } | AlarmCause::UnlocatedDistress { .. } => Group::Distress,
         };
         match alarm.acknowledgement_time {
             Some(time) => acknowledged.push((time, alarm.id)),

@@ -39,7 +39,7 @@ fn create_report() -> TransponderReport {
         epoch: 0xAB,
         backlog_cycles: 2,
         dropped_count: 5,
-        unlocated_mmsi: None,
+        unlocated_mmsis: Vec::new(),
         fixes: vec![ReportedFix {
             id: SHIP,
             fix,
@@ -109,7 +109,7 @@ proptest! {
 
     #[test]
     fn any_fixes_round_trip(fixes in vec(generate_fix(), 0..50)) {
-        let report = TransponderReport { fixes, unlocated_mmsi: Some(970_010_808), ..create_report() };
+        let report = TransponderReport { fixes, unlocated_mmsis: vec![970_010_808, 972_000_001], ..create_report() };
         prop_assert_eq!(decode_transponder_report(&encode_transponder_report(&report)), Ok(report));
     }
 

@@ -121,3 +121,29 @@ fn a_partition_raises_an_alarm_that_is_neither_repeated_nor_taken_for_saved() {
     let evaluation = Evaluation::new(create_picture(1000, Scope::Global).into());
     assert_ne!(evaluation.run().alarms[0].id, first.annotations.alarms[0].id);
 }
+
+#[test]
+fn a_beacon_without_a_position_raises_one_alarm_whichever_node_hears_it() {
+    let beacons = [4, 9].map(|id| UnlocatedBeacon { mmsi: 970_010_808, receiver: NodeId(id) });
+    for scope in [Scope::Global, Scope::Partial { root: NodeId(4), since: Cycle(1000) }] {
+        let (mut keeper, mut annotations) = (AnnotationKeeper::default(), Annotations::default());
+        for (cycle, beacon) in (1000..).zip(beacons) {
+            let mut picture = Arc::new(Picture {
+                unlocated_beacons: vec![beacon],
+                ..Picture::create_empty(Cycle(cycle), scope)
+            });
+            annotations = if scope == Scope::Global {
+                Arc::make_mut(&mut picture).annotations = annotations;
+                Evaluation::new(picture).run().clone()
+            } else {
+                keeper.update_picture(&mut picture);
+                picture.annotations.clone()
+            };
+        }
+        let causes = Vec::from_iter(annotations.alarms.iter().map(|alarm| alarm.cause));
+        assert_eq!(
+            causes,
+            [AlarmCause::UnlocatedDistress { beacon: beacons[0], is_ongoing: true }]
+        );
+    }
+}
