@@ -116,6 +116,37 @@ paths:
                         last_cycle: { $ref: "#/components/schemas/Cycle" }
                         first_time: { $ref: "#/components/schemas/Time" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/partitions:
+    get:
+      operationId: listPartitionSegments
+      summary: The recorded pictures of partitions that this replica holds. Roots only
+      parameters:
+        - { name: from, in: query, description: A Unix second., schema: { type: integer, minimum: 0 } }
+        - { name: to, in: query, schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: In order of time
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [segments]
+                properties:
+                  segments:
+                    type: array
+                    items: { type: object, required: [id, root, first, last, time_confirmed] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/partitions/{id}:
+    get:
+      operationId: getPartitionSegment
+      summary: The partial pictures of one segment. Roots only
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/bbox"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": { description: "One picture a line, one feature collection, or keyframes of the stream" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/timeline/{time}:
     get:
       operationId: getTimeLookup
@@ -663,6 +694,7 @@ components:
           type: array
           description: The nodes in reach that seal with a key which this node lacks.
           items: { type: integer }
+        spool: { type: object, required: [segment_count, byte_count, lost_picture_count] }
         transponder_losses:
           type: array
           description: The nodes that shed or delay AIS or ADS-B, or hear a distress beacon without a position (`unlocated_mmsis`); all on the node that runs the root merge, elsewhere at most this one.

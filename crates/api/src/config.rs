@@ -35,6 +35,8 @@ pub struct ApiConfig {
     pub coastline_file: Option<PathBuf>,
     /// A [`Tour`] in JSON. It is read at each request of the console, and may be absent.
     pub tour_file: Option<PathBuf>,
+    /// On a root: the recorded pictures of partitions.
+    pub spool_directory: Option<PathBuf>,
 }
 
 /// What a launcher tells the console about a running exercise.
@@ -59,6 +61,7 @@ impl Default for ApiConfig {
             replica_urls: Vec::new(),
             coastline_file: None,
             tour_file: None,
+            spool_directory: None,
         }
     }
 }

@@ -19,6 +19,7 @@ mod hub;
 mod message;
 mod metrics;
 mod node_request;
+mod partitions;
 mod position;
 mod routes;
 mod saved;

@@ -42,7 +42,10 @@ pub async fn get_metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoRespons
             gauges.add_value("archive_days_left", "Days until the disk is full", days_left);
         }
     }
-    for (name, &value) in &status.counters {
+    let help = "Size of the recorded pictures of partitions";
+    Gauges(&mut registry).add_value("spool_bytes", help, status.spool.byte_count as f64);
+    let lost_counter = ("partial_pictures_lost".to_owned(), status.spool.lost_picture_count);
+    for (name, value) in status.counters.clone().into_iter().chain([lost_counter]) {
         registry.register(name, "Total since the start of the process", ConstCounter::new(value));
     }
     let mut text = String::new();

@@ -22,7 +22,7 @@ use crate::{
     error::ApiError,
     hub::{Hub, Priority},
     message::{NoParameters, Parameters, build_answer_response, build_response, parse_area},
-    metrics,
+    metrics, partitions,
     position::Position,
     saved,
     stream::{PictureStream, Selection, build_heartbeat_body},
@@ -42,6 +42,8 @@ pub fn build_router(hub: Arc<Hub>) -> Router {
         .route("/v1/timeline", get(saved::get_timeline))
         .route("/v1/timeline/{time}", get(saved::get_time_lookup))
         .route("/v1/tracks/{id}", get(saved::get_track_history))
+        .route("/v1/partitions", get(partitions::get_segments))
+        .route("/v1/partitions/{id}", get(partitions::get_segment))
         .merge(annotations::build_router())
         .route("/v1/status", get(get_status))
         .route("/v1/console", get(console::get_settings))

@@ -164,6 +164,11 @@ impl ArchiveReader {
         Ok(())
     }
 
+    /// Returns the cycle before which retention has deleted the history.
+    pub fn get_expiry_cycle(&self) -> Cycle {
+        self.store.lock_catalog().expired_before
+    }
+
     pub fn read_picture(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
         Ok(self.read_first_picture_from(cycle, cycle)?.filter(|picture| picture.cycle == cycle))
     }

@@ -1,11 +1,13 @@
 //! Single blocking requests: status and saved cycles.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::runtime::Runtime;
-use trackmesh_types::{BoundingBox, Cycle, EpochId, NodeStatus, Picture, Timeline, TrackId};
+use trackmesh_types::{
+    BoundingBox, Cycle, EpochId, NodeStatus, Picture, SegmentId, Timeline, TrackId,
+};
 
 use crate::{
     ClientConfig, ClientError,
@@ -136,6 +138,53 @@ impl NodeClient {
             )
         });
         Ok((cycle, errors))
+    }
+
+    /// Returns the ID of each segment of partial pictures that overlaps the Unix seconds `times`, with
+    /// the index of a node that has it. Also returns the errors of the nodes that gave no list.
+    pub fn list_partial_segments(
+        &mut self,
+        times: RangeInclusive<i64>,
+    ) -> Result<(BTreeMap<SegmentId, usize>, Vec<ClientError>), ClientError> {
+        #[derive(Deserialize)]
+        struct List {
+            segments: Vec<Segment>,
+        }
+        #[derive(Deserialize)]
+        struct Segment {
+            id: String,
+        }
+        let [from, to] = [times.start(), times.end()].map(|&time| Some(time.max(0).to_string()));
+        let parameters = [("from", from), ("to", to)];
+        let (mut indexes, mut errors) = (BTreeMap::new(), Vec::new());
+        for (index, endpoint) in self.endpoints.iter().enumerate() {
+            match self.runtime.block_on(request_body(endpoint, "/v1/partitions", &parameters)) {
+                Ok(body) => {
+                    let segments = serde_json::from_slice::<List>(&body)?.segments.into_iter();
+                    indexes.extend(segments.filter_map(|it| Some((it.id.parse().ok()?, index))));
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        match errors.len() == self.endpoints.len() {
+            true => Err(errors.pop().unwrap_or(ClientError::NoUrl)),
+            false => Ok((indexes, errors)),
+        }
+    }
+
+    /// Takes an entry of `list_partial_segments`.
+    pub fn fetch_partial_pictures(
+        &self,
+        (id, node_index): (SegmentId, usize),
+    ) -> Result<Vec<Arc<Picture>>, ClientError> {
+        let parameters =
+            [("format", Some("binary".into())), ("bbox", self.area.map(|area| area.to_string()))];
+        let path = format!("/v1/partitions/{id}");
+        decode_pictures(&self.runtime.block_on(request_body(
+            &self.endpoints[node_index],
+            &path,
+            &parameters,
+        ))?)
     }
 
     fn fetch_saved(

@@ -4,7 +4,7 @@ use trackmesh_mesh::{Destination, MeshEvent};
 use trackmesh_types::NodeId;
 
 use crate::{
-    Event,
+    Event, Output, SpoolInput,
     context::Context,
     message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent, unwrap_radar_report},
     radar::dispatch::notify_radar,
@@ -111,6 +111,9 @@ impl Roles {
             Payload::Returned { destination, payload } => {
                 return_payload(context, destination, payload.to_vec())
             }
+            Payload::Spool(bytes) => context
+                .outputs
+                .push_back(Output::Spool(SpoolInput::Packet { origin, bytes: bytes.to_vec() })),
             Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
             Payload::Replication(message) => {
                 if let Some(replica) = self.sink.replica_mut() {

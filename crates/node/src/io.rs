@@ -7,7 +7,7 @@ use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
     Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
     Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
-    TrackDescription, TrackList, TrackNumber,
+    SpoolContact, SpoolPacket, TrackDescription, TrackList, TrackNumber,
 };
 
 use crate::{Evaluation, Job};
@@ -81,6 +81,8 @@ pub enum Input<'a> {
         after: Cycle,
         log: ChangeLog,
     },
+    /// What the spool of the driver sends.
+    SpoolPackets(Vec<SpoolPacket>),
     SetKeys(KeyRing),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
@@ -109,11 +111,25 @@ pub enum Output {
     },
     /// The driver may call `Evaluation::run` on another thread, which spares the next picture that.
     Evaluation(Arc<Evaluation>),
+    Spool(SpoolInput),
     Event(Event),
     /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.
     Job(Job),
     /// The driver calls `ReplicaJob::run`, on one further thread for each kind of job.
     ReplicaJob(ReplicaJob),
+}
+
+/// For the spool of partial pictures. A driver without one ignores it.
+#[derive(Debug)]
+pub enum SpoolInput {
+    /// This node has built it as the root of a partition.
+    Picture(Arc<Picture>),
+    Packet {
+        origin: NodeId,
+        bytes: Vec<u8>,
+    },
+    /// Once a cycle, after the picture.
+    Contact(SpoolContact),
 }
 
 /// A measurement for the event log.

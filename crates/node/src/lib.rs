@@ -16,6 +16,7 @@ mod publish;
 mod radar;
 mod roles;
 mod root;
+mod spool_link;
 mod sync_reply;
 mod sync_request;
 mod transponder_messages;

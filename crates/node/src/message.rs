@@ -14,6 +14,7 @@ use trackmesh_wire::{
 pub use crate::sync_reply::SyncReply;
 
 const MESSAGE_TAG: u8 = 0xD0;
+const SPOOL_TAG: u8 = 0xD8;
 const REPLICATION_TAG: u8 = 0xE0;
 const FORWARDED_TAG: u8 = 0xF0;
 const RETURNED_TAG: u8 = 0xF1;
@@ -25,6 +26,7 @@ pub enum Payload<'a> {
     ClusterReport,
     Clustering,
     Replication(&'a [u8]),
+    Spool(&'a [u8]),
     /// Between replicas: a payload that `origin` sent to the sink, and that `entry` received.
     Forwarded {
         entry: NodeId,
@@ -54,6 +56,7 @@ impl<'a> Payload<'a> {
             CLUSTER_REPORT_TAG => Some(Self::ClusterReport),
             CLUSTER_MESSAGE_TAG => Some(Self::Clustering),
             REPLICATION_TAG => Some(Self::Replication(body)),
+            SPOOL_TAG => Some(Self::Spool(body)),
             FORWARDED_TAG => {
                 let (entry, rest) = split_node(body)?;
                 split_node(rest).map(|(origin, payload)| Self::Forwarded { entry, origin, payload })
@@ -118,6 +121,10 @@ pub fn unwrap_radar_report(node: NodeId, payload: &[u8]) -> Option<&[u8]> {
         None => payload,
     };
     (report.first() == Some(&RADAR_REPORT_TAG)).then_some(report)
+}
+
+pub fn wrap_spool(bytes: &[u8]) -> Vec<u8> {
+    [&[SPOOL_TAG], bytes].concat()
 }
 
 pub fn wrap_replication(bytes: &[u8]) -> Vec<u8> {

@@ -19,6 +19,7 @@ use crate::{
     radar::{role::Radar, transponders::TransponderReceiver},
     roles::Roles,
     root::{roster::RosterKeeper, sink::Sink},
+    spool_link,
 };
 
 /// One radar or root replica.
@@ -167,6 +168,7 @@ impl Node {
             Input::Edit { request_id, edit } => {
                 roles.sink.submit_edit(&mut context, request_id, edit)
             }
+            Input::SpoolPackets(packets) => spool_link::send_packets(&mut context, packets),
             Input::SetKeys(keys) => context.mesh.set_keys(keys),
             Input::ReplicaJobFinished(job) => {
                 if let Some(replica) = roles.sink.replica_mut() {
@@ -276,6 +278,7 @@ impl Node {
             key_mismatches: self.mesh.list_key_mismatches(),
             frame_limits: self.mesh.list_frame_limits(),
             transponder_losses: Vec::from_iter(self.roles.transponders.find_loss(self.id)),
+            spool: Default::default(),
             heads: Vec::new(),
             radars: Vec::new(),
             replica,

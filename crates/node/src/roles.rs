@@ -7,7 +7,7 @@ use trackmesh_types::{EpochId, Instant, Scope, UnixTime};
 use trackmesh_wire::RadarMessage;
 
 use crate::{
-    Event,
+    Event, Output, SpoolInput,
     backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
@@ -20,6 +20,7 @@ use crate::{
         transponders::TransponderReceiver,
     },
     root::sink::Sink,
+    spool_link,
 };
 
 /// When, after the start of a cycle, a node next to the sink starts its background work.
@@ -193,6 +194,8 @@ impl Roles {
         let level = self.radar.as_ref().map(|radar| radar.rate_control.get_sink_level());
         let merge_node = self.sink.find_merge_node(context);
         self.transponders.send_reports(context, merge_node, level.unwrap_or_default());
+        let contact = spool_link::describe_contact(context, self.sink.get_replica());
+        context.outputs.push_back(Output::Spool(SpoolInput::Contact(contact)));
         self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
             context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
         } else {

@@ -128,6 +128,8 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         node,
         role,
         api,
+        spool_directory: config.get_spool_directory(),
+        spool_limit_bytes: config.get_spool_limit_bytes(),
         key_file: config.key_file.clone(),
         is_reload_requested,
     })?;

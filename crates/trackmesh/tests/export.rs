@@ -185,3 +185,48 @@ fn an_export_fails_if_its_range_reaches_into_a_lost_start() {
     }
     export(" --from 5").unwrap();
 }
+
+/// The ship exists only while the radar is cut off.
+const CUT_SCENARIO: &str = r#"
+duration_s = 30
+roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
+radars = [{ kind = "boat", count = 1, area_km = [4, 3, 6, 4], speed_mps = [0, 0], false_tracks = 0 }]
+faults = [{ at_s = 3, action = "partition", area_km = [3, 2, 7, 5], duration_s = 20 }]
+
+[[targets]]
+domain = "surface"
+count = 1
+area_km = [4, 4, 6, 6]
+speed_mps = [1, 2]
+start_s = 8
+end_s = 18
+"#;
+
+#[test]
+fn each_root_exports_the_ship_of_a_partition_apart_from_the_saved_cycles() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    fs::write(path.join("cut.toml"), CUT_SCENARIO).unwrap();
+    let _launcher = Program::start(path, "up cut.toml --forever --out run");
+    let list: Value = wait_until("nodes.json exists", || {
+        serde_json::from_slice(&fs::read(path.join("run/nodes.json")).ok()?).ok()
+    });
+    let [urls @ .., radar] =
+        [0, 1, 2, 3].map(|index| list["nodes"][index]["api"].as_str().unwrap());
+    for url in urls {
+        let table = wait_until("the root has rows of the partition", || {
+            let table = run_command(path, &format!("export {url} --partial")).ok();
+            table.filter(|table| table.lines().count() > 5)
+        });
+        assert!(table.lines().skip(1).all(|row| row.contains(",partial,p")), "{table}");
+        let elsewhere = run_command(path, &format!("export {url} --partial --bbox 0,0,1,1"));
+        assert_eq!(elsewhere.unwrap().lines().count(), 1);
+    }
+    wait_until("the radar has deleted its copy", || {
+        let status = run_command(path, &format!("status {radar} --json"));
+        let text = status.unwrap_or_else(|(_, text)| text);
+        text.contains(r#""spool":{"segment_count":0,"#).then_some(())
+    });
+    let saved = run_command(path, &format!("export {}", urls[0])).unwrap();
+    assert_eq!(saved.lines().count(), 1, "{saved}");
+}

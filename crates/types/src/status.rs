@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Alignment, BiasEstimate, BoundingBox, Cycle, Duty, EpochId, FeedFault, GeoPoint, NodeId,
-    RadarCoverage, Scope,
+    RadarCoverage, Scope, SpoolStatus,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ pub struct NodeStatus {
     /// elsewhere at most this one.
     #[serde(default)]
     pub transponder_losses: Vec<TransponderLoss>,
+    /// The recorded pictures of partitions.
+    #[serde(default)]
+    pub spool: SpoolStatus,
     /// On the node that runs the root merge: every head. Elsewhere: the heads nearby.
     pub heads: Vec<HeadStatus>,
     /// On the node that runs the root merge: every radar. Elsewhere: empty.

@@ -5,6 +5,7 @@ mod error;
 pub mod messages;
 mod picture;
 mod report;
+pub mod segment;
 pub mod stream;
 
 pub use error::{CLUSTER_MESSAGE_TAG, DecodeError};

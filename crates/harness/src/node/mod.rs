@@ -12,7 +12,7 @@ use trackmesh_archive::{Archive, DiskFaults, DiskFileSystem};
 use trackmesh_node::NodeConfig;
 use trackmesh_runtime::{
     clock,
-    config::DEFAULT_STALE_LIMIT,
+    config::{DEFAULT_SPOOL_LIMIT_BYTES, DEFAULT_STALE_LIMIT, SPOOL_DIRECTORY},
     daemon::{Daemon, DaemonSetup, RoleSetup, register_reload_signal},
     deployment::get_api_thread_count,
     endpoint::Endpoint,
@@ -83,8 +83,19 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         declared_radars: Vec::new(),
     };
     let key_file = plan.key_file.clone();
-    let mut daemon =
-        Daemon::open(DaemonSetup { node, role: role_setup, api, key_file, is_reload_requested })?;
+    let data_directory = match is_root {
+        true => plan.get_replica_directory(id),
+        false => plan.data_directory.join(format!("radar-{id}")),
+    };
+    let mut daemon = Daemon::open(DaemonSetup {
+        node,
+        role: role_setup,
+        api,
+        spool_directory: data_directory.join(SPOOL_DIRECTORY),
+        spool_limit_bytes: DEFAULT_SPOOL_LIMIT_BYTES,
+        key_file,
+        is_reload_requested,
+    })?;
     for format in FORMATS.into_iter().filter(|_| plan.receivers.contains(&id)) {
         let input = Endpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
         let config = TransponderConfig {
@@ -96,7 +107,6 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         daemon.add_input(open_transponder_feed(&config)?);
     }
     if !is_root {
-        let data_directory = plan.data_directory.join(format!("radar-{id}"));
         std::fs::create_dir_all(&data_directory)?;
         daemon.keep_radar_state(&data_directory);
     }

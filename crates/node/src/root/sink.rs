@@ -11,7 +11,7 @@ use trackmesh_wire::{
 };
 
 use crate::{
-    Output, Stage,
+    Output, SpoolInput, Stage,
     context::{Context, REPORT_LIFETIME},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
@@ -304,6 +304,7 @@ impl Sink {
                 Arc::make_mut(&mut picture).epoch = context.mesh.get_epoch().unwrap_or_default();
                 merge.release_picture(context.now.monotonic, picture.cycle);
                 if self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope) {
+                    context.outputs.push_back(Output::Spool(SpoolInput::Picture(picture.clone())));
                     pictures.add_local_picture(context, picture);
                 }
             }

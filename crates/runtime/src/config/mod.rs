@@ -26,6 +26,9 @@ pub use self::{api::ApiConfig, paths::resolve_path};
 use crate::feed::{FeedConfig, TransponderConfig};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);
+pub const DEFAULT_SPOOL_LIMIT_BYTES: u64 = 1_000_000_000;
+/// The name of the spool in a data directory and in a backup.
+pub const SPOOL_DIRECTORY: &str = "partitions";
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +48,8 @@ pub struct Config {
 
     /// Only on a radar.
     pub feed: Option<FeedConfig>,
+    /// Only on a radar.
+    spool_limit_mb: Option<u32>,
 
     /// Only on a root. By default the path of the configuration, with the extension `epoch`.
     #[serde(default)]
@@ -96,6 +101,14 @@ impl Config {
 
     pub fn get_archive_directory(&self) -> PathBuf {
         self.data_directory.join("archive")
+    }
+
+    pub fn get_spool_directory(&self) -> PathBuf {
+        self.data_directory.join(SPOOL_DIRECTORY)
+    }
+
+    pub fn get_spool_limit_bytes(&self) -> u64 {
+        self.spool_limit_mb.map_or(DEFAULT_SPOOL_LIMIT_BYTES, |limit| u64::from(limit) * 1_000_000)
     }
 
     pub fn get_position(&self) -> Option<GeoPoint> {

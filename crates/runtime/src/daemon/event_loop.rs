@@ -24,6 +24,7 @@ use trackmesh_types::{Edit, EditResult, Frame, Instant, Now, UnixTime};
 use super::{
     further_radars::FurtherRadars,
     platform::Platform,
+    spool_driver::SpoolDriver,
     worker::{Worker, Workers},
 };
 use crate::{
@@ -57,6 +58,7 @@ pub(super) struct Services {
     pub(super) _admin: Option<AdminServer>,
     pub(super) requests: RequestQueue,
     pub(super) radar_state_file: Option<RadarStateFile>,
+    pub(super) spool: Arc<SpoolDriver>,
     pub(super) key_file: PathBuf,
     pub(super) is_stop_requested: Arc<AtomicBool>,
     pub(super) is_reload_requested: Arc<AtomicBool>,
@@ -324,6 +326,11 @@ impl<P: Platform> EventLoop<P> {
                 };
                 self.workers.start_task(worker, || Some(Input::ReplicaJobFinished(job.run())));
             }
+            Output::Spool(input) => {
+                if let Some(task) = self.services.spool.prepare_task(input) {
+                    self.workers.start_task(Worker::Spool, task);
+                }
+            }
             Output::Event(event) => self.platform.record_event(event),
         }
     }
@@ -359,6 +366,7 @@ impl<P: Platform> EventLoop<P> {
                 let mut status = self.node.get_status(now);
                 status.counters.insert("wake_ups".into(), self.wake_count);
                 status.counters.insert("timeouts".into(), self.timeout_count);
+                status.spool = self.services.spool.get_status();
                 reply.send_status(status);
             }
             Request::Roster(reply) => {

@@ -3,6 +3,7 @@
 mod event_loop;
 mod further_radars;
 mod platform;
+mod spool_driver;
 mod worker;
 
 use std::{
@@ -23,6 +24,7 @@ pub use self::platform::Platform;
 use self::{
     event_loop::{EventLoop, Services},
     further_radars::FurtherRadars,
+    spool_driver::SpoolDriver,
 };
 use crate::{
     admin::{AdminServer, EpochControl},
@@ -43,6 +45,9 @@ pub struct DaemonSetup {
     pub node: NodeConfig,
     pub role: RoleSetup,
     pub api: ApiConfig,
+    pub spool_directory: PathBuf,
+    /// Only a radar has a limit.
+    pub spool_limit_bytes: u64,
     /// Read again on SIGHUP.
     pub key_file: PathBuf,
     /// From `register_reload_signal`.
@@ -69,7 +74,15 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn open(setup: DaemonSetup) -> anyhow::Result<Self> {
-        let DaemonSetup { node, role, api, key_file, is_reload_requested } = setup;
+        let DaemonSetup {
+            node,
+            role,
+            mut api,
+            spool_directory,
+            spool_limit_bytes,
+            key_file,
+            is_reload_requested,
+        } = setup;
         let is_stop_requested = Arc::default();
         signal_hook::flag::register(SIGINT, Arc::clone(&is_stop_requested))?;
         signal_hook::flag::register(SIGTERM, Arc::clone(&is_stop_requested))?;
@@ -94,6 +107,12 @@ impl Daemon {
                 )
             }
         };
+        let archive = match &role {
+            RoleSetup::Radar { .. } => None,
+            RoleSetup::Root { archive, .. } => Some(archive.create_reader()),
+        };
+        api.spool_directory = archive.is_some().then(|| spool_directory.clone());
+        let spool = SpoolDriver::new(node.id, spool_directory, spool_limit_bytes, archive);
         let sender = requests.create_sender();
         let api = ApiServer::start(api, history, move |request| {
             sender.send_request(Request::Api(request));
@@ -104,6 +123,7 @@ impl Daemon {
             _admin,
             requests,
             radar_state_file: None,
+            spool,
             key_file,
             is_stop_requested,
             is_reload_requested,

@@ -17,6 +17,7 @@ pub enum Worker {
     Merge,
     Codec,
     Disk,
+    Spool,
 }
 
 type Task = Box<dyn FnOnce() -> Option<Input<'static>> + Send>;
@@ -25,7 +26,7 @@ type TaskResult = anyhow::Result<Input<'static>>;
 /// A thread starts with its first task, because most radars never have one.
 pub struct Workers {
     waker: RequestSender,
-    queues: [Option<Sender<Task>>; 3],
+    queues: [Option<Sender<Task>>; 4],
     result_sender: Sender<TaskResult>,
     results: Receiver<TaskResult>,
 }

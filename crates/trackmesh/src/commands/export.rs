@@ -19,6 +19,7 @@ use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
 use super::{
     connection::ConnectionArguments,
+    export_partial::visit_partial_pictures,
     export_range::{Bound, check_history_start, fetch_timeline_up_to, parse_bound, select_cycles},
     outcome::Outcome,
     output::{write_new_file, write_stdout},
@@ -47,6 +48,9 @@ pub struct Arguments {
     /// The epoch to read, as `status` lists it [default: the one in which the replica saves]
     #[arg(long)]
     epoch: Option<trackmesh_types::EpochId>,
+    /// Writes what partitions saw while they were cut off, in place of the saved cycles
+    #[arg(long, conflicts_with = "epoch")]
+    partial: bool,
     /// [default: by the extension of the output file, .csv, .geojson or .json; csv without one]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
@@ -88,11 +92,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         );
         errors.iter().for_each(|error| print_diagnostic!("warning: a node was left out: {error}"));
     }
-    let timeline = fetch_timeline_up_to(&mut client, arguments.from, arguments.to)
-        .context("cannot list the saved cycles")?;
-    let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
     let write = |output: &mut dyn Write| {
-        check_history_start(&mut client, &timeline, arguments.from)?;
+        let mut ranges = Vec::new();
+        if !arguments.partial {
+            let timeline = fetch_timeline_up_to(&mut client, arguments.from, arguments.to)
+                .context("cannot list the saved cycles")?;
+            ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
+            check_history_start(&mut client, &timeline, arguments.from)?;
+        }
         write_export(output, format, &arguments, &mut client, &ranges)
     };
     match &arguments.out {
@@ -103,7 +110,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     if let Some(path) = types_path.filter(|path| format == Format::Csv && !path.exists()) {
         write_new_file(&path, |output| Ok(output.write_all(format_column_types().as_bytes())?))?;
     }
-    if let (Some(Bound::Time(time)), None) = (arguments.to, arguments.epoch)
+    if let (Some(Bound::Time(time)), None, false) =
+        (arguments.to, arguments.epoch, arguments.partial)
         && client.is_time_confirmed(time).is_ok_and(|is_confirmed| !is_confirmed)
     {
         print_diagnostic!(
@@ -150,6 +158,10 @@ fn visit_selection(
         row_count += picture.tracks.len();
         write(picture)
     };
+    if arguments.partial {
+        visit_partial_pictures(client, [arguments.from, arguments.to], &arguments.ids, visit)?;
+        return Ok(row_count);
+    }
     let mut unsaved_count = 0;
     if arguments.ids.is_empty() {
         for cycle in ranges.iter().flat_map(|range| range.start().0..=range.end().0).map(Cycle) {

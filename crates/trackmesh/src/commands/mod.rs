@@ -4,6 +4,7 @@ mod certificate;
 mod compare;
 mod connection;
 mod export;
+mod export_partial;
 mod export_range;
 mod fleet;
 mod keygen;

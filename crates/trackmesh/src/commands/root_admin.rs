@@ -11,7 +11,11 @@ use trackmesh_archive::{
     Archive, ArchiveError, CopySummary, StoredEpochs, back_up_epochs, restore_epochs,
 };
 use trackmesh_replication::{AdminRequest, Command as GroupCommand};
-use trackmesh_runtime::{admin::is_root_stopped, config::Config};
+use trackmesh_runtime::{
+    admin::is_root_stopped,
+    config::{Config, SPOOL_DIRECTORY},
+};
+use trackmesh_spool::copy_segments;
 use trackmesh_types::{Cycle, EpochId, NodeId, UnixTime};
 
 use super::{
@@ -131,6 +135,8 @@ fn run_restore(config: &Config, source: &Path) -> anyhow::Result<Outcome> {
     let result = restore_epochs(&open_directory(source), &open_directory(&directory), pinned);
     let is_finished = result.as_ref().is_ok_and(|summary| !summary.is_restore_pending);
     let outcome = report_copy(result, source, &directory)?;
+    let outcome =
+        copy_spool(&source.join(SPOOL_DIRECTORY), &config.get_spool_directory(), outcome)?;
     // Without a pin, the operator has yet to choose among several epochs.
     if is_finished
         && (pin.is_some() || !StoredEpochs::new(open_directory(&directory)).has_later_epoch()?)
@@ -149,12 +155,30 @@ fn run_backup(config: &Config, destination: &Path) -> anyhow::Result<Outcome> {
     let epoch = config.read_pin()?.unwrap_or_default().epoch;
     let summary = back_up_replica(config, destination, epoch, saved_cycle);
     let outcome = report_copy(summary, &config.get_archive_directory(), destination)?;
+    let outcome =
+        copy_spool(&config.get_spool_directory(), &destination.join(SPOOL_DIRECTORY), outcome)?;
     let Some(error) = status_error else { return Ok(outcome) };
     print_diagnostic!(
         "error: the backup may lack the newest saved cycles, because {error:#}. Run the command \
          as the user of the replica"
     );
     Ok(Outcome::CheckFailed)
+}
+
+/// Copies the recorded pictures of partitions. Returns `outcome` unless some are unreadable.
+fn copy_spool(source: &Path, destination: &Path, outcome: Outcome) -> anyhow::Result<Outcome> {
+    let (copied_count, unreadable_ids) =
+        copy_segments(open_directory(source).as_ref(), open_directory(destination).as_ref())
+            .with_context(|| {
+                format!("cannot copy {} to {}", source.display(), destination.display())
+            })?;
+    if copied_count > 0 {
+        print_line(format_args!("Copied {copied_count} segments of partial pictures."))?;
+    }
+    for id in &unreadable_ids {
+        print_diagnostic!("error: the segment {id} in {} is damaged", source.display());
+    }
+    Ok(if unreadable_ids.is_empty() { outcome } else { Outcome::CheckFailed })
 }
 
 /// A running replica can serve saved cycles that its own disk lacks. They count as missing.

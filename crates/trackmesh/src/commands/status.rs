@@ -208,6 +208,10 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
             link.required_bit_s.div_ceil(1000)
         )
     }));
+    let lost_count = Some(status.spool.lost_picture_count).filter(|&count| count > 0);
+    alarms.extend(lost_count.map(|count| {
+        format!("has lost {count} partial pictures since its start, to its disk or spool_limit_mb")
+    }));
     alarms.extend(status.frame_limits.iter().map(|limit| {
         let table = if limit.is_backbone { "backbone" } else { "radio" };
         format!(

@@ -2,4 +2,5 @@
 
 pub mod slow_links;
 pub mod source_log;
+pub mod spool;
 pub mod transponders;

@@ -1,0 +1,16 @@
+//! Keeps the pictures of partitions on disk, and brings them to the root tier.
+//!
+//! A partition root appends its pictures to segments. A segment never changes, so the roots need no
+//! consensus on it: each fetches those that it lacks, from radars and from the other roots. A radar
+//! deletes its copy once a majority has synced it.
+
+mod fetcher;
+mod files;
+mod reconciler;
+mod recorder;
+mod sender;
+mod spool;
+mod store;
+
+pub use files::{copy_segments, list_segments, read_segment};
+pub use spool::{Spool, SpoolRole};

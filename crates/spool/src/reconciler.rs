@@ -1,0 +1,67 @@
+//! Finds the segments that another root has and this one lacks, by comparing digests of ranges.
+
+use trackmesh_types::SegmentId;
+use trackmesh_wire::messages::spool::{SegmentRange, SpoolMessage};
+
+use crate::store::Store;
+
+/// A range with more segments is split.
+pub const MAX_LISTED_COUNT: usize = 32;
+const PART_COUNT: usize = 16;
+/// The pause between two comparisons of all segments.
+const PAUSE_CYCLES: u32 = 10;
+
+fn compute_digest(store: &Store, range: SegmentRange) -> u64 {
+    let mix = |id: SegmentId| u64::from(id.checksum) << 32 | u64::from(id.byte_count);
+    store.iterate_range(range).map(mix).fold(0, u64::wrapping_add)
+}
+
+pub fn answer_query(store: &Store, range: SegmentRange, digest: u64) -> SpoolMessage {
+    let (mut ids, mut bounds) = (Vec::new(), Vec::new());
+    if compute_digest(store, range) != digest {
+        match store.iterate_range(range).count() {
+            ..=MAX_LISTED_COUNT => ids.extend(store.iterate_range(range)),
+            count => bounds
+                .extend(store.iterate_range(range).step_by(count.div_ceil(PART_COUNT)).skip(1)),
+        }
+    }
+    SpoolMessage::Listing { range, ids, bounds }
+}
+
+/// The comparison with one other root. One query is under way at a time.
+#[derive(Default)]
+pub struct Reconciler {
+    /// The ranges that remain, of which the last is being compared.
+    ranges: Vec<SegmentRange>,
+    pause_cycles: u32,
+}
+
+impl Reconciler {
+    pub fn begin_cycle(&mut self) {
+        if self.ranges.is_empty() {
+            self.ranges.extend((self.pause_cycles == 0).then_some([None; 2]));
+            self.pause_cycles = self.pause_cycles.checked_sub(1).unwrap_or(PAUSE_CYCLES);
+        }
+    }
+
+    pub fn build_query(&self, store: &Store) -> Option<SpoolMessage> {
+        let &range = self.ranges.last()?;
+        Some(SpoolMessage::Query { range, digest: compute_digest(store, range) })
+    }
+
+    /// Returns whether the listing answers the present query.
+    pub fn handle_listing(&mut self, range: SegmentRange, bounds: &[SegmentId]) -> bool {
+        if self.ranges.pop_if(|last| *last == range).is_none() {
+            return false;
+        }
+        let [start, end] = range;
+        let limits = Vec::from_iter(
+            [start].into_iter().chain(bounds.iter().copied().map(Some)).chain([end]),
+        );
+        let is_valid = |[start, end]: &SegmentRange| end.is_none() || start < end;
+        if (1..PART_COUNT).contains(&bounds.len()) && limits.array_windows().all(is_valid) {
+            self.ranges.extend(limits.array_windows());
+        }
+        true
+    }
+}
