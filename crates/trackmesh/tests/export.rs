@@ -190,7 +190,7 @@ fn an_export_fails_if_its_range_reaches_into_a_lost_start() {
 const CUT_SCENARIO: &str = r#"
 duration_s = 30
 roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
-radars = [{ kind = "boat", count = 1, area_km = [4, 3, 6, 4], speed_mps = [0, 0], false_tracks = 0 }]
+radars = [{ kind = "boat", count = 1, area_km = [4, 3, 6, 4], speed_mps = [0, 0], false_track_rate = 0 }]
 faults = [{ at_s = 3, action = "partition", area_km = [3, 2, 7, 5], duration_s = 20 }]
 
 [[targets]]
