@@ -298,3 +298,11 @@ A last 8 runs (commit 46c3ec1), after the audit took the stricter reading of dup
 | `air-formations` | 7206 | 1, 0 | 1, 0 | Picture 78, just after a kill of three replicas, states `observation_age_s` 1 for a true 2.18 s. |
 | `arctic-slow-scans` | 7207 | 0, 3 | 0, 3 | |
 | `radio-roots` | 7208 | 0, 0 | 0, 0 | |
+
+## Reused numbers, and meeting partitions
+
+| case | what was wrong | now |
+|---|---|---|
+| Two partitions meet, and a target has the older of its two IDs (3 of 24 seeds of `rejoin`) | A reset lists no ends, so the accepted change to an older ID was not seen as one | It is accepted if the old ID is absent and the new one is older |
+| A radar returns after 100 s, and has reused the number of a track's only source (1 seed in 200) | Listing that number broke `no_silent_drop`, listing none was a ghost at once, and ending the track was premature | A stale track may have no source for the 5 cycles of a resumption. Excusing the early end instead would have accepted a new ID |
+| The first picture of a partition inherits a ship with a source whose number now names an aircraft | Only a stale track could mean the earlier use | So can a fresh one, if an established radar's source in it is the target of that use. Asking whether the radar could be heard failed across a one-way cut |

@@ -35,7 +35,14 @@ impl ReusedNumbers {
                 // The first picture of a partition inherits tracks whose data precedes the reuse.
                 None => newest.first_step > truth.get_frame().step.saturating_sub(track.age_cycles),
             };
-            is_listed_before_reuse.then(|| truth.sources.find_replaced(source))?
+            let replaced = truth.sources.find_replaced(source)?;
+            // An inherited track is fresh if another radar still holds the target of the earlier use.
+            let holds_same_target = |&other: &Source| {
+                is_established(other.radar)
+                    && truth.sources.find(other).is_some_and(|it| it.target == replaced.target)
+            };
+            let is_inherited = previous.is_none() && track.sources.iter().any(holds_same_target);
+            (is_listed_before_reuse || is_inherited).then_some(replaced)
         };
         if is_established(source.radar) {
             return Some(newest);

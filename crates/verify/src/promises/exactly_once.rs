@@ -2,9 +2,9 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
-use trackmesh_types::Track;
+use trackmesh_types::{Track, TrackId};
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity};
+use super::{Case, Example, Tally, ViolationKind, ambiguity, ends::RESUME_CYCLES};
 use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
 
 pub const DUPLICATE_PICTURE_COUNT: u32 = 4;
@@ -21,6 +21,8 @@ struct ExtraStreaks {
 #[derive(Default)]
 pub struct ExactlyOnceChecker {
     extra_streaks: FxHashMap<TargetId, ExtraStreaks>,
+    /// The first step without a source of each track that has neither a source nor a transponder.
+    sourceless_steps: FxHashMap<TrackId, Step>,
 }
 
 impl ExactlyOnceChecker {
@@ -48,8 +50,13 @@ impl ExactlyOnceChecker {
                 self.check_duplicates(matched, index, tally);
             }
         }
+        let tracks = matched.picture.tracks.iter();
+        let sourceless =
+            tracks.filter(|track| track.sources.is_empty() && !track.is_self_reported());
+        let find_step = |id| self.sourceless_steps.get(&id).copied().unwrap_or(scene.step);
+        self.sourceless_steps = sourceless.map(|track| (track.id, find_step(track.id))).collect();
         if !scene.is_overloaded() {
-            check_ghosts(matched, tally);
+            check_ghosts(matched, &self.sourceless_steps, tally);
         }
     }
 
@@ -136,12 +143,23 @@ fn add_case(
     });
 }
 
-fn check_ghosts(matched: &MatchedPicture, tally: &mut Tally) {
+/// A stale track cannot list an ended source whose number is in use again. It then stays without
+/// sources for the cycles in which it can resume.
+fn check_ghosts(
+    matched: &MatchedPicture,
+    sourceless_steps: &FxHashMap<TrackId, Step>,
+    tally: &mut Tally,
+) {
     let scene = matched.scene;
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
         let is_held =
             resolved.sources.iter().flatten().any(|record| record.last_step == scene.step);
-        if is_held || track.sources.is_empty() && track.is_self_reported() {
+        let can_resume = |&first_step: &Step| {
+            track.is_stale() && u64::from(scene.step - first_step) <= RESUME_CYCLES
+        };
+        if is_held
+            || track.sources.is_empty() && sourceless_steps.get(&track.id).is_none_or(can_resume)
+        {
             continue;
         }
         let last_end_step = track.sources.iter().try_fold(0, |last_step, &source| {

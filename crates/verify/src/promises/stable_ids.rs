@@ -39,6 +39,8 @@ pub struct StableIdChecker {
     ends: FxHashMap<TrackId, Option<EndReason>>,
     /// The tracks that ended as lost under 5 cycles after their radars could first report the end.
     prematurely_lost_ids: FxHashSet<TrackId>,
+    /// The IDs that the first picture of the present partition lacked.
+    absent_ids: FxHashSet<TrackId>,
     moved_ids: MovedIdChecker,
 }
 
@@ -141,6 +143,10 @@ impl StableIdChecker {
         if matched.previous.is_none() && matched.scene.vantage != Vantage::Global {
             self.ends.clear();
             self.prematurely_lost_ids.clear();
+            // A reset lists no ends. When partitions meet, the older of a target's IDs survives.
+            let old_ids = self.identities.values().map(|identity| identity.id);
+            self.absent_ids =
+                old_ids.filter(|&id| matched.picture.find_track(id).is_none()).collect();
         }
         if let Some(previous) =
             matched.previous.as_ref().filter(|_| ends::has_unobserved_ends(matched))
@@ -206,6 +212,7 @@ impl StableIdChecker {
                 Some(Some(EndReason::Lost)) => {
                     return old.was_out_of_view && !self.prematurely_lost_ids.contains(&id);
                 }
+                None if self.absent_ids.contains(&id) => return new_id.is_older_than(id),
                 _ => return false,
             }
         }

@@ -83,13 +83,28 @@ impl EpochChecker {
     }
 }
 
-/// Checks that a partial picture with a `time` in the future states that it is unconfirmed.
+/// Checks that a partial picture with a `time` in the future states that it is unconfirmed, and that
+/// only unconfirmed pictures are renumbered.
 pub fn check_partial_times(
     history: &History,
     store: &mut PictureStore,
     tally: &mut Tally,
 ) -> io::Result<()> {
     for delivery in history.clients.values().flat_map(|client| &client.deliveries) {
+        if delivery.scope != Scope::Global
+            && delivery.client_cycle != delivery.cycle
+            && store.load(delivery.digest)?.is_time_confirmed
+        {
+            let case =
+                Case::new(ViolationKind::FalseUnknown, delivery.time_s as Step, delivery.server.0);
+            tally.add_case(case, |case| {
+                let message = format!(
+                    "node {} renumbers cycle {}, whose time is confirmed",
+                    delivery.server, delivery.cycle
+                );
+                Example::new(history, case, message)
+            });
+        }
         let lead_s = delivery.start_s - delivery.time_s;
         if delivery.scope != Scope::Global
             && lead_s > MAX_LEAD_S

@@ -11,6 +11,7 @@ mod ideal;
 mod identity;
 mod partitions;
 mod recordings;
+mod reused_numbers;
 mod self_reports;
 mod sensors;
 mod statements;

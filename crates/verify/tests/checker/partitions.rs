@@ -293,3 +293,27 @@ fn cycles_without_a_majority_do_not_count_toward_a_lost_track() {
     (0..2).for_each(|client| recording.skip_pictures(client, 20..25));
     assert_eq!(recording.verify().promises.stable_ids.violations, 1);
 }
+
+#[test]
+fn in_another_partition_a_target_may_have_an_older_id_but_no_newer_one() {
+    for (new_name, is_violation) in [("p21-100", false), ("p21-300", true)] {
+        let mut run = make_partitioned_run();
+        let mut tracks = run.partial_pictures[10].tracks.iter();
+        let is_lasting = |id| {
+            run.partial_pictures
+                .iter()
+                .all(|it| it.find_track(id).is_some_and(|track| !track.is_stale()))
+        };
+        let id = tracks.find(|track| track.sources.len() >= 4 && is_lasting(track.id)).unwrap().id;
+        let scope = Scope::Partial { root: NodeId(20), since: run.partial_pictures[15].cycle };
+        for (index, picture) in run.partial_pictures.iter_mut().enumerate() {
+            let name = if index < 15 { "p20-200" } else { new_name };
+            picture.tracks.iter_mut().find(|track| track.id == id).unwrap().id =
+                name.parse().unwrap();
+            picture.tracks.sort_by_key(|track| track.id);
+            picture.scope = if index < 15 { picture.scope } else { scope };
+        }
+        let kinds = run.verify().promises.partial_label.kinds;
+        assert_eq!(kinds.contains_key(&IdChanged), is_violation, "{new_name}");
+    }
+}

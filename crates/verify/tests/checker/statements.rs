@@ -160,5 +160,21 @@ fn a_new_number_does_not_hide_a_repeated_picture_of_a_partition() {
     repeated.changes.cursor = Some(Cursor { epoch, scope, sequence, cycle: sequence + 1 });
     repeated.time = repeated.time.add_seconds(0.1);
     recording.receipts.push(repeated);
-    assert_violations(&recording.verify(), &[("saved_cycles", CycleNotIncreasing)]);
+    let expected = [("saved_cycles", CycleNotIncreasing), ("partial_label", FalseUnknown)];
+    assert_violations(&recording.verify(), &expected);
+}
+
+#[test]
+fn only_a_partial_picture_without_a_confirmed_time_is_renumbered() {
+    for is_time_confirmed in [false, true] {
+        let mut run = make_partitioned_run();
+        run.partial_pictures[0].is_time_confirmed = is_time_confirmed;
+        let Picture { epoch, scope, cycle: sequence, .. } = run.partial_pictures[0];
+        let mut recording = run.deliver();
+        let receipt = recording.receipts.iter_mut().find(|receipt| receipt.picture.scope == scope);
+        receipt.unwrap().changes.cursor =
+            Some(Cursor { epoch, scope, sequence, cycle: sequence - 1 });
+        let kinds = recording.verify().promises.partial_label.kinds;
+        assert_eq!(kinds.contains_key(&FalseUnknown), is_time_confirmed);
+    }
 }

@@ -1,0 +1,54 @@
+//! Tracks whose radar has reused the numbers of their sources.
+
+use trackmesh_types::{NodeId, Source, Track, TrackId};
+use trackmesh_verify::ViolationKind::*;
+
+use crate::ideal::*;
+
+#[test]
+fn a_track_without_sources_may_stay_only_stale_and_for_the_cycles_of_a_resumption() {
+    let ship =
+        "{ domain = 'surface', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0], end_s = 10 }";
+    for (is_stale, first_ghost_step) in [(true, 16), (false, 10)] {
+        let mut run = Run::new(&describe_still_sector(ship));
+        let track = Track { sources: [].into(), ..run.pictures[9].tracks[0].clone() };
+        for (age, picture) in (1..).zip(&mut run.pictures[10..]) {
+            let age_cycles = if is_stale { age } else { 0 };
+            picture.tracks = vec![Track { age_cycles, observation_age_s: age, ..track.clone() }];
+            picture.ended.clear();
+        }
+        let kinds = run.verify().promises.exactly_once.kinds;
+        assert_eq!(kinds[&Ghost].by_step.keys().next(), Some(&first_ghost_step));
+    }
+}
+
+/// Radar 5 is cut off from step 15. Its tracks of the ships break, and aircraft appear at 90 s.
+#[test]
+fn a_fresh_track_in_the_first_picture_means_the_earlier_use_only_for_its_own_target() {
+    let scenario = "
+        duration_s = 130
+        targets = [
+            { domain = 'surface', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0] },
+            { domain = 'air', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], start_s = 90 },
+        ]
+        radars = [
+            { kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], track_break_rate = 0, false_track_rate = 0 },
+            { kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], track_break_rate = 0.02, false_track_rate = 0 },
+        ]";
+    for is_own_target in [true, false] {
+        let mut run =
+            Run::with_partition(scenario, &Partition { nodes: vec![NodeId(5)], steps: 15..130 });
+        let aircraft = run.partial_pictures[100].tracks.iter().filter(|it| it.altitude_m.is_some());
+        let aircraft_sources = Vec::from_iter(aircraft.flat_map(|track| track.sources.to_vec()));
+        let find_reused = |track: &Track| {
+            Some((track.id, *track.sources.iter().find(|it| aircraft_sources.contains(it))?))
+        };
+        let reused: Vec<(TrackId, Source)> =
+            run.pictures[14].tracks.iter().filter_map(find_reused).collect();
+        let (id, source) = (reused[usize::from(!is_own_target)].0, reused[0].1);
+        run.pictures.drain(..120);
+        run.edit_track(id, 0..1, |track| track.sources = [track.sources[0], source].into());
+        let kinds = run.verify().promises.true_picture.kinds;
+        assert_eq!(kinds.contains_key(&MissingAltitude), !is_own_target);
+    }
+}
