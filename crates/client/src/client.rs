@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, thread, time::Duration};
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use trackmesh_types::Area;
 
 use crate::{
     ClientError,
@@ -18,6 +19,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Follows the live picture on a thread of its own, until it is dropped.
 pub struct Client {
     mailbox: Arc<Mailbox>,
+    area: watch::Sender<Area>,
     _shutdown: oneshot::Sender<()>,
 }
 
@@ -28,15 +30,21 @@ impl Client {
         let mailbox = Arc::new(Mailbox::new(endpoints.len()));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
-        runtime.spawn(driver::follow_pictures(endpoints, config.area, mailbox.clone()));
+        let (area, area_receiver) = watch::channel(config.area);
+        runtime.spawn(driver::follow_pictures(endpoints, area_receiver, mailbox.clone()));
         let run = move || drop(runtime.block_on(shutdown_receiver));
         thread::Builder::new().name("client".into()).spawn(run)?;
-        Ok(Self { mailbox, _shutdown: shutdown_sender })
+        Ok(Self { mailbox, area, _shutdown: shutdown_sender })
     }
 
     /// Waits up to `timeout` for the next update. A caller that falls behind skips pictures.
     pub fn receive_update(&self, timeout: Duration) -> Option<Update> {
         self.mailbox.pop_update(timeout)
+    }
+
+    /// Replaces the area of the configuration. Cycles and ends continue across the change.
+    pub fn set_area(&self, area: Area) {
+        self.area.send_replace(area);
     }
 
     /// Returns for each node why it is failing now, if it is.

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     task::{self, JoinHandle},
     time::sleep,
 };
@@ -59,7 +59,7 @@ struct Driver {
 
 pub async fn follow_pictures(
     endpoints: Vec<Endpoint>,
-    area: Option<BoundingBox>,
+    mut area: watch::Receiver<Option<BoundingBox>>,
     mailbox: Arc<Mailbox>,
 ) {
     let (events, mut receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
@@ -69,7 +69,7 @@ pub async fn follow_pictures(
     let mut driver = Driver {
         failover: Failover::new(Instant(0) + CLOCK_OFFSET, endpoints.len()),
         endpoints,
-        area,
+        area: *area.borrow_and_update(),
         mailbox,
         events,
         started_at: boot_time::Instant::now(),
@@ -87,6 +87,7 @@ pub async fn follow_pictures(
         while let Ok(event) = receiver.try_recv() {
             driver.handle_event(event);
         }
+        driver.set_area(*area.borrow_and_update());
         driver.apply_route();
         driver.send_probes();
     }
@@ -158,8 +159,8 @@ impl Driver {
         if picture.cycle != next.cycle {
             Arc::make_mut(&mut picture).cycle = next.cycle;
         }
-        let endpoint_index = route.endpoint_index;
-        self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
+        let (area, endpoint_index) = (self.area, route.endpoint_index);
+        self.mailbox.push_update(Update { picture, changes, area, endpoint_index, decoded_at });
     }
 
     /// Returns the last decoded picture, if the application got it.
@@ -167,6 +168,13 @@ impl Driver {
         let cursor = self.failover.get_cursor()?;
         (self.last_picture.as_deref())
             .filter(|picture| Cursor::new(PictureId::from_picture(picture), cursor.cycle) == cursor)
+    }
+
+    /// A new area takes a new stream, for which the last picture is no base.
+    fn set_area(&mut self, area: Option<BoundingBox>) {
+        if std::mem::replace(&mut self.area, area) != area {
+            (self.stream, self.last_picture) = (None, None);
+        }
     }
 
     fn apply_route(&mut self) {

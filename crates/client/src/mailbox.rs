@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use trackmesh_types::{Changes, MAX_SKIPPED_CYCLES, Picture};
+use trackmesh_types::{Area, Changes, MAX_SKIPPED_CYCLES, Picture};
 
 use crate::ClientError;
 
@@ -18,6 +18,8 @@ pub struct Update {
     pub picture: Arc<Picture>,
     /// Every end and origin since the previous update, or a reset.
     pub changes: Changes,
+    /// The area that `picture` was requested for.
+    pub area: Area,
     /// The index in [`crate::ClientConfig::base_urls`] of the node that sent the picture.
     pub endpoint_index: usize,
     pub decoded_at: Instant,

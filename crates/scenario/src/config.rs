@@ -26,6 +26,7 @@ pub struct Scenario {
     pub stress: Option<StressConfig>,
     pub roots: Vec<RootConfig>,
     pub radars: Vec<RadarGroup>,
+    pub radar_clients: Vec<RadarClientGroup>,
     pub targets: Vec<TargetGroup>,
     pub faults: Vec<FaultConfig>,
 }
@@ -45,6 +46,7 @@ impl Default for Scenario {
             stress: None,
             roots: Vec::new(),
             radars: Vec::new(),
+            radar_clients: Vec::new(),
             targets: Vec::new(),
             faults: Vec::new(),
         }
@@ -264,6 +266,16 @@ pub struct RadarGroup {
     pub false_track_life_s: [f64; 2],
     #[serde(default = "get_interval::<0, 5>")]
     pub false_track_speed_mps: [f64; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RadarClientGroup {
+    pub count: u32,
+    /// The side of the square about the radar. `None` takes the whole picture.
+    pub box_km: Option<f64>,
+    #[serde(default)]
+    pub start_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

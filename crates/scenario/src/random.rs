@@ -20,6 +20,7 @@ pub(crate) enum Stream {
     TransponderNoise,
     Receiver,
     Reception,
+    RadarClient,
 }
 
 /// Mixes `value` into `key` with the finalizer of SplitMix64.

@@ -24,6 +24,7 @@ pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
     "capacity",
     "field",
     "rejoin",
+    "afloat",
     "tiny",
     "clumped",
     "thin",

@@ -15,6 +15,8 @@ const SHARE: Limits = 0.0..=1.0;
 const TIME_S: Limits = 0.0..=1e9;
 const COORDINATE_KM: Limits = -5_000.0..=5_000.0;
 const RANGE_KM: Limits = 0.001..=2_000.0;
+/// A box about a position at 85° of latitude stays clear of the pole.
+const BOX_KM: Limits = 0.001..=1_000.0;
 const SPEED_MPS: Limits = 0.0..=3_000.0;
 const DRIFT_MPS: Limits = -3_000.0..=3_000.0;
 const RATE_MBIT_S: Limits = 0.001..=1e6;
@@ -101,6 +103,11 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Validation {
         table.check_values("position_km", root.position_km, COORDINATE_KM).map(|()| 1)
     })?;
     validate_entries("radars", &scenario.radars, MAX_RADAR_COUNT, validate_radar_group)?;
+    let radar_count = scenario.radars.iter().map(|group| f64::from(group.count)).sum();
+    validate_entries("radar_clients", &scenario.radar_clients, radar_count, |table, group| {
+        table.check_values("box_km", group.box_km, BOX_KM)?;
+        table.check_values("start_s", [group.start_s], TIME_S).map(|()| group.count)
+    })?;
     validate_entries("targets", &scenario.targets, MAX_TARGET_COUNT, validate_target_group)?;
     validate_entries("faults", &scenario.faults, MAX_FAULT_COUNT, validate_fault)
 }

@@ -8,11 +8,12 @@ use std::{
 };
 
 use trackmesh_client::Failover;
+use trackmesh_scenario::{Network, RadarClient};
 use trackmesh_types::{
-    Changes, Cursor, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, PictureId, Publication,
-    Scope,
+    Area, Changes, Cursor, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, PictureId,
+    Publication, Scope, covers_area,
 };
-use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt};
+use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt, ViewRecorder};
 use trackmesh_wire::stream::{Announcement, MAX_LIVE_AGE};
 
 use crate::{
@@ -31,12 +32,22 @@ struct Server {
     subscribe_at: Instant,
 }
 
+/// What a client of `[[radar_clients]]` has beyond the others.
+struct Crew {
+    spec: RadarClient,
+    recorder: ViewRecorder,
+    subscribe_at: Instant,
+}
+
 struct Client {
     id: ClientId,
-    /// The radar that a partition client asks. `None` for a client of the replicas.
+    /// The radar that a partition client asks. `None` for any other client.
     radar: Option<NodeId>,
     endpoints: Vec<NodeId>,
     failover: Failover,
+    area: Area,
+    crew: Option<Crew>,
+    deadline: Instant,
 }
 
 pub(crate) struct Clients {
@@ -44,6 +55,7 @@ pub(crate) struct Clients {
     next_id: ClientId,
     servers: BTreeMap<NodeId, Server>,
     recorder: PictureRecorder,
+    view_recorder: ViewRecorder,
     deadline: Instant,
     /// The global cycles that any client has received.
     pub global_cycles: BTreeSet<Cycle>,
@@ -56,6 +68,7 @@ impl Clients {
             next_id: 0,
             servers: BTreeMap::new(),
             recorder: PictureRecorder::create(run_directory)?,
+            view_recorder: ViewRecorder::create(run_directory)?,
             deadline: Instant(0),
             global_cycles: BTreeSet::new(),
         })
@@ -70,9 +83,53 @@ impl Clients {
     ) -> Entry {
         let (id, failover) = (self.next_id, Failover::new(now, endpoints.len()));
         self.next_id += 1;
-        self.clients.push(Client { id, radar, endpoints, failover });
+        self.clients.push(Client {
+            id,
+            radar,
+            endpoints,
+            failover,
+            area: None,
+            crew: None,
+            deadline: now,
+        });
         self.deadline = now;
         Entry::ClientStarted { client: id, node: radar }
+    }
+
+    pub fn start_radar_client(
+        &mut self,
+        now: Instant,
+        mut spec: RadarClient,
+        network: &Network,
+    ) -> Entry {
+        let (id, radar) = (self.next_id, spec.radar);
+        let area = spec.update_box(network.get_position(radar));
+        self.next_id += 1;
+        self.clients.push(Client {
+            id,
+            radar: None,
+            endpoints: vec![radar],
+            failover: Failover::new(now, 1),
+            area,
+            crew: Some(Crew { spec, recorder: self.view_recorder.clone(), subscribe_at: now }),
+            deadline: now,
+        });
+        self.deadline = now;
+        Entry::BoxRequested { client: id, radar, area }
+    }
+
+    /// Moves the boxes with their radars. Each move is a new subscription.
+    pub fn move_boxes(&mut self, now: Instant, network: &Network) -> Vec<Entry> {
+        let move_box = |client: &mut Client| {
+            let Crew { spec, subscribe_at, .. } = client.crew.as_mut()?;
+            let (radar, area) = (spec.radar, spec.update_box(network.get_position(spec.radar)));
+            (std::mem::replace(&mut client.area, area) != area).then(|| {
+                *subscribe_at = now;
+                (client.deadline, self.deadline) = (now, now);
+                Entry::BoxRequested { client: client.id, radar, area }
+            })
+        };
+        self.clients.iter_mut().filter_map(move_box).collect()
     }
 
     /// Starts and stops partition clients, so that exactly `radars` have one.
@@ -88,7 +145,11 @@ impl Clients {
 
     pub fn stop_clients(&mut self, is_stopped: impl Fn(Option<NodeId>) -> bool) -> Vec<Entry> {
         let stopped = self.clients.extract_if(.., |client| is_stopped(client.radar));
-        stopped.map(|client| Entry::ClientStopped { client: client.id }).collect()
+        let to_entry = |client: Client| match client.crew {
+            Some(_) => Entry::BoxCancelled { client: client.id },
+            None => Entry::ClientStopped { client: client.id },
+        };
+        stopped.map(to_entry).collect()
     }
 
     pub fn get_newest_picture(&self, node: NodeId) -> Option<&Picture> {
@@ -98,6 +159,9 @@ impl Clients {
     /// Call [`Self::poll`] afterwards.
     pub fn publish_picture(&mut self, now: Instant, node: NodeId, publication: Publication) {
         self.servers.entry(node).or_default().newest = Some((publication, now));
+        for client in self.clients.iter_mut().filter(|client| client.endpoints == [node]) {
+            client.deadline = now;
+        }
     }
 
     pub fn disconnect_server(&mut self, now: Instant, node: NodeId) {
@@ -105,6 +169,7 @@ impl Clients {
         for client in &mut self.clients {
             if let Some(index) = client.endpoints.iter().position(|&id| id == node) {
                 client.failover.handle_disconnect(now, index);
+                client.deadline = now;
             }
         }
         self.deadline = now;
@@ -123,26 +188,49 @@ impl Clients {
         scheduler: &mut Scheduler,
     ) -> io::Result<()> {
         self.deadline = Instant::NEVER;
-        for client in &mut self.clients {
+        for index in 0..self.clients.len() {
+            let client = &mut self.clients[index];
+            // With a client on every radar, each picture would otherwise poll all of them.
+            if client.crew.is_some() && now < client.deadline {
+                self.deadline = self.deadline.min(client.deadline);
+                continue;
+            }
             let route = client.select_server(now, &self.servers, scheduler);
             if let Some(node) = route.filter(|&node| scheduler.get_host(node).is_running()) {
                 let server = self.servers.entry(node).or_default();
-                if now >= server.subscribe_at {
-                    server.subscribe_at = now + SUBSCRIBE_INTERVAL;
-                    let after = client.failover.get_cursor().map(|cursor| cursor.sequence);
-                    let event = HostEvent::Input(HostInput::Subscribe { after });
+                let crew_subscribe_at = client.crew.as_mut().map(|crew| &mut crew.subscribe_at);
+                let subscribe_at = crew_subscribe_at.unwrap_or(&mut server.subscribe_at);
+                if now >= *subscribe_at {
+                    *subscribe_at = now + SUBSCRIBE_INTERVAL;
+                    let event = HostEvent::Input(build_subscription(&self.clients, index, node));
                     scheduler.update_host(node, |host| host.schedule_event(barrier, event));
                 }
+                let client = &mut self.clients[index];
                 if let Some(receipt) = client.take_picture(now, node, server, scheduler) {
                     if receipt.picture.scope == Scope::Global {
                         self.global_cycles.insert(receipt.picture.cycle);
                     }
-                    self.recorder.record(receipt)?;
+                    match &mut client.crew {
+                        Some(crew) => crew.recorder.record_view(&receipt, client.area)?,
+                        None => self.recorder.record(receipt)?,
+                    }
                 }
             }
-            self.deadline = self.deadline.min(client.failover.next_deadline(now));
+            let client = &mut self.clients[index];
+            client.deadline = client.failover.next_deadline(now);
+            self.deadline = self.deadline.min(client.deadline);
         }
         Ok(())
+    }
+}
+
+/// As in the API, `after` also covers the other clients that ask only `node`.
+fn build_subscription(clients: &[Client], index: usize, node: NodeId) -> HostInput {
+    let peers = clients.iter().filter(|client| client.endpoints == [node]).chain([&clients[index]]);
+    let cursors = peers.filter_map(|client| client.failover.get_cursor());
+    HostInput::Subscribe {
+        area: clients[index].area,
+        after: cursors.map(|cursor| cursor.sequence).min(),
     }
 }
 
@@ -180,6 +268,7 @@ impl Client {
         let next = Cursor::compute_next(last, id)?;
         let after = last.filter(|last| !last.needs_reset(next)).map(|last| last.sequence);
         if now - *published_at > MAX_LIVE_AGE
+            || !covers_area(publication.area, self.area)
             || after.is_some_and(|after| publication.needs_pull(after))
             || !self.failover.accept_picture(now, id, next.cycle)
         {

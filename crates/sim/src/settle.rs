@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use trackmesh_types::{ReplicaState, Role};
-use trackmesh_verify::recording::{Entry, PictureDigest};
+use trackmesh_types::{Cycle, ReplicaState, Role};
+use trackmesh_verify::recording::{Entry, PictureDigest, PictureLog};
 
 use crate::simulation::Simulation;
 
@@ -50,7 +50,21 @@ impl Simulation {
         let archives: Vec<_> = (self.scheduler.get_hosts().iter())
             .filter_map(|host| Some((host.spec.id, host.disk.as_ref()?.reader.clone()?)))
             .collect();
-        let cycles = &self.clients.global_cycles;
+        let mut cycles = self.clients.global_cycles.clone();
+        // The views of the clients on radars are compared with every saved cycle.
+        if let Some(((_, reader), (&first, &last))) = (archives.first())
+            .zip(cycles.first().zip(cycles.last()))
+            .filter(|_| !self.environment.scenario.radar_clients.is_empty())
+        {
+            let mut log = PictureLog::create(&self.run_directory, "saved")?;
+            let max_count = 2 * self.environment.scenario.duration_s as usize;
+            for cycle in (first.0..=last.0).take(max_count).map(Cycle).chain(cycles.clone()) {
+                let Ok(Some(picture)) = reader.read_picture(cycle) else { continue };
+                log.store(&picture, PictureDigest::compute(&picture))?;
+                cycles.insert(cycle);
+            }
+        }
+        let cycles = &cycles;
         let entries: Vec<_> = (archives.par_iter())
             .flat_map_iter(|&(node, ref reader)| {
                 let read_back = move |&cycle| {

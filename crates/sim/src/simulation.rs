@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    path::Path,
+    path::{Path, PathBuf},
     rc::Rc,
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
@@ -11,8 +11,8 @@ use std::{
 
 use anyhow::Context;
 use trackmesh_scenario::{
-    ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario,
-    Selector, SharedChannel, TRANSMISSION_DELAY_S, Transceiver, World,
+    ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, RadarClient,
+    Scenario, Selector, SharedChannel, TRANSMISSION_DELAY_S, Transceiver, World,
 };
 use trackmesh_types::{Instant, Interface, NodeId, NodeStatus, Picture, Role, TrackList};
 use trackmesh_verify::recording::{
@@ -78,6 +78,8 @@ enum Action {
     EndFault(usize),
     StartFault(usize),
     UpdatePartitionClients,
+    StartRadarClient(usize),
+    MoveBoxes,
     ProbeReads,
     ChangeBackbone,
 }
@@ -91,6 +93,8 @@ pub(crate) struct Simulation {
     pub outcome: Outcome,
     timeline: BTreeSet<(Instant, Action)>,
     partition_clients: PartitionClients,
+    radar_clients: Vec<RadarClient>,
+    pub run_directory: PathBuf,
     read_probe: ReadProbe,
     officer: Option<Rc<RefCell<dyn Officer>>>,
     event_log: EventLog,
@@ -187,6 +191,8 @@ impl Simulation {
             outcome: Outcome::default(),
             timeline: build_timeline(scenario),
             partition_clients: PartitionClients::default(),
+            radar_clients: scenario.list_radar_clients(),
+            run_directory: run_directory.to_owned(),
             read_probe: ReadProbe::default(),
             officer: None,
             event_log: EventLog::create(run_directory, "simulator")?,
@@ -244,6 +250,16 @@ impl Simulation {
             Action::EndFault(index) => self.end_fault(index)?,
             Action::StartFault(index) => self.start_fault(index)?,
             Action::UpdatePartitionClients => self.update_partition_clients()?,
+            Action::StartRadarClient(index) => {
+                let (spec, network) =
+                    (self.radar_clients[index].clone(), &self.environment.network);
+                let entry = self.clients.start_radar_client(self.now, spec, network);
+                self.log_entry(entry)?;
+            }
+            Action::MoveBoxes => {
+                let entries = self.clients.move_boxes(self.now, &self.environment.network);
+                entries.into_iter().try_for_each(|entry| self.log_entry(entry))?;
+            }
             Action::ProbeReads => self.probe_reads(),
             Action::ChangeBackbone => self.change_backbone(),
         }
@@ -279,6 +295,7 @@ impl Simulation {
         self.timeline.insert((to_instant(f64::from(step + 1)), Action::BeginStep(step + 1)));
         if step < self.environment.scenario.duration_s {
             self.timeline.insert((now, Action::UpdatePartitionClients));
+            self.timeline.insert((now, Action::MoveBoxes));
         }
     }
 
@@ -364,6 +381,11 @@ fn build_timeline(scenario: &Scenario) -> BTreeSet<(Instant, Action)> {
     let mut timeline = BTreeSet::from([(Instant(0), Action::BeginStep(0))]);
     let nodes = scenario.list_nodes().into_iter();
     timeline.extend(nodes.map(|node| (to_instant(node.start_s), Action::StartNode(node.id))));
+    for (index, client) in scenario.list_radar_clients().iter().enumerate() {
+        if client.start_s < scenario.duration_s.into() {
+            timeline.insert((to_instant(client.start_s), Action::StartRadarClient(index)));
+        }
+    }
     if scenario.stress.is_some_and(|stress| stress.probes_reads) {
         timeline.insert((Instant(0), Action::ProbeReads));
     }

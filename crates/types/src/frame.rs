@@ -28,6 +28,8 @@ pub enum FrameKind {
     Retry,
     /// Like `Data`, but it repeats a message without waiting for a timeout.
     Copy,
+    /// Brings pictures to the clients on radars: their data, requests and repairs.
+    Picture,
 }
 
 impl FrameKind {

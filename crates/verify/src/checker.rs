@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, io};
 use trackmesh_types::{NodeId, Scope};
 
 use crate::{
+    afloat::{self, PartialViewChecker},
     figures::{self, QualityMeter, TrackAgeMeter, overview::*},
     history::{History, Step},
     options::VerifyOptions,
@@ -94,6 +95,7 @@ pub fn check_run(
     let received_step_count = last_step.map_or(0, |step| step.saturating_add(1));
     let max_step_count = history.step_count.saturating_add(TrackAgeMeter::TRAILING_CYCLES);
     let mut truth = Truth::new(history);
+    let mut partial_views = PartialViewChecker::new(history);
     for step in 0..received_step_count.clamp(history.step_count, max_step_count) {
         let (picture, ()) = rayon::join(
             || load_picture(&mut checker.store, &deliveries, None, step),
@@ -101,7 +103,16 @@ pub fn check_run(
         );
         checker.check_global_step(&truth, picture?);
         checker.check_partitions(&truth)?;
+        let tally = &mut checker.promises.partial_label;
+        partial_views.check_step(&connectivity, &truth, &mut checker.store, tally)?;
     }
+    let clock_tolerance_s = options.clock_tolerance_ms / 1e3;
+    afloat::check_saved_views(
+        history,
+        &mut checker.store,
+        clock_tolerance_s,
+        &mut checker.promises,
+    )?;
     statements::check_partial_times(
         history,
         &mut checker.store,
@@ -264,6 +275,8 @@ impl Checker<'_> {
             .collect();
         delivery::check_global_timing(history, &has_due_targets, &mut promises.exactly_once);
         delivery::check_partial_service(history, self.connectivity, &mut promises.partial_label);
+        afloat::check_service(history, self.connectivity, &has_due_targets, promises);
+        self.track_age.finish(history, self.connectivity);
 
         let is_measured = |step| !history.is_warmup(step) && !history.is_time_wrong(step);
         let measured = || self.cycles.iter().filter(|cycle| is_measured(cycle.step));
@@ -300,7 +313,8 @@ impl Checker<'_> {
             resources: history.resources.compute_figures(history, self.saved_track_count),
             siap: self.quality.compute_siap(),
             due_share_by_distance: self.quality.list_distance_bands(),
-            track_age_ms: self.track_age.finish(history),
+            track_age_ms: self.track_age.compute_track_age(),
+            afloat_age_ms: self.track_age.compute_afloat_age(),
             faults: list_faults(history),
             crashes: history
                 .crashes

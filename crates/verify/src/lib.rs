@@ -4,6 +4,7 @@
 //! the pictures that clients received, and the event logs that the drivers write. It never uses
 //! the node logic.
 
+mod afloat;
 mod checker;
 mod deliveries;
 mod error;

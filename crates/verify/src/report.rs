@@ -48,6 +48,8 @@ pub struct Report {
     pub due_share_by_distance: Vec<DistanceBand>,
     /// In a simulation this leaves out all computing time.
     pub track_age_ms: Option<TrackAge>,
+    /// The track age at the clients of `[[radar_clients]]`, each within its box.
+    pub afloat_age_ms: Option<Percentiles>,
     pub faults: Vec<FaultReport>,
     /// The node processes that ended by themselves.
     pub crashes: Vec<CrashReport>,

@@ -125,6 +125,14 @@ impl Report {
         let skipped =
             format!("{} of {} without a picture", self.skipped_cycle_count, self.cycle_count);
         write_row(formatter, "cycles", [skipped].into_iter().chain(gap))?;
+        let afloat = self.afloat_age_ms.iter().flat_map(|age| {
+            let picture_kilobytes = self.resources.airtime.picture_bytes_per_cycle / 1e3;
+            [
+                format!("track age p50 {} ms, p99 {} ms", age.p50, age.p99),
+                format!("pictures {picture_kilobytes:.0} kB per cycle"),
+            ]
+        });
+        write_row(formatter, "afloat", afloat)?;
         let Some(age) = &self.track_age_ms else {
             return writeln!(formatter, "track age p99: no samples");
         };

@@ -12,10 +12,10 @@ use std::{
 
 use anyhow::Context;
 use trackmesh_client::{Client, Update};
-use trackmesh_runtime::clock;
 use trackmesh_types::{NodeId, Scope};
-use trackmesh_verify::recording::{BackgroundRecorder, ClientId, Entry, Receipt};
+use trackmesh_verify::recording::{BackgroundRecorder, ClientId, Entry};
 
+use super::radar_clients::{RadarClients, to_receipt};
 use crate::{event_sink::EventSink, plan::Plan, priority::run_with_lowered_priority};
 
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -39,6 +39,7 @@ pub struct Clients {
     partition_clients: BTreeMap<NodeId, Arc<AtomicBool>>,
     threads: Vec<JoinHandle<()>>,
     next_id: usize,
+    pub radar_clients: RadarClients,
 }
 
 struct Shared {
@@ -51,6 +52,7 @@ impl Clients {
     /// Starts this host's share of the clients of the replicas.
     pub fn start(plan: &Plan, events: EventSink, resume_count: usize) -> anyhow::Result<Self> {
         let recorder = plan.is_recorded.then(|| BackgroundRecorder::spawn(&plan.run_directory));
+        let radar_clients = RadarClients::new(plan, events.clone(), resume_count)?;
         let shared =
             Shared { events, recorder: recorder.transpose()?, newest_receipt: Mutex::default() };
         let (host_index, host_count) = (plan.placement.host_index, plan.placement.hosts.len());
@@ -60,6 +62,7 @@ impl Clients {
             replica_clients: Vec::new(),
             partition_clients: BTreeMap::new(),
             threads: Vec::new(),
+            radar_clients,
             next_id: resume_count * ID_BLOCK_SIZE / host_count * host_count + host_index,
         };
         for index in (host_index..plan.network.clients as usize).step_by(host_count) {
@@ -104,6 +107,7 @@ impl Clients {
         for is_stopped in self.replica_clients.iter().chain(self.partition_clients.values()) {
             is_stopped.store(true, Ordering::Relaxed);
         }
+        self.radar_clients.stop_clients()?;
         for thread in self.threads.drain(..) {
             anyhow::ensure!(thread.join().is_ok(), "a recording client panicked");
         }
@@ -139,17 +143,14 @@ impl Clients {
 
 impl Shared {
     fn record_update(&self, client: ClientId, server: NodeId, update: Update, is_shown: bool) {
-        let Update { picture, changes, decoded_at, .. } = update;
-        // In this order, a preemption between the two readings can only make the time later.
-        let elapsed = decoded_at.elapsed();
-        let time = clock::read_wall_clock().add_seconds(-elapsed.as_secs_f64());
+        let receipt = to_receipt(client, server, update);
         if is_shown {
-            let age_ms = 1e3 * time.seconds_since(picture.time);
+            let age_ms = 1e3 * receipt.time.seconds_since(receipt.picture.time);
             let mut newest = self.newest_receipt.lock().unwrap_or_else(PoisonError::into_inner);
-            *newest = Some((Arc::clone(&picture), age_ms));
+            *newest = Some((Arc::clone(&receipt.picture), age_ms));
         }
         if let Some(recorder) = &self.recorder {
-            recorder.record(Receipt { client, time, server, picture, changes });
+            recorder.record(receipt);
         }
     }
 }

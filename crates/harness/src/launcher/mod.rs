@@ -8,6 +8,7 @@ mod options;
 mod peers;
 mod processes;
 mod progress;
+mod radar_clients;
 mod reports;
 mod run_loop;
 mod settle;

@@ -53,6 +53,9 @@ impl Launcher {
             for fault in self.faults.log_changes(&self.schedule, time_s, &self.events) {
                 self.progress.narrate_fault(&fault, time_s);
             }
+            if time_s < self.end_s {
+                self.clients.radar_clients.update_clients(time_s)?;
+            }
             self.peers.exchange_status();
             if !self.has_reported_clock_offset
                 && let Some(warning) = self.peers.describe_clock_offset()

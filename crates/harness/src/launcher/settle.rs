@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use trackmesh_client::NodeClient;
 use trackmesh_runtime::clock;
 use trackmesh_types::{Cycle, NodeId, NodeStatus, ReplicaState, SavedSpan, Timeline, UnixTime};
-use trackmesh_verify::recording::{Entry, PictureDigest};
+use trackmesh_verify::recording::{Entry, PictureDigest, PictureLog};
 
 use super::{disks, processes::Supervisor};
 use crate::{event_sink::EventSink, plan::Plan};
@@ -78,6 +78,11 @@ fn read_replica(
     }
     let bytes = disks::count_bytes(&plan.get_archive_directory(node))?;
     events.append_entry(Entry::ArchiveSize { node, bytes });
+    // The views of the clients on radars are compared with every saved cycle.
+    let is_first = plan.list_replicas().find(|&id| plan.placement.is_local(id)) == Some(node);
+    let mut log = (is_first && !plan.network.radar_clients.is_empty())
+        .then(|| PictureLog::create(&plan.run_directory, "saved"))
+        .transpose()?;
     for cycle in
         timeline.spans.iter().flat_map(|span| span.first_cycle.0..=span.last_cycle.0).map(Cycle)
     {
@@ -88,7 +93,10 @@ fn read_replica(
             picture = client.fetch_picture(cycle);
         }
         let picture = picture.with_context(|| format!("cycle {cycle}"))?;
-        let digest = picture.map(|picture| PictureDigest::compute(&picture));
+        let digest = picture.as_deref().map(PictureDigest::compute);
+        if let Some((log, (picture, digest))) = log.as_mut().zip(picture.zip(digest)) {
+            log.store(&picture, digest)?;
+        }
         events.append_entry(Entry::ReadBack { node, cycle, digest });
     }
     ensure!(is_settled(&status, &timeline), "not settled after {timeout:?}: {:?}", status.replica);

@@ -6,6 +6,7 @@ mod faults;
 mod field_sensors;
 mod files;
 mod links;
+mod radar_clients;
 mod replay;
 mod sensors;
 mod targets;

@@ -16,6 +16,8 @@ pub struct AirtimeFigures {
     pub busiest_channel_share: Option<f64>,
     /// The node that has `busiest_channel_share`.
     pub busiest_channel: Option<NodeId>,
+    /// The frames that bring pictures to the clients on radars.
+    pub picture_bytes_per_cycle: f64,
     pub on_air_per_cycle: BTreeMap<FrameKind, FrameRate>,
 }
 
@@ -56,6 +58,8 @@ impl AirtimeLog {
         AirtimeFigures {
             busiest_channel_share: busiest.map(|(_, bytes)| per_cycle(bytes) / bytes_per_s),
             busiest_channel: busiest.map(|(node, _)| node),
+            picture_bytes_per_cycle: (self.totals.get(&FrameKind::Picture))
+                .map_or(0.0, |totals| per_cycle(totals.bytes)),
             on_air_per_cycle: self.totals.iter().map(|(&kind, t)| (kind, to_rate(t))).collect(),
         }
     }

@@ -20,7 +20,9 @@ pub struct Distribution {
 
 impl Distribution {
     pub fn add_samples(&mut self, duration_s: f64, count: u64) {
-        *self.counts_by_ms.entry((duration_s * 1e3).round() as u32).or_default() += count;
+        if count > 0 {
+            *self.counts_by_ms.entry((duration_s * 1e3).round() as u32).or_default() += count;
+        }
     }
 
     /// Returns nearest-rank percentiles, or `None` without samples.

@@ -1,5 +1,6 @@
 //! The figures of `report.json`. All leave out the warm-up.
 
+mod afloat_age;
 mod airtime;
 mod distribution;
 pub mod overview;

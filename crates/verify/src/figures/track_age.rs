@@ -6,13 +6,16 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use trackmesh_scenario::TargetId;
+use trackmesh_types::Ecef;
 
 use super::{
     Distribution, Percentiles,
+    afloat_age::add_afloat_ages,
     region::{Region, to_region},
 };
 use crate::{
     history::{Client, History, Step},
+    truth::Connectivity,
     view::{MatchedPicture, Scene},
 };
 
@@ -40,6 +43,7 @@ pub struct RegionAge {
 struct Sample {
     target: TargetId,
     region: Region,
+    position: Ecef,
     /// Bit `k` is set if the picture `k` cycles later has data of this cycle or newer.
     picture_mask: u16,
 }
@@ -50,6 +54,7 @@ pub struct TrackAgeMeter {
     all: Distribution,
     regions: BTreeMap<Region, Distribution>,
     deferred_count: u64,
+    afloat: Distribution,
 }
 
 impl TrackAgeMeter {
@@ -61,12 +66,16 @@ impl TrackAgeMeter {
         while let Some((step, samples)) =
             self.pending.pop_front_if(|(step, _)| *step + CAP_S <= scene.step)
         {
-            self.close_samples(scene.history, step, &samples);
+            self.close_samples(scene.history, scene.connectivity, step, &samples);
         }
         let targets = (scene.list_held().filter(|&index| scene.coverage[index].has_data))
             .map(|index| &scene.truth.get_frame().targets[index].state);
-        let samples =
-            targets.map(|t| Sample { target: t.id, region: to_region(t), picture_mask: 0 });
+        let samples = targets.map(|t| Sample {
+            target: t.id,
+            region: to_region(t),
+            position: t.position,
+            picture_mask: 0,
+        });
         self.pending.push_back((scene.step, samples.collect()));
     }
 
@@ -88,7 +97,24 @@ impl TrackAgeMeter {
         });
     }
 
-    fn close_samples(&mut self, history: &History, step: Step, samples: &[Sample]) {
+    fn close_samples(
+        &mut self,
+        history: &History,
+        connectivity: &Connectivity,
+        step: Step,
+        samples: &[Sample],
+    ) {
+        if !history.radar_clients.is_empty() {
+            let samples: Vec<_> =
+                samples.iter().map(|s| (s.position.to_geo_point(), s.picture_mask)).collect();
+            add_afloat_ages(
+                history,
+                connectivity,
+                (step, CAP_S.into()),
+                &samples,
+                &mut self.afloat,
+            );
+        }
         let mut counts = FxHashMap::<(Region, u16), u64>::default();
         for sample in samples {
             *counts.entry((sample.region, sample.picture_mask)).or_default() += 1;
@@ -105,10 +131,18 @@ impl TrackAgeMeter {
         }
     }
 
-    pub fn finish(mut self, history: &History) -> Option<TrackAge> {
+    /// Closes the samples of the last cycles.
+    pub fn finish(&mut self, history: &History, connectivity: &Connectivity) {
         for (step, samples) in std::mem::take(&mut self.pending) {
-            self.close_samples(history, step, &samples);
+            self.close_samples(history, connectivity, step, &samples);
         }
+    }
+
+    pub fn compute_afloat_age(&self) -> Option<Percentiles> {
+        self.afloat.compute_percentiles()
+    }
+
+    pub fn compute_track_age(&self) -> Option<TrackAge> {
         let to_region_age = |(&corner_km, distribution): (&Region, &Distribution)| {
             Some(RegionAge { corner_km, percentiles: distribution.compute_percentiles()? })
         };

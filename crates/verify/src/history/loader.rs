@@ -9,7 +9,7 @@ use trackmesh_scenario::Scenario;
 use trackmesh_types::{NodeId, UnixTime};
 
 use super::{
-    Delivery, Fault, History, Interval, NodeTimeline, SyncRecord, clocks,
+    Delivery, Fault, History, Interval, NodeTimeline, SyncRecord, View, clocks,
     index::to_index,
     timeline::{NodeEvent, to_step},
 };
@@ -41,6 +41,7 @@ impl Loader {
             crashes: Vec::new(),
             lost_nodes: BTreeSet::new(),
             clients: BTreeMap::new(),
+            radar_clients: BTreeMap::new(),
             syncs: BTreeMap::new(),
             read_backs: BTreeMap::new(),
             wrong_time_intervals: Vec::new(),
@@ -64,6 +65,7 @@ impl Loader {
     pub fn add_host(&mut self, directory: &Path) -> Result<(), VerifyError> {
         let origin = self.history.manifest.first_cycle.start_time();
         let (mut nodes, mut clients) = (BTreeSet::new(), BTreeSet::new());
+        let mut radar_clients = BTreeSet::new();
         let (mut newest_s, mut has_ended) = (0.0, false);
         recording::read_records(directory, |Record { time, entry }| {
             let time_s = time.seconds_since(origin);
@@ -71,6 +73,7 @@ impl Loader {
             match entry {
                 Entry::NodeStarted { node, .. } => nodes.extend([node]),
                 Entry::ClientStarted { client, .. } => clients.extend([client]),
+                Entry::BoxRequested { client, .. } => radar_clients.extend([client]),
                 Entry::RunEnded => has_ended = true,
                 _ => {}
             }
@@ -84,6 +87,9 @@ impl Loader {
             }
             for client in clients {
                 self.add_entry(newest_s, Entry::ClientStopped { client });
+            }
+            for client in radar_clients {
+                self.add_entry(newest_s, Entry::BoxCancelled { client });
             }
             self.history.lost_nodes.extend(nodes);
         }
@@ -153,6 +159,22 @@ impl Loader {
                     last.client_cycle = cycle;
                 }
             }
+            Entry::BoxRequested { client, radar, area } => {
+                let client = history.radar_clients.entry(client).or_default();
+                if client.radar.replace(radar).is_none() {
+                    client.lifetime.start_s = time_s;
+                }
+                client.boxes.push((time_s, area));
+            }
+            Entry::BoxCancelled { client } => {
+                let lifetime = &mut history.radar_clients.entry(client).or_default().lifetime;
+                lifetime.end_s = lifetime.end_s.min(time_s);
+            }
+            Entry::ViewReceived { client, view } => {
+                let start_s = history.to_run_time_s(view.picture_time);
+                let view = View { time_s, start_s, record: *view };
+                history.radar_clients.entry(client).or_default().views.push(view);
+            }
             Entry::PictureTime { digest, time } => self.picture_times.extend([(digest, time)]),
             // `join::add_node_event` takes these in a second pass.
             Entry::HeadLoad { .. }
@@ -198,7 +220,10 @@ impl Loader {
         let client_nodes = history.clients.values().flat_map(|client| {
             client.deliveries.iter().map(|delivery| delivery.server).chain(client.node)
         });
-        let mut nodes = self.node_events.keys().copied().chain(client_nodes);
+        let radars = history.radar_clients.values().flat_map(|client| {
+            client.views.iter().map(|view| view.record.server).chain(client.radar)
+        });
+        let mut nodes = self.node_events.keys().copied().chain(client_nodes).chain(radars);
         if let Some(node) = nodes.find(|&node| to_index(node) >= history.timelines.len()) {
             return Err(VerifyError::UnknownNode(node));
         }

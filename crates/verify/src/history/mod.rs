@@ -6,11 +6,13 @@ mod index;
 pub mod join;
 mod loader;
 mod loads;
+mod radar_clients;
 mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use loads::LoadRecord;
+pub use radar_clients::{RadarClient, View};
 pub use timeline::{Interval, NodeTimeline};
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{Bias, Cycle, EndedTrack, NodeId, Scope, UnixTime};
@@ -18,7 +20,7 @@ use trackmesh_types::{Bias, Cycle, EndedTrack, NodeId, Scope, UnixTime};
 pub use self::index::{Step, to_index};
 use crate::{
     figures::ResourceLog,
-    recording::{ClientId, FaultAction, Manifest, PictureDigest},
+    recording::{ClientId, FaultAction, Manifest, PictureDigest, ViewRecord},
 };
 
 pub struct Fault {
@@ -39,6 +41,16 @@ pub struct Delivery {
     pub digest: PictureDigest,
     pub reset: bool,
     pub ended: Vec<EndedTrack>,
+}
+
+impl View {
+    /// `digest` is that of the whole picture.
+    pub fn to_delivery(&self, digest: PictureDigest) -> Delivery {
+        let ViewRecord { server, scope, cycle, client_cycle, reset, .. } = self.record;
+        let Self { time_s, start_s, .. } = *self;
+        let ended = Vec::new();
+        Delivery { time_s, server, cycle, client_cycle, start_s, scope, digest, reset, ended }
+    }
 }
 
 #[derive(Default)]
@@ -79,6 +91,7 @@ pub struct History {
     /// The nodes of hosts whose recording stops before the end of the run.
     pub lost_nodes: BTreeSet<NodeId>,
     pub clients: BTreeMap<ClientId, Client>,
+    pub radar_clients: BTreeMap<ClientId, RadarClient>,
     pub syncs: BTreeMap<Cycle, Vec<SyncRecord>>,
     pub read_backs: BTreeMap<(Cycle, NodeId), Option<PictureDigest>>,
     pub wrong_time_intervals: Vec<Interval>,

@@ -15,6 +15,7 @@ pub enum ViolationKind {
     CycleNotIncreasing,
     WrongCycleOffset,
     UnexpectedEpoch,
+    ViewDiffers,
 
     MissingTarget,
     TrackTooOld,

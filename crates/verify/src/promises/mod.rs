@@ -27,6 +27,7 @@ mod transponder_truth;
 mod transponders;
 mod verdicts;
 
+pub use ambiguity::find_unresolved;
 pub use case::{Case, ViolationKind};
 pub use example::{Example, TargetEvidence, TrackEvidence, format_source};
 pub use partition::PartitionChecker;

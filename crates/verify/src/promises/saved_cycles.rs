@@ -44,11 +44,22 @@ pub fn check_run(history: &History, clock_tolerance_s: f64, promises: &mut Promi
         }
         for &(client, delivery) in pictures.values() {
             min_offset = check_offset(history, delivery, min_offset, &mut promises.saved_cycles);
-            check_sync(history, client, delivery, clock_tolerance_s, &mut promises.saved_cycles);
-            check_read_back(history, delivery, &mut promises.saved_cycles);
-            check_global_label(history, client, delivery, &mut promises.partial_label);
+            check_saving(history, client, delivery, clock_tolerance_s, promises);
         }
     }
+}
+
+/// Checks that a majority had synced the picture of `delivery`, and that every replica has it.
+pub fn check_saving(
+    history: &History,
+    client: ClientId,
+    delivery: &Delivery,
+    clock_tolerance_s: f64,
+    promises: &mut Promises,
+) {
+    check_sync(history, client, delivery, clock_tolerance_s, &mut promises.saved_cycles);
+    check_read_back(history, delivery, &mut promises.saved_cycles);
+    check_global_label(history, client, delivery, &mut promises.partial_label);
 }
 
 fn add_case(
@@ -63,7 +74,12 @@ fn add_case(
     tally.add_case(case, |case| Example { cycle, ..Example::new(history, case, message) });
 }
 
-fn check_order(history: &History, client: ClientId, deliveries: &[Delivery], tally: &mut Tally) {
+pub fn check_order(
+    history: &History,
+    client: ClientId,
+    deliveries: &[Delivery],
+    tally: &mut Tally,
+) {
     tally.checked += deliveries.len() as u64;
     for [earlier, later] in deliveries.array_windows() {
         // A renumbered picture always gets a higher number, so its own cycle is compared too.

@@ -53,6 +53,21 @@ impl PictureDigest {
     }
 }
 
+/// The digest of a set of tracks is the wrapping sum of these.
+pub fn compute_track_digest(track: &Track) -> u64 {
+    let mut hasher = ChunkHasher { chunk: Vec::with_capacity(256), hash: 0 };
+    hash_track(track, &mut hasher);
+    hasher.finish()
+}
+
+/// Covers what a client of any box relies on beside the tracks.
+pub fn compute_context_digest(picture: &Picture) -> u64 {
+    let mut hasher = ChunkHasher { chunk: Vec::new(), hash: 0 };
+    (picture.time, picture.epoch, &picture.roster, &picture.unlocated_beacons).hash(&mut hasher);
+    picture.radars.iter().for_each(|radar| hash_radar(radar, &mut hasher));
+    hasher.finish()
+}
+
 fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
     let Track {
         id,

@@ -8,10 +8,10 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Bias, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
+use trackmesh_types::{Area, Bias, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
 
 use super::{
-    PictureDigest,
+    PictureDigest, ViewRecord,
     framing::{self, FrameReader},
 };
 
@@ -176,6 +176,21 @@ pub enum Entry {
     Renumbered {
         client: ClientId,
         cycle: Cycle,
+    },
+    /// A client of `[[radar_clients]]` subscribes to `area`, or moves its box there.
+    BoxRequested {
+        client: ClientId,
+        radar: NodeId,
+        area: Area,
+    },
+    /// Ends the subscription of such a client.
+    BoxCancelled {
+        client: ClientId,
+    },
+    /// Written by `ViewRecorder`.
+    ViewReceived {
+        client: ClientId,
+        view: Box<ViewRecord>,
     },
 }
 

@@ -16,11 +16,16 @@ mod manifest;
 mod picture_log;
 mod radio_meter;
 mod recorder;
+mod view;
+mod view_record;
 
 pub use digest::PictureDigest;
+pub(crate) use digest::{compute_context_digest, compute_track_digest};
 pub use event_log::*;
 pub use framing::FORMAT_VERSION;
 pub use manifest::{REPORT_FILE, *};
-pub use picture_log::PictureStore;
+pub use picture_log::{PictureLog, PictureStore};
 pub use radio_meter::RadioMeter;
 pub use recorder::{BackgroundRecorder, PictureRecorder, Receipt};
+pub use view::ViewRecorder;
+pub use view_record::ViewRecord;

@@ -37,7 +37,8 @@ struct Base {
     delta_count: u32,
 }
 
-pub(super) struct PictureLog {
+/// Writes one file of pictures.
+pub struct PictureLog {
     file: File,
     stored_digests: FxHashSet<PictureDigest>,
     bases: BTreeMap<Scope, Base>,
@@ -108,6 +109,10 @@ impl PictureStore {
             }
         }
         Ok(Self { paths, locations, cache: BTreeMap::new() })
+    }
+
+    pub fn contains(&self, digest: PictureDigest) -> bool {
+        self.locations.contains_key(&digest)
     }
 
     /// Returns the picture with `digest`.

@@ -13,7 +13,7 @@ use trackmesh_types::NodeId;
 
 use super::limits::GRACE_CYCLES;
 use crate::{
-    history::{History, Interval, Step, to_index},
+    history::{History, Interval, RadarClient, Step, to_index},
     recording::FaultAction,
 };
 
@@ -95,6 +95,17 @@ impl Connectivity {
     pub fn is_established(&self, vantage: Vantage, node: NodeId, step: Step) -> bool {
         step >= GRACE_CYCLES
             && (step - GRACE_CYCLES..=step).all(|step| self.is_connected(vantage, node, step))
+    }
+
+    /// Returns whether `client` has been subscribed, and its radar connected, for the 10 cycles
+    /// before `step` and in it.
+    pub fn is_served(&self, client: &RadarClient, step: Step) -> bool {
+        const JOIN_CYCLES: Step = 10;
+        let is_joined = |step| {
+            client.lifetime.covers(step)
+                && client.radar.is_some_and(|id| self.is_connected(Vantage::Global, id, step))
+        };
+        step >= JOIN_CYCLES && (step - JOIN_CYCLES..=step).all(is_joined)
     }
 
     /// Returns whether `node` runs and cannot exchange any frame with a majority.

@@ -1,5 +1,6 @@
 //! Shows that the checker accepts the recording of an ideal system, and rejects each defect.
 
+mod afloat;
 mod ages;
 mod balance;
 mod clocks;
