@@ -26,6 +26,7 @@ struct Station {
     publications: Vec<Publication>,
     /// The epoch of each partial picture.
     partial_epochs: Vec<EpochId>,
+    edit_results: Vec<EditResult>,
 }
 
 #[derive(Default)]
@@ -34,6 +35,8 @@ struct Tier {
     time: Instant,
     start_count: u8,
     isolated_index: Option<usize>,
+    /// No frame passes between these two nodes.
+    cut_pair: Option<[usize; 2]>,
     /// Each station is configured as the only member.
     is_alone: bool,
     /// What the clients of all stations ask for.
@@ -175,7 +178,7 @@ impl Tier {
 
     fn step_station(&mut self, index: usize) {
         let now = self.get_now();
-        let Station { node: Some(node), publications, partial_epochs, .. } =
+        let Station { node: Some(node), publications, partial_epochs, edit_results, .. } =
             &mut self.stations[index]
         else {
             return;
@@ -197,6 +200,7 @@ impl Tier {
                 }
                 Output::Picture(it) if it.picture.scope == Scope::Global => publications.push(it),
                 Output::Picture(it) => partial_epochs.push(it.picture.epoch),
+                Output::EditFinished { result, .. } => edit_results.push(result),
                 _ => {}
             }
         }
@@ -206,6 +210,9 @@ impl Tier {
             for (other_index, station) in self.stations.iter_mut().enumerate() {
                 if let Some(node) = &mut station.node
                     && other_index != index
+                    && self.cut_pair.is_none_or(|pair| {
+                        pair != [index, other_index] && pair != [other_index, index]
+                    })
                     && receiver.is_none_or(|id| id == to_node_id(other_index))
                     && self.isolated_index.is_none_or(|isolated| {
                         [isolated, STATION_COUNT].contains(&index)
@@ -238,9 +245,10 @@ impl Tier {
         let mut pictures = BTreeMap::new();
         for Publication { picture, .. } in self.stations.iter().flat_map(|it| &it.publications) {
             let first = *pictures.entry(picture.cycle).or_insert(picture);
-            let [first_checksum, checksum] =
-                [first, picture].map(|it| trackmesh_wire::compute_picture_checksum(it));
-            assert!(first_checksum == checksum, "cycle {} has two global pictures", picture.cycle);
+            // A picture that a node has pulled lacks the root state.
+            let [first, other] = [first, picture]
+                .map(|it| Picture { root_state: RootState::default(), ..(**it).clone() });
+            assert!(first == other, "cycle {} has two global pictures", picture.cycle);
         }
     }
 
@@ -335,6 +343,7 @@ fn two_epochs_state_their_conflict_and_the_kept_one_skips_the_ids_of_the_other()
         };
         let epochs = [epoch, EpochId::RELEASED, EpochId::RELEASED];
         assert_eq!(list_states(&tier), epochs.map(|epoch| (epoch, false)));
+        let other_cycle = tier.get_last_picture(retired).cycle;
         tier.isolated_index = None;
         tier.run_for_ms(3000);
         assert_eq!(list_states(&tier), epochs.map(|epoch| (epoch, true)));
@@ -351,6 +360,13 @@ fn two_epochs_state_their_conflict_and_the_kept_one_skips_the_ids_of_the_other()
         let picture = tier.get_last_picture(kept);
         assert_eq!((picture.epoch, picture.has_epoch_conflict), (epochs[kept], false));
         assert!(picture.cycle > last.cycle + 8);
+        // A client of the retired epoch that resumes with `after` gets a reset.
+        let change_log = &tier.stations[kept].publications.last().unwrap().change_log;
+        let last_foreign = change_log.ambiguous_cycles.last_foreign;
+        assert!(
+            (Some(other_cycle)..Some(picture.cycle)).contains(&last_foreign),
+            "{last_foreign:?}"
+        );
     }
 }
 
@@ -434,4 +450,33 @@ fn a_partial_picture_states_the_epoch_that_it_continues() {
     let mut epochs = tier.stations[STATION_COUNT].partial_epochs.clone();
     epochs.dedup();
     assert_eq!(epochs, [epoch]);
+}
+
+#[test]
+fn a_follower_cut_only_from_the_leader_serves_pictures_and_accepts_changes() {
+    let mut tier = Tier::start_tier();
+    let is_leader =
+        |station: &mut Station| station.node.as_mut().unwrap().replica_mut().unwrap().is_leader();
+    let leader = tier.stations.iter_mut().position(is_leader).unwrap();
+    let follower = (leader + 1) % STATION_COUNT;
+    tier.cut_pair = Some([leader, follower]);
+    tier.run_for_ms(10_000);
+    let vertices =
+        [(0, 0), (0, 900), (900, 0)].map(|(lat_e5, lon_e5)| FixedPoint { lat_e5, lon_e5 }).into();
+    let fields = Some(ZoneFields {
+        name: "Bay".into(),
+        kind: ZoneKind::Mask,
+        vertices,
+        filter: ZoneFilter::default(),
+    });
+    let edit = Edit::Annotation(AnnotationEdit::Zone { id: 1, fields, expected_revision: None });
+    let now = tier.get_now();
+    tier.stations[follower]
+        .node
+        .as_mut()
+        .unwrap()
+        .handle_input(now, Input::Edit { request_id: 1, edit });
+    tier.run_for_ms(3000);
+    assert!(matches!(tier.stations[follower].edit_results[..], [Ok(_)]));
+    assert_eq!(tier.wait_for_publication(follower).picture.annotations.zones.len(), 1);
 }

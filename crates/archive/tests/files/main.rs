@@ -402,3 +402,22 @@ fn a_pending_limit_is_stored_on_a_disk_that_creates_no_file() {
         expected = pending;
     }
 }
+
+/// A root has saved this archive, through an outage of all radars.
+#[test]
+fn a_saved_root_state_with_hints_and_probable_bindings_is_read_whole() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/version-3-state");
+    let golden = Arc::new(DiskFileSystem::new(directory));
+    let bytes = golden.read_file("log/000000000000.seg").unwrap();
+    let pictures = read_all_pictures(&ArchiveReader::open(golden).unwrap());
+    for [base, picture] in pictures.array_windows() {
+        let entry = trackmesh_wire::encode_log_entry(picture, Some(base));
+        assert!(bytes.windows(entry.len()).any(|saved| saved == entry), "cycle {}", picture.cycle);
+    }
+    let tracks = Vec::from_iter(pictures.iter().flat_map(|picture| &picture.tracks));
+    let mut statuses =
+        tracks.iter().filter_map(|it| Some(it.identity.as_ref()?.transponder?.status));
+    assert!(statuses.any(|status| status == trackmesh_types::TransponderStatus::Probable));
+    assert!(tracks.iter().any(|track| !track.possibly.is_empty()));
+    assert!(!pictures.last().unwrap().root_state.is_empty());
+}

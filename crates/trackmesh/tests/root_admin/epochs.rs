@@ -251,3 +251,12 @@ fn a_backup_restores_a_tier_after_a_total_loss_above_the_given_cycle() {
     tier.start_root(50);
     tier.wait_for_cycles(&[50]);
 }
+
+#[test]
+fn a_resize_to_six_members_is_refused() {
+    let tier = Tier::start_tier(90, 1);
+    let command = "root resize --replicas 90,91,92,93,94,95 --config 90.toml";
+    let (_, text) = run_command(tier.get_path(), command).unwrap_err();
+    assert!(text.contains("the limit is 5"), "{text}");
+    tier.wait_for_cycles(&[90]);
+}
