@@ -61,3 +61,13 @@ Wrong guesses:
 - A replica first became a new incarnation when it set its archive aside. That ended the vote that it had promised, and a leader with two such followers never committed.
 - Statuses first went to the configured replicas only while there was no leader. Two sides of two `recover` runs then never met.
 - Two replicas with different members competed for the same promises, for 3 s. A replica without a leader now also greets the members that its peers name.
+
+## IDs of two saving epochs
+
+A parent and its recovered child counted in one range. After a common loss of power they were only about 25,000 apart.
+
+| option | verdict |
+|---|---|
+| Alternate blocks of IDs among 16 lanes | Every history would skip, and a cold start of 300,000 targets would outrun the time-based bound by 48 cycles |
+| Move apart once the epochs meet | They can save for days before that |
+| Each new epoch moves 1 to 64 ranges of 10¹⁴ ahead | Chosen. A parent never meets a child. IDs then have 15 or 16 digits, and two children share a range once in 64 cases |

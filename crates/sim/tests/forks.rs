@@ -71,6 +71,17 @@ fn create_list(index: usize, time: UnixTime) -> TrackList {
     }
 }
 
+/// Asserts that counting from `next_id` reaches no ID of a history that has stopped at `other_id`.
+#[track_caller]
+fn assert_unused(next_id: TrackId, other_id: TrackId) {
+    let is_above = next_id.0 >= other_id.0 + MAX_IDS_PER_CYCLE;
+    let is_in_earlier_range = next_id < other_id.find_range_start(0);
+    assert!(
+        is_above || is_in_earlier_range,
+        "the next ID is {next_id}, and that of the other {other_id}"
+    );
+}
+
 impl Tier {
     fn start_tier() -> Self {
         let mut tier = Self::default();
@@ -252,13 +263,12 @@ impl Tier {
         }
     }
 
-    /// Waits for the pictures of the station at `index`, whose IDs must follow those of `lost`.
+    /// Waits for the pictures of the station at `index`, whose IDs must avoid those of `lost`.
     #[track_caller]
     fn expect_ids_after(&mut self, index: usize, lost: &Picture) {
         self.run_for_ms(3000);
         let next_id = self.wait_for_publication(index).picture.next_track_id;
-        let min_id = lost.next_track_id.0 + MAX_IDS_PER_CYCLE;
-        assert!(next_id.0 >= min_id, "the next ID is {next_id}, expected at least {min_id}");
+        assert_unused(next_id, lost.next_track_id);
     }
 }
 
@@ -320,11 +330,11 @@ fn an_outage_as_long_as_the_gap_of_a_discarded_recovery_issues_none_of_its_ids()
         tier.begin_epoch(0, 1);
         tier.stations[1..].iter_mut().for_each(|station| station.node = None);
         tier.run_for_ms(outage_ms);
-        let discarded_id = tier.get_last_picture(0).next_track_id.0;
+        let discarded_id = tier.get_last_picture(0).next_track_id;
         (tier.stations[0].disk, tier.isolated_index) = (Arc::default(), None);
         (0..STATION_COUNT).for_each(|index| tier.join_epoch(index, epoch));
-        let next_id = tier.wait_for_publication(1).picture.next_track_id.0;
-        assert!(next_id >= discarded_id + MAX_IDS_PER_CYCLE, "{next_id} was issued twice");
+        let next_id = tier.wait_for_publication(1).picture.next_track_id;
+        assert_unused(next_id, discarded_id);
     }
 }
 
@@ -386,6 +396,25 @@ fn two_epochs_that_restart_in_one_cycle_issue_different_ids() {
         (1000..MAX_IDS_PER_CYCLE - 1000).contains(&(first.abs_diff(second) % MAX_IDS_PER_CYCLE)),
         "{first} and {second}"
     );
+}
+
+#[test]
+fn a_recovered_epoch_and_its_parent_count_in_different_ranges_also_after_a_restart_of_all() {
+    let mut tier = Tier::start_tier();
+    tier.isolated_index = Some(0);
+    tier.run_for_ms(4000);
+    tier.begin_epoch(0, 1);
+    tier.run_for_ms(4000);
+    tier.stations.iter_mut().for_each(|station| station.node = None);
+    tier.run_for_ms(5000);
+    (0..STATION_COUNT).for_each(|index| tier.restart_station(index));
+    let child_id = tier.wait_for_publication(0).picture.next_track_id;
+    // The parent needs all its members for its restart.
+    (tier.stations[0], tier.isolated_index) = Default::default();
+    tier.restart_station(0);
+    let parent_id = tier.wait_for_publication(1).picture.next_track_id;
+    assert!(parent_id >= TrackId::MIN_TIME_BASED);
+    assert!(child_id.0 - parent_id.0 > TrackId::RANGE_LENGTH / 2, "{child_id} and {parent_id}");
 }
 
 /// Two tiers have given one ID to different targets, before the first began an epoch.

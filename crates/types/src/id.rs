@@ -95,13 +95,21 @@ impl TrackId {
     pub const EPOCH: Cycle = Cycle(1_767_225_600);
     /// Lower IDs are from before the first gap of a history, after which they are time-based.
     pub const MIN_TIME_BASED: Self = Self(1_000_000_000_000);
+    /// Time-based IDs fill a range of this length in 31 years. Each new epoch moves to a later range.
+    pub const RANGE_LENGTH: u64 = 100_000_000_000_000;
     const PARTIAL_FLAG: u64 = 1 << 63;
     const SEQUENCE_BITS: u32 = 46;
     const SEQUENCE_MASK: u64 = (1 << Self::SEQUENCE_BITS) - 1;
 
-    /// Returns a global ID above those that any history can have issued before `cycle`.
+    /// Returns an ID above those that any history can have issued before `cycle` in the first range.
     pub fn compute_time_based(cycle: Cycle) -> Self {
         Self(cycle.cycles_since(Self::EPOCH) * Self::RESERVED_PER_CYCLE + 1)
+    }
+
+    /// Returns the start of the range that follows that of this global ID by `range_count`.
+    pub fn find_range_start(self, range_count: u64) -> Self {
+        let last_index = Self::PARTIAL_FLAG / Self::RANGE_LENGTH - 1;
+        Self((self.0 / Self::RANGE_LENGTH + range_count).min(last_index) * Self::RANGE_LENGTH)
     }
 
     /// Returns the first ID that `node` issues in `cycle` as the root of a partition.

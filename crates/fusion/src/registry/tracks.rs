@@ -132,7 +132,7 @@ impl TrackManager {
             // After a recovery that lost saved cycles, radars hold IDs that must not be issued again.
             // No count of missing cycles covers the time-based IDs that followed `label` and have ended.
             self.next_id = if label >= TrackId::MIN_TIME_BASED {
-                TrackId::compute_time_based(cycle)
+                TrackId(label.find_range_start(0).0 + TrackId::compute_time_based(cycle).0)
                     .max(TrackId(label.0 + TrackId::RESERVED_PER_CYCLE))
             } else {
                 TrackId(label.0 + 1)

@@ -9,6 +9,8 @@ use crate::context::Context;
 
 /// A new leader takes over within this many cycles of the last saved picture.
 const MAX_FAILOVER_CYCLES: u64 = 2;
+/// A new epoch takes one of this many ranges of IDs after that of its parent.
+const RANGE_CHOICE_COUNT: u64 = 64;
 
 #[derive(Default)]
 pub struct Continuity {
@@ -70,7 +72,7 @@ impl Continuity {
             let base = Arc::make_mut(&mut base);
             base.next_track_id.0 +=
                 missing_count.max(1).saturating_mul(TrackId::RESERVED_PER_CYCLE);
-            skip_to_time_based_id(base, context.get_cycle(), replica.get_epoch());
+            skip_to_time_based_id(base, context.get_cycle(), replica);
         }
         if skipped_count > 0 {
             let Picture { cycle, ending, .. } = Arc::make_mut(&mut base);
@@ -91,7 +93,7 @@ impl Continuity {
         let mut base = Picture::create_empty(Cycle(0), Scope::Global);
         base.next_track_id.0 += missing_count * TrackId::RESERVED_PER_CYCLE;
         if replica.may_lack_saved_cycles() {
-            skip_to_time_based_id(&mut base, context.get_cycle(), replica.get_epoch());
+            skip_to_time_based_id(&mut base, context.get_cycle(), replica);
         }
         self.base_cycles = Some((base.cycle, None));
         Some(base.into())
@@ -150,10 +152,15 @@ fn count_offset_cycles(base: &Picture, cycle: Cycle, time: UnixTime) -> u64 {
 /// Skips the IDs that any history can have issued before `cycle`. A count of the missing cycles does
 /// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
 ///
-/// Two saving epochs can skip in one cycle, as after a loss of power, so each has its own offset.
-fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle, epoch: EpochId) {
+/// The parent of a new epoch may still be saving, so that epoch leaves its range of IDs. Two children
+/// of one parent can draw one range and skip in one cycle, so each also has its own offset.
+fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle, replica: &Replica) {
+    let epoch = replica.get_epoch();
+    let range_count =
+        if base.epoch == epoch { 0 } else { 1 + (epoch.0 >> 56) % RANGE_CHOICE_COUNT };
+    let range_start = base.next_track_id.find_range_start(range_count);
     let quarter = TrackId::RESERVED_PER_CYCLE / 4;
     let offset = if epoch == EpochId::RELEASED { 0 } else { quarter + epoch.0 % (2 * quarter) };
-    let first_id = TrackId(TrackId::compute_time_based(cycle).0 + offset);
+    let first_id = TrackId(range_start.0 + TrackId::compute_time_based(cycle).0 + offset);
     base.next_track_id = base.next_track_id.max(first_id);
 }
