@@ -715,6 +715,10 @@ components:
                 type: [object, "null"]
                 required: [heading_deg, offset_m]
                 description: The gross errors that are being corrected. The offset is east and north.
+              suspected_misalignment:
+                type: [object, "null"]
+                required: [heading_deg, offset_m]
+                description: A further gross error that it may have. It is not corrected, and `accuracy_m` includes it.
               contradicted:
                 type: boolean
                 description: Its tracks disagree with the other radars', and no correction resolves that.

@@ -41,3 +41,26 @@ On `reference` the wide prior costs two cycles: the accuracy ratio is 0.474, 0.4
   caused it. This was not measured on its own.
 - A test of a false merge first failed because the solver explained the growing distance as a bias.
   The two boats were the only shared targets. With 29 more, the track splits.
+
+## The estimate across a reboot and a failover
+
+In `harbour-restarts` all 28 radars reboot at once. A log of the lists that went out with the prior showed that in 5 of 6 seeds every
+radar had a reply and still no estimate for 2 to 4 cycles. The roots of that scenario have no backbone, the leader changes often, and a new solver
+was empty until the first statistics. The wrong guess was that the first reply came too late.
+
+| option | seeds that hold, of 16 | violations |
+|---|---|---|
+| unchanged | 3 | 81 |
+| The radar keeps its estimate, as an oracle for a file on its disk | 9 | 27 |
+| A new solver takes the means from the saved roster, beside the old command for an estimate over 2.5° | 6 | 120 |
+| **The same, without that command** | 5 | 47 |
+
+The roster already saves the means every 10 cycles, so this needs no format and no disk on the radar. The third row applied a gross estimate
+twice, once as a bias and once as a correction. The last row includes the changes of `misalignment.md`. Any change of timing changes which seeds fail,
+so 16 seeds do not separate it from the oracle. The doubles that remain begin at a reboot, with the bias known. A partition root without a saved picture has no estimates.
+
+## A range bias between two senders
+
+A mean range term needs associated targets, and at 300 m there are none. It would also add a quarter to each head's statistics, and between two sensors nothing
+tells whose it is. It was not built. Instead the search for a misalignment first tries a radial offset against the sensors of the same platform, and each
+adds half of it to its range sigma. Offsets of 300, 400, −600 and 1,500 m now give one track for each of 8 ships; the limit was 250 m. A range scale is still not modelled.

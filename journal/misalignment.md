@@ -63,3 +63,26 @@ The misses are of four kinds.
 - With fewer than 4 shared targets there is no evidence, and the duplicate tracks stay.
 - Of two radars of which one is shifted from its start, no data tells which.
 - At 10°, a near track can move by less than a jump, and pull its fused track out of the gate for a cycle or two.
+
+## Two independent references, or an operator
+
+The rules above moved a radar on the word of one witness, or of its own earlier tracks. Each had a world in which a healthy radar was moved: noise that
+resembled a rotation (4 of 1,000 layouts), jumps of the healthy radar's sources (8 of 1,000), and the reset of a drifted compass. Six kinds of attribution had grown to patch them.
+
+Now a correction needs two radars on different platforms that hold the matched tracks, or the radar's configuration. The removal of a correction needs one,
+since the radar's own data is the other. Anything weaker is a suspected error: it raises the alarm, and `accuracy_m` grows by 0.71 of the displacement that it would
+cause. It ends when a radar of another platform agrees on tracks that it would move. The rotation evidence, the polar fit and the attributions are deleted. The detection of a jump
+from a radar's own tracks stays, since without it that picture would be false without an alarm.
+
+| step, on 20 layouts of two radars and a compact group | layouts with over a tenth of the tracks beyond 3 `accuracy_m` |
+|---|---|
+| a shift of 800 to 2,500 m: only found transforms widen | 10 |
+| also a lasting contradiction, by the distance of the centroids | 0 |
+| a heading error of 3° to 15°: only found transforms widen | 8 |
+| also the common bias of two platforms without the limit by their positions | 6 |
+| also a lasting contradiction | 5 |
+
+The 5 have most sources bound to other targets by chance, so that the radars seem to agree.
+
+**Cost.** Of two radars, a heading error is no longer corrected, and shared targets stand twice until the operator declares it. Two healthy radars that lack each other's
+targets inside their stated coverage have a wide `accuracy_m` beside their alarm.

@@ -34,6 +34,8 @@ apart and targets at up to 25 km, and found five regressions:
 
 A lost alarm and moved IDs are worse than an optimistic `accuracy_m`.
 
-**Open.** The expected failure is `few_biased_radars::accuracy_optimistic`. Zones, the departure from an AIS fix and restored
-tracks need the error without the common part, so a fix must first carry that separately, also in saved pictures.
-The first case would remain: shared tracks cannot tell two aligned radars from two with the same heading bias.
+**Fix.** The common part is added to the finished picture, and its two parameters for each radar are saved in the root state. Zones and a restored root merge
+subtract it, and the comparison with an AIS fix precedes it. The rotation is taken about each radar, so no centre stays behind. The prior is
+0.1° and 10 m, with one degree of freedom, so aligned radars add little; 0.25° made `aligned_adjacent_radars` pessimistic. `few_biased_radars` fails on 3 of 120 seeds, against 47.
+
+**Open.** Shared tracks cannot tell aligned radars from radars with the same bias.

@@ -6,6 +6,6 @@
 
 **Cause.** Not traced.
 
-**Open.** No fix was tried.
+**Narrowed.** A correction now needs two independent references, so the overlap of two radars moves neither.
 
-**Test.** None. A similar grid in virtual time gave no correction.
+**Test.** `the_parts_of_an_exact_grid_give_no_correction` splits exact grids between one radar and two others. The original case was never reproduced in virtual time.

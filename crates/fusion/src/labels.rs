@@ -316,6 +316,7 @@ impl LabelTable {
             scope: self.scope,
             cursor,
             assignment_cycle: self.assignment_cycle,
+            declared_alignment: None,
             log_page,
             page_size: self.page_size,
             has_next_page,

@@ -22,7 +22,7 @@ mod transponder;
 
 pub use bias::{
     BiasSolver, BiasStatistics, REALIGNMENT_CYCLES, correct_alignment, get_bias_prior,
-    reset_alignment_bias,
+    reset_alignment_bias, widen_ranges,
 };
 pub use combiner::Combiner;
 pub use estimate::CovarianceExt;
@@ -30,7 +30,7 @@ pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
-pub use registry::{PRIMARY_SOURCE_COUNT, Progress, Registry};
+pub use registry::{PRIMARY_SOURCE_COUNT, Progress, Registry, frame_errors::FrameErrors};
 pub use source_log::ListedSource;
 pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

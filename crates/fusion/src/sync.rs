@@ -181,6 +181,8 @@ pub struct SyncRequest {
     pub cursor: Option<LabelCursor>,
     /// The cycle of the last `Assignment` from `scope`, or 0.
     pub assignment_cycle: Cycle,
+    /// The correction in the configuration of the radar.
+    pub declared_alignment: Option<Alignment>,
     /// The sender packs it separately.
     #[serde(skip)]
     pub log_page: LogPage,
@@ -229,6 +231,8 @@ pub struct LabelUpdate {
     pub direct_numbers: Option<Vec<TrackNumber>>,
     /// Replaces the correction of the radar's lists. `Alignment::default()` removes it.
     pub alignment: Option<Alignment>,
+    /// The range error that the radar is to add to that of each track.
+    pub range_sigma_m: u16,
 }
 
 /// Returns a digest that does not depend on the order of `labels`.

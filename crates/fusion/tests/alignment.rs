@@ -2,6 +2,8 @@
 
 #[path = "alignment/attribution.rs"]
 mod attribution;
+#[path = "alignment/doubt.rs"]
+mod doubt;
 #[path = "alignment/persistence.rs"]
 mod persistence;
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
@@ -15,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use sector::{ListFilter, Sector, Target};
 use trackmesh_fusion::Registry;
-use trackmesh_types::{Bias, Picture, Scope};
+use trackmesh_types::{Bias, Picture, Scope, Source, Track};
 
 const HEADING_ERROR: Bias = Bias { heading_deg: 10.0, position_m: [0.0; 2], clock_s: 0.0 };
 const POSITION_ERROR: Bias = Bias { heading_deg: 0.0, position_m: [3e3, -1e3], clock_s: 0.0 };
@@ -78,6 +80,35 @@ fn assert_only_first_radar_corrected(sector: &Sector) {
     });
     assert!(is_accurate, "{} targets: {correction:?} for {error:?}", sector.targets.len());
     assert!(sector.radars[1..].iter().all(|radar| radar.alignment.is_none()));
+}
+
+/// Returns the share of the fresh tracks that are over 3 `accuracy_m` from their targets.
+fn compute_false_share(sector: &Sector, picture: &Picture) -> f64 {
+    let tracks = picture.tracks.iter().filter(|track| !track.is_stale());
+    let outliers = tracks.clone().filter(|&track| {
+        // Undoes `offset_numbers`.
+        let source = Source { number: track.sources[0].number % 1000, ..track.sources[0] };
+        let error_m = sector.compute_error_m(&Track { sources: [source].into(), ..track.clone() });
+        error_m > 3.0 * f64::from(track.accuracy_m)
+    });
+    outliers.count() as f64 / tracks.count() as f64
+}
+
+/// Asserts that no radar is corrected, that `accuracy_m` holds, and that `expected_alarms` are raised.
+#[track_caller]
+fn assert_stated_doubt(
+    sector: &mut Sector,
+    cycle_count: usize,
+    expected_alarms: &[bool],
+) -> Picture {
+    let picture = run_without_correction(sector, cycle_count);
+    assert_eq!(
+        compute_false_share(sector, &picture),
+        0.0,
+        "share of the tracks beyond 3 accuracy_m"
+    );
+    assert_eq!(list_alarms(sector), expected_alarms);
+    picture
 }
 
 /// Returns a sector whose first radar has been corrected for `error`, and no longer shares a target.
@@ -150,21 +181,18 @@ fn a_regular_pattern_does_not_prevent_a_correction() {
 }
 
 #[test]
-fn of_two_radars_neither_is_moved_unless_the_data_tells_which_is_wrong() {
+fn of_two_radars_neither_is_moved() {
     for faulty_index in [0, 1] {
         let mut sector = Sector::new(1, 2, create_ships(1, 30));
         sector.radars[faulty_index].true_bias = POSITION_ERROR;
-        let picture = run_without_correction(&mut sector, 20);
-        assert_eq!(list_alarms(&sector), [true, true]);
+        let picture = assert_stated_doubt(&mut sector, 20, &[true, true]);
         assert!(picture.radars.iter().all(|radar| radar.age_cycles == 0));
     }
     for (error, healthy_cycles) in [(HEADING_ERROR, 0), (POSITION_ERROR, 10), (BOTH_ERRORS, 10)] {
         let mut sector = Sector::new(1, 2, create_ships(1, 30));
         (0..healthy_cycles).for_each(|_| _ = sector.run_cycle());
         (sector.radars[0].true_bias, sector.radars[0].filter) = (error, offset_numbers(1000));
-        assert_eq!(sector.run_cycles(15).tracks.len(), 30, "{error:?}");
-        assert_only_first_radar_corrected(&sector);
-        assert_eq!(list_alarms(&sector), [false, false]);
+        assert_stated_doubt(&mut sector, 15, &[true, true]);
     }
 }
 
@@ -311,7 +339,7 @@ fn create_corroborated_sector(speed_mps: f64) -> Sector {
 }
 
 #[test]
-fn a_sudden_fault_without_shared_targets_is_corrected_also_if_its_sources_restart() {
+fn a_sudden_fault_without_shared_targets_widens_the_errors_also_if_its_sources_restart() {
     for error in [HEADING_ERROR, POSITION_ERROR, BOTH_ERRORS] {
         for restarts_sources in [false, true] {
             let mut sector = create_corroborated_sector(0.0);
@@ -321,8 +349,7 @@ fn a_sudden_fault_without_shared_targets_is_corrected_also_if_its_sources_restar
                 sector.run_cycle();
                 sector.radars[0].hidden_targets.clear();
             }
-            assert_eq!(sector.run_cycles(15).tracks.len(), 16);
-            assert_only_first_radar_corrected(&sector);
+            assert_eq!(assert_stated_doubt(&mut sector, 15, &[true, false]).tracks.len(), 16);
         }
     }
 }
@@ -342,7 +369,6 @@ fn the_recovery_of_a_frozen_position_gives_no_correction() {
 
 /// Without a shared target, the reset cannot be told from a sudden fault.
 #[test]
-#[should_panic(expected = "false correction")]
 fn the_reset_of_a_slowly_drifted_compass_gives_no_correction() {
     let mut sector = create_corroborated_sector(0.0);
     for _ in 0..2000 {
@@ -350,7 +376,7 @@ fn the_reset_of_a_slowly_drifted_compass_gives_no_correction() {
         sector.run_cycle();
     }
     sector.radars[0].true_bias = Bias::default();
-    run_without_correction(&mut sector, 10);
+    assert_stated_doubt(&mut sector, 10, &[true, false]);
 }
 
 #[test]

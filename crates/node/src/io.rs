@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
-    Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
-    Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
+    Alignment, Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault,
+    GeoPoint, Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
     SpoolContact, SpoolPacket, TrackDescription, TrackList, TrackNumber,
 };
 
@@ -29,6 +29,8 @@ pub struct NodeConfig {
     pub stale_limit: Duration,
     /// On a root: the radars that the roster lists before they are heard.
     pub declared_radars: Vec<NodeId>,
+    /// On a radar: the operator's correction of its sensor.
+    pub alignment: Option<Alignment>,
 }
 
 #[derive(Debug)]

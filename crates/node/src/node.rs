@@ -59,6 +59,7 @@ impl Node {
             clustering,
             stale_limit,
             declared_radars,
+            alignment,
         } = config;
         let is_replica = replica.is_some();
         let mut mesh = Mesh::new(MeshConfig { id, seed, keys, radio, backbone, is_replica }, now);
@@ -71,7 +72,7 @@ impl Node {
         let short_seed =
             seed.iter().fold(0, |hash: u64, &byte| hash.wrapping_mul(257) ^ u64::from(byte));
         let roles = Roles {
-            radar: (!is_replica).then(|| Radar::new(id, boot)),
+            radar: (!is_replica).then(|| Radar::new(id, boot, alignment)),
             clustering: Clustering::new(id, clustering, short_seed, is_replica),
             head: Head::new(id, radio.rate_bit_s),
             intake: Intake::default(),

@@ -9,7 +9,7 @@ const CHANGE_S: u64 = 20;
 
 /// Returns the ID of the fresh track before `CHANGE_S`, and the last picture. From then on, the only
 /// target of a lone radar has `generation` and lies `jump_m` further north.
-fn run_radar(generation: u16, jump_m: f64) -> (TrackId, Picture) {
+fn run_radar(generation: u16, jump_m: f64, alignment: Option<Alignment>) -> (TrackId, Picture) {
     let config = NodeConfig {
         id: NodeId(1),
         boot: 1,
@@ -21,6 +21,7 @@ fn run_radar(generation: u16, jump_m: f64) -> (TrackId, Picture) {
         clustering: ClusteringPolicy::Balanced,
         stale_limit: Duration::from_secs(600),
         declared_radars: Vec::new(),
+        alignment,
     };
     let read_clocks = |time_ms: u64| Now {
         monotonic: Instant(time_ms * 1000),
@@ -74,7 +75,7 @@ fn run_radar(generation: u16, jump_m: f64) -> (TrackId, Picture) {
 #[test]
 fn only_a_new_generation_gives_a_distant_update_a_new_id() {
     for generation in [0, 1] {
-        let (first_id, picture) = run_radar(generation, 1500.0);
+        let (first_id, picture) = run_radar(generation, 1500.0, None);
         let [track] = &picture.tracks[..] else { panic!("expected one track: {picture:?}") };
         assert_eq!(track.id == first_id, generation == 0);
     }
@@ -84,7 +85,17 @@ fn only_a_new_generation_gives_a_distant_update_a_new_id() {
 #[test]
 fn a_new_generation_near_its_prediction_keeps_the_id() {
     for jump_m in [0.0, 100.0, 304.0, 315.0] {
-        let (first_id, picture) = run_radar(1, jump_m);
+        let (first_id, picture) = run_radar(1, jump_m, None);
         assert_eq!(Vec::from_iter(picture.tracks.iter().map(|t| t.id)), [first_id], "{jump_m} m");
     }
+}
+
+#[test]
+fn a_declared_alignment_corrects_the_tracks() {
+    let (_, picture) =
+        run_radar(0, 0.0, Some(Alignment { heading_deg: 90.0, offset_m: [148.0, 0.0] }));
+    let expected = GeoPoint { lat_deg: 0.0, lon_deg: -2000.0 / METRES_PER_DEGREE };
+    let error_m =
+        GeoPoint::from(picture.tracks[0].position).to_ecef().distance_m(expected.to_ecef());
+    assert!(error_m < 30.0, "error_m={error_m}");
 }

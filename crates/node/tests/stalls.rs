@@ -45,6 +45,7 @@ impl Driver {
             clustering: ClusteringPolicy::Balanced,
             stale_limit: Duration::from_secs(600),
             declared_radars: Vec::new(),
+            alignment: None,
         };
         let mut node = Node::new_radar(config, to_now(Instant(0)));
         node.delegate_jobs();

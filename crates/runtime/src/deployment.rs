@@ -123,6 +123,7 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         clustering: config.clustering,
         stale_limit: config.get_stale_limit(),
         declared_radars: config.radars.clone(),
+        alignment: config.get_alignment(),
     };
     let mut daemon = Daemon::open(DaemonSetup {
         node,

@@ -28,6 +28,7 @@ fn create_root(id: NodeId, seed: u8) -> Node {
         clustering: ClusteringPolicy::Balanced,
         stale_limit: Duration::from_secs(600),
         declared_radars: Vec::new(),
+        alignment: None,
     };
     let members = [1, 2, 3].map(NodeId).to_vec();
     let replica_config = ReplicaConfig {

@@ -132,6 +132,7 @@ impl Tier {
             clustering: ClusteringPolicy::Balanced,
             stale_limit: Duration::from_secs(600),
             declared_radars: Vec::new(),
+            alignment: None,
         }
     }
 

@@ -14,6 +14,7 @@ pub enum StateTableId {
     Vacancies = 5,
     MarkedAddresses = 6,
     Transmitters = 7,
+    FrameErrors = 12,
 }
 
 /// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.

@@ -36,17 +36,21 @@ impl RadarRecord {
         }
     }
 
+    pub fn get_bias(&self) -> Bias {
+        Bias {
+            heading_deg: self.heading_bias_cdeg as f32 / 100.0,
+            position_m: self.position_bias_m.map(|component| component as f32),
+            clock_s: self.clock_bias_cs as f32 / 100.0,
+        }
+    }
+
     /// Overwrites the fields of `status` that a record holds.
     pub fn restore_status(&self, status: &mut RadarStatus) {
         status.health.version = self.version;
         status.health.key_id = self.key_id;
         status.health.clock_offset_ms = self.clock_offset_ms;
         status.track_count = self.track_count;
-        status.bias.mean = Bias {
-            heading_deg: self.heading_bias_cdeg as f32 / 100.0,
-            position_m: self.position_bias_m.map(|component| component as f32),
-            clock_s: self.clock_bias_cs as f32 / 100.0,
-        };
+        status.bias.mean = self.get_bias();
         status.residual_m = self.residual_m as f32;
         status.unconfirmed_share = f32::from(self.unconfirmed_percent) / 100.0;
     }

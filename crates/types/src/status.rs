@@ -195,6 +195,9 @@ pub struct RadarStatus {
     /// Its tracks disagree with those of the other radars, and no correction has resolved that.
     #[serde(default)]
     pub contradicted: bool,
+    /// The error that it may have beyond `misalignment`. It widens `accuracy_m`, and is not corrected.
+    #[serde(default)]
+    pub suspected_misalignment: Option<Alignment>,
 }
 
 impl RadarStatus {

@@ -3,7 +3,7 @@
 use trackmesh_types::{Alignment, AxisMap, BiasEstimate, LocalPlane, TrackList};
 
 use super::parameters::get_bias_prior;
-use crate::estimate::CovarianceExt;
+use crate::estimate::{CovarianceExt, split_vector};
 
 /// The reports of this many cycles after a change of the correction have `is_realigned`.
 pub const REALIGNMENT_CYCLES: u64 = 5;
@@ -26,6 +26,21 @@ pub fn correct_alignment(list: &mut TrackList, alignment: Alignment) {
             track.velocity_mps = map.apply(track.velocity_mps);
             track.position_covariance = track.position_covariance.map_axes(&map);
         }
+    }
+}
+
+/// Adds a range error of `sigma_m` to the covariance of each track.
+pub fn widen_ranges(list: &mut TrackList, sigma_m: u16) {
+    if sigma_m == 0 {
+        return;
+    }
+    let plane = LocalPlane::new(list.sensor_position);
+    for track in &mut list.tracks {
+        let point = track.position.to_ecef();
+        let line_of_sight =
+            plane.map_axes_at(point).invert().apply(split_vector(plane.project(point)).1);
+        track.position_covariance =
+            track.position_covariance.add_along(line_of_sight, f64::from(sigma_m).powi(2));
     }
 }
 

@@ -6,7 +6,7 @@
 
 mod alignment;
 mod parameters;
-pub(crate) mod polar_error;
+mod range_offset;
 pub(crate) mod references;
 pub(crate) mod registration;
 pub(crate) mod rigid;
@@ -16,7 +16,7 @@ mod statistics;
 pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
 
 pub use self::{
-    alignment::{REALIGNMENT_CYCLES, correct_alignment, reset_alignment_bias},
+    alignment::{REALIGNMENT_CYCLES, correct_alignment, reset_alignment_bias, widen_ranges},
     parameters::get_bias_prior,
     solver::BiasSolver,
     statistics::BiasStatistics,

@@ -9,6 +9,8 @@ pub(super) const PRIOR_POSITION_SIGMA_M: f64 = 20.0;
 const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
 /// A factor of 1.5. Bindings that are made with sigmas that are too small take long to undo.
 const PRIOR_LOG_ERROR_SCALE: f32 = 0.40625;
+/// Added to the sigmas of a retained estimate: a compass settles anew, and a receiver gets a new fix.
+const RESTART_SIGMA: Bias = Bias { heading_deg: 0.15, position_m: [8.0; 2], clock_s: 0.05 };
 
 /// Heading, east, north and clock, each in units of its prior sigma.
 pub(super) type BiasVector = Vector4<f64>;
@@ -17,6 +19,19 @@ pub(super) type BiasVector = Vector4<f64>;
 pub fn get_bias_prior() -> BiasEstimate {
     let sigma = to_bias(BiasVector::repeat(1.0));
     BiasEstimate { mean: Bias::default(), sigma, log_error_scale: [PRIOR_LOG_ERROR_SCALE; 2] }
+}
+
+pub(super) fn widen_for_restart(estimate: BiasEstimate) -> BiasEstimate {
+    let widen = |get_sigma: &dyn Fn(Bias) -> f32| {
+        libm::hypotf(get_sigma(estimate.sigma), get_sigma(RESTART_SIGMA))
+            .min(get_sigma(get_bias_prior().sigma))
+    };
+    let sigma = Bias {
+        heading_deg: widen(&|sigma| sigma.heading_deg),
+        position_m: [0, 1].map(|axis| widen(&|sigma| sigma.position_m[axis])),
+        clock_s: widen(&|sigma| sigma.clock_s),
+    };
+    BiasEstimate { sigma, ..estimate }
 }
 
 pub(super) fn to_bias(vector: BiasVector) -> Bias {

@@ -11,14 +11,17 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Bias, BiasEstimate, Cycle, NodeId};
 
 use super::{
-    parameters::{BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement, to_bias},
+    parameters::{
+        BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement, get_bias_prior, to_bias,
+        widen_for_restart,
+    },
     statistics::{BiasStatistics, NormalEquations, ScaleEquation},
 };
 
 /// The most statistics that wait for one solution.
 const MAX_PENDING_COUNT: usize = 1 << 17;
 const ITERATION_COUNT: usize = 40;
-/// An estimate is dropped after this time without statistics. The radar then keeps its own.
+/// After this time without statistics, an estimate is only retained. The radar keeps its own.
 const EXPIRY_CYCLES: u64 = 60;
 /// The error variance of a solution over that of a radar whose neighbours are exact.
 const SOLUTION_VARIANCE_FACTOR: f64 = 2.0;
@@ -57,6 +60,8 @@ const LOG_SCALE_LIMITS: [f64; 2] = [0.0, 2.5];
 #[derive(Default)]
 pub struct BiasSolver {
     radars: FxHashMap<NodeId, RadarState>,
+    /// The expired and the restored estimates, which start the next boot of their radars.
+    retained: FxHashMap<NodeId, BiasEstimate>,
     patches: Vec<Vec<NormalEquations>>,
     pending_count: usize,
 }
@@ -77,6 +82,14 @@ impl BiasSolver {
         Self::default()
     }
 
+    /// Retains `mean` from a saved picture. The widening for a restart also covers its error.
+    pub fn restore_estimate(&mut self, radar: NodeId, mean: Bias) {
+        if mean != Bias::default() {
+            let estimate = BiasEstimate { mean, sigma: Bias::default(), ..get_bias_prior() };
+            self.retained.insert(radar, estimate);
+        }
+    }
+
     /// Queues the statistics of one head and one cycle. Do not join those of several heads.
     pub fn add_statistics(&mut self, statistics: &[BiasStatistics]) {
         if self.pending_count + statistics.len() <= MAX_PENDING_COUNT && !statistics.is_empty() {
@@ -93,12 +106,14 @@ impl BiasSolver {
     /// Forgets `radar`, and returns the mean of its estimate.
     pub(crate) fn remove_radar(&mut self, radar: NodeId) -> Bias {
         self.discard_statistics(radar);
+        self.retained.remove(&radar);
         self.radars.remove(&radar).map_or_else(Bias::default, |state| to_bias(state.mean))
     }
 
     /// Updates the estimates from the queued statistics.
     pub fn solve(&mut self, cycle: Cycle) {
-        self.radars.retain(|_, radar| cycle.cycles_since(radar.updated) <= EXPIRY_CYCLES);
+        let expired = self.radars.extract_if(|_, state| state.updated + EXPIRY_CYCLES < cycle);
+        self.retained.extend(expired.map(|(id, state)| (id, state.to_estimate())));
         self.pending_count = 0;
         let patches = std::mem::take(&mut self.patches);
         let system = System::new(&patches);
@@ -132,14 +147,12 @@ impl BiasSolver {
 
     /// Returns `None` for a radar without recent statistics, which should keep its own estimate.
     pub fn get_estimate(&self, radar: NodeId) -> Option<BiasEstimate> {
-        let state = self.radars.get(&radar)?;
-        let mut variance = state.variance;
-        variance[0] = (variance[0] + DRIFT_DELAY_S * state.drift_variance).min(1.0);
-        Some(BiasEstimate {
-            mean: to_bias(state.mean),
-            sigma: to_bias(variance.map(f64::sqrt)),
-            log_error_scale: state.log_scales.map(|log_scale| log_scale as f32),
-        })
+        self.radars.get(&radar).map(RadarState::to_estimate)
+    }
+
+    /// Returns the current or the retained estimate, with the sigmas that hold after a restart.
+    pub fn get_initial_estimate(&self, radar: NodeId) -> Option<BiasEstimate> {
+        self.get_estimate(radar).or(self.retained.get(&radar).copied()).map(widen_for_restart)
     }
 
     pub fn has_changed_since(&self, radar: NodeId, cycle: Cycle) -> bool {
@@ -153,6 +166,16 @@ impl BiasSolver {
 }
 
 impl RadarState {
+    fn to_estimate(&self) -> BiasEstimate {
+        let mut variance = self.variance;
+        variance[0] = (variance[0] + DRIFT_DELAY_S * self.drift_variance).min(1.0);
+        BiasEstimate {
+            mean: to_bias(self.mean),
+            sigma: to_bias(variance.map(f64::sqrt)),
+            log_error_scale: self.log_scales.map(|log_scale| log_scale as f32),
+        }
+    }
+
     /// One step of a fading Kalman filter for each component.
     fn update(&mut self, measured: BiasVector, noise: BiasVector, elapsed_s: f64) {
         let excess = (measured[0] - self.mean[0]).powi(2) - self.variance[0] - noise[0];

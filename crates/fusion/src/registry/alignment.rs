@@ -1,27 +1,39 @@
 //! Corrects a radar whose heading or position is too far off for the bias solver.
 //!
 //! The transform comes from the jumps of its sources, or else from registering its single-sensor
-//! tracks against the tracks that it lacks. `journal/misalignment.md` has the reasons.
+//! tracks against the tracks that it lacks. Without two independent references that agree on it, it
+//! only widens the errors and raises an alarm. `journal/misalignment.md` has the reasons.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use trackmesh_types::{Alignment, Bias, Cycle, Ecef, GeoPoint, NodeId, Picture, Source};
+use trackmesh_types::{
+    Alignment, Bias, BiasEstimate, Cycle, Ecef, GeoPoint, NodeId, Picture, Source,
+};
 
 use super::{
+    Registry,
     alignment_state::{
-        Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_TRACK_COUNT, is_gross,
-        is_gross_correction,
+        ALARM_DELAY_CYCLES, Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES,
+        MIN_TRACK_COUNT, add_alignment, is_gross, is_gross_correction,
     },
+    common_bias::update_common_biases,
+    frame_errors::{compute_displacement_m, restore_frame_errors},
     radar::RadarState,
+    range_bias::{clear_range_biases, detect_range_bias},
     repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
     store::Store,
     survey::Survey,
-    track::TrackData,
+    track::Handle,
     witnesses::{
-        Attribution, Comparison, MAX_PLATFORM_LENGTH_M, MIN_COMMON_TRACK_COUNT, are_on_one_platform,
+        Comparison, MAX_PLATFORM_LENGTH_M, MIN_COMMON_TRACK_COUNT, are_on_one_platform,
+        count_witness_tracks, has_independent_pair, to_point,
     },
 };
-use crate::{BiasSolver, bias::rigid::RigidTransform, estimate::subtract};
+use crate::{
+    BiasSolver, SyncRequest,
+    bias::rigid::{INLIER_GATE, RigidTransform},
+    estimate::subtract,
+};
 
 /// A radar is remote beyond this distance from the central one, and this multiple of the median distance.
 const MIN_REMOTE_DISTANCE_M: f64 = 1000e3;
@@ -34,15 +46,12 @@ const MAX_SEARCHES_PER_CYCLE: usize = 4;
 const RETRY_CYCLES: u32 = 4;
 /// Without a contradiction, the period doubles up to this value.
 const MAX_RETRY_CYCLES: u32 = 32;
-/// Bounds the evidence of earlier searches against a rotation, so that a new fault can outweigh it.
-const MIN_ROTATION_EVIDENCE_SUM: f64 = -10.0;
 
 /// The result of a search that has found a gross transform.
-enum Finding {
-    /// The transform corrects these radars.
-    Error(Attribution, RigidTransform, Vec<NodeId>),
-    /// The inverse error of this witness explains it as well. The number is the rotation evidence.
-    Undecided(NodeId, f64),
+struct Finding {
+    radar: NodeId,
+    transform: RigidTransform,
+    references: Vec<NodeId>,
 }
 
 /// Marks the active radars that are far from the others and from the root, and agree with no other.
@@ -110,6 +119,7 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
         store.radars.entry(correction.radar).or_default().alignment =
             AlignmentState::restore(correction);
     }
+    restore_frame_errors(store, saved);
     let positions: BTreeMap<_, _> =
         store.radars.iter().filter_map(|(&id, radar)| Some((id, radar.get_position()?))).collect();
     for radar in store.radars.values_mut() {
@@ -132,17 +142,42 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
     }
 }
 
+impl Registry {
+    /// Returns the estimate for the reply to `request`, or `None` if `radar` is to keep its own. Call
+    /// it after `handle_sync` has accepted `request`.
+    pub fn select_bias_estimate(
+        &mut self,
+        solver: &mut BiasSolver,
+        radar: NodeId,
+        request: &SyncRequest,
+    ) -> Option<BiasEstimate> {
+        let state = &mut self.store.radars.get_mut(&radar)?.alignment;
+        if state.record_declaration(request.declared_alignment) {
+            solver.remove_radar(radar);
+        }
+        if request.scope.is_none() {
+            return solver.get_initial_estimate(radar);
+        }
+        solver
+            .get_estimate(radar)
+            .filter(|_| solver.has_changed_since(radar, request.assignment_cycle))
+    }
+}
+
 /// Call it once after each picture, when `survey` has examined the tracks of `cycle`.
 pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolver, cycle: Cycle) {
     update_corroboration(store, |_| true);
+    clear_refuted_suspicions(store, cycle);
+    clear_range_biases(store, solver);
     let (mut corrections, mut suspects, mut retests) = (Vec::new(), Vec::new(), Vec::new());
     for (&id, radar) in &mut store.radars {
         expire_corroboration(radar, cycle);
         let state = &mut radar.alignment;
-        if state.doubt_cycles == 0 {
-            state.rotation_evidence = 0.0;
+        if let Some(mean) =
+            get_gross_bias(state).filter(|_| solver.get_initial_estimate(id).is_none())
+        {
+            solver.restore_estimate(id, mean);
         }
-        state.has_bias_estimate = solver.get_estimate(id).is_some();
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
             .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
             .or(state.gross_bias)
@@ -169,11 +204,8 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         }
         (state.contradiction_cycles, state.doubt_cycles, state.searched_doubt_cycles) = (0, 0, 0);
     }
-    for (id, transform) in corrections {
-        let bindings = store.radars[&id].bindings.values();
-        // The jumps were dropped, so the tracks still have their states from before the fault.
-        let states = bindings.filter_map(|binding| store.tracks[binding.track].data).collect();
-        correct_sudden_fault(store, solver, id, &transform, states);
+    for (id, (transform, handles)) in corrections {
+        handle_jump(store, solver, id, &transform, &handles, cycle);
     }
     retests.retain(|&id| is_refuted_by_witnesses(store, survey, id, cycle));
     for id in retests {
@@ -182,15 +214,45 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
     }
     let find_fault = |(&id, radar)| Some((id, find_fault_from_own_tracks(store, radar, cycle)?));
     for (id, transform) in store.radars.iter().filter_map(find_fault).collect::<Vec<_>>() {
-        store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
-        let states = store.radars[&id].alignment.list_recent_tracks(cycle).copied().collect();
-        correct_sudden_fault(store, solver, id, &transform, states);
+        handle_jump(store, solver, id, &transform, &[], cycle);
     }
     for (&id, radar) in store.radars.iter_mut().filter(|(_, radar)| radar.alignment.is_removing()) {
         solver.remove_radar(id);
         radar.alignment.gross_bias = None;
     }
     search_transforms((store, survey), solver, suspects, cycle);
+    update_common_biases(store, solver, cycle);
+}
+
+/// Clears each suspected error that would move tracks away from a radar of another platform.
+fn clear_refuted_suspicions(store: &mut Store, cycle: Cycle) {
+    let is_refuted = |&(_, radar): &(&NodeId, &RadarState)| {
+        let state = &radar.alignment;
+        let Some((error, position_m)) = state.suspected_error.zip(radar.position_m) else {
+            return false;
+        };
+        let is_independent = |source: &Source| {
+            store.radars.get(&source.radar).is_some_and(|other| !are_on_one_platform(radar, other))
+        };
+        let tracks = radar.bindings.values().map(|binding| &store.tracks[binding.track]);
+        let refuting = (tracks.filter(|track| track.sources.iter().any(is_independent)))
+            .filter_map(|track| to_point(track, cycle))
+            .filter(|point| {
+                let offset_m = subtract(point.estimate.position_m, position_m);
+                compute_displacement_m(error, offset_m).powi(2) > INLIER_GATE * point.variance_m2
+            });
+        let Agreement { disputed_count, missed_count, .. } = state.agreement;
+        let is_found_again = state.agreement.is_doubtful()
+            && cycle < state.finding_cycle + u64::from(2 * MAX_RETRY_CYCLES);
+        // The sources of a jump stay bound to their tracks for some cycles.
+        !state.is_suspended()
+            && !state.has_recent_jump(cycle)
+            && !is_found_again
+            && refuting.count() >= MIN_TRACK_COUNT.max(2 * disputed_count.min(missed_count))
+    };
+    for id in store.radars.iter().filter(is_refuted).map(|(&id, _)| id).collect::<Vec<_>>() {
+        store.radars.entry(id).and_modify(|radar| radar.alignment.suspected_error = None);
+    }
 }
 
 /// Ends the corroboration of a radar in which a fault could begin unnoticed, or has not been resolved.
@@ -213,8 +275,11 @@ fn count_doubt(state: &mut AlignmentState) -> bool {
     let is_contradiction = state.agreement.is_contradiction();
     state.contradiction_cycles = advance(state.contradiction_cycles, is_contradiction);
     state.doubt_cycles = advance(state.doubt_cycles, state.agreement.is_doubtful());
+    if !is_contradiction {
+        state.disagreement_m = 0.0;
+    }
     if state.doubt_cycles == 0 {
-        (state.searched_doubt_cycles, state.undecided_until) = (0, Cycle(0));
+        state.searched_doubt_cycles = 0;
     }
     let period = match state.contradiction_cycles {
         0 => state.searched_doubt_cycles.clamp(1, MAX_RETRY_CYCLES),
@@ -242,79 +307,113 @@ fn search_transforms(
     for radar in store.radars.iter_mut().filter(|(id, _)| suspects.contains(id)).map(|r| r.1) {
         radar.alignment.searched_doubt_cycles = radar.alignment.doubt_cycles;
     }
-    // Two radars that contradict each other are both suspects, and only one may be corrected.
+    suspects.retain(|&id| !detect_range_bias(store, survey, id, cycle));
+    // A misaligned radar makes its witnesses suspects too.
     loop {
-        let register = |&id: &NodeId| Some((id, register_radar(store, survey, id, cycle)?));
+        let register = |&id: &NodeId| register_radar(store, survey, id, cycle);
         let findings: Vec<_> = suspects.iter().filter_map(register).collect();
-        let errors = findings.iter().filter_map(|(_, finding)| match finding {
-            Finding::Error(attribution, transform, ids) => Some((attribution, ids, transform)),
-            Finding::Undecided(..) => None,
-        });
-        let Some((_, faulty_ids, transform)) = errors.min_by_key(|error| error.0) else {
-            return findings.iter().for_each(|(id, finding)| mark_undecided(store, *id, finding));
+        let is_removal = |finding: &&Finding| {
+            undoes_correction(store, finding.radar, &finding.transform, Bias::default())
         };
-        for &id in faulty_ids {
-            store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
-            command_correction(store, solver, id, transform);
-        }
+        let has_references =
+            |finding: &&Finding| may_correct(store, finding.radar, &finding.references);
+        let decided = findings.iter().find(is_removal).or(findings.iter().find(has_references));
+        let Some(&Finding { radar: id, transform, .. }) = decided else {
+            findings.iter().for_each(|finding| suspect_radars(store, finding, cycle));
+            return suspects.iter().for_each(|&id| measure_disagreement(store, survey, id, cycle));
+        };
+        store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
+        command_correction(store, solver, id, &transform);
         // A corrected radar is suspended, and so is no witness in the next round.
-        suspects =
-            findings.iter().map(|&(id, _)| id).filter(|id| !faulty_ids.contains(id)).collect();
+        suspects = findings.iter().map(|finding| finding.radar).filter(|&r| r != id).collect();
     }
 }
 
-/// Raises the alarm for `id` and its witness, once other radars have had time to decide between them.
-fn mark_undecided(store: &mut Store, id: NodeId, finding: &Finding) {
-    if let (&Finding::Undecided(_, evidence), Some(radar)) = (finding, store.radars.get_mut(&id)) {
-        let AlignmentState { rotation_evidence: sum, doubt_cycles, .. } = &mut radar.alignment;
-        // The first searches are one cycle apart, and so have nearly the same noise.
-        let weight = if *doubt_cycles < RETRY_CYCLES { 1.0 / f64::from(RETRY_CYCLES) } else { 1.0 };
-        *sum = (*sum + weight * evidence).max(MIN_ROTATION_EVIDENCE_SUM);
+fn may_correct(store: &Store, id: NodeId, references: &[NodeId]) -> bool {
+    store.radars[&id].alignment.declared.is_none() && has_independent_pair(store, references)
+}
+
+/// The inverse error of the references of one platform explains `finding` as well as an error of its radar.
+fn suspect_radars(store: &mut Store, finding: &Finding, cycle: Cycle) {
+    let is_minority = !has_independent_pair(store, &finding.references);
+    let inverses = finding
+        .references
+        .iter()
+        .filter(|_| is_minority)
+        .map(|&id| (id, finding.transform.invert()));
+    for (id, transform) in inverses.chain([(finding.radar, finding.transform)]) {
+        let error = to_alignment(store, id, &transform);
+        store.radars.entry(id).and_modify(|RadarState { alignment, .. }| {
+            (alignment.suspected_error, alignment.finding_cycle) = (error, cycle);
+        });
     }
-    if let Finding::Undecided(witness_id, _) = *finding
-        && store.radars[&id].alignment.doubt_cycles >= 2 * RETRY_CYCLES
-    {
-        let end_cycle = store.open_cycle + u64::from(2 * MAX_RETRY_CYCLES);
-        for id in [id, witness_id] {
-            store.radars.entry(id).and_modify(|radar| radar.alignment.undecided_until = end_cycle);
-        }
+}
+
+/// Widens the errors of the radar `id` if its contradiction has an alarm and no suspected error.
+fn measure_disagreement(store: &mut Store, survey: &Survey, id: NodeId, cycle: Cycle) {
+    let RadarState { alignment, position_m, .. } = &store.radars[&id];
+    if alignment.contradiction_cycles >= ALARM_DELAY_CYCLES {
+        let distance_m = (position_m.filter(|_| alignment.suspected_error.is_none()))
+            .and_then(|position_m| Comparison::new((store, survey), id, position_m, cycle))
+            .and_then(|comparison| comparison.measure_disagreement_m())
+            .unwrap_or(0.0);
+        store.radars.entry(id).and_modify(|radar| radar.alignment.disagreement_m = distance_m);
     }
 }
 
 /// Searches for a gross transform that makes the single-sensor tracks of `id` duplicates of others.
 fn register_radar(store: &Store, survey: &Survey, id: NodeId, cycle: Cycle) -> Option<Finding> {
-    let radar = &store.radars[&id];
-    let position_m = radar.position_m?;
+    let position_m = store.radars[&id].position_m?;
     let comparison = Comparison::new((store, survey), id, position_m, cycle)?;
     let hypothesis = comparison.find_transform().filter(|h| is_gross(&h.transform, position_m))?;
-    let correction = compose_correction(store, id, &hypothesis.transform, Bias::default())?;
-    if radar.alignment.applied.is_some() && !is_gross_correction(correction, 1.0) {
-        return Some(Finding::Error(Attribution::Removal, hypothesis.transform, vec![id]));
-    }
-    let witness_id = comparison.find_main_witness(&hypothesis)?;
-    if let Some(attribution) = comparison.attribute_error(&hypothesis, witness_id) {
-        return Some(Finding::Error(attribution, hypothesis.transform, vec![id]));
-    }
-    Some(match comparison.list_faulty_witnesses(&hypothesis, witness_id) {
-        ids if ids.is_empty() => {
-            Finding::Undecided(witness_id, comparison.compute_rotation_evidence(&hypothesis))
-        }
-        ids => Finding::Error(Attribution::WitnessRotation, hypothesis.transform.invert(), ids),
-    })
+    let references = comparison.list_references(&hypothesis);
+    Some(Finding { radar: id, transform: hypothesis.transform, references })
 }
 
-/// The correction restores the frame of `earlier_states`, so they show a repair that follows at once.
-fn correct_sudden_fault(
+/// Returns whether the radar `id` is right by its own data after `transform`. That data is one
+/// reference, and the origin of `transform` is the second.
+fn undoes_correction(store: &Store, id: NodeId, transform: &RigidTransform, bias: Bias) -> bool {
+    let state = &store.radars[&id].alignment;
+    (state.applied.is_some() || (bias != Bias::default() && state.declared.is_none()))
+        && compose_correction(store, id, transform, bias)
+            .is_some_and(|correction| !is_gross_correction(correction, 1.0))
+}
+
+/// Corrects a jump of the radar `id` if two independent radars hold its tracks `handles` in position.
+/// Otherwise it may as well be the repair of an error that has grown unnoticed.
+fn handle_jump(
     store: &mut Store,
     solver: &mut BiasSolver,
     id: NodeId,
     transform: &RigidTransform,
-    earlier_states: Vec<TrackData>,
+    handles: &[Handle],
+    cycle: Cycle,
 ) {
-    command_correction(store, solver, id, transform);
-    store.radars.entry(id).and_modify(|radar| {
-        earlier_states.into_iter().for_each(|data| radar.alignment.add_earlier_track(data));
-    });
+    let tracks = handles.iter().filter_map(|&handle| store.tracks.states.get(handle));
+    let fresh_tracks = tracks.filter(|track| !track.is_coasting(cycle));
+    let mut counts = count_witness_tracks(store, id, fresh_tracks.map(|t| t.get_live_sources()));
+    counts.retain(|_, count| *count >= MIN_COMMON_TRACK_COUNT);
+    let radar = &store.radars[&id];
+    let has_references = radar.alignment.is_corroborated
+        && may_correct(store, id, &Vec::from_iter(counts.into_keys()));
+    let bias = get_gross_bias(&radar.alignment).unwrap_or_default();
+    if has_references || undoes_correction(store, id, transform, bias) {
+        // The jumps were dropped, so the tracks still have their states from before the fault. They
+        // show a repair that follows at once.
+        let states: Vec<_> =
+            radar.bindings.values().filter_map(|b| store.tracks[b.track].data).collect();
+        command_correction(store, solver, id, transform);
+        store.radars.entry(id).and_modify(|radar| {
+            states.into_iter().for_each(|data| radar.alignment.add_earlier_track(data));
+        });
+    } else if let Some(error) = to_alignment(store, id, transform) {
+        store.radars.entry(id).and_modify(|radar| radar.alignment.suspect_jump(error, cycle));
+    }
+}
+
+fn get_gross_bias(state: &AlignmentState) -> Option<Bias> {
+    let Alignment { heading_deg, offset_m } = state.gross_bias?;
+    Some(Bias { heading_deg, position_m: offset_m, ..Bias::default() })
 }
 
 /// The correction takes over the bias estimate of the radar, which starts afresh.
@@ -325,13 +424,7 @@ fn command_correction(
     transform: &RigidTransform,
 ) {
     // The radar goes on applying an estimate that the solver has dropped for a lack of shared targets.
-    let kept_bias =
-        store.radars[&id].alignment.gross_bias.map(|Alignment { heading_deg, offset_m }| Bias {
-            heading_deg,
-            position_m: offset_m,
-            clock_s: 0.0,
-        });
-    let bias = kept_bias.unwrap_or(solver.remove_radar(id));
+    let bias = get_gross_bias(&store.radars[&id].alignment).unwrap_or(solver.remove_radar(id));
     let correction = compose_correction(store, id, transform, bias);
     if let Some((radar, correction)) = store.radars.get_mut(&id).zip(correction) {
         radar.alignment.command_correction(correction);
@@ -345,14 +438,18 @@ fn compose_correction(
     transform: &RigidTransform,
     bias: Bias,
 ) -> Option<Alignment> {
+    let bias = Alignment { heading_deg: bias.heading_deg, offset_m: bias.position_m };
+    let applied = add_alignment(store.radars.get(&id)?.alignment.applied, bias);
+    let sum = add_alignment(Some(applied), to_alignment(store, id, transform)?);
+    Some(Alignment { heading_deg: libm::remainderf(sum.heading_deg, 360.0), ..sum })
+}
+
+/// Returns `transform` as a correction of the radar `id`.
+fn to_alignment(store: &Store, id: NodeId, transform: &RigidTransform) -> Option<Alignment> {
     let radar = store.radars.get(&id)?;
     let plane = store.atlas.get_chart(radar.position_m?)?.plane;
     let axis_map = plane.map_axes_at(GeoPoint::from(radar.sensor?.position).to_ecef()).invert();
     let shift_m = axis_map.apply(subtract(radar.position_m?, transform.apply(radar.position_m?)));
-    let applied = radar.alignment.applied.unwrap_or_default();
-    let heading_deg = transform.get_rotation_deg() as f32 + applied.heading_deg + bias.heading_deg;
-    Some(Alignment {
-        heading_deg: libm::remainderf(heading_deg, 360.0),
-        offset_m: [0, 1].map(|i| shift_m[i] as f32 + applied.offset_m[i] + bias.position_m[i]),
-    })
+    let heading_deg = transform.get_rotation_deg() as f32;
+    Some(Alignment { heading_deg, offset_m: shift_m.map(|value| value as f32) })
 }

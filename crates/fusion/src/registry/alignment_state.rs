@@ -7,7 +7,11 @@ use trackmesh_types::{
     Alignment, Boot, Cycle, Ecef, GeoPoint, LocalPlane, NodeId, SavedCorrection, TrackNumber,
 };
 
-use super::track::{Handle, Input, TrackData};
+use super::{
+    common_bias::CommonBias,
+    range_bias::RangeBias,
+    track::{Handle, Input, TrackData},
+};
 use crate::{
     bias::{
         registration::{MAX_OFFSET_M, MIN_MATCH_COUNT},
@@ -22,7 +26,7 @@ pub const MIN_TRACK_COUNT: usize = 4;
 const MAX_CHANCE_SHARED_COUNT: usize = 20;
 const MAX_SHARED_PER_DISPUTED_TRACK: usize = 4;
 /// A contradiction that no transform has explained for this long raises an alarm.
-const ALARM_DELAY_CYCLES: u32 = 10;
+pub const ALARM_DELAY_CYCLES: u32 = 10;
 /// Smaller errors are left to the bias solver. A correction below half of both is removed.
 pub const MIN_GROSS_HEADING_DEG: f64 = 2.5;
 pub const MIN_GROSS_OFFSET_M: f64 = 200.0;
@@ -30,6 +34,8 @@ pub const MIN_GROSS_OFFSET_M: f64 = 200.0;
 pub const MERGE_CYCLES: u64 = 4;
 /// An older track is no reference for a jump. This outlasts a failover.
 pub const MAX_PREDICTION_CYCLES: u64 = 8;
+/// The jumps that have led to a suspected error arrive again within this time, and are then used.
+const SUSPECTED_JUMP_CYCLES: u64 = 2;
 /// The position of a radar has jumped if it has moved by this distance more than this speed explains.
 const MIN_POSITION_JUMP_M: f64 = 700.0;
 const MAX_RADAR_SPEED_MPS: f64 = 300.0;
@@ -67,7 +73,7 @@ struct StatedPosition {
     is_corroborated: bool,
 }
 
-fn add_bias(applied: Option<Alignment>, bias: Alignment) -> Alignment {
+pub fn add_alignment(applied: Option<Alignment>, bias: Alignment) -> Alignment {
     let [codes, bias_codes] = [applied.unwrap_or_default(), bias].map(Alignment::to_codes);
     Alignment::from_codes([0, 1, 2].map(|index| codes[index].saturating_add(bias_codes[index])))
 }
@@ -77,7 +83,7 @@ impl StatedPosition {
     fn include_bias(self, bias: Alignment) -> Self {
         let plane = LocalPlane::new(self.position.to_geo_point());
         let position = plane.unproject(bias.offset_m.map(|value| -f64::from(value)));
-        Self { position, applied: Some(add_bias(self.applied, bias)), ..self }
+        Self { position, applied: Some(add_alignment(self.applied, bias)), ..self }
     }
 
     /// Returns whether `last` was corrected in position only, and is now stated without a correction.
@@ -141,10 +147,18 @@ pub struct AlignmentState {
     pub commanded: Option<Alignment>,
     /// A gross error that the bias solver corrects.
     pub gross_bias: Option<Alignment>,
-    /// The solver has an estimate, which a new boot gets. Otherwise only the radar has `gross_bias`.
-    pub has_bias_estimate: bool,
-    /// The sum of the log-likelihood ratios of a rotation and a translation in its undecided searches.
-    pub rotation_evidence: f64,
+    /// The correction in its configuration. It precedes its lists, and it accepts no other.
+    pub declared: Option<Alignment>,
+    /// The correction that its tracks may need, for which two independent references are lacking.
+    pub suspected_error: Option<Alignment>,
+    /// The cycle in which a jump of its tracks last changed `suspected_error`.
+    suspected_jump_cycle: Cycle,
+    /// The last cycle in which a search has given `suspected_error`.
+    pub finding_cycle: Cycle,
+    /// The scale of a lasting contradiction that no transform explains, or 0.
+    pub disagreement_m: f64,
+    pub common_bias: CommonBias,
+    pub range_bias: RangeBias,
     /// Data before this cycle was made with another correction.
     pub applied_since: Cycle,
     pub jumps: FxHashMap<TrackNumber, Jump>,
@@ -154,8 +168,8 @@ pub struct AlignmentState {
     pub jump_count: usize,
     /// The value of `jumping_since` that led to the correction, which does not suit older data.
     pub fault_cycle: Cycle,
-    /// The transform of the jumps, once it is to be corrected.
-    pub jump_transform: Option<RigidTransform>,
+    /// The transform of the jumps, once it explains most sources, and the tracks that have jumped.
+    pub jump_transform: Option<(RigidTransform, Vec<Handle>)>,
     /// Other radars have agreed with it, and no fault can have begun unnoticed since. So its tracks
     /// are right and a jump is wrong.
     pub is_corroborated: bool,
@@ -165,12 +179,12 @@ pub struct AlignmentState {
     /// The same for `Agreement::is_doubtful`, and their number at the last search.
     pub doubt_cycles: u32,
     pub searched_doubt_cycles: u32,
-    /// Until then a transform relates it to another radar, and nothing tells which of them is wrong.
-    pub undecided_until: Cycle,
     pub earlier_tracks: VecDeque<EarlierTrack>,
     last_position: Option<StatedPosition>,
     /// The cycle of the last change of its position, if the radar was under way then.
     under_way_cycle: Option<Cycle>,
+    /// Its position has stopped at once, and has not changed since.
+    is_frozen: bool,
     /// The last corroborated position and its cycle, while nothing has resolved a jump from there.
     pub displaced_from: Option<(Ecef, Cycle)>,
 }
@@ -206,7 +220,8 @@ impl AlignmentState {
     /// Returns `None` for a radar without a known error.
     pub fn to_saved_correction(&self, radar: NodeId) -> Option<SavedCorrection> {
         let correction = self.commanded.or(self.applied).filter(|_| !self.is_removing());
-        let has_error = correction.or(self.gross_bias).is_some() || self.displaced_from.is_some();
+        let has_error = correction.or(self.gross_bias).or(self.suspected_error).is_some()
+            || self.displaced_from.is_some();
         has_error.then(|| SavedCorrection {
             radar,
             boot: self.boot,
@@ -225,13 +240,39 @@ impl AlignmentState {
 
     /// Returns whether the radar is known not to watch the area around its stated position.
     pub fn has_wrong_coverage(&self) -> bool {
-        let jump = self.displaced_from.zip(self.last_position);
-        self.is_suspended()
-            || jump.is_some_and(|((start, _), last)| start.distance_m(last.position) > MAX_OFFSET_M)
+        self.is_suspended() || self.measure_jump_m() > MAX_OFFSET_M
     }
 
-    pub fn is_contradicted(&self, cycle: Cycle) -> bool {
-        cycle < self.undecided_until
+    /// Returns the length of an unresolved jump of its position, or 0.
+    pub fn measure_jump_m(&self) -> f64 {
+        let jump = self.displaced_from.zip(self.last_position);
+        jump.map_or(0.0, |((start, _), last)| start.distance_m(last.position))
+    }
+
+    /// Returns whether a jump in `cycle` is the effect of a change that is already recorded.
+    pub fn expects_jumps(&self, cycle: Cycle) -> bool {
+        cycle <= self.suspected_jump_cycle + SUSPECTED_JUMP_CYCLES
+            || self.is_frozen
+            || (!self.is_corroborated
+                && (self.commanded.is_some() || cycle <= self.applied_since + MERGE_CYCLES))
+    }
+
+    pub fn has_recent_jump(&self, cycle: Cycle) -> bool {
+        cycle <= self.suspected_jump_cycle + MAX_PREDICTION_CYCLES
+    }
+
+    /// Records that its tracks have jumped in `cycle`, and that `error` would move them back.
+    pub fn suspect_jump(&mut self, error: Alignment, cycle: Cycle) {
+        let mut sum = add_alignment(self.suspected_error, error);
+        sum.heading_deg = libm::remainderf(sum.heading_deg, 360.0);
+        self.suspected_error = is_gross_correction(sum, 1.0).then_some(sum);
+        (self.jumping_since, self.jump_count, self.suspected_jump_cycle) = (None, 0, cycle);
+        self.is_corroborated = false;
+    }
+
+    pub fn is_contradicted(&self) -> bool {
+        self.suspected_error.is_some()
+            || self.range_bias.sigma_m > 0
             || self.is_remote
             || self.jumping_since.is_some()
             || self.displaced_from.is_some()
@@ -255,20 +296,21 @@ impl AlignmentState {
 
     fn replace_command(&mut self, correction: Alignment) {
         self.commanded = Some(correction);
-        (self.displaced_from, self.gross_bias, self.undecided_until) = (None, None, Cycle(0));
+        (self.displaced_from, self.gross_bias, self.suspected_error) = (None, None, None);
         self.earlier_tracks.clear();
     }
 
     /// The tracks that the correction has displaced will jump back, which is no fault.
     pub fn remove_correction(&mut self) {
-        self.replace_command(Alignment::default());
+        self.command_correction(Alignment::default());
         self.is_corroborated = false;
     }
 
     /// Keeps `data` if it is in the present frame of the radar, for the test of a repair, or of a fault
     /// that no other radar would show.
     pub fn keep_earlier_track(&mut self, data: Option<TrackData>) {
-        let is_alone = self.is_corroborated && self.agreement.shared_count < MIN_TRACK_COUNT;
+        let is_alone = (self.is_corroborated || self.suspected_error.is_some())
+            && self.agreement.shared_count < MIN_TRACK_COUNT;
         let is_corrected = self.applied.or(self.gross_bias).is_some();
         let Some(data) = data.filter(|_| is_corrected || is_alone) else { return };
         if data.cycle > self.applied_since + MERGE_CYCLES && self.commanded.is_none() {
@@ -288,7 +330,8 @@ impl AlignmentState {
     /// Returns the earlier tracks that are recent enough to show a sudden fault in `cycle`.
     pub fn list_recent_tracks(&self, cycle: Cycle) -> impl Iterator<Item = &TrackData> {
         let tracks = self.earlier_tracks.iter().map(|track| &track.data);
-        tracks.filter(move |data| data.cycle + MAX_PREDICTION_CYCLES >= cycle)
+        let first_cycle = (cycle - MAX_PREDICTION_CYCLES).max(self.suspected_jump_cycle + 1);
+        tracks.filter(move |data| data.cycle >= first_cycle)
     }
 
     pub fn record_boot(&mut self, boot: Boot) {
@@ -296,17 +339,27 @@ impl AlignmentState {
             self.earlier_tracks.iter_mut().for_each(|track| track.is_of_earlier_boot = true);
             // A radar keeps no correction across a restart.
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
-            if let Some(bias) = self.gross_bias.take_if(|_| !self.has_bias_estimate) {
-                self.command_lost_bias(bias);
-            }
+            // The radar may have been repaired while it was off.
+            let removal =
+                (self.commanded.filter(|&kept| is_gross_correction(kept, 0.5)).or(self.gross_bias))
+                    .map(|kept| Alignment::from_codes(kept.to_codes().map(i32::saturating_neg)));
+            self.suspected_error = self.suspected_error.or(removal);
         }
     }
 
-    /// Adds the `bias` that the last boot has applied to the correction. The frame stays the same, so
-    /// the earlier tracks and the last position still show a repair.
-    fn command_lost_bias(&mut self, bias: Alignment) {
-        self.commanded = Some(add_bias(self.applied, bias));
-        self.last_position = self.last_position.map(|last| last.include_bias(bias));
+    /// Starts afresh if `declared` differs from the last declaration, and returns whether it does.
+    pub fn record_declaration(&mut self, declared: Option<Alignment>) -> bool {
+        let declared = declared.map(|alignment| Alignment::from_codes(alignment.to_codes()));
+        let has_changed = self.declared != declared;
+        if has_changed {
+            *self = Self { declared, boot: self.boot, ..Self::default() };
+        }
+        has_changed
+    }
+
+    /// Returns the gross error that its radar removes, as a correction or as a bias.
+    pub fn get_total_correction(&self) -> Option<Alignment> {
+        self.gross_bias.map(|bias| add_alignment(self.applied, bias)).or(self.applied)
     }
 
     /// Records that `boot` has corrected its list of `cycle` by `applied`.
@@ -340,11 +393,11 @@ impl AlignmentState {
             position.distance_m(start) < MIN_POSITION_JUMP_M + travel_m
         };
         let stationary_bias = self.gross_bias.filter(|_| self.under_way_cycle.is_none());
-        if stated.is_repair_of(last) {
+        if self.declared.is_none()
+            && (stated.is_repair_of(last)
+                || stationary_bias.is_some_and(|bias| stated.is_repair_of(last.include_bias(bias))))
+        {
             self.remove_correction();
-        } else if stationary_bias.is_some_and(|bias| stated.is_repair_of(last.include_bias(bias))) {
-            self.command_correction(Alignment::default());
-            self.is_corroborated = false;
         } else if last.applied == self.applied && !is_reachable((last.position, last.cycle)) {
             self.displaced_from = match self.displaced_from {
                 Some(start) => (!is_reachable(start)).then_some(start),
@@ -352,6 +405,9 @@ impl AlignmentState {
             };
         }
         if position != last.position {
+            if std::mem::take(&mut self.is_frozen) {
+                self.suspected_jump_cycle = cycle;
+            }
             let min_step_m = MIN_UNDER_WAY_SPEED_MPS * cycle.cycles_since(last.cycle) as f64;
             let is_under_way = last.applied == self.applied
                 && position.distance_m(last.position) > min_step_m
@@ -361,6 +417,7 @@ impl AlignmentState {
         // No vehicle stops at once. If its receiver has frozen, the next jump is a repair.
         let frozen_cycle =
             self.under_way_cycle.take_if(|last| *last + MAX_PREDICTION_CYCLES < cycle);
+        self.is_frozen |= frozen_cycle.is_some();
         self.is_corroborated &=
             frozen_cycle.is_none() && cycle <= last.cycle + MAX_PREDICTION_CYCLES;
     }

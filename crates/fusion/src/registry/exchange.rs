@@ -226,6 +226,7 @@ pub fn create_update(
         needs_all_labels: !state.has_all_labels && !is_full_upload(request),
         direct_numbers: None,
         alignment: state.alignment.commanded,
+        range_sigma_m: state.alignment.range_bias.sigma_m,
     };
     if request.has_next_page || !is_log_current {
         state.uploaded_labels = uploaded;

@@ -58,7 +58,8 @@ pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
         if radar.alignment.is_removing() {
             continue;
         }
-        if !radar.alignment.is_corroborated || !judge_jumps(radar, &store.tracks, &jumps, cycle) {
+        if radar.alignment.expects_jumps(cycle) || !judge_jumps(radar, &store.tracks, &jumps, cycle)
+        {
             (radar.alignment.jumping_since, radar.alignment.jump_count) = (None, 0);
             accepted.extend(jumps);
         }
@@ -121,10 +122,11 @@ fn judge_jumps(
     // A minority that is not growing, or that follows a correction, comes from wrong tracks.
     let is_growing = inlier_count > std::mem::replace(&mut state.jump_count, inlier_count)
         && cycle > state.applied_since + 1;
-    state.jump_transform = is_majority.then_some(transform);
+    state.jump_transform =
+        is_majority.then(|| (transform, jumps.iter().map(|jump| jump.track).collect()));
     state.jumping_since.get_or_insert(cycle);
-    state.is_corroborated = is_majority || is_growing;
-    state.is_corroborated
+    state.is_corroborated &= is_majority || is_growing;
+    is_majority || is_growing
 }
 
 fn explain_jumps(

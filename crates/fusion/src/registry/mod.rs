@@ -8,11 +8,13 @@ mod alignment_state;
 mod atlas;
 mod atlas_updates;
 mod backlog;
+mod common_bias;
 mod decisions;
 mod detections;
 mod early;
 mod exchange;
 mod expiry;
+pub(crate) mod frame_errors;
 mod hints;
 mod identity;
 mod ingest;
@@ -27,6 +29,7 @@ mod possibly;
 mod prefetch;
 mod problem;
 mod radar;
+mod range_bias;
 mod regions;
 mod repairs;
 mod responsibility;
@@ -101,6 +104,8 @@ pub struct Registry {
 impl Registry {
     /// Starts a registry of `scope`, from the tracks and the root state of `saved` if there is one.
     pub fn new(scope: Scope, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
+        let saved = saved.map(frame_errors::remove_frame_errors);
+        let saved = saved.as_deref();
         let (last_picture_cycle, next_id) = match (scope, saved) {
             (Scope::Partial { root, since }, _) => (None, TrackId::first_partial(root, since)),
             (Scope::Global, Some(picture)) => (Some(picture.cycle), picture.next_track_id),
@@ -232,6 +237,7 @@ impl Registry {
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
         self.transponders.describe_tracks(&mut self.store, &mut picture);
         saved_state::save_state(&mut self.store, &mut picture);
+        frame_errors::add_frame_errors(&self.store, &mut picture);
         possibly::remove_absent_hints(&mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
@@ -374,7 +380,8 @@ impl Registry {
                     / radar.count_tracks().max(1) as f32,
                 duplicate_id: cycle < radar.duplicate_alarm_until,
                 misalignment: radar.alignment.applied.or(radar.alignment.gross_bias),
-                contradicted: radar.alignment.is_contradicted(cycle),
+                contradicted: radar.alignment.is_contradicted(),
+                suspected_misalignment: radar.alignment.suspected_error,
             })
         });
         let mut statuses: Vec<_> = statuses.collect();

@@ -1,5 +1,5 @@
 //! Tests each applied correction again, and removes it once the tracks fit better without it. A
-//! radar's own earlier tracks show such a repair, and also a sudden fault.
+//! radar's own earlier tracks show such a repair, and also give the suspicion of a sudden fault.
 
 use trackmesh_types::{Cycle, EndReason, NodeId};
 
@@ -34,7 +34,7 @@ const RECENT_MATCH_PROBABILITY: f64 = 0.7;
 
 /// Returns the transform that undoes the correction which `radar` applies.
 fn invert_correction(store: &Store, radar: &RadarState) -> Option<RigidTransform> {
-    let (applied, position_m) = (radar.alignment.applied?, radar.position_m?);
+    let (applied, position_m) = (radar.alignment.get_total_correction()?, radar.position_m?);
     let axis_map = store.atlas.get_chart(position_m)?.plane.map_axes_at(radar.get_position()?);
     let reported_m = add_scaled(position_m, 1.0, axis_map.apply(applied.offset_m.map(f64::from)));
     let mut transform =
@@ -85,7 +85,9 @@ pub fn detect_repairs(store: &mut Store, cycle: Cycle) {
 
 fn is_refuted_by_own_tracks(store: &Store, radar: &RadarState, cycle: Cycle) -> bool {
     let state = &radar.alignment;
-    if state.earlier_tracks.len() < MIN_COMMON_TRACK_COUNT || state.commanded.is_some() {
+    if state.earlier_tracks.len() < MIN_COMMON_TRACK_COUNT
+        || state.commanded.or(state.declared).is_some()
+    {
         return false;
     }
     let Some((removal, radar_position_m)) = invert_correction(store, radar).zip(radar.position_m)
@@ -121,7 +123,7 @@ pub fn find_fault_from_own_tracks(
 ) -> Option<RigidTransform> {
     let (state, radar_position_m) = (&radar.alignment, radar.position_m?);
     let min_count = MIN_TRACK_COUNT.max(radar.bindings.len() / 2 + 1);
-    if !state.is_corroborated
+    if !(state.is_corroborated || state.suspected_error.is_some())
         || state.is_suspended()
         || state.list_recent_tracks(cycle).count() < min_count
         || radar.bindings.values().all(|binding| binding.bound_cycle < cycle)

@@ -1,5 +1,5 @@
 //! Registers the single-sensor tracks of a radar against the tracks of the other radars, its
-//! witnesses, and tells whether the radar or its witness is wrong.
+//! witnesses, and tells whether two independent ones agree against it.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,11 @@ use super::{
 };
 use crate::{
     bias::{
-        polar_error::PolarError,
         references::References,
-        registration::{Hypothesis, MAX_OFFSET_M, MIN_EVIDENCE, Registration, is_rotation_about},
+        registration::{Hypothesis, MAX_OFFSET_M, MIN_EVIDENCE, Registration},
         rigid::{Point, RigidTransform, measure_squared_m2},
     },
-    estimate::{add_scaled, subtract},
+    estimate::add_scaled,
 };
 
 /// Of the tracks that a witness covers, and of the others.
@@ -33,25 +32,6 @@ const CHANCE_VARIANCE_FACTOR: f64 = 2.0;
 pub const MIN_COMMON_TRACK_COUNT: usize = 2;
 /// Radars within this distance may be on one ship, and share its compass.
 pub const MAX_PLATFORM_LENGTH_M: f64 = 400.0;
-/// The matches must be this many times likelier with a rotation than with a translation alone.
-const MIN_ROTATION_LIKELIHOOD_RATIO: f64 = 50.0;
-/// The log-likelihood ratio that all searches together must reach. Noise has given 9.4 in one.
-const MIN_TOTAL_ROTATION_EVIDENCE: f64 = 14.0;
-
-/// Why the error is that of the radar and not of its witnesses, the strongest reason first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Attribution {
-    /// The transform undoes its correction.
-    Removal,
-    PositionJump,
-    Rotation,
-    /// A third radar holds the same targets as the witness.
-    Majority,
-    /// A third radar agrees with the witness on other targets.
-    SupportedWitness,
-    /// Like `Rotation`, found in the search of another radar.
-    WitnessRotation,
-}
 
 pub struct Comparison<'a> {
     store: &'a Store,
@@ -89,14 +69,24 @@ pub fn are_on_one_platform(first: &RadarState, second: &RadarState) -> bool {
     positions_m.is_some_and(|(a, b)| measure_squared_m2(a, b).sqrt() < MAX_PLATFORM_LENGTH_M)
 }
 
-/// The result includes `radar`.
-fn list_platform_radars(store: &Store, radar: &RadarState) -> Vec<NodeId> {
-    let radars = store.radars.iter().filter(|(_, other)| are_on_one_platform(radar, other));
-    radars.map(|(&id, _)| id).collect()
+/// Returns whether two of `ids` share neither a compass nor a position receiver.
+pub fn has_independent_pair(store: &Store, ids: &[NodeId]) -> bool {
+    let radars = ids.iter().filter_map(|id| store.radars.get(id));
+    let located = radars.filter(|radar| radar.position_m.is_some());
+    located.clone().any(|first| located.clone().any(|second| !are_on_one_platform(first, second)))
 }
 
-fn is_centre(radar: &RadarState, transform: &RigidTransform) -> bool {
-    radar.position_m.is_some_and(|position_m| is_rotation_about(transform, position_m))
+/// Returns how many of `tracks` each witness of the radar `id` holds.
+pub fn count_witness_tracks<'a>(
+    store: &Store,
+    id: NodeId,
+    tracks: impl Iterator<Item = &'a [Source]>,
+) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    for source in tracks.flatten().filter(|source| is_witness(store, source.radar, &[id])) {
+        *counts.entry(source.radar).or_default() += 1;
+    }
+    counts
 }
 
 fn is_covered(survey: &Survey, estimate: &Estimate, excluded: &[NodeId]) -> bool {
@@ -155,6 +145,39 @@ impl<'a> Comparison<'a> {
         is_sufficient.then_some(hypothesis)
     }
 
+    /// Returns the difference of its ranges from those of other sensors of its platform, and those.
+    pub fn find_range_offset(&self) -> Option<(f64, Vec<NodeId>)> {
+        let is_on_platform = |id: &NodeId| {
+            *id != self.id
+                && self.store.radars.get(id).is_some_and(|r| are_on_one_platform(self.radar, r))
+        };
+        self.store.radars.keys().any(is_on_platform).then_some(())?;
+        let (offset_m, hypothesis) = self.run_registration(|r| r.find_range_offset())?;
+        let mut references = self.list_references(&hypothesis);
+        references.retain(is_on_platform);
+        (!references.is_empty()).then_some((offset_m, references))
+    }
+
+    /// Returns the distance between the centroids of the disputed tracks and of the missed ones. It is
+    /// the scale of the error that would make them the same targets.
+    pub fn measure_disagreement_m(&self) -> Option<f64> {
+        let compute_centroid_m = |points: Vec<&Point>| {
+            let weight = 1.0 / points.len() as f64;
+            let add_point =
+                |sum, point: &&Point| add_scaled(sum, weight, point.estimate.position_m);
+            (!points.is_empty()).then(|| points.iter().fold([0.0; 2], add_point))
+        };
+        let disputed =
+            self.points.iter().filter(|p| is_covered(self.survey, &p.estimate, &[self.id]));
+        let missed = self.references.points.iter().zip(&self.sources).filter(|(point, sources)| {
+            let Estimate { position_m, domain, .. } = point.estimate;
+            sources.iter().all(|source| source.radar != self.id)
+                && self.survey.coverage.list_radars(position_m, domain).any(|c| c.radar == self.id)
+        });
+        let missed_m = compute_centroid_m(missed.map(|(point, _)| point).collect())?;
+        Some(measure_squared_m2(compute_centroid_m(disputed.collect())?, missed_m).sqrt())
+    }
+
     /// Returns whether the witnesses favour `transform`, which must not be fitted to their tracks.
     pub fn confirms_transform(&self, transform: RigidTransform) -> bool {
         let Hypothesis { evidence, matches, .. } =
@@ -190,145 +213,29 @@ impl<'a> Comparison<'a> {
         tracks.filter_map(|track| Some((to_point(track, self.cycle)?, &track.sources[..])))
     }
 
-    /// Returns the radar that holds the most matches of `hypothesis`.
-    pub fn find_main_witness(&self, hypothesis: &Hypothesis) -> Option<NodeId> {
-        let mut match_counts = BTreeMap::<_, usize>::new();
-        let sources = hypothesis.matches.iter().flat_map(|m| self.sources[m.reference_index]);
-        for source in sources.filter(|source| is_witness(self.store, source.radar, &[self.id])) {
-            *match_counts.entry(source.radar).or_default() += 1;
-        }
-        Some(match_counts.into_iter().max_by_key(|&(_, count)| count)?.0)
-    }
-
-    /// Returns whether the matches fit `hypothesis` clearly better than any translation. Over a compact
-    /// group, a position error of one radar resembles a rotation about another.
-    fn excludes_translation(&self, hypothesis: &Hypothesis) -> bool {
-        // Searches repeat without limit, so they form one sequential test.
-        let evidence = self.compute_rotation_evidence(hypothesis);
-        evidence > libm::log(MIN_ROTATION_LIKELIHOOD_RATIO)
-            && evidence + self.radar.alignment.rotation_evidence > MIN_TOTAL_ROTATION_EVIDENCE
-    }
-
-    /// Returns the log-likelihood ratio of `hypothesis` and the best translation of its matches.
-    pub fn compute_rotation_evidence(&self, hypothesis: &Hypothesis) -> f64 {
-        let match_count = hypothesis.matches.len() as f64;
-        let compute_scatter_m2 = |transform: &RigidTransform| {
-            let residuals_m = hypothesis.matches.iter().map(|m| {
-                let position_m = transform.apply(self.points[m.point_index].estimate.position_m);
-                subtract(self.references.points[m.reference_index].estimate.position_m, position_m)
-            });
-            let mean_m =
-                residuals_m.clone().fold([0.0; 2], |sum, r| add_scaled(sum, 1.0 / match_count, r));
-            residuals_m.map(|residual_m| measure_squared_m2(residual_m, mean_m)).sum::<f64>()
-        };
-        // The stated variances include errors common to all tracks, so the scatter estimates the noise.
-        let translation_m2 = compute_scatter_m2(&RigidTransform::new([[0.0; 2]; 2], 0.0));
-        (match_count - 1.0) * libm::log(translation_m2 / compute_scatter_m2(&hypothesis.transform))
-    }
-
-    /// Returns `None` if the inverse error of `witness_id` explains `hypothesis` as well.
-    pub fn attribute_error(
-        &self,
-        hypothesis: &Hypothesis,
-        witness_id: NodeId,
-    ) -> Option<Attribution> {
-        let transform = &hypothesis.transform;
-        let (witness, pair) = (self.store.radars.get(&witness_id)?, [self.id, witness_id]);
-        // What the radar shares with its witness now is chance, which a majority must clearly exceed.
+    /// Returns the witnesses that hold clearly more of the tracks after `hypothesis` than by chance.
+    pub fn list_references(&self, hypothesis: &Hypothesis) -> Vec<NodeId> {
+        // What the radar shares now is chance, or near the centre of its rotation.
         let Agreement { shared_count, disputed_count, .. } = self.radar.alignment.agreement;
-        let own_share = (shared_count as f64 / (shared_count + disputed_count).max(1) as f64)
-            .max(self.compute_third_radar_share(self.list_tracks(self.radar), &pair));
-        let min_share = own_share + (1.0 - own_share) / 3.0;
-        let corrected_tracks = self.points.iter().enumerate().map(|(index, point)| {
+        let chance_share = shared_count as f64 / (shared_count + disputed_count).max(1) as f64;
+        let min_share = chance_share + (1.0 - chance_share) / 3.0;
+        let mut miss_counts = BTreeMap::<_, usize>::new();
+        for (index, point) in self.points.iter().enumerate() {
             let sources = hypothesis.find_reference(index).map_or(&[][..], |i| self.sources[i]);
-            (transform.transform_point(point), sources)
+            let Estimate { position_m, domain, .. } =
+                hypothesis.transform.transform_point(point).estimate;
+            for coverage in self.survey.coverage.list_radars(position_m, domain) {
+                *miss_counts.entry(coverage.radar).or_default() +=
+                    usize::from(sources.iter().all(|source| source.radar != coverage.radar));
+            }
+        }
+        let matches = hypothesis.matches.iter().map(|m| self.sources[m.reference_index]);
+        let mut counts = count_witness_tracks(self.store, self.id, matches);
+        counts.retain(|id, &mut count| {
+            let covered_count = count + miss_counts.get(id).unwrap_or(&0);
+            count >= MIN_COMMON_TRACK_COUNT && count as f64 > min_share * covered_count as f64
         });
-        let has_jumped = |radar: &RadarState| radar.alignment.displaced_from.is_some();
-        if is_centre(self.radar, transform)
-            && !is_centre(witness, transform)
-            && self.excludes_translation(hypothesis)
-        {
-            return Some(Attribution::Rotation);
-        } else if has_jumped(self.radar) && !has_jumped(witness) {
-            return Some(Attribution::PositionJump);
-        }
-        // A third radar supports the witness only where an error of the witness would have shown.
-        let excluded = [&pair[..], &list_platform_radars(self.store, witness)].concat();
-        if self.compute_third_radar_share(corrected_tracks, &excluded) > min_share {
-            return Some(Attribution::Majority);
-        }
-        let pairs: Vec<_> = (hypothesis.matches.iter())
-            .map(|m| [self.references.points[m.reference_index], self.points[m.point_index]])
-            .collect();
-        let witness_error = PolarError::fit_pairs(&pairs, witness.position_m?);
-        let tracks = self.list_tracks(witness).filter(|(point, _)| {
-            witness_error.iter().all(|error| error.correct_position(point).is_far_from(point))
-        });
-        (self.compute_third_radar_share(tracks, &excluded) > min_share)
-            .then_some(Attribution::SupportedWitness)
-    }
-
-    /// Returns the radars that the inverse of `hypothesis` corrects, if it is a rotation about
-    /// `witness_id` that no radar elsewhere refutes. Their own searches can miss it, because they
-    /// agree with others near the centre, or with each other.
-    pub fn list_faulty_witnesses(
-        &self,
-        hypothesis: &Hypothesis,
-        witness_id: NodeId,
-    ) -> Vec<NodeId> {
-        let transform = &hypothesis.transform;
-        let ids = self.list_turned_witnesses(transform, witness_id);
-        let tracks = self.list_tracks(&self.store.radars[&witness_id]);
-        let refuting_tracks = tracks.filter(|(point, sources)| {
-            sources.iter().any(|source| is_witness(self.store, source.radar, &ids))
-                && transform.invert().transform_point(point).is_far_from(point)
-        });
-        let is_faulty = !is_centre(self.radar, transform)
-            && self.excludes_translation(hypothesis)
-            && 2 * refuting_tracks.count() < hypothesis.matches.len();
-        if is_faulty { ids } else { Vec::new() }
-    }
-
-    /// If `transform` is a rotation about `witness_id`, returns that radar and those on its platform
-    /// that agree with it.
-    fn list_turned_witnesses(&self, transform: &RigidTransform, witness_id: NodeId) -> Vec<NodeId> {
-        let witness = &self.store.radars[&witness_id];
-        if !is_centre(witness, transform) {
-            return Vec::new();
-        }
-        let platform_radars = list_platform_radars(self.store, witness);
-        let is_on_platform = |source: &&Source| platform_radars.contains(&source.radar);
-        let displaced_tracks = (self.list_tracks(witness))
-            .filter(|(point, _)| transform.invert().transform_point(point).is_far_from(point));
-        let mut track_counts = BTreeMap::<_, usize>::new();
-        for source in displaced_tracks.flat_map(|track| track.1).filter(is_on_platform) {
-            *track_counts.entry(source.radar).or_default() += 1;
-        }
-        track_counts.retain(|&id, count| {
-            is_witness(self.store, id, &[self.id]) && *count >= MIN_COMMON_TRACK_COUNT
-        });
-        track_counts.entry(witness_id).or_default();
-        track_counts.into_keys().collect()
-    }
-
-    /// Of the `tracks` that a radar outside `excluded` covers, returns the share that one holds.
-    fn compute_third_radar_share<'s>(
-        &self,
-        tracks: impl Iterator<Item = (Point, &'s [Source])>,
-        excluded: &[NodeId],
-    ) -> f64 {
-        let (mut shared_count, mut covered_count) = (0, 0);
-        for (point, sources) in tracks {
-            let is_shared = sources.iter().any(|s| is_witness(self.store, s.radar, excluded));
-            shared_count += usize::from(is_shared);
-            covered_count +=
-                usize::from(is_shared || is_covered(self.survey, &point.estimate, excluded));
-        }
-        if shared_count < MIN_COMMON_TRACK_COUNT {
-            0.0
-        } else {
-            shared_count as f64 / covered_count as f64
-        }
+        counts.into_keys().collect()
     }
 
     fn run_registration<T>(&self, run: impl FnOnce(&Registration) -> T) -> T {

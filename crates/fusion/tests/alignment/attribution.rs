@@ -66,11 +66,7 @@ fn two_radars_with_one_wrong_compass_do_not_outvote_a_healthy_one() {
     let mut sector = Sector::new(1, 3, create_ships(1, 30));
     sector.radars[1].position_m = sector.radars[0].position_m.map(|value| value + 20.0);
     sector.radars[..2].iter_mut().for_each(|radar| radar.true_bias = HEADING_ERROR);
-    let picture = sector.run_cycles(20);
-    let corrected: Vec<_> = sector.radars.iter().map(|radar| radar.alignment.is_some()).collect();
-    assert_eq!(corrected, [true, true, false]);
-    sector.get_pure_ids(&picture);
-    assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 250.0));
+    assert_stated_doubt(&mut sector, 20, &[true; 3]);
 }
 
 /// The single radar can be the wrong one just as well, so only an alarm is possible.
@@ -105,13 +101,12 @@ fn two_radars_of_one_platform_do_not_restore_their_repaired_error() {
 }
 
 #[test]
-fn a_heading_error_is_corrected_from_a_compact_group() {
+fn a_heading_error_over_a_compact_group_widens_the_errors_of_both_radars() {
     for seed in 0..5 {
         let mut sector = Sector::new(seed, 2, create_group(seed, 5, 5e3, 800.0));
         (sector.radars[0].position_m, sector.radars[1].position_m) = ([-8e3, 0.0], [8e3, 0.0]);
         sector.radars[0].true_bias = HEADING_ERROR;
-        sector.run_cycles(20);
-        assert_only_first_radar_corrected(&sector);
+        assert_stated_doubt(&mut sector, 20, &[true, true]);
     }
 }
 
@@ -228,9 +223,8 @@ fn a_step_of_the_stated_position_that_moves_no_track_gives_no_correction() {
     assert_eq!(list_alarms(&sector), [false, false]);
 }
 
-/// This is one of 4 such seeds in 1,000.
+/// In 4 of 1,000 seeds, the noise of successive searches resembles the rotation.
 #[test]
-#[should_panic(expected = "false correction")]
 fn repeated_noise_does_not_turn_a_position_error_into_a_rotation() {
     assert_no_rotation_for_position_error(168..169);
 }

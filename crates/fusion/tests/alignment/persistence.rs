@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn run_failover(sector: &mut Sector, stale_limit_cycles: u64) {
+pub fn run_failover(sector: &mut Sector, stale_limit_cycles: u64) {
     let picture = sector.run_cycle();
     sector.registry = Registry::new(Scope::Global, Some(&picture), stale_limit_cycles);
     sector.solver = Default::default();
@@ -65,13 +65,12 @@ fn the_alarm_of_a_position_jump_outlasts_a_failover() {
 }
 
 #[test]
-fn a_position_jump_during_a_failover_is_corrected() {
+fn a_position_jump_during_a_failover_widens_the_errors() {
     let mut sector = Sector::new(1, 2, create_ships(1, 30));
     sector.run_cycles(10);
     run_failover(&mut sector, 600);
     (sector.radars[0].true_bias, sector.radars[0].filter) = (POSITION_ERROR, offset_numbers(1000));
-    sector.run_cycles(15);
-    assert_only_first_radar_corrected(&sector);
+    assert_stated_doubt(&mut sector, 15, &[true, true]);
 }
 
 #[test]
@@ -107,28 +106,32 @@ fn a_correction_outlasts_an_outage_beyond_the_stale_limit() {
 
 /// A fault can begin unnoticed while a radar has no tracks, so a later jump could be its repair.
 #[test]
-#[should_panic(expected = "16 targets: None")]
-fn a_sudden_fault_is_corrected_after_a_period_without_tracks() {
+fn a_sudden_fault_widens_the_errors_after_a_period_without_tracks() {
     let mut sector = create_corroborated_sector(0.0);
     hide_targets(&mut sector, 0..1, 0..16);
     sector.run_cycles(30);
     sector.radars[0].hidden_targets.clear();
     sector.run_cycles(20);
     sector.radars[0].true_bias = HEADING_ERROR;
-    sector.run_cycles(15);
-    assert_only_first_radar_corrected(&sector);
+    assert_stated_doubt(&mut sector, 15, &[true, false]);
 }
 
-/// The data is that of a radar which returns with its error.
+/// A repaired radar and one that returns with its error give the same data.
 #[test]
-#[should_panic(expected = "mean_error_m")]
-fn a_correction_goes_after_a_repair_during_an_outage_in_which_all_targets_change() {
-    let mut sector = create_corrected_sector(HEADING_ERROR);
-    sector.radars[0].is_silent = true;
-    sector.run_cycles(700);
-    (sector.targets, sector.radars[0].true_bias) = (create_ships(2, 16), Bias::default());
-    restart_first_radar(&mut sector);
-    assert_accurate_tracks(&mut sector, false);
+fn a_correction_is_in_doubt_after_an_outage_in_which_all_targets_change() {
+    for true_bias in [Bias::default(), HEADING_ERROR] {
+        let mut sector = create_corrected_sector(HEADING_ERROR);
+        sector.radars[0].is_silent = true;
+        sector.run_cycles(700);
+        (sector.targets, sector.radars[0].true_bias) = (create_ships(2, 16), true_bias);
+        restart_first_radar(&mut sector);
+        let picture = sector.run_cycles(30);
+        assert_eq!(compute_false_share(&sector, &picture), 0.0, "{true_bias:?}");
+        assert!(list_alarms(&sector)[0]);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
+        assert_accurate_tracks(&mut sector, true_bias == HEADING_ERROR);
+        assert_eq!(list_alarms(&sector), [false; 3]);
+    }
 }
 
 #[test]
@@ -172,14 +175,15 @@ fn a_repair_removes_the_alarm_of_an_error_that_the_solver_still_estimates() {
     }
 }
 
-/// No track from before the restart is left, so the repair is taken for another fault.
+/// No track from before the restart is left, so the repair may be another fault.
 #[test]
-#[should_panic(expected = "mean_error_m")]
-fn a_correction_goes_after_the_late_repair_of_a_changed_fault() {
+fn a_correction_is_in_doubt_after_the_late_repair_of_a_changed_fault() {
     let mut sector = create_corrected_sector(HEADING_ERROR);
     sector.radars[0].true_bias = BOTH_ERRORS;
     restart_first_radar(&mut sector);
     sector.run_cycles(700);
     sector.radars[0].true_bias = Bias::default();
-    assert_accurate_tracks(&mut sector, false);
+    let picture = sector.run_cycles(30);
+    assert_eq!(compute_false_share(&sector, &picture), 0.0);
+    assert!(list_alarms(&sector)[0]);
 }

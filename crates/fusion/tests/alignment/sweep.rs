@@ -14,6 +14,8 @@ enum Outcome {
     AlarmOnly,
     NoAlarm,
     InaccurateCorrection,
+    /// Beside any other outcome, over a tenth of the tracks are beyond 3 `accuracy_m`.
+    FalseAccuracy,
     /// By over 100 m at a target, through its bias estimate.
     HealthyRadarDisplaced,
     HealthyRadarCorrected,
@@ -64,11 +66,11 @@ fn draw_moderate_error(rng: &mut Pcg64) -> Bias {
     }
 }
 
-fn run_layout(mut sector: Sector) -> Outcome {
+fn run_layout(mut sector: Sector) -> Vec<Outcome> {
     for _ in 0..40 {
         sector.run_cycle();
         if sector.radars.iter().any(|r| r.true_bias == Bias::default() && r.alignment.is_some()) {
-            return Outcome::HealthyRadarCorrected;
+            return vec![Outcome::HealthyRadarCorrected];
         }
     }
     let picture = sector.run_cycle();
@@ -82,13 +84,15 @@ fn run_layout(mut sector: Sector) -> Outcome {
         radar.true_bias == Bias::default()
             && (f64::from(position_m[0]) + y).hypot(f64::from(position_m[1]) - x) > 100.0
     };
-    match status.misalignment {
+    let outcome = match status.misalignment {
         _ if sector.radars[1..].iter().any(is_displaced) => Outcome::HealthyRadarDisplaced,
         Some(_) if is_accurate => Outcome::Corrected,
         Some(_) => Outcome::InaccurateCorrection,
         None if status.contradicted => Outcome::AlarmOnly,
         None => Outcome::NoAlarm,
-    }
+    };
+    let is_false = compute_false_share(&sector, &picture) > 0.1;
+    [outcome].into_iter().chain(is_false.then_some(Outcome::FalseAccuracy)).collect()
 }
 
 /// Returns the share of the layouts that have the outcome `expected`.
@@ -103,7 +107,9 @@ fn run_sweep(
     let run_seed = |seed| run_layout(create_sector(seed, &mut Pcg64::seed_from_u64(!seed)));
     let outcomes: Vec<_> = (0..seed_count).into_par_iter().map(run_seed).collect();
     let mut seeds = BTreeMap::<_, Vec<_>>::new();
-    outcomes.iter().zip(0..).for_each(|(&key, seed)| seeds.entry(key).or_default().push(seed));
+    for (keys, seed) in outcomes.iter().zip(0..) {
+        keys.iter().for_each(|&key| seeds.entry(key).or_default().push(seed));
+    }
     let counts: BTreeMap<_, _> = seeds.iter().map(|(key, seeds)| (key, seeds.len())).collect();
     println!("{counts:?}");
     assert_eq!(seeds.get(&Outcome::HealthyRadarCorrected), None, "seeds with a false correction");
@@ -145,6 +151,31 @@ fn small_grids_at_equal_ranges_give_no_correction() {
             seed,
             centres_m.map(|c| create_loose_grid(rng, row_count, c, jitter_m)),
         )
+    });
+}
+
+/// Like a wind farm, of which each radar holds a part.
+#[test]
+fn the_parts_of_an_exact_grid_give_no_correction() {
+    run_sweep(40, Outcome::AlarmOnly, |seed, rng| {
+        let (shape, step_m) =
+            ([(); 2].map(|()| rng.random_range(3..9)), rng.random_range(500.0..5e3));
+        let corner_m = match rng.random() {
+            // The first radar is on the grid.
+            true => [-step_m, 6e3 - step_m],
+            false => [(); 2].map(|()| rng.random_range(-15e3..0.0)),
+        };
+        let (mut targets, speed_mps) =
+            (create_grid(shape, corner_m, [step_m, 0.0]), rng.random_range(0..2));
+        targets
+            .iter_mut()
+            .for_each(|target| target.velocity_mps = [5.0 * f64::from(speed_mps), 0.0]);
+        targets.retain(|target| target.position_m[0].hypot(target.position_m[1] - 6e3) > 100.0);
+        let (sin, cos) =
+            (f64::from(rng.random_range(0..8)) * std::f64::consts::FRAC_PI_4 + 0.01).sin_cos();
+        targets.sort_by_key(|t| (t.position_m[0] * cos + t.position_m[1] * sin) as i64);
+        let second = targets.split_off(rng.random_range(4..targets.len() - 3));
+        create_disjoint_sector(seed, [targets, second])
     });
 }
 
@@ -200,13 +231,14 @@ fn a_random_position_error_of_one_of_two_radars_never_rotates_the_other() {
 }
 
 #[test]
-fn a_random_heading_error_of_one_of_two_radars_is_corrected() {
-    let corrected_share = run_sweep(20, Outcome::Corrected, |seed, rng| {
+fn a_random_heading_error_of_one_of_two_radars_widens_the_errors() {
+    // The rest are the chance bindings of `chance_bindings_displace_no_healthy_radar`.
+    let false_share = run_sweep(20, Outcome::FalseAccuracy, |seed, rng| {
         let mut sector = create_compact_pair(seed, rng);
         sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
         sector
     });
-    assert!(corrected_share >= 0.5, "corrected_share={corrected_share}");
+    assert!(false_share <= 0.3, "false_share={false_share}");
 }
 
 #[test]
@@ -235,12 +267,11 @@ fn a_sudden_moderate_error_of_one_of_two_radars_is_corrected() {
     assert!(corrected_share >= 0.8, "corrected_share={corrected_share}");
 }
 
-/// This is the first of 8 such seeds in 1,000.
+/// In 8 of 1,000 seeds, the sources of the healthy radar jump.
 #[test]
-#[should_panic(expected = "HealthyRadarCorrected")]
 fn a_sudden_moderate_error_gives_the_other_radar_no_correction() {
     let sector = create_pair_with_sudden_error(405, &mut Pcg64::seed_from_u64(!405));
-    assert_ne!(run_layout(sector), Outcome::HealthyRadarCorrected);
+    assert!(!run_layout(sector).contains(&Outcome::HealthyRadarCorrected));
 }
 
 /// Each radar has an error below the limits of a misalignment. With an odd seed, the stated

@@ -1,6 +1,7 @@
 //! Two sensors at one site, like the senders of one feed.
 
-use trackmesh_types::{Domain, DomainSet, LocalPlane, Picture};
+use trackmesh_fusion::Registry;
+use trackmesh_types::{Domain, DomainSet, LocalPlane, Picture, Scope};
 
 use crate::{
     SEEDS,
@@ -97,6 +98,17 @@ fn check_range_bias(bias_m: f64) {
             }
         });
         assert_eq!(list_source_counts(&sector.run_cycles(60)), [2; 8], "a ship is doubled");
+        let saved = sector.run_cycle();
+        sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
+        for _ in 0..40 {
+            let picture = sector.run_cycle();
+            assert_eq!(list_source_counts(&picture), [2; 8], "bias_m={bias_m}, seed={seed}");
+            let mut tracks = picture.tracks.iter();
+            assert!(tracks.all(|t| sector.compute_error_m(t) < 3.0 * f64::from(t.accuracy_m)));
+        }
+        sector.radars[1].filter = Box::new(|_| {});
+        assert_eq!(list_source_counts(&sector.run_cycles(40)), [2; 8]);
+        assert!(sector.registry.list_radar_statuses(sector.cycle).iter().all(|s| !s.contradicted));
     }
 }
 
@@ -105,11 +117,9 @@ fn a_small_range_bias_between_two_sensors_doubles_no_ship() {
     check_range_bias(250.0);
 }
 
-/// The bias model has no term for the range.
 #[test]
-#[should_panic(expected = "a ship is doubled")]
 fn a_range_bias_between_two_sensors_doubles_no_ship() {
-    check_range_bias(400.0);
+    [300.0, 400.0, -600.0, 1500.0].into_iter().for_each(check_range_bias);
 }
 
 #[test]

@@ -45,7 +45,9 @@ pub struct Radar {
     pub bias: BiasEstimate,
     /// The correction that the root merge has commanded.
     pub alignment: Option<Alignment>,
+    pub declared_alignment: Option<Alignment>,
     alignment_cycle: Cycle,
+    range_sigma_m: u16,
     /// The time from each observation to the start of its cycle.
     pub lag_s: f64,
     /// The targets that the radar does not see. Each restarts under a new number.
@@ -180,7 +182,9 @@ impl Sector {
                 true_bias: Bias::default(),
                 bias: get_bias_prior(),
                 alignment: None,
+                declared_alignment: None,
                 alignment_cycle: Cycle(0),
+                range_sigma_m: 0,
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
                 is_silent: false,
@@ -251,16 +255,21 @@ impl Sector {
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: lists[index].profile.has_barometric_altitude,
             });
-            let request =
+            let mut request =
                 radar.labels.create_request(cycle, radar.boot, sensor, self.registry.get_scope());
+            request.declared_alignment = radar.declared_alignment;
             let update = self.registry.handle_sync(id, &request, cycle).unwrap();
+            let bias = self.registry.select_bias_estimate(&mut self.solver, id, &request);
             radar.labels.apply_update(&update);
-            if let Some(alignment) = update.alignment {
+            if let Some(alignment) = update.alignment.filter(|_| radar.declared_alignment.is_none())
+            {
                 radar.alignment = (alignment != Alignment::default()).then_some(alignment);
                 (radar.bias, radar.alignment_cycle) = (reset_alignment_bias(radar.bias), cycle);
             }
+            radar.range_sigma_m = update.range_sigma_m;
             let is_removal = update.alignment == Some(Alignment::default());
-            radar.bias = self.solver.get_estimate(id).filter(|_| !is_removal).unwrap_or(radar.bias);
+            radar.bias =
+                self.solver.get_estimate(id).or(bias).filter(|_| !is_removal).unwrap_or(radar.bias);
         }
         picture
     }
@@ -280,7 +289,9 @@ impl Sector {
         }
         let reporter = Reporter { radar: id, boot, label_version: radar.labels.get_version() };
         radar.manoeuvres.observe_list(&list, radar.bias.log_error_scale[1]);
-        radar.alignment.into_iter().for_each(|alignment| correct_alignment(&mut list, alignment));
+        let alignment = radar.declared_alignment.or(radar.alignment);
+        alignment.into_iter().for_each(|alignment| correct_alignment(&mut list, alignment));
+        widen_ranges(&mut list, radar.range_sigma_m);
         let mut report =
             prepare_report(&list, list.time, cycle, reporter, &radar.bias, &radar.manoeuvres);
         report.is_realigned = cycle <= radar.alignment_cycle + REALIGNMENT_CYCLES;

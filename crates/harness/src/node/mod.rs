@@ -81,6 +81,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         clustering: plan.clustering,
         stale_limit: DEFAULT_STALE_LIMIT,
         declared_radars: Vec::new(),
+        alignment: None,
     };
     let key_file = plan.key_file.clone();
     let data_directory = match is_root {

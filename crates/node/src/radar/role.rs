@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
     ErrorProfile, LabelTable, ListedSource, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState,
     SensorState, build_own_picture, correct_alignment, get_bias_prior, prepare_report,
-    reset_alignment_bias,
+    reset_alignment_bias, widen_ranges,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
@@ -51,11 +51,14 @@ pub struct Radar {
     pub dispatcher: Dispatcher,
     labels: LabelTable,
     bias: BiasEstimate,
+    /// The correction in its configuration, which replaces every one of the root merge.
+    declared_alignment: Option<Alignment>,
     /// The correction for the next list, and that of `last_list`.
     alignment: Option<Alignment>,
     list_alignment: Option<Alignment>,
     /// The cycle in which `alignment` last changed.
     alignment_cycle: Option<Cycle>,
+    range_sigma_m: u16,
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
     /// See `Input::FeedWarmup`.
@@ -88,15 +91,17 @@ pub struct Radar {
 }
 
 impl Radar {
-    pub fn new(id: NodeId, boot: Boot) -> Self {
+    pub fn new(id: NodeId, boot: Boot, declared_alignment: Option<Alignment>) -> Self {
         Self {
             boot,
             dispatcher: Dispatcher::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
+            declared_alignment,
             alignment: None,
             list_alignment: None,
             alignment_cycle: None,
+            range_sigma_m: 0,
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
             warmup_deadline: Instant(0),
@@ -151,9 +156,10 @@ impl Radar {
         self.shedding.clutter_count = self.clutter_filter.filter_list(cycle, &mut list);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
         self.list_alignment = self.alignment;
-        if let Some(alignment) = self.alignment {
+        if let Some(alignment) = self.declared_alignment.or(self.alignment) {
             correct_alignment(&mut list, alignment);
         }
+        widen_ranges(&mut list, self.range_sigma_m);
         context.mesh.set_position(list.sensor_position);
         let mut absent_tracks = self.update_labels(context, cycle, &list, cycle_start);
         self.cycle_start = cycle_start;
@@ -445,7 +451,8 @@ impl Radar {
             reporting: self.reporting,
             has_barometric_altitude: self.has_barometric_altitude(),
         });
-        let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
+        let mut request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
+        request.declared_alignment = self.declared_alignment;
         let is_urgent = self.lacks_many_labels() || request.has_next_page;
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
@@ -462,7 +469,7 @@ impl Radar {
     pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
         let Ok(labels) = reply.unpack_labels() else { return };
         self.clutter_filter.is_uncorroborated = labels.is_uncorroborated;
-        if let Some(alignment) = labels.alignment {
+        if let Some(alignment) = labels.alignment.filter(|_| self.declared_alignment.is_none()) {
             let correction = (alignment != Alignment::default()).then_some(alignment);
             if std::mem::replace(&mut self.alignment, correction) != correction {
                 self.alignment_cycle = Some(context.get_cycle());
@@ -470,6 +477,7 @@ impl Radar {
             }
             self.bias = reset_alignment_bias(self.bias);
         }
+        self.range_sigma_m = labels.range_sigma_m;
         // An estimate that accompanies a removal is from before the repair.
         let is_removal = labels.alignment == Some(Alignment::default());
         self.bias = reply.bias.filter(|_| !is_removal).unwrap_or(self.bias);

@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use anyhow::{Context, ensure};
 use trackmesh_replication::MAX_MEMBER_COUNT;
-use trackmesh_types::Role;
+use trackmesh_types::{Alignment, Role};
 
 use super::{Config, RadioConfig, host::is_conflicting};
 use crate::{endpoint::Endpoint, feed::FeedConfig};
 
 const RATE_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
+const MAX_OFFSET_M: f32 = 100e3;
 const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
 
 pub fn check_config(config: &Config) -> anyhow::Result<()> {
@@ -23,6 +24,7 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
     ensure!(config.stale_limit_s.is_none_or(|limit| limit >= 10), "stale_limit_s is below 10");
     config.feed.as_ref().map_or(Ok(()), |feed| feed.check_rules(config.id))?;
     check_transponders(config)?;
+    check_alignment(config)?;
     if config.get_role() == Role::Root {
         return check_root(config);
     }
@@ -70,6 +72,17 @@ impl Config {
         ];
         warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
     }
+}
+
+fn check_alignment(config: &Config) -> anyhow::Result<()> {
+    let Some(Alignment { heading_deg, offset_m }) = config.get_alignment() else { return Ok(()) };
+    ensure!(config.feed.is_some(), "[alignment] needs a radar, which has [feed]");
+    ensure!(heading_deg.abs() <= 360.0, "alignment.heading_deg {heading_deg} is not in -360..=360");
+    ensure!(
+        offset_m.iter().all(|value| value.abs() <= MAX_OFFSET_M),
+        "alignment.offset_m {offset_m:?} is beyond {MAX_OFFSET_M} m"
+    );
+    Ok(())
 }
 
 /// Two sockets on one unicast port would each get a part of the datagrams, or fail to open.

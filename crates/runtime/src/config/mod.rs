@@ -19,7 +19,7 @@ use std::{
 
 use ipnet::Ipv4Net;
 use serde::Deserialize;
-use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
+use trackmesh_types::{Alignment, ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 use url::Url;
 
 pub use self::{api::ApiConfig, paths::resolve_path};
@@ -50,6 +50,8 @@ pub struct Config {
     pub feed: Option<FeedConfig>,
     /// Only on a radar.
     spool_limit_mb: Option<u32>,
+    /// Only on a radar.
+    alignment: Option<AlignmentConfig>,
 
     /// Only on a root. By default the path of the configuration, with the extension `epoch`.
     #[serde(default)]
@@ -94,7 +96,20 @@ pub struct BackboneConfig {
     pub mtu_bytes: usize,
 }
 
+/// The errors of the first sensor of the feed, as the operator declares them. See `Alignment`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct AlignmentConfig {
+    heading_deg: f32,
+    offset_m: [f32; 2],
+}
+
 impl Config {
+    pub fn get_alignment(&self) -> Option<Alignment> {
+        let AlignmentConfig { heading_deg, offset_m } = self.alignment?;
+        Some(Alignment { heading_deg, offset_m })
+    }
+
     pub fn get_role(&self) -> Role {
         if self.feed.is_some() { Role::Radar } else { Role::Root }
     }

@@ -53,6 +53,19 @@ fn a_file_with_a_byte_order_mark_and_crlf_gives_the_same_configuration() {
     assert!(Config::load(&path, Role::Radar).is_err());
 }
 
+#[test]
+fn only_a_radar_takes_an_alignment_within_its_limits() {
+    let parse = |text: &str, table: &str| parse_config(&format!("{text}[alignment]\n{table}"));
+    let alignment = parse(RADAR, "heading_deg = -10").unwrap().get_alignment();
+    assert_eq!(alignment, Some(Alignment { heading_deg: -10.0, offset_m: [0.0; 2] }));
+    assert_eq!(parse(RADAR, "").unwrap().get_alignment(), Some(Alignment::default()));
+    assert_eq!(parse_config(RADAR).unwrap().get_alignment(), None);
+    for (text, table) in [(ROOT, ""), (RADAR, "heading_deg = nan"), (RADAR, "offset_m = [0, 1e6]")]
+    {
+        assert!(format!("{:#}", parse(text, table).unwrap_err()).contains("alignment"), "{table}");
+    }
+}
+
 fn add_receivers(text: &str, inputs: &[&str]) -> String {
     let format_table = |input| format!("[[transponders]]\nformat = 'AIS'\ninput = '{input}'\n");
     text.to_owned() + &inputs.iter().map(format_table).collect::<String>()

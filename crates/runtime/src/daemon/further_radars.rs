@@ -29,8 +29,12 @@ impl FurtherRadars {
     ) -> anyhow::Result<()> {
         if self.radars.iter().all(|radar| radar.0 != id) {
             tracing::info!(radar = id.0, "a further sender of targets runs as a radar of its own");
-            let config =
-                NodeConfig { id, seed: keys::generate_random_bytes()?, ..self.config.clone() };
+            let config = NodeConfig {
+                id,
+                alignment: None,
+                seed: keys::generate_random_bytes()?,
+                ..self.config.clone()
+            };
             let mut node = Node::new_radar(config, now);
             node.restore_cycle(stored_cycle);
             self.radars.push((id, node));
@@ -136,6 +140,7 @@ mod tests {
             clustering: ClusteringPolicy::Balanced,
             stale_limit: Duration::from_secs(600),
             declared_radars: Vec::new(),
+            alignment: None,
         };
         let (mut node, mut further) =
             (Node::new_radar(config.clone(), read_clocks(0)), FurtherRadars::new(config));

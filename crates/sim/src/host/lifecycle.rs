@@ -35,6 +35,7 @@ impl Host {
             clustering: options.clustering,
             stale_limit: STALE_LIMIT,
             declared_radars: Vec::new(),
+            alignment: None,
         };
         let clocks = self.read_clocks(now);
         let mut node = match &mut self.disk {

@@ -254,12 +254,19 @@ fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
             !r.is_silent() && r.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
         }),
     ];
-    let name_radar = |radar: &RadarStatus| match (radar.health.feed_fault, radar.misalignment) {
-        (Some(fault), _) => format!("{} ({fault})", radar.id),
-        (None, Some(Alignment { heading_deg, offset_m: [east_m, north_m] })) => {
-            format!("{} ({heading_deg:.1}°, {east_m:.0} m east, {north_m:.0} m north)", radar.id)
+    let format_error = |Alignment { heading_deg, offset_m: [east_m, north_m] }| {
+        format!("{heading_deg:.1}°, {east_m:.0} m east, {north_m:.0} m north")
+    };
+    let name_radar = |radar: &RadarStatus| {
+        let suspected = radar.suspected_misalignment.map(format_error);
+        let errors =
+            [radar.misalignment.map(format_error), suspected.map(|e| format!("possibly {e}"))];
+        let errors = Vec::from_iter(errors.into_iter().flatten()).join("; ");
+        match radar.health.feed_fault {
+            Some(fault) => format!("{} ({fault})", radar.id),
+            None if errors.is_empty() => radar.id.to_string(),
+            None => format!("{} ({errors})", radar.id),
         }
-        (None, None) => radar.id.to_string(),
     };
     let describe = |(title, condition): (&str, Condition)| {
         let ids = radars.iter().filter(|radar| condition(radar)).map(name_radar).collect();

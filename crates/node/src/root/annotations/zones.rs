@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use trackmesh_fusion::FrameErrors;
 use trackmesh_types::{
     AlarmCause, Annotations, ChartPoint, FixedPoint, Occupant, Picture, Polygon, Table, Track,
     TrackEvent, TrackId, Zone, ZoneFilter, ZoneKind, compute_chart_scale, project_to_chart,
@@ -45,7 +46,7 @@ pub fn record_crossings(previous: &Picture, picture: &mut Picture) {
     if zones.is_empty() {
         return;
     }
-    let cycle = picture.cycle;
+    let (cycle, frame_errors) = (picture.cycle, FrameErrors::from_picture(picture));
     let starts = list_fresh_positions(previous, picture);
     for own_starts in starts.chunk_by(|left, right| left.track == right.track) {
         let newest = own_starts[own_starts.len() - 1];
@@ -57,7 +58,7 @@ pub fn record_crossings(previous: &Picture, picture: &mut Picture) {
                 f64::from(track.find_known_observation_age_s().unwrap_or(track.age_cycles))
                     + (MAX_GAP_CYCLES + 1) as f64;
             let reach_m = PATH_MARGIN_M
-                + compute_exit_distance_m(track)
+                + compute_exit_distance_m(&frame_errors, track)
                 + 2.0 * track.speed_mps() * duration_s;
             if zones.iter().any(|zone| zone.is_near_border(start, reach_m)) {
                 picture.control_state.fresh_positions.insert_record(newest);
@@ -106,7 +107,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
     for occupant in annotations.occupants.iter() {
         *old_bits.entry(picture.follow_merges(occupant.track)).or_default() |= occupant.zone_bits;
     }
-    let state = &picture.control_state;
+    let (state, frame_errors) = (&picture.control_state, FrameErrors::from_picture(picture));
     // The tracks inside a zone that is new or has changed have not entered it.
     let edited_zone_bits = new_zone_bits | state.changed_zone_bits;
     let mut occupants = Vec::new();
@@ -136,7 +137,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
                 raise_alarm(annotations, picture, cause, track.id, sighting);
             }
             if (was_occupied || is_entering)
-                && zone.is_within_distance(point, compute_exit_distance_m(track))
+                && zone.is_within_distance(point, compute_exit_distance_m(&frame_errors, track))
             {
                 zone_bits |= zone.bit;
             }
@@ -154,8 +155,9 @@ fn is_at_last_beacon_position(track: &Track) -> bool {
     track.velocity_dm_s == [0; 2] && transponder.is_some_and(|t| t.id.is_distress_beacon())
 }
 
-fn compute_exit_distance_m(track: &Track) -> f64 {
-    (EXIT_DISTANCE_PER_ACCURACY * f64::from(track.accuracy_m)).max(MIN_EXIT_DISTANCE_M)
+fn compute_exit_distance_m(frame_errors: &FrameErrors, track: &Track) -> f64 {
+    let accuracy_m = frame_errors.compute_relative_accuracy_m(track);
+    (EXIT_DISTANCE_PER_ACCURACY * f64::from(accuracy_m)).max(MIN_EXIT_DISTANCE_M)
 }
 
 /// Gives each new alarm zone a free bit, and returns those bits.

@@ -141,8 +141,9 @@ impl Fuser {
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {
         let mut radars = self.registry.list_radar_statuses(cycle);
         for radar in &mut radars {
-            radar.bias =
-                self.solver.get_estimate(radar.id).unwrap_or_else(trackmesh_fusion::get_bias_prior);
+            radar.bias = (self.solver.get_estimate(radar.id))
+                .or_else(|| self.solver.get_initial_estimate(radar.id))
+                .unwrap_or_else(trackmesh_fusion::get_bias_prior);
             radar.residual_m = self.solver.get_residual_m(radar.id);
         }
         radars
@@ -180,6 +181,9 @@ impl Fuser {
     fn restore_picture(&mut self, saved: &Picture) {
         self.registry = Registry::new(self.scope, Some(saved), self.stale_limit.as_secs());
         self.registry.set_radio_rate(self.radio_rate_bit_s);
+        for record in &saved.roster.records {
+            self.solver.restore_estimate(record.id, record.get_bias());
+        }
         self.registry.set_root_position(self.root_position);
     }
 
@@ -198,8 +202,28 @@ impl Fuser {
     ) -> Option<SyncReply> {
         let labels = self.registry.handle_sync(radar, request, released_cycle)?;
         tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), event_count = request.log_page.count_events(), change_count = labels.changes.len(), "sync");
-        let has_changed = self.solver.has_changed_since(radar, request.assignment_cycle);
-        let bias = self.solver.get_estimate(radar).filter(|_| has_changed);
+        let bias = self.registry.select_bias_estimate(&mut self.solver, radar, request);
         Some(SyncReply::new(labels, bias))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_fusion::LabelTable;
+    use trackmesh_types::RadarRecord;
+
+    use super::*;
+
+    #[test]
+    fn a_new_leader_gives_a_rebooted_radar_its_saved_bias() {
+        let (id, cycle) = (NodeId(7), Cycle(100));
+        let mut saved = Picture::create_empty(cycle, Scope::Global);
+        saved.roster.records =
+            vec![RadarRecord { id, heading_bias_cdeg: 125, ..Default::default() }];
+        let mut fuser = Fuser::new(Scope::Global, Duration::from_secs(600), 1e7, None);
+        fuser.restore_picture(&saved);
+        let request = LabelTable::default().create_request(cycle + 1, 2, None, Scope::Global);
+        let bias = fuser.create_reply(id, &request, cycle).unwrap().bias.unwrap();
+        assert_eq!((bias.mean.heading_deg, bias.sigma.heading_deg), (1.25, 0.15));
     }
 }
