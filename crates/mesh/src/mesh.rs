@@ -289,6 +289,14 @@ impl Mesh {
         }
     }
 
+    /// Returns the messages of this node that no next hop has acknowledged yet, in any order.
+    pub fn list_unacknowledged(&self) -> impl Iterator<Item = &[u8]> {
+        let is_own_message = |packet: &&Packet| {
+            packet.header.name.origin == self.id && packet.header.kind == PayloadKind::Message
+        };
+        self.packets.values().filter(is_own_message).map(|packet| &packet.payload[..])
+    }
+
     /// Returns the longest payload that fits in one frame on the radio.
     pub fn get_max_payload_bytes(&self) -> usize {
         self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)

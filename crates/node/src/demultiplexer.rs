@@ -74,15 +74,12 @@ impl Roles {
             {
                 self.intake.receive_detour(context, &mut self.head, &mut self.clustering, payload)
             }
-            Payload::Message(Message::ResetClusterBase) => {
-                self.head.uplink.reset_sink(context.get_cycle())
+            Payload::Message(Message::ClusterReceipt(receipt)) => {
+                self.head.uplink.handle_receipt(context, &receipt)
             }
-            Payload::Message(Message::ResendClusterReport(request)) => {
-                self.head.uplink.resend_report(context, request)
-            }
-            Payload::Message(Message::ResendRadarReport(request)) => {
+            Payload::Message(Message::RadarReceipt(receipt)) => {
                 if let Some(radar) = &mut self.radar {
-                    radar.dispatcher.resend_report(context, &self.clustering, request);
+                    radar.dispatcher.handle_receipt(context, &self.clustering, origin, &receipt);
                 }
             }
             Payload::Message(Message::RedirectRadarReport(request, attempt)) => {

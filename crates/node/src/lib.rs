@@ -20,6 +20,7 @@ mod spool_link;
 mod sync_reply;
 mod sync_request;
 mod transponder_messages;
+mod wire_message;
 
 pub use io::*;
 pub use message::unwrap_radar_report;

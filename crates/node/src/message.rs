@@ -8,7 +8,7 @@ use trackmesh_mesh::Priority;
 use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, Edit, EditResult, NodeId, Scope};
 use trackmesh_wire::{
     AnnotationDigest, BucketSet, CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId,
-    RADAR_REPORT_TAG,
+    RADAR_REPORT_TAG, messages::report_receipt::ReportReceipt,
 };
 
 pub use crate::sync_reply::SyncReply;
@@ -151,12 +151,10 @@ pub enum Message {
     HeadSummary(HeadSummary),
     PictureRequest(PictureRequest),
     PictureReply(PictureReply),
-    /// Asks a radar for the full tracks of a message whose base the receiver lacks.
-    ResendRadarReport(ResendRequest),
-    /// Asks the same of a head.
-    ResendClusterReport(ResendRequest),
-    /// Asks a head for full tracks in the next cycle, when a resend would be of no use.
-    ResetClusterBase,
+    /// To a radar: its head lacks the base of a message.
+    RadarReceipt(#[serde(with = "crate::wire_message")] ReportReceipt),
+    /// To a head: a replica or the partition root lacks the base of a message.
+    ClusterReceipt(#[serde(with = "crate::wire_message")] ReportReceipt),
     /// Tells a radar that its message has not been taken in by the head that it was sent to.
     RedirectRadarReport(ResendRequest, Attempt),
     /// To the sink: a report of `radar` has arrived through the root tier.
@@ -177,10 +175,10 @@ pub enum Message {
 impl Message {
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::DetourReceipt { .. }
-            | Self::RedirectRadarReport(..)
-            | Self::ResendRadarReport(_)
-            | Self::ResendClusterReport(_) => Priority::Tracks,
+            Self::DetourReceipt { .. } | Self::RedirectRadarReport(..) | Self::RadarReceipt(_) => {
+                Priority::Tracks
+            }
+            Self::ClusterReceipt(receipt) if receipt.resend_sequence.is_some() => Priority::Tracks,
             // Each cycle without these labels costs more airtime than they do.
             Self::SyncReply(reply) if reply.is_bulk() => Priority::Control,
             Self::TransponderReport(report) if report.is_urgent() => Priority::Control,

@@ -102,7 +102,7 @@ impl Roles {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
             let (cycle, track_count) = (report.cycle, report.tracks.len() as u32);
             context.emit_event(Event::OwnTracksCombined { cycle, track_count });
-            self.head.uplink.reset_sink(cycle - 1);
+            self.head.uplink.reset_sink();
             let message = RadarMessage { report, absences: Vec::new() };
             self.head.handle_report(context, &mut self.clustering, message);
             self.head.limit_report_time(context, cycle);
@@ -150,7 +150,7 @@ impl Roles {
         self.pictures.advance(context);
         let scope = context.mesh.get_sink().map(|sink| sink.scope);
         if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
-            self.head.uplink.reset_sink(context.get_cycle());
+            self.head.uplink.reset_sink();
             // The new root merge needs this radar's sources before its next picture.
             self.radar.iter_mut().for_each(|radar| radar.send_sync_request(context));
         }

@@ -1,11 +1,14 @@
 //! Round trips, sizes and robustness of the report encodings.
 
+use std::collections::BTreeSet;
+
 use proptest::{prelude::*, test_runner::RngSeed};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use trackmesh_types::*;
 use trackmesh_wire::{
-    ClusterMessage, DecodeError, RadarMessage, Report, ReportDecoder, ReportEncoder,
+    ClusterMessage, DecodeError, MAX_BASE_AGE_CYCLES, RadarMessage, Report, ReportDecoder,
+    ReportEncoder, read_message_id, read_track_count,
 };
 
 const CYCLE: Cycle = Cycle(1_800_000_000);
@@ -181,10 +184,111 @@ fn a_message_whose_base_was_lost_is_resent_in_full_once() {
     let messages = encoder.encode(None, &to_message(&report), MAX_BYTES);
     assert_eq!(decoder.decode(&messages[0]), Err(DecodeError::MissingBase));
 
+    encoder
+        .apply_receipt(None, &decoder.create_receipt(read_message_id(&messages[0]).unwrap(), true));
     let (receiver, message) = encoder.take_for_resend(report.cycle, 0).unwrap();
     let decoded = decode_all(&mut decoder, &encoder.encode(receiver, &message, MAX_BYTES));
     assert_within_quarter_sigma(&decoded, &message.report);
     assert!(encoder.take_for_resend(report.cycle, 0).is_none());
+}
+
+/// Returns the size of `messages` for each of their tracks.
+fn compute_row_bytes(messages: &[Vec<u8>]) -> f64 {
+    let row_count: u32 = messages.iter().map(|bytes| read_track_count(bytes).unwrap()).sum();
+    messages.iter().map(Vec::len).sum::<usize>() as f64 / f64::from(row_count)
+}
+
+#[test]
+fn a_track_that_is_sent_in_turns_is_a_residual_up_to_the_maximum_age() {
+    for period in [2, 3, MAX_BASE_AGE_CYCLES, MAX_BASE_AGE_CYCLES + 1] {
+        let (mut report, mut rng) = (generate_radar_report(2000), Pcg64::seed_from_u64(2));
+        let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+        for index in 0..3 * period {
+            let has_turn = |(row, track): &(u64, &ReportedTrack)| {
+                (track.domain == Domain::Air && row % 8 == 0) || row % period == index % period
+            };
+            let tracks = (0..).zip(&report.tracks).filter(has_turn).map(|row| *row.1).collect();
+            let expected = RadarReport { tracks, ..report.clone() };
+            let messages = encoder.encode(None, &to_message(&expected), MAX_BYTES);
+            decoder.remove_old_messages(report.cycle + 2);
+            assert_within_quarter_sigma(&decode_all(&mut decoder, &messages), &expected);
+            let row_bytes = compute_row_bytes(&messages);
+            let has_base = index >= period && period <= MAX_BASE_AGE_CYCLES;
+            assert_eq!(row_bytes < 3.5, has_base, "period {period}: {row_bytes} bytes");
+            advance_report(&mut report, &mut rng);
+        }
+    }
+}
+
+#[test]
+fn after_a_loss_the_resend_and_later_reports_are_residuals_against_an_older_base() {
+    let (mut report, mut rng) = (generate_radar_report(150), Pcg64::seed_from_u64(2));
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    let [first, _lost, late, _undecodable] = [(); 4].map(|()| {
+        advance_report(&mut report, &mut rng);
+        encoder.encode(None, &to_message(&report), MAX_BYTES)
+    });
+    decode_all::<RadarMessage>(&mut decoder, &first);
+    assert_eq!(decoder.decode(&late[0]), Err(DecodeError::MissingBase));
+    let id = read_message_id(&late[0]).unwrap();
+    encoder.apply_receipt(None, &decoder.create_receipt(id, true));
+
+    let (_, resent) = encoder.take_for_resend(id.cycle, id.sequence).unwrap();
+    advance_report(&mut report, &mut rng);
+    for expected in [resent.report, report] {
+        let messages = encoder.encode(None, &to_message(&expected), MAX_BYTES);
+        assert!(compute_row_bytes(&messages) < 3.0, "{} bytes", compute_row_bytes(&messages));
+        assert_within_quarter_sigma(&decode_all(&mut decoder, &messages), &expected);
+    }
+}
+
+#[test]
+fn a_message_that_is_still_queued_is_no_base_of_the_one_that_overtakes_it() {
+    let (mut report, mut rng) = (generate_radar_report(150), Pcg64::seed_from_u64(2));
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    let [first, queued] = [(); 2].map(|()| {
+        advance_report(&mut report, &mut rng);
+        encoder.encode(None, &to_message(&report), MAX_BYTES)
+    });
+    advance_report(&mut report, &mut rng);
+    encoder.exclude_unacknowledged(report.cycle, queued.iter().map(Vec::as_slice));
+    let messages = encoder.encode(None, &to_message(&report), MAX_BYTES);
+    decode_all::<RadarMessage>(&mut decoder, &first);
+    assert_within_quarter_sigma(&decode_all(&mut decoder, &messages), &report);
+    assert!(compute_row_bytes(&messages) < 3.0);
+}
+
+#[test]
+fn under_random_loss_and_late_receipts_every_decoded_track_is_right() {
+    let (mut report, mut rng) = (generate_radar_report(900), Pcg64::seed_from_u64(4));
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    let (mut receipts, mut decoded_count) = (Vec::new(), 0);
+    for _ in 0..300 {
+        advance_report(&mut report, &mut rng);
+        for receipt in receipts.extract_if(.., |_| rng.random_bool(0.7)) {
+            encoder.apply_receipt(None, &receipt);
+        }
+        let mut sent = report.clone();
+        sent.tracks.retain(|_| rng.random_bool(0.6));
+        decoder.remove_old_messages(report.cycle);
+        for bytes in encoder.encode(None, &to_message(&sent), 400) {
+            match rng.random_bool(0.95).then(|| decoder.decode(&bytes)) {
+                Some(Ok::<RadarMessage, _>(message)) => {
+                    let keys = BTreeSet::from_iter(message.report.tracks.iter().map(|t| t.key));
+                    let mut expected = sent.clone();
+                    expected.tracks.retain(|track| keys.contains(&track.key));
+                    assert_within_quarter_sigma(&[message], &expected);
+                    decoded_count += keys.len();
+                }
+                Some(Err(error)) => {
+                    assert_eq!(error, DecodeError::MissingBase);
+                    receipts.push(decoder.create_receipt(read_message_id(&bytes).unwrap(), false));
+                }
+                None => {}
+            }
+        }
+    }
+    assert!(decoded_count > 300 * 540 * 6 / 10, "{decoded_count} tracks");
 }
 
 #[test]
@@ -343,7 +447,7 @@ fn a_message_of_new_tracks_holds_their_neighbours() {
     let rows: Vec<_> = (decoded.iter().enumerate())
         .flat_map(|(index, message)| message.report.tracks.iter().map(move |track| (index, track)))
         .collect();
-    let numbers: std::collections::BTreeSet<_> = rows.iter().map(|row| row.1.key).collect();
+    let numbers: BTreeSet<_> = rows.iter().map(|row| row.1.key).collect();
     assert_eq!((rows.len(), numbers.len()), (1000, 1000));
     let separated = rows.iter().filter(|(index, track)| {
         let nearest = rows.iter().filter(|row| row.1.key != track.key).min_by_key(|(_, other)| {

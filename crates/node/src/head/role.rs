@@ -159,12 +159,13 @@ impl Head {
         self.combiner.proposes_labels = control.is_staged();
     }
 
-    /// Decodes a radar's message, or asks the radar for its tracks in full.
+    /// Decodes a radar's message, or tells the radar which bases it holds.
     pub fn decode_report(&mut self, context: &mut Context, bytes: &[u8]) -> Option<RadarMessage> {
         let result = self.decoder.decode(bytes);
         if let (Err(DecodeError::MissingBase), Ok(id)) = (&result, read_message_id(bytes)) {
-            let request = Message::ResendRadarReport(id.into());
-            context.send_message(Destination::Node(id.sender), &request);
+            tracing::debug!(?id, "missing base");
+            let receipt = Message::RadarReceipt(self.decoder.create_receipt(id, true));
+            context.send_message(Destination::Node(id.sender), &receipt);
         }
         result.ok()
     }

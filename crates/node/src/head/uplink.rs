@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use rustc_hash::FxHashMap;
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{Absence, ClusterReport, ClusterTrack, Cycle, Instant, NodeId, TrackId};
-use trackmesh_wire::{ClusterMessage, ReportEncoder};
+use trackmesh_wire::{ClusterMessage, ReportEncoder, messages::report_receipt::ReportReceipt};
 
 use crate::{
     context::{Context, REPORT_LIFETIME},
-    message::{FORWARDING_OVERHEAD_BYTES, ResendRequest},
+    message::FORWARDING_OVERHEAD_BYTES,
     radar::dispatch::rotate_for_cycle,
 };
 
@@ -88,16 +88,19 @@ impl Uplink {
         self.encoder.prepare_bases();
     }
 
-    /// Sends the sink the full tracks of a message that it could not decode.
-    pub fn resend_report(&mut self, context: &mut Context, request: ResendRequest) {
-        if let Some((_, message)) = self.encoder.take_for_resend(request.cycle, request.sequence) {
+    /// Continues from the bases that the sink holds, and resends the tracks that it asks for.
+    pub fn handle_receipt(&mut self, context: &mut Context, receipt: &ReportReceipt) {
+        self.encoder.apply_receipt(None, receipt);
+        if let Some(sequence) = receipt.resend_sequence
+            && let Some((_, message)) = self.encoder.take_for_resend(receipt.cycle, sequence)
+        {
             self.send_message(context, &message, Priority::Tracks, REPORT_LIFETIME);
         }
     }
 
     /// Makes the next report independent of those so far, which the sink may lack.
-    pub fn reset_sink(&mut self, cycle: Cycle) {
-        self.encoder.suspend_bases(None, cycle + 1);
+    pub fn reset_sink(&mut self) {
+        self.encoder.discard_bases(None);
     }
 
     fn send_message(
@@ -111,6 +114,8 @@ impl Uplink {
             return;
         }
         let max_bytes = context.mesh.get_max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
+        self.encoder
+            .exclude_unacknowledged(message.report.cycle, context.mesh.list_unacknowledged());
         let mut parts = self.encoder.encode(None, message, max_bytes);
         tracing::trace!(cycle = %message.report.cycle, track_count = message.report.tracks.len(), part_count = parts.len(), "sending a report");
         rotate_for_cycle(&mut parts, message.report.cycle);

@@ -10,7 +10,10 @@ use trackmesh_mesh::Destination;
 use trackmesh_types::{
     Absence, Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, Scope,
 };
-use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message_id};
+use trackmesh_wire::{
+    RADAR_REPORT_TAG, RadarMessage, ReportEncoder, messages::report_receipt::ReportReceipt,
+    read_message_id,
+};
 
 use crate::{
     clustering::Clustering,
@@ -94,19 +97,21 @@ impl Dispatcher {
         None
     }
 
-    /// Sends the full tracks of a message whose base its head lacks.
-    pub fn resend_report(
+    /// Continues from the bases that `head` holds, and resends the tracks that it could not decode.
+    pub fn handle_receipt(
         &mut self,
         context: &mut Context,
         clustering: &Clustering,
-        request: ResendRequest,
+        head: NodeId,
+        receipt: &ReportReceipt,
     ) {
-        let ResendRequest { cycle, sequence } = request;
-        if let Some((Some(head), message)) = self.encoder.take_for_resend(cycle, sequence) {
-            if cycle < context.get_cycle() {
-                // Those tracks are outdated, and each later report depends on the same missing base.
-                return self.encoder.suspend_bases(Some(head), context.get_cycle() + 1);
-            }
+        self.encoder.apply_receipt(Some(head), receipt);
+        // The tracks of an earlier cycle are outdated.
+        if let Some(sequence) = receipt.resend_sequence
+            && receipt.cycle >= context.get_cycle()
+            && let Some((Some(head), message)) =
+                self.encoder.take_for_resend(receipt.cycle, sequence)
+        {
             let last = Transmission { head, attempt: Attempt::None, sequence: Some(sequence) };
             self.send_shares(
                 context,
@@ -165,13 +170,14 @@ impl Dispatcher {
             shares.entry(head).or_default().absences.push(absence);
         }
         let max_bytes = get_max_report_bytes(context);
+        self.encoder.exclude_unacknowledged(report.cycle, context.mesh.list_unacknowledged());
         let mut packets = Vec::new();
         for (head, Share { tracks, absences }) in shares {
             let Some(head) = head else { continue };
             let needs_detour = clustering.needs_detour(report.cycle, head);
             if needs_detour {
                 // The root may choose another head, which has no base.
-                self.encoder.suspend_bases(Some(head), report.cycle + 1);
+                self.encoder.discard_bases(Some(head));
             } else if !is_partition_root(context, head) {
                 self.direct_cycle = report.cycle;
             }
@@ -181,6 +187,9 @@ impl Dispatcher {
             let attempt = last.map_or(Attempt::None, |last| last.attempt);
             let sequence = last_transmission.and_then(|last| last.sequence);
             let parts = self.encoder.encode_replacement(Some(head), &message, max_bytes, sequence);
+            if needs_detour {
+                self.encoder.discard_bases(Some(head));
+            }
             packets.extend(parts.into_iter().map(|bytes| match needs_detour {
                 true => (Destination::Sink, wrap_detoured(head, attempt, &bytes)),
                 false => (Destination::Node(head), bytes),
@@ -265,14 +274,13 @@ mod tests {
 
         let request = std::iter::from_fn(|| context.mesh.poll_event()).find_map(|event| {
             let MeshEvent::Delivered { payload, .. } = event else { return None };
-            let Payload::Message(Message::ResendRadarReport(request)) = Payload::parse(&payload)?
-            else {
+            let Payload::Message(Message::RadarReceipt(request)) = Payload::parse(&payload)? else {
                 return None;
             };
             Some(request)
         });
         let clustering = Clustering::new(NODE, Default::default(), 0, false);
-        dispatcher.resend_report(context, &clustering, request.unwrap());
+        dispatcher.handle_receipt(context, &clustering, NODE, &request.unwrap());
         assert!(head.decode_report(context, &encode_report(&mut dispatcher, cycle + 1)).is_some());
     }
 }

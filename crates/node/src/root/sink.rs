@@ -206,15 +206,15 @@ impl Sink {
             (Err(DecodeError::MissingBase), None) => {
                 let is_turn =
                     (id.cycle.0 + u64::from(id.sender.0)).is_multiple_of(BASE_RESET_CYCLES);
-                return is_turn.then_some(Message::ResetClusterBase);
+                return is_turn
+                    .then(|| Message::ClusterReceipt(self.decoder.create_receipt(id, false)));
             }
             (Err(DecodeError::MissingBase), Some(merge)) => {
                 tracing::debug!(?id, "missing base");
-                return Some(if merge.await_resend(context, id.cycle) {
-                    Message::ResendClusterReport(id.into())
-                } else {
-                    Message::ResetClusterBase
-                });
+                let needs_resend = merge.await_resend(context, id.cycle);
+                return Some(Message::ClusterReceipt(
+                    self.decoder.create_receipt(id, needs_resend),
+                ));
             }
             (Err(error), _) => tracing::debug!(?id, %error, "undecodable report"),
         }

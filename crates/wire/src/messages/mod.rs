@@ -1,6 +1,15 @@
 //! The explicit messages between nodes, in protobuf. A receiver skips the fields that it does not know.
 
+pub mod report_receipt;
 pub mod slow_links;
 pub mod source_log;
 pub mod spool;
 pub mod transponders;
+
+use crate::DecodeError;
+
+/// A message whose encoding needs no context.
+pub trait WireMessage: Sized {
+    fn to_bytes(&self) -> Vec<u8>;
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError>;
+}

@@ -1,11 +1,69 @@
-//! The tracks of the previous cycle, against which a message stores only residuals.
+//! The earlier messages against whose tracks a message stores only residuals.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use trackmesh_types::{AxisMap, FixedPoint, LocalPlane, TrackId};
+use trackmesh_types::{Cycle, FixedPoint, LocalPlane};
 
-use super::kinematics::{BaseRow, Kinematics};
+use super::{
+    column::{read_sorted, write_sorted},
+    kinematics::{BaseRow, Kinematics},
+    row_count::{MAX_ROW_COUNT, read_row_count},
+};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+/// A track that its receiver was last sent more cycles ago is sent in full.
+pub const MAX_BASE_AGE_CYCLES: u64 = 8;
+
+/// Names an earlier message of the same sender. The order is newest cycle first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BaseReference {
+    /// The cycles since that message, from 1 to `MAX_BASE_AGE_CYCLES`.
+    pub age_cycles: u8,
+    pub sequence: u32,
+}
+
+impl BaseReference {
+    /// `cycle` is the one that the age counts from.
+    pub fn get_cycle(self, cycle: Cycle) -> Cycle {
+        cycle - u64::from(self.age_cycles)
+    }
+}
+
+/// `references` must be sorted.
+pub fn write_references(writer: &mut BitWriter, references: &[BaseReference]) {
+    writer.write_exp_golomb(references.len() as u64);
+    let (mut age_cycles, mut next_sequence) = (1, 0);
+    for reference in references {
+        writer.write_exp_golomb((reference.age_cycles - age_cycles).into());
+        if std::mem::replace(&mut age_cycles, reference.age_cycles) != age_cycles {
+            next_sequence = 0;
+        }
+        writer.write_exp_golomb(u64::from(reference.sequence) - next_sequence);
+        next_sequence = u64::from(reference.sequence) + 1;
+    }
+}
+
+/// Returns sorted, distinct references.
+pub fn read_references(reader: &mut BitReader) -> Result<Vec<BaseReference>, DecodeError> {
+    let (mut age_cycles, mut next_sequence) = (1u64, 0u64);
+    let count = read_row_count(reader)?;
+    let read_reference = |_| {
+        let age_step = reader.read_exp_golomb()?;
+        age_cycles = age_cycles.saturating_add(age_step);
+        if age_cycles > MAX_BASE_AGE_CYCLES {
+            return Err(DecodeError::InvalidField("base age"));
+        }
+        let min_sequence = if age_step == 0 { next_sequence } else { 0 };
+        let sequence = u32::try_from(min_sequence.saturating_add(reader.read_exp_golomb()?))
+            .map_err(|_| DecodeError::InvalidField("base sequence"))?;
+        next_sequence = u64::from(sequence) + 1;
+        Ok(BaseReference { age_cycles: age_cycles as u8, sequence })
+    };
+    (0..count).map(read_reference).collect()
+}
 
 /// The labelled tracks of one message, as decoded. Sender and receiver hold identical copies.
 #[derive(Debug)]
@@ -14,67 +72,70 @@ pub struct BasePart {
     pub rows: Vec<BaseRow>,
 }
 
-struct MappedPart {
-    part: Arc<BasePart>,
-    plane: LocalPlane,
-    axis_map: AxisMap,
-}
+/// The index of a part in its `Base`, and of a row in that part.
+pub type RowLocation = (usize, usize);
 
-/// The rows of several messages, indexed in sequence.
+/// Earlier messages, sorted by their references.
+#[derive(Default)]
 pub struct Base {
-    parts: Vec<MappedPart>,
-    plane: LocalPlane,
+    pub parts: Vec<(BaseReference, Arc<BasePart>)>,
 }
 
 impl Base {
-    /// `origin` is that of the message which refers to `parts`.
-    pub fn new(parts: impl IntoIterator<Item = Arc<BasePart>>, origin: FixedPoint) -> Self {
-        let target_plane = LocalPlane::new(origin.into());
-        let map_part = |part: Arc<BasePart>| {
-            let plane = LocalPlane::new(part.origin.into());
-            MappedPart { part, plane, axis_map: target_plane.map_axes_from(&plane) }
-        };
-        Self { parts: parts.into_iter().map(map_part).collect(), plane: target_plane }
-    }
-
-    pub fn index_labels(&self) -> FxHashMap<TrackId, usize> {
-        let rows = self.parts.iter().flat_map(|mapped| &mapped.part.rows);
-        let mut indices = FxHashMap::default();
-        indices.reserve(self.parts.iter().map(|mapped| mapped.part.rows.len()).sum());
-        for (index, row) in rows.enumerate() {
-            indices.entry(row.label).or_insert(index);
+    /// Returns the parts that the sorted `locations` name, and the locations among those.
+    pub fn select_parts(&self, locations: &[RowLocation]) -> (Self, Vec<RowLocation>) {
+        let (mut selection, mut selected) = (Self::default(), Vec::with_capacity(locations.len()));
+        for run in locations.chunk_by(|a, b| a.0 == b.0) {
+            selected.extend(run.iter().map(|&(_, row_index)| (selection.parts.len(), row_index)));
+            selection.parts.push(self.parts[run[0].0].clone());
         }
-        indices
+        (selection, selected)
     }
 
-    /// Returns the parts that span the sorted `indices`, and the index of the first row of those parts.
-    pub fn find_parts(&self, indices: &[u64]) -> (Range<usize>, u64) {
-        let (Some(&first), Some(&last)) = (indices.first(), indices.last()) else {
-            return (0..0, 0);
-        };
-        let add_length = |end: &mut u64, mapped: &MappedPart| {
-            *end += mapped.part.rows.len() as u64;
-            Some(*end)
-        };
-        let ends: Vec<u64> = self.parts.iter().scan(0, add_length).collect();
-        let [start, end] = [first, last].map(|index| ends.partition_point(|&end| end <= index));
-        (start..end + 1, start.checked_sub(1).map_or(0, |previous| ends[previous]))
+    /// Writes the sorted `locations` as one list for each part, since the previous cycle's parts
+    /// mostly have all their rows named, and older ones few.
+    pub fn write_locations(&self, writer: &mut BitWriter, locations: &[RowLocation]) {
+        for part_index in 0..self.parts.len() {
+            let rows = locations.iter().filter(|location| location.0 == part_index);
+            write_sorted(writer, rows.map(|&(_, row_index)| row_index as u64));
+        }
     }
 
-    /// Returns the row at `index`, moved on by one second and converted to the new plane.
+    pub fn read_locations(&self, reader: &mut BitReader) -> Result<Vec<RowLocation>, DecodeError> {
+        let mut locations = Vec::new();
+        for (part_index, (_, part)) in self.parts.iter().enumerate() {
+            let indices = read_sorted(reader)?;
+            if locations.len() + indices.len() > MAX_ROW_COUNT
+                || indices.iter().any(|&index| index >= part.rows.len() as u64)
+            {
+                return Err(DecodeError::InvalidField("base index"));
+            }
+            locations.extend(indices.into_iter().map(|index| (part_index, index as usize)));
+        }
+        Ok(locations)
+    }
+
+    /// Returns the rows at the sorted `locations`, each moved on by the age of its part and
+    /// converted to the plane at `origin`.
     ///
     /// The arithmetic is IEEE 754 and `libm`, so every machine gets the same bits.
-    pub fn predict_row(&self, mut index: usize) -> Option<BaseRow> {
-        for MappedPart { part, plane, axis_map } in &self.parts {
-            if let Some(&(mut row)) = part.rows.get(index) {
+    pub fn predict_rows(&self, locations: &[RowLocation], origin: FixedPoint) -> Vec<BaseRow> {
+        let target_plane = LocalPlane::new(origin.into());
+        let mut rows = Vec::with_capacity(locations.len());
+        for run in locations.chunk_by(|a, b| a.0 == b.0) {
+            let (reference, part) = &self.parts[run[0].0];
+            let plane = LocalPlane::new(part.origin.into());
+            let axis_map = target_plane.map_axes_from(&plane);
+            let age_s = f64::from(reference.age_cycles);
+            rows.extend(run.iter().map(|&(_, row_index)| {
+                let mut row = part.rows[row_index];
                 let Kinematics { position_m, velocity_mps, .. } = &mut row.kinematics;
-                let moved_m = [0, 1].map(|axis| position_m[axis] + velocity_mps[axis]);
-                *position_m = self.plane.project(plane.unproject(moved_m));
+                let moved_m = [0, 1].map(|axis| position_m[axis] + velocity_mps[axis] * age_s);
+                *position_m = target_plane.project(plane.unproject(moved_m));
                 *velocity_mps = axis_map.apply(*velocity_mps);
-                return Some(row);
-            }
-            index -= part.rows.len();
+                row
+            }));
         }
-        None
+        rows
     }
 }

@@ -3,11 +3,7 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Absence, NodeId, SourceAges, SourceEnd, TrackId};
 
-use super::{
-    base::Base,
-    column::{self, Distribution, Scale, read_column, write_column},
-    kinematics::BaseRow,
-};
+use super::column::{self, Distribution, Scale, read_column, write_column};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -15,18 +11,6 @@ use crate::{
 
 const DURATION_STEP_S: f64 = 0.25;
 const MAX_DURATION_S: f64 = 3600.0;
-
-pub(super) fn read_predictions(
-    reader: &mut BitReader,
-    base: &Base,
-) -> Result<Vec<BaseRow>, DecodeError> {
-    let indices = column::read_sorted(reader)?;
-    let mut rows = Vec::with_capacity(indices.len());
-    for index in indices {
-        rows.push(base.predict_row(index as usize).ok_or(DecodeError::InvalidField("base index"))?);
-    }
-    Ok(rows)
-}
 
 pub(super) fn write_labels(writer: &mut BitWriter, labels: impl Iterator<Item = TrackId>) {
     column::write_sorted(writer, labels.map(|label| label.0));

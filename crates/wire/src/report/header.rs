@@ -2,7 +2,7 @@
 
 use trackmesh_types::{Cycle, FixedPoint, GeoPoint, NodeId};
 
-use super::row_count::read_row_count;
+use super::base::{BaseReference, read_references, write_references};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag},
@@ -27,8 +27,8 @@ pub struct Header {
     /// Lets a driver count the tracks of a message without its base.
     pub track_count: u32,
     pub origin: FixedPoint,
-    /// The messages of the previous cycle that form the base, in increasing order.
-    pub base_sequences: Vec<u32>,
+    /// The messages that form the base, sorted.
+    pub references: Vec<BaseReference>,
 }
 
 /// Returns the ID of a radar or cluster message, which needs no base to read.
@@ -61,11 +61,7 @@ impl Header {
         for coordinate in [self.origin.lat_e5, self.origin.lon_e5] {
             writer.write_bits(encode_zigzag(coordinate.into()), COORDINATE_BITS);
         }
-        writer.write_exp_golomb(self.base_sequences.len() as u64);
-        let mut previous = 0;
-        for &sequence in &self.base_sequences {
-            writer.write_exp_golomb((sequence - std::mem::replace(&mut previous, sequence)).into());
-        }
+        write_references(writer, &self.references);
     }
 
     pub fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
@@ -82,12 +78,7 @@ impl Header {
         if !GeoPoint::from(origin).is_valid() {
             return Err(DecodeError::InvalidField("origin"));
         }
-        let mut sequence = 0u32;
-        let base_sequences = (0..read_row_count(reader)?).map(|_| {
-            sequence = sequence.wrapping_add(reader.read_integer("base sequence")?);
-            Ok(sequence)
-        });
-        let base_sequences = base_sequences.collect::<Result<_, _>>()?;
-        Ok(Self { id, replaced_sequence, track_count, origin, base_sequences })
+        let references = read_references(reader)?;
+        Ok(Self { id, replaced_sequence, track_count, origin, references })
     }
 }

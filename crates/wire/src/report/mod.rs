@@ -3,14 +3,15 @@
 //! A report is split into messages that each fit one frame and decode without the others, so a lost
 //! frame ages only its own tracks. Each field is stored as a column over the tracks of the message.
 //!
-//! Tracks that the same receiver was sent in the previous cycle are stored as residuals against
-//! their prediction. A receiver that lacks those messages asks for the tracks in full.
+//! A track that the same receiver was sent in one of the last cycles is stored as the residual
+//! against its prediction. A receiver that lacks such a message lists those that it holds.
 
-mod base;
-mod channel;
+pub(crate) mod base;
 mod cluster;
 mod codec;
 pub(crate) mod column;
+mod decoder;
+mod encoder;
 mod fields;
 mod header;
 mod kinematics;
@@ -18,10 +19,13 @@ mod labels;
 mod members;
 mod radar;
 pub(crate) mod row_count;
+mod split;
 
-pub use channel::{ReportDecoder, ReportEncoder};
+pub use base::{BaseReference, MAX_BASE_AGE_CYCLES};
 pub use cluster::{CLUSTER_REPORT_TAG, ClusterMessage};
 pub use codec::Report;
+pub use decoder::ReportDecoder;
+pub use encoder::ReportEncoder;
 pub use header::{MessageId, read_message_id, read_replaced_id, read_track_count};
 pub use labels::{
     LabelChange, decode_label_changes, decode_track_numbers, encode_label_changes,
