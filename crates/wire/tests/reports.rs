@@ -175,6 +175,29 @@ fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
 }
 
 #[test]
+fn constants_travel_only_when_they_change() {
+    let (mut report, mut rng) = (generate_radar_report(12), Pcg64::seed_from_u64(2));
+    report.tracks.drain(..2);
+    report.reporter.boot = 32_774_400;
+    report.bias.mean = Bias { heading_deg: 0.25, position_m: [12.0, -7.5], clock_s: 0.125 };
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    for index in 0..6 {
+        advance_report(&mut report, &mut rng);
+        if index == 3 {
+            (report.bias.mean.position_m[0], report.tracker_lag_s) = (-40.0, 2.0);
+            report.tracks.iter_mut().for_each(|track| track.range_sigma_m = 30.0);
+        }
+        let bytes = encoder.encode(None, &to_message(&report), MAX_BYTES).remove(0);
+        assert!([0, 3].contains(&index) || bytes.len() <= 36 + 2 * 10, "{} bytes", bytes.len());
+        let RadarMessage { report: decoded, .. } = decoder.decode(&bytes).unwrap();
+        let list_constants = |it: &RadarReport| {
+            (it.reporter, it.origin, it.bias.mean, it.tracker_lag_s, it.tracks[0].range_sigma_m)
+        };
+        assert_eq!(list_constants(&decoded), list_constants(&report));
+    }
+}
+
+#[test]
 fn a_message_whose_base_was_lost_is_resent_in_full_once() {
     let mut report = generate_radar_report(100);
     let (mut encoder, mut decoder) =
@@ -262,6 +285,7 @@ fn a_message_that_is_still_queued_is_no_base_of_the_one_that_overtakes_it() {
 fn under_random_loss_and_late_receipts_every_decoded_track_is_right() {
     let (mut report, mut rng) = (generate_radar_report(900), Pcg64::seed_from_u64(4));
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    report.tracks.iter_mut().for_each(|track| track.range_sigma_m = 10.0);
     let (mut receipts, mut decoded_count) = (Vec::new(), 0);
     for _ in 0..300 {
         advance_report(&mut report, &mut rng);

@@ -6,6 +6,7 @@ use trackmesh_types::{Cycle, FixedPoint, LocalPlane};
 
 use super::{
     column::{read_sorted, write_sorted},
+    constants::Constants,
     kinematics::{BaseRow, Kinematics},
     row_count::{MAX_ROW_COUNT, read_row_count},
 };
@@ -70,6 +71,7 @@ pub fn read_references(reader: &mut BitReader) -> Result<Vec<BaseReference>, Dec
 pub struct BasePart {
     pub origin: FixedPoint,
     pub rows: Vec<BaseRow>,
+    pub constant_values: Vec<i64>,
 }
 
 /// The index of a part in its `Base`, and of a row in that part.
@@ -82,6 +84,11 @@ pub struct Base {
 }
 
 impl Base {
+    /// Returns the constants of the newest part.
+    pub fn get_constants(&self) -> Constants {
+        Constants::new(self.parts.first().map_or(&[], |(_, part)| &part.constant_values))
+    }
+
     /// Returns the parts that the sorted `locations` name, and the locations among those.
     pub fn select_parts(&self, locations: &[RowLocation]) -> (Self, Vec<RowLocation>) {
         let (mut selection, mut selected) = (Self::default(), Vec::with_capacity(locations.len()));

@@ -7,6 +7,7 @@ use trackmesh_types::{
 use super::{
     codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, write_column},
+    constants::Constants,
     fields::{
         decode_duration, decode_magnitude, encode_duration, encode_magnitude, read_labels,
         write_labels,
@@ -127,20 +128,25 @@ impl Codec for ClusterMessage {
     fn write_body(
         &self,
         writer: &mut BitWriter,
+        constants: &mut Constants,
         tracks: &[&ClusterTrack],
         predictions: &[BaseRow],
     ) {
         write_labels(writer, tracks[predictions.len()..].iter().filter_map(|track| track.label));
         writer.write_exp_golomb(tracks.iter().filter(|track| track.label.is_none()).count() as u64);
-        write_estimates(writer, tracks, predictions);
+        write_estimates(writer, constants, tracks, predictions);
         write_members(writer, self.report.cycle, tracks);
     }
 
-    fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
+    fn read_body(
+        reader: &mut BitReader,
+        constants: &mut Constants,
+        preamble: Preamble,
+    ) -> Result<Self, DecodeError> {
         let Preamble { id, origin, absences, predictions } = preamble;
         let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
         let labels: Vec<_> = labels.map(Some).chain(vec![None; read_row_count(reader)?]).collect();
-        let estimates = read_estimates(reader, &predictions, labels.len())?;
+        let estimates = read_estimates(reader, constants, &predictions, labels.len())?;
         let member_lists = read_members(reader, id.cycle, labels.len())?;
         let tracks = (labels.into_iter().zip(estimates).zip(member_lists))
             .map(|((label, estimate), members)| ClusterTrack { label, estimate, members })
@@ -170,7 +176,12 @@ fn list_variance_columns(
     })
 }
 
-fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions: &[BaseRow]) {
+fn write_estimates(
+    writer: &mut BitWriter,
+    constants: &mut Constants,
+    tracks: &[&ClusterTrack],
+    predictions: &[BaseRow],
+) {
     let estimates = || tracks.iter().map(|track| &track.estimate);
     let altitude_variances =
         estimates().filter_map(|estimate| estimate.altitude_m.map(|_| estimate.altitude_variance));
@@ -198,7 +209,7 @@ fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions
         };
         write_column(writer, Distribution::Peaked, indices.into_iter().map(compute_residual));
     }
-    write_values(writer, &rows, predictions, &sigmas, fit_step_factors(&rows, &codes));
+    write_values(writer, constants, &rows, predictions, &sigmas, fit_step_factors(&rows, &codes));
 }
 
 /// Returns the factors of a row by its index: its sigmas over the smallest ones among `rows`.
@@ -245,6 +256,7 @@ fn keep_similar_codes(codes: &mut VarianceCodes, predicted: VarianceCodes, is_fu
 
 fn read_estimates(
     reader: &mut BitReader,
+    constants: &mut Constants,
     predictions: &[BaseRow],
     row_count: usize,
 ) -> Result<Vec<Estimate>, DecodeError> {
@@ -259,7 +271,7 @@ fn read_estimates(
         }
     }
     let get_factors = fit_step_factors(&rows, &codes);
-    read_values(reader, &mut rows, predictions.len(), get_factors)?;
+    read_values(reader, constants, &mut rows, predictions.len(), get_factors)?;
     Ok(rows.into_iter().zip(codes).map(|(row, codes)| build_estimate(row, codes)).collect())
 }
 

@@ -3,6 +3,7 @@
 use trackmesh_types::{Absence, Cycle, FixedPoint, TrackKey};
 
 use super::{
+    constants::Constants,
     header::MessageId,
     kinematics::{BaseRow, Kinematics, VarianceCodes},
 };
@@ -31,8 +32,18 @@ pub trait Codec: Sized {
     fn get_kinematics(track: &Self::Track) -> Kinematics;
     fn get_variance_codes(track: &Self::Track) -> VarianceCodes;
     /// The first `predictions.len()` of `tracks` have a prediction. The rest are sorted by key.
-    fn write_body(&self, writer: &mut BitWriter, tracks: &[&Self::Track], predictions: &[BaseRow]);
-    fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError>;
+    fn write_body(
+        &self,
+        writer: &mut BitWriter,
+        constants: &mut Constants,
+        tracks: &[&Self::Track],
+        predictions: &[BaseRow],
+    );
+    fn read_body(
+        reader: &mut BitReader,
+        constants: &mut Constants,
+        preamble: Preamble,
+    ) -> Result<Self, DecodeError>;
 }
 
 /// The fields that both kinds of message start with.

@@ -7,7 +7,7 @@ use trackmesh_types::Cycle;
 use super::{
     base::{Base, BasePart, BaseReference, MAX_BASE_AGE_CYCLES},
     codec::{Preamble, Report},
-    fields::read_absences,
+    fields::{read_absences, read_origin},
     header::{Header, MessageId},
     kinematics::BaseRow,
     row_count::MAX_ROW_COUNT,
@@ -33,16 +33,19 @@ impl<M: Report> ReportDecoder<M> {
     pub fn decode(&mut self, bytes: &[u8]) -> Result<M, DecodeError> {
         let body = bytes.strip_prefix(&[M::TAG]).ok_or(DecodeError::InvalidField("tag"))?;
         let reader = &mut BitReader::new(body);
-        let Header { id, track_count, origin, references, .. } = Header::read(reader)?;
+        let Header { id, track_count, references, .. } = Header::read(reader)?;
         let find_part = |reference: BaseReference| {
             let (cycle, sequence) = (reference.get_cycle(id.cycle), reference.sequence);
             Some((reference, self.parts.get(&MessageId { cycle, sequence, ..id })?.clone()))
         };
         let parts: Option<Vec<_>> = references.into_iter().map(find_part).collect();
         let base = Base { parts: parts.ok_or(DecodeError::MissingBase)? };
+        let mut constants = base.get_constants();
+        let origin = read_origin(reader, &mut constants)?;
         let predictions = base.predict_rows(&base.read_locations(reader)?, origin);
         let absences = read_absences(reader)?;
-        let message = M::read_body(reader, Preamble { id, origin, absences, predictions })?;
+        let message =
+            M::read_body(reader, &mut constants, Preamble { id, origin, absences, predictions })?;
         if message.get_tracks().len() != track_count as usize {
             return Err(DecodeError::InvalidField("track count"));
         }
@@ -50,7 +53,8 @@ impl<M: Report> ReportDecoder<M> {
         let mut rows = Vec::with_capacity(iterate_rows().count());
         rows.extend(iterate_rows());
         if !rows.is_empty() {
-            self.parts.insert(id, Arc::new(BasePart { origin, rows }));
+            let constant_values = constants.into_values();
+            self.parts.insert(id, Arc::new(BasePart { origin, rows, constant_values }));
         }
         Ok(message)
     }

@@ -68,13 +68,7 @@ impl<M: Report> ReportEncoder<M> {
         let base = self.find_base(receiver, cycle);
         let sent = self.cycles.entry(cycle).or_default();
         let id = MessageId { cycle, sender: self.sender, sequence: sent.len() as u32 };
-        let header = Header {
-            id,
-            replaced_sequence,
-            track_count: 0,
-            origin: message.get_origin(),
-            references: Vec::new(),
-        };
+        let header = Header { id, replaced_sequence, track_count: 0, references: Vec::new() };
         let messages = split_into_messages(header, message, &base, max_bytes);
         sent.extend(messages.iter().map(|bytes| SentMessage {
             receiver,

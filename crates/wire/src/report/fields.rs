@@ -1,9 +1,12 @@
 //! The encodings of the fields that radar and cluster reports share.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Absence, NodeId, SourceAges, SourceEnd, TrackId};
+use trackmesh_types::{Absence, FixedPoint, GeoPoint, NodeId, SourceAges, SourceEnd, TrackId};
 
-use super::column::{self, Distribution, Scale, read_column, write_column};
+use super::{
+    column::{self, Distribution, Scale, read_column, write_column},
+    constants::Constants,
+};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -11,6 +14,21 @@ use crate::{
 
 const DURATION_STEP_S: f64 = 0.25;
 const MAX_DURATION_S: f64 = 3600.0;
+
+pub(super) fn write_origin(writer: &mut BitWriter, constants: &mut Constants, origin: FixedPoint) {
+    constants.write_group(writer, [origin.lat_e5.into(), origin.lon_e5.into()]);
+}
+
+pub(super) fn read_origin(
+    reader: &mut BitReader,
+    constants: &mut Constants,
+) -> Result<FixedPoint, DecodeError> {
+    let [lat_e5, lon_e5] = constants.read_group(reader)?.map(|code| code as i32);
+    let origin = Some(FixedPoint { lat_e5, lon_e5 });
+    origin
+        .filter(|&origin| GeoPoint::from(origin).is_valid())
+        .ok_or(DecodeError::InvalidField("origin"))
+}
 
 pub(super) fn write_labels(writer: &mut BitWriter, labels: impl Iterator<Item = TrackId>) {
     column::write_sorted(writer, labels.map(|label| label.0));

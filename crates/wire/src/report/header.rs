@@ -1,15 +1,14 @@
 //! The header of a report message.
 
-use trackmesh_types::{Cycle, FixedPoint, GeoPoint, NodeId};
+use trackmesh_types::{Cycle, NodeId};
 
 use super::base::{BaseReference, read_references, write_references};
 use crate::{
     DecodeError,
-    bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag},
+    bits::{BitReader, BitWriter},
 };
 
 const CYCLE_BITS: u32 = 34;
-const COORDINATE_BITS: u32 = 26;
 
 /// Names one message among those of its kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +25,6 @@ pub struct Header {
     pub replaced_sequence: Option<u32>,
     /// Lets a driver count the tracks of a message without its base.
     pub track_count: u32,
-    pub origin: FixedPoint,
     /// The messages that form the base, sorted.
     pub references: Vec<BaseReference>,
 }
@@ -58,9 +56,6 @@ impl Header {
         writer.write_exp_golomb(self.id.sequence.into());
         writer.write_exp_golomb(self.replaced_sequence.map_or(0, |other| u64::from(other) + 1));
         writer.write_exp_golomb(self.track_count.into());
-        for coordinate in [self.origin.lat_e5, self.origin.lon_e5] {
-            writer.write_bits(encode_zigzag(coordinate.into()), COORDINATE_BITS);
-        }
         write_references(writer, &self.references);
     }
 
@@ -72,13 +67,7 @@ impl Header {
         };
         let replaced_sequence = reader.read_integer::<u32>("replaced sequence")?.checked_sub(1);
         let track_count = reader.read_integer("track count")?;
-        let mut read_coordinate =
-            || reader.read_bits(COORDINATE_BITS).map(|bits| decode_zigzag(bits) as i32);
-        let origin = FixedPoint { lat_e5: read_coordinate()?, lon_e5: read_coordinate()? };
-        if !GeoPoint::from(origin).is_valid() {
-            return Err(DecodeError::InvalidField("origin"));
-        }
         let references = read_references(reader)?;
-        Ok(Self { id, replaced_sequence, track_count, origin, references })
+        Ok(Self { id, replaced_sequence, track_count, references })
     }
 }

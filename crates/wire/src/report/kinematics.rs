@@ -1,8 +1,13 @@
 //! The columns of domain, position, velocity and altitude that both kinds of report share.
 
+use std::ops::RangeInclusive;
+
 use trackmesh_types::{Domain, TrackId};
 
-use super::column::{Distribution, Scale, read_column, write_column};
+use super::{
+    column::{Distribution, Scale, read_column, write_column},
+    constants::Constants,
+};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -11,6 +16,7 @@ use crate::{
 /// The largest magnitude of east and north position, east and north velocity, and altitude. A message
 /// with a larger one is invalid. A radar refuses a track far below these limits.
 const LIMITS: [f64; 5] = [1e7, 1e7, 1e6, 1e6, 1e7];
+const STEP_CODES: RangeInclusive<i64> = -24..=39;
 const ALTITUDE_FIELD: usize = 4;
 /// The velocity step of a steady track. At 2 kn it costs under 1° of course.
 const STEADY_VELOCITY_STEP_MPS: f64 = 1.0 / 64.0;
@@ -93,17 +99,15 @@ pub fn find_min(values: impl Iterator<Item = f64>) -> f64 {
     values.fold(f64::INFINITY, f64::min)
 }
 
-/// Writes the largest step up to `sigma / 2` that has 2 mantissa bits, and returns it.
+/// Returns the code of the largest step up to `sigma / 2` that has 2 mantissa bits.
 ///
 /// Rounding to that step adds at most 2% to the variance.
-fn write_step(writer: &mut BitWriter, sigma: f64) -> f64 {
-    let code = (Scale::<8>::encode(sigma / 2.0) >> 6).clamp(-24, 39);
-    writer.write_bits((code + 24) as u64, 6);
-    Scale::<2>::decode(code)
+fn encode_step(sigma: f64) -> i64 {
+    (Scale::<8>::encode(sigma / 2.0) >> 6).clamp(*STEP_CODES.start(), *STEP_CODES.end())
 }
 
-fn read_step(reader: &mut BitReader) -> Result<f64, DecodeError> {
-    Ok(Scale::<2>::decode(reader.read_bits(6)? as i64 - 24))
+fn decode_step(code: i64) -> f64 {
+    Scale::<2>::decode(code.clamp(*STEP_CODES.start(), *STEP_CODES.end()))
 }
 
 /// Returns the row indices that share a column: predicted or not, and surface, air or steady, since
@@ -142,13 +146,15 @@ pub fn write_kinds(writer: &mut BitWriter, rows: &[Kinematics], predicted_count:
 /// Writes the values of `rows`. The first of them are stored as residuals against `predictions`.
 pub fn write_values(
     writer: &mut BitWriter,
+    constants: &mut Constants,
     rows: &[Kinematics],
     predictions: &[BaseRow],
     sigmas: &MinSigmas,
     get_factors: impl Fn(usize) -> StepFactors,
 ) {
-    let steps = [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m]
-        .map(|sigma| write_step(writer, sigma));
+    let step_codes = [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m].map(encode_step);
+    constants.write_group(writer, step_codes);
+    let steps = step_codes.map(decode_step);
     let quantize = |(index, row): (usize, &Kinematics)| -> [i64; 5] {
         let predicted = predictions.get(index).map_or([0.0; 5], |row| row.kinematics.to_values());
         let (values, steps) = (row.to_values(), select_steps(row, steps, get_factors(index)));
@@ -192,11 +198,12 @@ pub fn read_kinds(
 /// Adds the stored values to `rows`, which are from `read_kinds`.
 pub fn read_values(
     reader: &mut BitReader,
+    constants: &mut Constants,
     rows: &mut [Kinematics],
     predicted_count: usize,
     get_factors: impl Fn(usize) -> StepFactors,
 ) -> Result<(), DecodeError> {
-    let steps = [read_step(reader)?, read_step(reader)?, read_step(reader)?];
+    let steps = constants.read_group(reader)?.map(decode_step);
     let select_row_steps = |(index, row)| select_steps(row, steps, get_factors(index));
     let row_steps: Vec<_> = rows.iter().enumerate().map(select_row_steps).collect();
     for (distribution, mut indices) in group_rows(rows, predicted_count) {

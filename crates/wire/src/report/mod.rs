@@ -7,9 +7,11 @@
 //! against its prediction. A receiver that lacks such a message lists those that it holds.
 
 pub(crate) mod base;
+pub(crate) mod bias;
 mod cluster;
 mod codec;
 pub(crate) mod column;
+mod constants;
 mod decoder;
 mod encoder;
 mod fields;

@@ -1,16 +1,14 @@
 //! The message from a radar to a head.
 
 use trackmesh_types::{
-    Absence, Bias, BiasEstimate, Boot, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter,
-    TrackKey,
+    Absence, Boot, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackKey,
 };
 
 use super::{
+    bias::{decode_bias, encode_bias},
     codec::{Codec, Preamble},
-    column::{
-        Distribution, Scale, read_column, read_large, read_sorted, write_column, write_large,
-        write_sorted,
-    },
+    column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
+    constants::Constants,
     fields::{
         decode_duration, decode_magnitude, encode_duration, encode_magnitude, read_ages,
         read_labels, write_ages, write_labels,
@@ -22,7 +20,7 @@ use super::{
 };
 use crate::{
     DecodeError,
-    bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag},
+    bits::{BitReader, BitWriter},
 };
 
 pub const RADAR_REPORT_TAG: u8 = 0xA0;
@@ -30,9 +28,6 @@ pub const RADAR_REPORT_TAG: u8 = 0xA0;
 const ACCELERATION_UNIT_MPS2: f64 = 0.5;
 /// A tracker smooths its noise, so a coarser step would hold a slow target at its prediction.
 const MAX_STEP_SIGMA_M: f64 = 16.0;
-const LOG_ERROR_SCALE_STEP: f32 = 1.0 / 32.0;
-/// The resolution of heading in degrees, of east and north in metres, and of clock in seconds.
-const BIAS_STEPS: [f32; 4] = [0.001, 0.25, 0.25, 0.001];
 
 type Sigma = Scale<3>;
 
@@ -79,76 +74,47 @@ impl Codec for RadarMessage {
     fn write_body(
         &self,
         writer: &mut BitWriter,
+        constants: &mut Constants,
         tracks: &[&ReportedTrack],
         predictions: &[BaseRow],
     ) {
-        write_large(writer, self.report.reporter.boot.into());
-        writer.write_exp_golomb(self.report.cycle.cycles_since(self.report.reporter.label_version));
-        write_bias(writer, &self.report.bias);
-        // No lag is negative, so its sign holds `is_realigned`, which is rare, at no cost.
+        let RadarReport { cycle, reporter, has_slant_velocities, is_realigned, .. } = self.report;
+        constants.write_group(writer, [reporter.boot.into()]);
         let lag_code = encode_duration(self.report.tracker_lag_s.max(0.0));
-        writer.write_signed(if self.report.is_realigned { !lag_code } else { lag_code });
-        writer.write_bits(self.report.has_slant_velocities.into(), 1);
-        write_tracks(writer, tracks, predictions);
+        constants.write_group(writer, [lag_code, has_slant_velocities.into(), is_realigned.into()]);
+        writer.write_exp_golomb(cycle.cycles_since(reporter.label_version));
+        let (mean_codes, error_codes) = encode_bias(&self.report.bias);
+        constants.write_group(writer, mean_codes);
+        constants.write_group(writer, error_codes);
+        write_tracks(writer, constants, tracks, predictions);
     }
 
-    fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
+    fn read_body(
+        reader: &mut BitReader,
+        constants: &mut Constants,
+        preamble: Preamble,
+    ) -> Result<Self, DecodeError> {
         let Preamble { id, origin, absences, predictions } = preamble;
-        let reporter = Reporter {
-            radar: id.sender,
-            boot: read_large(reader)? as Boot,
-            label_version: id.cycle - reader.read_exp_golomb()?,
-        };
-        let bias = read_bias(reader)?;
-        let lag_code = reader.read_signed()?;
-        let (tracker_lag_s, is_realigned) =
-            (decode_duration(lag_code.max(!lag_code)), lag_code < 0);
-        let has_slant_velocities = reader.read_bits(1)? != 0;
-        let tracks = read_tracks(reader, &predictions)?;
+        let [boot] = constants.read_group(reader)?;
+        let [lag_code, slant_flag, realigned_flag] = constants.read_group(reader)?;
+        let label_version = id.cycle - reader.read_exp_golomb()?;
+        let reporter = Reporter { radar: id.sender, boot: boot as Boot, label_version };
+        let bias = decode_bias((constants.read_group(reader)?, constants.read_group(reader)?));
+        let tracks = read_tracks(reader, constants, &predictions)?;
         Ok(Self {
             report: RadarReport {
                 cycle: id.cycle,
                 reporter,
                 origin,
                 bias,
-                tracker_lag_s,
-                has_slant_velocities,
-                is_realigned,
+                tracker_lag_s: decode_duration(lag_code.max(0)),
+                has_slant_velocities: slant_flag != 0,
+                is_realigned: realigned_flag != 0,
                 tracks,
             },
             absences,
         })
     }
-}
-
-fn write_bias(writer: &mut BitWriter, estimate: &BiasEstimate) {
-    let flatten =
-        |bias: Bias| [bias.heading_deg, bias.position_m[0], bias.position_m[1], bias.clock_s];
-    for ((mean, sigma), step) in
-        flatten(estimate.mean).into_iter().zip(flatten(estimate.sigma)).zip(BIAS_STEPS)
-    {
-        writer.write_rice(encode_zigzag((mean / step).round() as i64), 4);
-        writer.write_bits(Sigma::encode((sigma / step).into()).clamp(0, 127) as u64, 7);
-    }
-    for log_scale in estimate.log_error_scale {
-        writer.write_signed((log_scale / LOG_ERROR_SCALE_STEP).round() as i64);
-    }
-}
-
-fn read_bias(reader: &mut BitReader) -> Result<BiasEstimate, DecodeError> {
-    let (mut means, mut sigmas) = ([0.0; 4], [0.0; 4]);
-    for (index, step) in BIAS_STEPS.into_iter().enumerate() {
-        means[index] = decode_zigzag(reader.read_rice(4)?).clamp(-1 << 24, 1 << 24) as f32 * step;
-        sigmas[index] = Sigma::decode(reader.read_bits(7)? as i64) as f32 * step;
-    }
-    let [mean, sigma] = [means, sigmas].map(|[heading_deg, east, north, clock_s]| Bias {
-        heading_deg,
-        position_m: [east, north],
-        clock_s,
-    });
-    let mut read_scale =
-        || reader.read_signed().map(|code| code.clamp(-128, 128) as f32 * LOG_ERROR_SCALE_STEP);
-    Ok(BiasEstimate { mean, sigma, log_error_scale: [read_scale()?, read_scale()?] })
 }
 
 /// The cross-range sigma of an ordinary radar: in proportion to the range, above a floor.
@@ -212,7 +178,12 @@ fn read_keys(
     Ok(keys)
 }
 
-fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: &[BaseRow]) {
+fn write_tracks(
+    writer: &mut BitWriter,
+    constants: &mut Constants,
+    tracks: &[&ReportedTrack],
+    predictions: &[BaseRow],
+) {
     write_keys(writer, tracks, predictions.len());
     let with_altitude = || tracks.iter().filter(|track| track.altitude_m.is_some());
     let sigmas = MinSigmas {
@@ -225,7 +196,7 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: 
     };
     let rows: Vec<_> = tracks.iter().map(|track| RadarMessage::get_kinematics(track)).collect();
     write_kinds(writer, &rows, predictions.len());
-    write_values(writer, &rows, predictions, &sigmas, |_| [1.0; 2]);
+    write_values(writer, constants, &rows, predictions, &sigmas, |_| [1.0; 2]);
     let durations = tracks.iter().map(|track| encode_duration(track.prediction_s));
     write_column(writer, Distribution::Uniform, durations);
     let accelerations = tracks
@@ -234,34 +205,57 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: 
     write_column(writer, Distribution::Geometric, accelerations);
     write_ages(writer, tracks.iter().map(|track| (0, track.ages)));
     let model = CrossRangeModel::fit(tracks);
-    writer.write_bits(model.floor_code as u64, 12);
-    writer.write_bits(model.slope_code as u64, 12);
+    constants.write_group(writer, [model.floor_code]);
+    constants.write_group(writer, [model.slope_code]);
     let ratios = tracks
         .iter()
         .map(|track| track.cross_range_sigma_m / model.predict_sigma_m(track.position_m));
     Sigma::write_column(writer, ratios);
-    Sigma::write_column(writer, tracks.iter().map(|track| track.range_sigma_m));
-    Sigma::write_column(writer, tracks.iter().map(|track| track.velocity_sigma_mps));
-    Sigma::write_column(writer, with_altitude().map(|track| track.altitude_sigma_m));
+    write_sigmas(writer, constants, tracks.iter().map(|track| track.range_sigma_m));
+    write_sigmas(writer, constants, tracks.iter().map(|track| track.velocity_sigma_mps));
+    write_sigmas(writer, constants, with_altitude().map(|track| track.altitude_sigma_m));
+}
+
+/// Writes the smallest of `sigmas` as a constant, and each of them as its excess over that.
+fn write_sigmas(
+    writer: &mut BitWriter,
+    constants: &mut Constants,
+    sigmas: impl Iterator<Item = f64> + Clone,
+) {
+    let min_code = sigmas.clone().map(Sigma::encode).min().unwrap_or(0);
+    constants.write_group(writer, [min_code]);
+    write_column(writer, Distribution::Peaked, sigmas.map(|sigma| Sigma::encode(sigma) - min_code));
+}
+
+fn read_sigmas(
+    reader: &mut BitReader,
+    constants: &mut Constants,
+    row_count: usize,
+) -> Result<Vec<f64>, DecodeError> {
+    let [min_code] = constants.read_group(reader)?;
+    let excesses = read_column(reader, Distribution::Peaked, row_count)?.into_iter();
+    Ok(excesses.map(|excess| Sigma::decode(min_code.saturating_add(excess))).collect())
 }
 
 fn read_tracks(
     reader: &mut BitReader,
+    constants: &mut Constants,
     predictions: &[BaseRow],
 ) -> Result<Vec<ReportedTrack>, DecodeError> {
     let keys = read_keys(reader, predictions)?;
     let mut rows = read_kinds(reader, predictions, keys.len() - predictions.len())?;
-    read_values(reader, &mut rows, predictions.len(), |_| [1.0; 2])?;
+    read_values(reader, constants, &mut rows, predictions.len(), |_| [1.0; 2])?;
     let durations = read_column(reader, Distribution::Uniform, keys.len())?;
     let accelerations = read_column(reader, Distribution::Geometric, keys.len())?;
     let ages = read_ages(reader, &vec![0; keys.len()])?;
-    let mut read_code = || reader.read_bits(12).map(|bits| (bits as i64) << 52 >> 52);
-    let model = CrossRangeModel { floor_code: read_code()?, slope_code: read_code()? };
+    let ([floor_code], [slope_code]) =
+        (constants.read_group(reader)?, constants.read_group(reader)?);
+    let model = CrossRangeModel { floor_code, slope_code };
     let cross_range_ratios = Sigma::read_column(reader, keys.len())?;
-    let range_sigmas = Sigma::read_column(reader, keys.len())?;
-    let velocity_sigmas = Sigma::read_column(reader, keys.len())?;
+    let range_sigmas = read_sigmas(reader, constants, keys.len())?;
+    let velocity_sigmas = read_sigmas(reader, constants, keys.len())?;
     let altitude_count = rows.iter().filter(|row| row.altitude_m.is_some()).count();
-    let mut altitude_sigmas = Sigma::read_column(reader, altitude_count)?.into_iter();
+    let mut altitude_sigmas = read_sigmas(reader, constants, altitude_count)?.into_iter();
     let tracks = rows.iter().enumerate().map(|(index, row)| ReportedTrack {
         key: keys[index],
         domain: row.domain,

@@ -6,7 +6,7 @@ use trackmesh_types::TrackId;
 use super::{
     base::{Base, RowLocation},
     codec::Report,
-    fields::write_absences,
+    fields::{write_absences, write_origin},
     header::Header,
     radar::RADAR_REPORT_TAG,
     row_count::MAX_ROW_COUNT,
@@ -93,7 +93,7 @@ pub fn split_into_messages<M: Report>(
     max_bytes: usize,
 ) -> Vec<Vec<u8>> {
     let (mut tracks, locations) = order_tracks(message, base);
-    let predictions = base.predict_rows(&locations, header.origin);
+    let predictions = base.predict_rows(&locations, message.get_origin());
     let labelled_count = tracks.partition_point(|track| M::get_key(track).get_label().is_some());
     let mut located = tracks[labelled_count..].to_vec();
     // A new source that arrives without its neighbours can be bound to one of their targets.
@@ -128,10 +128,13 @@ pub fn split_into_messages<M: Report>(
         header.track_count = clip(0, tracks.len()).len() as u32;
         let mut writer = BitWriter::new(vec![M::TAG]);
         header.write(&mut writer);
+        let constants = &mut own_base.get_constants();
+        write_origin(&mut writer, constants, message.get_origin());
         own_base.write_locations(&mut writer, &own_locations);
         write_absences(&mut writer, &absences[clip(tracks.len(), absences.len())]);
         message.write_body(
             &mut writer,
+            constants,
             &tracks[clip(0, tracks.len())],
             &predictions[predicted.clone()],
         );
