@@ -169,6 +169,7 @@ impl Link {
             && self.flights.is_empty()
             && self.ack_due_at == NEVER
             && !self.probes.is_testing()
+            && !self.frame_limit.has_due_probe()
     }
 
     /// Returns how long a frame that is sent at `time` is expected to queue for the peer's radio.
@@ -331,6 +332,10 @@ impl Link {
         }
         if self.flights.is_empty() {
             self.probes.advance_test();
+            // A saturated channel delays acknowledgements, and a policed backbone drops long frames first.
+            if medium.interface == Interface::Radio && !medium.is_saturated {
+                self.frame_limit.plan_probes();
+            }
         }
         copies
     }

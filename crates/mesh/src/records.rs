@@ -1,4 +1,4 @@
-//! The records in a frame body, encoded with postcard one after another.
+//! The records in a frame body. Its packets come first (`packet_record`), and the rest is postcard.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -8,12 +8,9 @@ use crate::{Priority, link_report::LinkReport, load::LoadReport, seal::SessionId
 
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
-/// The longest encoding of a [`Record::Packet`] with an empty payload.
-pub const MAX_PACKET_OVERHEAD_BYTES: usize = 46;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
-    Packet(PacketHeader, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     Ack(Ack),
     Hello(Hello<'a>),
     Advertisement(AdvertisementRecord),
@@ -21,8 +18,8 @@ pub enum Record<'a> {
     AdvertisementRequest(NodeId),
     /// In a broadcast: an acknowledgement of the frames of this node.
     AckFor(NodeId, Ack),
-    /// Asks only for an acknowledgement, which shows that the link works.
-    Probe,
+    /// Asks only for an acknowledgement, which shows that the link carries a frame with this padding.
+    Probe(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// A part of a body that is too long for the link.
     Segment(SegmentHeader, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// Follows a hello on the backbone: the replicas that the sender reaches there.
@@ -54,15 +51,14 @@ pub struct SegmentHeader {
 }
 
 /// Names a packet in the whole network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PacketName {
     pub origin: NodeId,
     /// Counts up from a random value at each start of the origin.
-    #[serde(with = "postcard::fixint::le")]
     pub sequence: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     Node(NodeId),
     /// A node on a reverse path, reached through `waypoint`, which knows the way from there.
@@ -89,7 +85,7 @@ pub enum PayloadKind {
     TimeProbe,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct PacketHeader {
     pub name: PacketName,
     pub target: Target,
@@ -141,6 +137,7 @@ pub struct Hello<'a> {
     /// Ascending by node.
     #[serde(with = "crate::link_report")]
     pub links: Vec<LinkReport>,
+    #[serde(with = "crate::route_list")]
     pub routes: Vec<RouteRecord>,
 }
 
@@ -210,7 +207,7 @@ pub struct Echo {
 /// The expected delay of a route, in sixteenths of a hop without loss.
 pub type Cost = u16;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RouteRecord {
     pub origin: NodeId,
     /// The time since the origin was known to run and to be joined to the sender both ways.
@@ -327,23 +324,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn overhead_constants_are_the_worst_case() {
-        let node = NodeId(u16::MAX);
-        let header = PacketHeader {
-            name: PacketName { origin: node, sequence: u32::MAX },
-            target: Target::Sink { gateway: node, retarget_count: u8::MAX, abandoned: Some(node) },
-            priority: Priority::Background,
-            kind: PayloadKind::TimeProbe,
-            cycle: u8::MAX,
-            lifetime_ms: u16::MAX,
-            hop_count: u8::MAX,
-            detour_count: u8::MAX,
-            path: [node; MAX_PATH_LENGTH].into(),
-        };
-        let payload = [0; 60_000];
-        let packet_size = get_encoded_size(&Record::Packet(header, &payload));
-        assert!(packet_size - payload.len() <= MAX_PACKET_OVERHEAD_BYTES);
-
+    fn the_size_of_a_fragment_header_is_the_worst_case() {
         let (index, count, lifetime_ms) = (1 << 20, 1 << 20, 1 << 27);
         let fragment =
             FragmentHeader { transfer: u32::MAX, index, count, lifetime_ms, requests_status: true };

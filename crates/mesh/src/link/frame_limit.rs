@@ -1,6 +1,7 @@
 //! Detects a link that drops long frames, as in the black hole detection of RFC 8899.
 //!
 //! Beacons and acknowledgements are short, so such a link looks good while it carries no report.
+//! A few lost long frames start rounds of padded probes, which settle the question within a cycle.
 
 use std::collections::VecDeque;
 
@@ -13,13 +14,26 @@ const MIN_ALTERNATION_COUNT: usize = 5;
 const MAX_OUTCOME_COUNT: usize = 256;
 /// No link is taken to carry less than this, which keeps the number of segments small.
 const MIN_BODY_BYTES: usize = 160;
-/// A limited link gets one long frame in this time, which shows whether the limit still holds.
+/// Probes start after this many lost frames that are longer than any that arrived meanwhile.
+const MIN_SUSPECT_COUNT: usize = 3;
+/// Each round has this many long probes, and a short one after each.
+const ROUND_PAIR_COUNT: usize = 3;
+/// Probes end after this many rounds in which no frame arrived, since the link is then down.
+const MAX_SILENT_ROUND_COUNT: u8 = 2;
+/// A limited link gets one long probe in this time, which shows whether the limit still holds.
 const TRIAL_INTERVAL: Micros = 10 * SECOND;
 
 #[derive(Clone, Copy)]
 struct Outcome {
     body_bytes: u16,
     is_delivered: bool,
+}
+
+impl Outcome {
+    /// Frames of nearly one length differ only by chance.
+    fn exceeds(self, body_bytes: usize) -> bool {
+        usize::from(self.body_bytes) > body_bytes + 8
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +51,9 @@ pub struct FrameLimit {
     /// The frames since the oldest lost one that is longer than all delivered ones.
     outcomes: VecDeque<Outcome>,
     limit: Option<Limit>,
+    /// The body lengths of the probes to send.
+    probes: VecDeque<usize>,
+    silent_round_count: u8,
 }
 
 impl FrameLimit {
@@ -53,11 +70,41 @@ impl FrameLimit {
     /// Returns the most bytes of a frame, if a body of `body_bytes` has to be sent in segments.
     pub fn select_segment_bytes(&mut self, now: Micros, body_bytes: usize) -> Option<usize> {
         let limit = self.limit.as_mut().filter(|limit| body_bytes > limit.body_bytes)?;
-        if now < limit.trial_at {
-            return Some(limit.body_bytes);
+        if now >= limit.trial_at {
+            limit.trial_at = now + TRIAL_INTERVAL;
+            self.probes.push_back(limit.lost_bytes);
         }
-        limit.trial_at = now + TRIAL_INTERVAL;
-        None
+        Some(limit.body_bytes)
+    }
+
+    pub fn has_due_probe(&self) -> bool {
+        !self.probes.is_empty()
+    }
+
+    /// Returns the length to which the body of the next probe is to be padded.
+    pub fn take_probe(&mut self) -> Option<usize> {
+        self.probes.pop_front()
+    }
+
+    /// Starts a round of probes if some length is in doubt. Call it when no frame is in flight.
+    pub(super) fn plan_probes(&mut self) {
+        if self.has_due_probe() || self.silent_round_count >= MAX_SILENT_ROUND_COUNT {
+            return;
+        }
+        let passed_bytes = self.compute_passed_bytes();
+        let long = self.outcomes.iter().filter(|outcome| outcome.exceeds(passed_bytes));
+        let lost_bytes = (long.clone().map(|outcome| usize::from(outcome.body_bytes)).max())
+            .filter(|_| long.count() >= MIN_SUSPECT_COUNT);
+        let untested_limit = self.limit.filter(|limit| limit.body_bytes > limit.passed_bytes);
+        let Some(long_bytes) = untested_limit.map(|limit| limit.body_bytes).or(lost_bytes) else {
+            return;
+        };
+        self.silent_round_count += 1;
+        // Until a short frame arrives, an outage is far more likely.
+        match untested_limit.is_some() || self.outcomes.iter().any(|outcome| outcome.is_delivered) {
+            true => self.probes.extend([[long_bytes, 0]; ROUND_PAIR_COUNT].as_flattened()),
+            false => self.probes.push_back(0),
+        }
     }
 
     pub(super) fn record_loss(&mut self, body_bytes: usize) {
@@ -68,6 +115,7 @@ impl FrameLimit {
     }
 
     pub(super) fn record_delivery(&mut self, now: Micros, body_bytes: usize) {
+        self.silent_round_count = 0;
         self.limit.take_if(|limit| {
             limit.body_bytes = limit.body_bytes.max(body_bytes);
             limit.passed_bytes = limit.passed_bytes.max(body_bytes);
@@ -77,12 +125,9 @@ impl FrameLimit {
             return;
         }
         self.push_outcome(body_bytes, true);
-        let delivered = self.outcomes.iter().filter(|outcome| outcome.is_delivered);
-        let delivered_count = delivered.clone().count();
-        let passed_bytes = (delivered.map(|outcome| usize::from(outcome.body_bytes)))
-            .fold(MIN_BODY_BYTES, usize::max);
-        // Frames of nearly one length differ only by chance.
-        let is_long = |outcome: &Outcome| usize::from(outcome.body_bytes) > passed_bytes + 8;
+        let delivered_count = self.outcomes.iter().filter(|outcome| outcome.is_delivered).count();
+        let passed_bytes = self.compute_passed_bytes();
+        let is_long = |outcome: &Outcome| outcome.exceeds(passed_bytes);
         while self.outcomes.pop_front_if(|outcome| !is_long(outcome)).is_some() {}
         let long = self.outcomes.iter().filter(|outcome| is_long(outcome));
         let lost_count = long.clone().count();
@@ -106,6 +151,12 @@ impl FrameLimit {
             });
             self.outcomes.clear();
         }
+    }
+
+    /// Returns the length of the longest body among `outcomes` that has arrived.
+    fn compute_passed_bytes(&self) -> usize {
+        let delivered = self.outcomes.iter().filter(|outcome| outcome.is_delivered);
+        delivered.map(|outcome| usize::from(outcome.body_bytes)).fold(MIN_BODY_BYTES, usize::max)
     }
 
     fn push_outcome(&mut self, body_bytes: usize, is_delivered: bool) {

@@ -13,6 +13,7 @@ use crate::{
         Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
         get_encoded_size,
     },
+    route_list,
     seal::SEAL_OVERHEAD_BYTES,
     time::{Micros, encode_age},
 };
@@ -45,9 +46,9 @@ impl Mesh {
             let hello = Hello {
                 kind: std::mem::replace(&mut kind, HelloKind::Statement),
                 state: state.take(),
-                echoes: take_fitting(&mut echoes, &mut room),
-                links: take_fitting(&mut links, &mut room),
-                routes: take_fitting(&mut routes, &mut room),
+                echoes: take_fitting(&mut echoes, &mut room, get_encoded_size),
+                links: take_fitting(&mut links, &mut room, get_encoded_size),
+                routes: take_fitting(&mut routes, &mut room, route_list::compute_max_bytes),
             };
             if hello.state.is_none()
                 && hello.echoes.len() + hello.links.len() + hello.routes.len() == 0
@@ -150,10 +151,8 @@ impl Mesh {
 }
 
 /// Removes items from the end of `items` while their encodings fit in `room` bytes.
-fn take_fitting<T: serde::Serialize>(items: &mut Vec<T>, room: &mut usize) -> Vec<T> {
-    let fits = |item: &&T| {
-        room.checked_sub(get_encoded_size(item)).inspect(|&rest| *room = rest).is_some()
-    };
+fn take_fitting<T>(items: &mut Vec<T>, room: &mut usize, get_size: fn(&T) -> usize) -> Vec<T> {
+    let fits = |item: &&T| room.checked_sub(get_size(item)).inspect(|&rest| *room = rest).is_some();
     let count = items.iter().rev().take_while(fits).count();
     items.split_off(items.len() - count)
 }

@@ -119,7 +119,9 @@ impl LinkScheduler<'_> {
                 .filter(|&(_, class)| class == Class::Background)
                 .or(packet_link);
         }
-        let is_due = |(_, link): &(_, &Link)| link.ack_due_at <= self.now || link.probes.is_due();
+        let is_due = |(_, link): &(_, &Link)| {
+            link.ack_due_at <= self.now || link.probes.is_due() || link.frame_limit.has_due_probe()
+        };
         match self.get_active_links().find(is_due) {
             Some((key, _)) => {
                 Some((key, packet_link.filter(|&(other, _)| other == key).map(|(_, class)| class)))

@@ -7,9 +7,10 @@ use super::{Mesh, time_sync::get_peer_time};
 use crate::{
     Priority,
     medium::select_medium,
+    packet_record::{Hop, starts_with_packet, take_packet},
     peer::Receipt,
     peer_key::PeerKey,
-    records::{Echo, Record, SegmentHeader},
+    records::{Echo, PacketHeader, Record, SegmentHeader},
     seal::{Header, OpenError},
     time::{Micros, SECOND},
 };
@@ -37,14 +38,25 @@ pub struct Arrival {
     pub lateness: Micros,
 }
 
-fn parse_records(mut body: &[u8]) -> Option<Records<'_>> {
-    let mut records = Records::new();
-    while !body.is_empty() {
-        let (record, rest) = postcard::take_from_bytes(body).ok()?;
-        records.push(record);
-        body = rest;
+/// The content of a frame, or of a series of segments.
+#[derive(Default)]
+struct Body<'a> {
+    packets: SmallVec<[(PacketHeader, &'a [u8]); 2]>,
+    records: Records<'a>,
+    byte_count: usize,
+}
+
+fn parse_body(mut bytes: &[u8], hop: Hop) -> Option<Body<'_>> {
+    let mut body = Body { byte_count: bytes.len(), ..Body::default() };
+    while starts_with_packet(bytes) {
+        body.packets.push(take_packet(&mut bytes, hop)?);
     }
-    Some(records)
+    while !bytes.is_empty() {
+        let (record, rest) = postcard::take_from_bytes(bytes).ok()?;
+        body.records.push(record);
+        bytes = rest;
+    }
+    Some(body)
 }
 
 impl Mesh {
@@ -73,13 +85,13 @@ impl Mesh {
         if (header.sender, header.session) == (self.id, self.session) {
             return;
         }
-        let Some(records) = parse_records(&body) else {
+        let Some(body) = parse_body(&body, Hop { sender: header.sender, receiver: self.id }) else {
             return self.counters.frames_malformed += 1;
         };
-        let Some(arrival) = self.admit_frame(&header, &records) else { return };
-        match records[..] {
+        let Some(arrival) = self.admit_frame(&header, &body.records) else { return };
+        match body.records[..] {
             [Record::Segment(header, data)] => self.handle_segment(arrival, header, data),
-            _ => self.handle_records(arrival, records, body.len()),
+            _ => self.handle_body(arrival, body),
         }
     }
 
@@ -89,8 +101,8 @@ impl Mesh {
         else {
             return;
         };
-        match parse_records(&body) {
-            Some(records) => self.handle_records(Arrival { stamp, ..arrival }, records, body.len()),
+        match parse_body(&body, Hop { sender: arrival.peer.id, receiver: self.id }) {
+            Some(body) => self.handle_body(Arrival { stamp, ..arrival }, body),
             None => self.counters.frames_malformed += 1,
         }
     }
@@ -191,19 +203,22 @@ impl Mesh {
         })
     }
 
-    fn handle_records(&mut self, arrival: Arrival, records: Records, body_bytes: usize) {
+    fn handle_body(&mut self, arrival: Arrival, body: Body) {
+        let Body { packets, records, byte_count: body_bytes } = body;
         let mut priority = None;
         let duplicate_count = self.counters.messages_duplicated;
+        for (header, payload) in packets {
+            if !arrival.is_broadcast
+                && arrival.lateness <= MAX_LATENESS
+                && self.accepts_packet(arrival, header.priority == Priority::Control)
+            {
+                priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
+                self.receive_packet(arrival, header, payload);
+            }
+        }
         for record in records {
             match record {
-                Record::Packet(..) if arrival.is_broadcast || arrival.lateness > MAX_LATENESS => {}
-                Record::Packet(header, _)
-                    if !self.accepts_packet(arrival, header.priority == Priority::Control) => {}
-                Record::Packet(header, payload) => {
-                    priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
-                    self.receive_packet(arrival, header, payload);
-                }
-                Record::Probe => priority = Some(Priority::Control),
+                Record::Probe(_) => priority = Some(Priority::Control),
                 Record::Ack(ack) => self.borrow_transmitter().handle_ack(arrival, &ack),
                 Record::AckFor(node, ack) if node == self.id => {
                     self.borrow_transmitter().handle_ack(arrival, &ack)

@@ -141,7 +141,7 @@ proptest! {
 
     #[test]
     fn arbitrary_bodies_cause_no_panic(
-        bodies in prop::collection::vec((0..7u8, prop::collection::vec(any::<u8>(), 0..60)), 20)
+        bodies in prop::collection::vec((prop_oneof![0..9u8, 0x80..=0xFFu8], prop::collection::vec(any::<u8>(), 0..60)), 20)
     ) {
         let mut trio = Trio::new();
         for (tag, rest) in bodies {

@@ -44,6 +44,24 @@ fn reports_pass_a_link_that_drops_long_frames_until_its_limit_is_lifted() {
 }
 
 #[test]
+fn a_link_that_starts_to_drop_long_frames_loses_no_report() {
+    for receiver in [1, 0] {
+        for (max_frame_bytes, loss) in [(1150, 0.1), (972, 0.1), (548, 0.1), (300, 0.0)] {
+            let conditions = Conditions { outage_share: 0.0, loss, ..Conditions::default() };
+            let mut network = Network::new_chain(conditions, 1, 3);
+            network.run_for(3 * SECOND);
+            assert_eq!(count_delivered_reports(&mut network, 3), 3);
+            network.stations[receiver].max_frame_bytes = max_frame_bytes;
+            let report_count = count_delivered_reports(&mut network, 20);
+            assert!(
+                report_count >= 20,
+                "{report_count} at {max_frame_bytes} bytes, station {receiver}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_lossy_link_with_outages_gets_no_limit() {
     for loss in [0.1, 0.3] {
         let mut network = Network::new_chain(Conditions { loss, ..Conditions::default() }, 1, 3);
