@@ -187,12 +187,6 @@ impl SourceTable {
         Some(self.radars.get(self.to_sensor_index(radar))?.boots.last()?.0)
     }
 
-    /// Returns the first step in which a later boot than that of `source` got a list.
-    pub fn find_next_boot_step(&self, source: Source) -> Option<Step> {
-        let boots = &self.radars.get(self.to_sensor_index(source.radar))?.boots;
-        Some(boots.get(boots.iter().rposition(|entry| entry.0 == source.boot)? + 1)?.1)
-    }
-
     /// Returns the first step in which the radar no longer held `source`, or ran a newer boot.
     ///
     /// The sources of a dead radar have not ended. A source that never existed ended at step 0.

@@ -25,9 +25,6 @@ pub struct KnownEnds {
     next_step: Step,
     /// The root merge of the pictures answers for no earlier end.
     first_step: Step,
-    /// The steps after the first picture that have none, ascending.
-    skipped_steps: Vec<Step>,
-    last_picture_step: Option<Step>,
 }
 
 impl KnownEnds {
@@ -77,8 +74,6 @@ impl KnownEnds {
 
     /// A picture holds data of a radar if `radars` says so, or if only that radar feeds a track.
     pub fn add_picture(&mut self, step: Step, picture: &Picture, matching: &Matching) {
-        let last_step = self.last_picture_step.replace(step);
-        self.skipped_steps.extend(last_step.map_or(step, |last_step| last_step + 1)..step);
         let mut record_data = |radar: NodeId, age_cycles: u32| {
             if let Some(reports) = self.radars.get_mut(to_index(radar)) {
                 reports.saved_data_step = reports.saved_data_step.max(step.checked_sub(age_cycles));
@@ -114,16 +109,7 @@ impl KnownEnds {
         source: Source,
         min_age_cycles: Step,
     ) -> Option<Step> {
-        let sources = &scene.truth.sources;
-        let end_step = sources.find_end_step(source)?;
-        let is_in_window = |step: &Step| (end_step..=end_step + GRACE_CYCLES + 1).contains(step);
-        // An outage of the radar's node or of the root tier can be shorter than a step. The first
-        // loses the statement on a restart, and the second leaves it unsaved.
-        let boot_step = sources.find_next_boot_step(source).filter(is_in_window);
-        let skipped_step = self.skipped_steps.iter().copied().rfind(is_in_window);
-        let step =
-            [find_conclusive_step(scene, source), boot_step, skipped_step.map(|step| step + 1)];
-        self.find_known_step(scene, source, step.into_iter().max()??, min_age_cycles)
+        self.find_known_step(scene, source, find_conclusive_step(scene, source)?, min_age_cycles)
     }
 
     fn find_known_step(

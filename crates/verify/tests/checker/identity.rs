@@ -170,8 +170,8 @@ fn count_ghosts_after(last_data_step: usize, add_fault: impl Fn(&mut Run, &[Node
 }
 
 #[test]
-fn a_missing_picture_or_a_short_reboot_excuses_a_ghost_only_within_four_cycles_of_the_end() {
-    for (step, expected_count) in [(24, 0), (25, 2)] {
+fn a_missing_picture_or_a_short_reboot_excuses_no_ghost() {
+    for (step, expected_count) in [(21, 2), (24, 2), (25, 2)] {
         assert_eq!(count_ghosts_after(30, |run, _| _ = run.pictures.remove(step)), expected_count);
         let reboot_radars = |run: &mut Run, radars: &[NodeId]| {
             for &node in radars {
