@@ -27,6 +27,10 @@ const MAX_LAG_S: f64 = 10.0;
 /// A displacement that no lag explains within this many sigmas is a jump.
 const JUMP_SIGMA_COUNT: f64 = 5.0;
 const MIN_JUMP_COUNT: usize = 2;
+/// A tracker recovers from a wrong plot with at most this time constant, after this factor for noise.
+/// A track that stays displaced has passed to another target.
+const MAX_RECOVERY_S: f64 = 10.0;
+const JUMP_TOLERANCE_FACTOR: f64 = 1.3;
 /// Slant plots outrun their velocities if their self-normalized lead exceeds this.
 const GROUND_VELOCITY_SIGMA_COUNT: f64 = 3.0;
 /// The limit of one such lead, as a share of the displacement.
@@ -42,6 +46,9 @@ struct TrackMotion {
     sustained_acceleration_mps2: [f64; 2],
     /// The smoothed change of velocity in an update. `None` until the second update.
     velocity_change_mps: Option<f64>,
+    jump_m: [f64; 2],
+    /// The longest that `jump_m` can be while the tracker recovers.
+    max_jump_m: f64,
     is_listed: bool,
 }
 
@@ -53,6 +60,8 @@ pub(crate) struct Manoeuvre {
     /// Zero unless two successive updates have shown it.
     pub sustained_acceleration_mps2: [f64; 2],
     pub is_steady: bool,
+    /// What remains of a displacement that its velocity does not explain.
+    pub jump_m: [f64; 2],
 }
 
 #[derive(Debug, Default)]
@@ -103,6 +112,8 @@ impl ManoeuvreMonitor {
                 last_acceleration_mps2: [0.0; 2],
                 sustained_acceleration_mps2: [0.0; 2],
                 velocity_change_mps: None,
+                jump_m: [0.0; 2],
+                max_jump_m: 0.0,
                 is_listed: true,
             };
             let motion = self.tracks.entry(track.number).or_insert(new_motion);
@@ -154,6 +165,7 @@ impl ManoeuvreMonitor {
             acceleration_mps2: motion.acceleration_mps2,
             sustained_acceleration_mps2: motion.sustained_acceleration_mps2,
             is_steady: motion.velocity_change_mps.is_some_and(|mps| mps < STEADY_CHANGE_MPS),
+            jump_m: motion.jump_m,
         })
     }
 
@@ -180,6 +192,16 @@ impl ManoeuvreMonitor {
 }
 
 impl TrackMotion {
+    /// Adds `lead_m` to the last jump while that recovers. Otherwise it is a new one, if `can_be_jump`.
+    fn update_jump(&mut self, lead_m: [f64; 2], seconds: f64, can_be_jump: bool) {
+        self.jump_m = add_scaled(self.jump_m, 1.0, lead_m);
+        self.max_jump_m *= libm::exp(-seconds / MAX_RECOVERY_S);
+        if split_vector(self.jump_m).0 > self.max_jump_m {
+            self.jump_m = if can_be_jump { lead_m } else { [0.0; 2] };
+            self.max_jump_m = JUMP_TOLERANCE_FACTOR * split_vector(self.jump_m).0;
+        }
+    }
+
     /// Returns the step to `track` if that is a new update, and a manoeuvre or a slant plot.
     fn add_update(
         &mut self,
@@ -203,10 +225,12 @@ impl TrackMotion {
         let earlier_mps2 = std::mem::replace(&mut self.last_acceleration_mps2, last_mps2);
         let is_sustained = dot(last_mps2, earlier_mps2) > 0.0;
         self.sustained_acceleration_mps2 = if is_sustained { last_mps2 } else { [0.0; 2] };
+        let displacement_m = LocalPlane::new(last.position).project(track.position.to_ecef());
+        let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
+        let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
+        // A slant plot outruns its velocity, and a jump with a new velocity is to another target.
+        self.update_jump(lead_m, seconds, !is_slant_plot && excess <= 0.0);
         (excess > 0.0 || is_slant_plot).then(|| {
-            let displacement_m = LocalPlane::new(last.position).project(track.position.to_ecef());
-            let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
-            let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
             let sigma_m = track.position_covariance.add(last.position_covariance).trace().sqrt();
             let max_lead_m = MAX_LAG_S * squared_change.sqrt() + JUMP_SIGMA_COUNT * sigma_m;
             let is_jump = dot(lead_m, lead_m) > max_lead_m * max_lead_m;
@@ -288,7 +312,7 @@ mod tests {
         for lag_s in [0.0, 3.0] {
             let monitor = observe_aircraft(10.0, lag_s);
             assert!((monitor.get_tracker_lag_s() - lag_s).abs() < 0.1);
-            let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady } =
+            let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady, .. } =
                 monitor.describe_track(1);
             assert_eq!((acceleration_mps2, is_steady), (10.0, false));
             assert_eq!(split_vector(sustained_acceleration_mps2).0, 10.0);
@@ -334,9 +358,9 @@ mod tests {
 
     #[test]
     fn a_constant_velocity_is_steady() {
-        assert_eq!(
-            observe_aircraft(0.0, 3.0).describe_track(1),
-            Manoeuvre { is_steady: true, ..Manoeuvre::default() }
-        );
+        let manoeuvre = observe_aircraft(0.0, 3.0).describe_track(1);
+        assert!(split_vector(manoeuvre.jump_m).0 < 1.0);
+        let expected = Manoeuvre { is_steady: true, ..Manoeuvre::default() };
+        assert_eq!(Manoeuvre { jump_m: [0.0; 2], ..manoeuvre }, expected);
     }
 }

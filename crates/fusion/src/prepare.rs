@@ -6,7 +6,7 @@ use trackmesh_types::{
 };
 
 use crate::{
-    estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract},
+    estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract, turn_clockwise},
     manoeuvres::{Manoeuvre, ManoeuvreMonitor},
     model::motion::add_extrapolation_error,
 };
@@ -22,6 +22,11 @@ const MAX_ALTITUDE_M: f64 = 1e6;
 const MIN_POSITION_SIGMA_M: f64 = 1.0;
 const MIN_VELOCITY_SIGMA_MPS: f64 = 0.05;
 const MAX_SIGMA: f64 = 1e5;
+/// A jump of a track by more sigmas than this is an outlier, and counts as one of `OUTLIER_SIGMA_COUNT`.
+const MIN_JUMP_SIGMA_COUNT: f64 = 3.5;
+const OUTLIER_SIGMA_COUNT: f64 = 1.5;
+/// If more than one of this many tracks has jumped, the sensor has moved and the targets have not.
+const MIN_TRACKS_PER_JUMP: usize = 8;
 
 /// Builds the report of `list` for `cycle`, which starts at `cycle_start` on the radar's clock.
 ///
@@ -38,7 +43,7 @@ pub fn prepare_report(
     let correction = Correction::new(LocalPlane::new(origin.into()), cycle_start, bias);
     let coasting_age_s = list.profile.compute_coasting_age_s();
     let report_track = |track: &LocalTrack| {
-        let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady } =
+        let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady, jump_m } =
             manoeuvres.describe_track(track.number);
         let coasting_s = cycle_start.seconds_since(track.time) - coasting_age_s;
         let ages =
@@ -49,17 +54,24 @@ pub fn prepare_report(
         let velocity_mps = add_scaled(corrected.velocity_mps, seconds, sustained_acceleration_mps2);
         let position_m =
             add_scaled(corrected.position_m, seconds * seconds / 2.0, sustained_acceleration_mps2);
-        Some(ReportedTrack {
+        let reported = ReportedTrack {
             position_m,
             velocity_mps,
             acceleration_mps2,
             is_steady,
             ages,
             ..corrected
-        })
+        };
+        is_usable(&reported).then_some((reported, jump_m))
     };
-    let mut tracks = Vec::with_capacity(list.tracks.len());
-    tracks.extend(list.tracks.iter().filter_map(report_track).filter(is_usable));
+    let (mut tracks, mut outliers) = (Vec::with_capacity(list.tracks.len()), Vec::new());
+    for (track, jump_m) in list.tracks.iter().filter_map(report_track) {
+        outliers.extend(widen_outlier(&track, jump_m).map(|widened| (tracks.len(), widened)));
+        tracks.push(track);
+    }
+    if outliers.len() * MIN_TRACKS_PER_JUMP <= tracks.len() {
+        outliers.into_iter().for_each(|(index, widened)| tracks[index] = widened);
+    }
     let tracker_lag_s = manoeuvres.get_tracker_lag_s();
     let has_slant_velocities = manoeuvres.has_slant_velocities();
     RadarReport {
@@ -72,6 +84,21 @@ pub fn prepare_report(
         is_realigned: false,
         tracks,
     }
+}
+
+/// Returns `track` with sigmas that allow for `jump_m`, if its noise does not explain that.
+fn widen_outlier(track: &ReportedTrack, jump_m: [f64; 2]) -> Option<ReportedTrack> {
+    let line_of_sight = split_vector(track.position_m).1;
+    let errors_m = [
+        (track.range_sigma_m, dot(jump_m, line_of_sight).abs()),
+        (track.cross_range_sigma_m, dot(jump_m, turn_clockwise(line_of_sight)).abs()),
+    ];
+    let is_outlier = |&(sigma_m, error_m): &(f64, f64)| error_m > MIN_JUMP_SIGMA_COUNT * sigma_m;
+    errors_m.iter().any(is_outlier).then(|| {
+        let [range_sigma_m, cross_range_sigma_m] =
+            errors_m.map(|(sigma_m, error_m)| sigma_m.max(error_m / OUTLIER_SIGMA_COUNT));
+        ReportedTrack { range_sigma_m, cross_range_sigma_m, ..*track }
+    })
 }
 
 struct Correction {

@@ -262,3 +262,30 @@ fn a_barometric_altitude_waits_for_the_request_that_states_it() {
     });
     assert_eq!(states, [(1, false), (0, true)]);
 }
+
+/// Displaces the plot of the first ship by 900 m after 20 s, and by `decay_factor` times as much in
+/// each further second. Returns the number of tracks in each of the next 15 pictures.
+fn run_jump(seed: u64, decay_factor: f64) -> Vec<usize> {
+    let mut sector = Sector::new(seed, 3, create_ring(20, 3e3));
+    sector.radars[0].filter = filter_tracks(move |seconds, track, position_m| {
+        if track.number == 0 && seconds >= 20.0 {
+            position_m[0] += 900.0 * decay_factor.powf(seconds - 20.0);
+        }
+    });
+    sector.run_cycles(20);
+    (0..15).map(|_| sector.run_cycle().tracks.len()).collect()
+}
+
+#[test]
+fn a_track_that_jumps_and_recovers_duplicates_no_ship() {
+    for seed in SEEDS {
+        assert_eq!(run_jump(seed, 0.82), [20; 15], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_track_that_has_jumped_to_another_target_leaves_its_ship() {
+    for seed in SEEDS {
+        assert_eq!(run_jump(seed, 1.0)[7..], [21; 8], "seed {seed}");
+    }
+}
