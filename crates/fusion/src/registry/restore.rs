@@ -25,6 +25,8 @@ use crate::{
 /// or one of a picture without root state.
 const ROW_VELOCITY_VARIANCE: f64 = 1.0;
 const ROW_ALTITUDE_VARIANCE: f64 = 1e4;
+/// The velocity of a row is the mean of its sources, or of at least this many of them.
+const MAX_FUSED_COUNT: usize = 4;
 /// The `accuracy_m` of a stale row is mostly its prediction, which its data does not have.
 const MAX_STALE_SIGMA_M: f64 = 50.0;
 /// One track stands for all in a cell of this many `FixedPoint` units, which is 1°.
@@ -206,7 +208,8 @@ fn read_row_quality(track: &Track, observation_age_s: u32, cycle: Cycle) -> Data
         cycle: cycle - age_cycles.into(),
         observation_age_s: observation_age_s.unwrap_or(0).saturating_sub(age_cycles).into(),
         position_covariance: Covariance::default().add_isotropic(variance / 2.0),
-        velocity_variance: ROW_VELOCITY_VARIANCE,
+        velocity_variance: ROW_VELOCITY_VARIANCE
+            / track.sources.len().clamp(1, MAX_FUSED_COUNT) as f64,
         altitude_variance: ROW_ALTITUDE_VARIANCE,
     }
 }
