@@ -11,7 +11,10 @@ use super::{
     possibly::list_possibly,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
-    restart_window::{MIN_RESTART_CYCLES, awaits_restart, compute_end_cycle},
+    restart_window::{
+        MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_restart,
+        compute_end_cycle, find_clutter_end_cycle,
+    },
     store::Store,
     track::{GeodeticState, Handle, Input, TrackState},
 };
@@ -24,10 +27,6 @@ use crate::{
     },
 };
 
-/// A track stays for this many cycles after its last source has ended, so that it can resume.
-pub const RESUMPTION_CYCLES: u64 = 5;
-/// The limit while a restart has not been associated. One cycle more would make it a ghost.
-const MAX_RESUMPTION_CYCLES: u64 = 8;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
@@ -69,7 +68,7 @@ pub fn build_picture(
         let is_fresh = track.data.is_some_and(|data| data.cycle == cycle);
         Some(Outcome::Listed {
             track: convert_track(store, id, track)?,
-            end_cycle: track.has_ended.then(|| compute_end_cycle(store, track)),
+            end_cycle: track.has_ended.then(|| compute_end_cycle(store, track, previous_cycle)),
             is_awaited: (is_fresh || track.awaited_cycle > cycle || is_still_overdue(track, cycle))
                 && !track.has_ended,
         })
@@ -205,7 +204,12 @@ fn find_end_reason(
     if track.is_superseded {
         return Some(EndReason::Lost);
     }
-    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle && !awaits_restart(store, track) {
+    let can_be_lost = track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle;
+    let is_overdue = |end_cycle| end_cycle + MAX_RESUMPTION_CYCLES <= cycle;
+    if can_be_lost && find_clutter_end_cycle(store, track).is_some_and(is_overdue) {
+        return Some(EndReason::Lost);
+    }
+    if can_be_lost && !awaits_restart(store, track) {
         // After a reboot, requests precede the first reports by an unknown time.
         let could_report_restart = |source: &Source| {
             store.radars.get(&source.radar).is_none_or(|radar| {
@@ -223,11 +227,17 @@ fn find_end_reason(
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
             && track.sources.iter().all(could_report_restart);
         let cycle_count = if was_heard { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES };
-        // An upload of labels binds a reused number before the report that may resume `track`.
+        // A radar that returns binds a reused number before the report that may resume `track`.
         let is_reported_again = |&source: &Source| {
-            store.find_binding(source).is_some_and(|b| store.tracks[b.track].data.is_some())
+            store.find_binding(source).is_some_and(|binding| {
+                let radar = &store.radars[&source.radar];
+                store.tracks[binding.track].data.is_some()
+                    && radar.is_active(cycle)
+                    && radar.synced_since + MIN_RESTART_CYCLES <= cycle
+            })
         };
-        if track.end_cycle + cycle_count <= cycle || track.sources.iter().all(is_reported_again) {
+        let end_cycle = compute_end_cycle(store, track, previous_cycle);
+        if end_cycle + cycle_count <= cycle || track.sources.iter().all(is_reported_again) {
             return Some(EndReason::Lost);
         }
     }

@@ -6,25 +6,59 @@
 use trackmesh_types::{Cycle, Source, SourceState};
 
 use super::{radar::RadarState, store::Store, track::TrackState};
+use crate::{
+    association::group::MAX_BREAK_CYCLES,
+    estimate::{split_vector, subtract},
+};
 
 /// A local track that restarts within this many cycles of its end must keep its ID.
 const RESTART_WINDOW_CYCLES: u64 = 3;
 /// A radar that has been heard for this long after an end has had the time to report a restart.
 pub const MIN_RESTART_CYCLES: u64 = 2;
+/// A track stays for this many cycles after its last source has ended, so that it can resume.
+pub const RESUMPTION_CYCLES: u64 = 5;
+/// The limit while a restart has not been associated. One cycle more would make it a ghost.
+pub const MAX_RESUMPTION_CYCLES: u64 = 8;
+/// A radar can hold a target somewhat beyond its stated range.
+const RANGE_MARGIN_FACTOR: f64 = 1.2;
 
 /// Returns whether the radar of a source of the ended `track` may hold a restart that it has not stated.
 pub fn awaits_restart(store: &Store, track: &TrackState) -> bool {
     list_awaited_sources(store, track).next().is_some()
 }
 
+/// Returns the cycle in which a tracker dropped the ended `track`, if that was probably clutter: one
+/// running radar found it, no other did, and it lasted under `MAX_BREAK_CYCLES`.
+pub fn find_clutter_end_cycle(store: &Store, track: &TrackState) -> Option<Cycle> {
+    let [vacancy] = track.vacancies[..] else { return None };
+    let first_cycle = vacancy.first_cycle.min(track.get_earliest_cycle());
+    // The targets in the first list of a boot can have any age.
+    let first_list_cycle = store.radars.get(&vacancy.radar)?.log.newest_time.move_to(1).cycle;
+    let is_clutter = !vacancy.is_reboot
+        && first_cycle != first_list_cycle
+        && vacancy.end_cycle < first_cycle + MAX_BREAK_CYCLES;
+    is_clutter.then_some(vacancy.end_cycle)
+}
+
 /// Returns the `end_cycle` of the ended `track` after the open picture. It follows the pictures while
 /// a restart cannot arrive, which leaves the time to associate that later.
-pub fn compute_end_cycle(store: &Store, track: &TrackState) -> Cycle {
+pub fn compute_end_cycle(
+    store: &Store,
+    track: &TrackState,
+    previous_cycle: Option<Cycle>,
+) -> Cycle {
+    let window_end = track.end_cycle + RESTART_WINDOW_CYCLES;
+    // An outage of the root merge has taken the whole time in which the track could resume.
+    if previous_cycle.is_some_and(|cycle| cycle <= window_end)
+        && track.end_cycle + MAX_RESUMPTION_CYCLES < store.open_cycle
+    {
+        return store.open_cycle;
+    }
     let is_unreachable = |(source, radar): (Source, &RadarState)| {
         !radar.is_active(store.open_cycle) || is_unlocated(source, radar)
     };
-    let is_postponed = track.end_cycle + RESTART_WINDOW_CYCLES + 1 < store.open_cycle
-        && list_awaited_sources(store, track).any(is_unreachable);
+    let is_postponed =
+        window_end + 1 < store.open_cycle && list_awaited_sources(store, track).any(is_unreachable);
     if is_postponed { store.open_cycle - MIN_RESTART_CYCLES } else { track.end_cycle }
 }
 
@@ -42,8 +76,19 @@ fn list_awaited_sources<'a>(
         }
         radar.previous_logged_cycle < window_end
             && radar.get_logged_cycle() < radar.synced_since + MIN_RESTART_CYCLES
+            && may_cover_track(radar, track, store.open_cycle)
             || is_unlocated(source, radar)
     })
+}
+
+/// A new boot has no labels, so only a source near the prediction of `track` can resume it.
+fn may_cover_track(radar: &RadarState, track: &TrackState, cycle: Cycle) -> bool {
+    let sensor = radar.sensor.filter(|sensor| sensor.range_m > 0);
+    let (Some(data), Some(sensor), Some(radar_m)) = (track.data, sensor, radar.position_m) else {
+        return true;
+    };
+    let offset_m = subtract(data.predict_to(cycle).estimate.position_m, radar_m);
+    split_vector(offset_m).0 <= RANGE_MARGIN_FACTOR * f64::from(sensor.range_m)
 }
 
 /// A sensor keeps its track numbers while its node restarts, but the new boot may lack their positions.

@@ -11,8 +11,8 @@ use trackmesh_types::Cycle;
 use super::{
     decisions::{Decisions, apply_decisions},
     hints::{Hint, Lead},
-    picture::RESUMPTION_CYCLES,
     problem::{Granularity, Problem, create_whole_element},
+    restart_window::RESUMPTION_CYCLES,
     store::Store,
     survey::Survey,
     track::Handle,
@@ -114,9 +114,11 @@ fn is_proved(hint: &Hint, has_long_gap: bool, is_final: bool) -> bool {
 
 /// Returns whether the predecessor of `pair` has waited for a restart for long enough, and its best
 /// claimant has had a second scan or a picture. Keeping both would then only show one target twice.
+/// A target that has manoeuvred unseen keeps its hint for the usual time.
 fn is_last_chance(store: &Store, pair: &Match, hint: &Hint) -> bool {
     let (predecessor, claimant) = (&store.tracks[pair.predecessor], &store.tracks[pair.claimant]);
     predecessor.has_ended
+        && (pair.resumption.can_merge || !pair.resumption.has_long_gap)
         && predecessor.data.is_some_and(|data| data.cycle + RESUMPTION_CYCLES < hint.cycle)
         && hint.lead.is_some_and(|lead| lead.first_cycle < hint.cycle || claimant.is_published)
 }

@@ -97,7 +97,7 @@ fn a_radar_that_is_cut_off_after_the_first_request_of_a_boot_keeps_its_ids() {
 
 /// Ends target 2 in a gap of 180 cycles in the global history, and starts another 1 km away after
 /// `break_cycle_count` cycles. Returns whether that one gets the ID. With `is_restore`, a root merge
-/// whose pictures are lost has confirmed the end.
+/// whose pictures are lost has confirmed the end. After a short break, it asserts a hint.
 fn is_id_passed_on(radar_count: usize, break_cycle_count: usize, is_restore: bool) -> bool {
     let mut network = Network::new(radar_count, 3);
     let saved = network.run_cycles(15);
@@ -111,7 +111,9 @@ fn is_id_passed_on(radar_count: usize, break_cycle_count: usize, is_restore: boo
     network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(3, 70));
     run_gap(&mut network, 175 - break_cycle_count);
     network.registry = Registry::new(Scope::Global, Some(&saved), 600);
-    let picture = network.run_cycles(12);
+    let hinted = network.run_cycles(5);
+    assert!(break_cycle_count > 3 || hinted.tracks[3].possibly[..] == [saved.tracks[2].id]);
+    let picture = network.run_cycles(7);
     network.assert_consistent(&picture);
     assert_eq!((picture.tracks.len(), &list_ids(&picture)[..2]), (3, &list_ids(&saved)[..2]));
     list_ids(&picture) == list_ids(&saved)
@@ -129,7 +131,7 @@ fn a_target_that_ended_after_a_backup_passes_no_id_to_a_later_one() {
 
 /// The same reports come from one target that has moved, and from a second that follows the first.
 #[test]
-fn a_distant_restart_in_an_outage_does_not_take_the_old_id() {
+fn a_distant_restart_in_an_outage_names_the_old_id_and_does_not_take_it() {
     assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 3, false)), [false; 2]);
 }
 

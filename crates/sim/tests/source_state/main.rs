@@ -20,7 +20,8 @@ const WEST_RADAR: &str = "select = 'radar', area_km = [0, 0, 15, 20]";
 struct Case {
     /// By radar, west first.
     track_outages_s: [Vec<[f64; 2]>; 2],
-    /// When the ships that only the west radar holds vanish.
+    /// When the ships that only the west radar holds appear, and when they vanish.
+    appearing_s: f64,
     vanishing_s: Option<f64>,
     /// The inline tables of `faults`.
     faults: Vec<String>,
@@ -56,7 +57,8 @@ impl Case {
         for (group, outages_s) in scenario.radars.iter_mut().zip(&self.track_outages_s) {
             group.track_outages_s = outages_s.clone();
         }
-        scenario.targets[0].end_s = self.vanishing_s;
+        (scenario.targets[0].start_s, scenario.targets[0].end_s) =
+            (self.appearing_s, self.vanishing_s);
         Scenario { seed, ..scenario }
     }
 }
@@ -97,6 +99,25 @@ fn a_track_whose_radar_is_cut_off_after_its_end_resumes_or_is_lost_when_that_ret
             [&restart, &vanishing].map(|c| c.clone().add_cut(offset_s, duration_s))
         },
     ));
+}
+
+#[test]
+fn clutter_is_lost_in_time_although_its_radar_is_then_jammed_or_rebooted() {
+    let clutter = Case { appearing_s: END_S - 5.0, vanishing_s: Some(END_S), ..Case::default() };
+    let jam = format!("{WEST_RADAR}, loss = 0.95");
+    assert_promises_hold([1.7, 2.7].into_iter().flat_map(|offset_s| {
+        let jammed = clutter.clone().add_fault("jam", &jam, offset_s, 12.0);
+        let rebooted = jammed.clone().add_fault("kill", WEST_RADAR, offset_s + 1.5, 2.0);
+        [jammed, rebooted.add_failover(offset_s)]
+    }));
+}
+
+#[test]
+fn a_track_that_restarts_as_an_outage_of_all_roots_begins_keeps_its_id() {
+    let faults = ["pause", "kill"].into_iter().flat_map(|action| [(action, 1.7), (action, 2.7)]);
+    assert_promises_hold(faults.map(|(action, offset_s)| {
+        Case::create_restart(3.0).add_fault(action, "select = 'root', count = 3", offset_s, 10.6)
+    }));
 }
 
 #[test]
