@@ -39,6 +39,13 @@ pub struct Resumption {
     pub has_long_gap: bool,
 }
 
+impl Resumption {
+    /// Returns whether only an unseen manoeuvre in a long gap, or a second number, explains the match.
+    pub fn has_manoeuvred(&self) -> bool {
+        self.has_long_gap && !self.can_merge
+    }
+}
+
 /// Scores each of `predecessors` whose target `element` can be.
 pub fn score_resumptions(
     element: &Element,

@@ -44,6 +44,9 @@ const LONG_GAP_LEAD_ODDS: f64 = 2.5;
 const HINT_ODDS: f64 = -3.0;
 /// After a long gap many tracks are in reach, and such a hint lasts for minutes.
 const LONG_GAP_HINT_ODDS: f64 = -0.5;
+/// An unseen manoeuvre explains any track in reach, so a pair that needs one must also have this share
+/// of the probability of all pairs of its claimant.
+const MIN_MANOEUVRE_SHARE: f64 = 0.6;
 /// A track that has had data for at most this long is compared with the tracks that can have reached
 /// it by any manoeuvre. So are only this many in one pass, which bounds its time.
 const REACH_SEARCH_CYCLES: u64 = 3;
@@ -78,7 +81,15 @@ pub fn resume_tracks(
         (Problem::new(survey, cycle, Granularity::Tracks), FxHashSet::default());
     for &claimant in &claimants {
         let mut hints = SmallVec::<[Hint; 4]>::new();
-        while let Some((pair, log_odds)) = scored.next_if(|(pair, _)| pair.claimant == claimant) {
+        let pairs: SmallVec<[_; 8]> =
+            std::iter::from_fn(|| scored.next_if(|(pair, _)| pair.claimant == claimant)).collect();
+        // The odds compare a pair with its best rival only.
+        let total_weight: f64 = pairs.iter().map(|(_, odds)| libm::exp(odds.min(0.0))).sum();
+        for (pair, log_odds) in pairs {
+            let share = libm::exp(log_odds.min(0.0)) / total_weight;
+            if pair.resumption.has_manoeuvred() && share < MIN_MANOEUVRE_SHARE {
+                continue;
+            }
             let Some(hint) = create_hint(store, pair, log_odds, cycle) else { continue };
             let is_final = is_last_chance(store, pair, &hint);
             let handles = [pair.predecessor, claimant];
@@ -118,7 +129,7 @@ fn is_proved(hint: &Hint, has_long_gap: bool, is_final: bool) -> bool {
 fn is_last_chance(store: &Store, pair: &Match, hint: &Hint) -> bool {
     let (predecessor, claimant) = (&store.tracks[pair.predecessor], &store.tracks[pair.claimant]);
     predecessor.has_ended
-        && (pair.resumption.can_merge || !pair.resumption.has_long_gap)
+        && !pair.resumption.has_manoeuvred()
         && predecessor.data.is_some_and(|data| data.cycle + RESUMPTION_CYCLES < hint.cycle)
         && hint.lead.is_some_and(|lead| lead.first_cycle < hint.cycle || claimant.is_published)
 }
