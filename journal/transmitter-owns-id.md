@@ -74,3 +74,17 @@ showed 10,000 vessels, and left 3,938 of 5,000 stale on that radio.
 
 The first version asked the mesh whether the node is the sink. Every replica of a majority is one, so a follower without a
 backbone sent its AIS over the radio without a limit or an alarm. The path now follows the node that runs the root merge.
+
+## Adjacent berths
+
+Three moored ships, two radars with errors of 45 m, 40 seeds of 120 pictures. A bond was confirmed unless another transmitter fitted much better. The counts are `confirmed` on the own echo / on another:
+
+| a rival keeps it `probable` unless its cost is higher by | 15 m apart | 30 m | 60 m | 100 m |
+|---|---|---|---|---|
+| no such rule | 6,742 / 5,138 | 9,590 / 2,290 | 10,772 / 1,108 | 11,880 / 0 |
+| 0 | 4,737 / 2,564 | 8,211 / 617 | 10,732 / 50 | 11,880 / 0 |
+| 1 | 159 / 159 | 938 / 23 | 9,912 / 10 | 11,880 / 0 |
+| **2** | 0 / 0 | 90 / 0 | 4,008 / 0 | 11,870 / 0 |
+| 4 | 0 / 0 | 0 / 0 | 266 / 0 | 10,650 / 0 |
+
+I had believed that the error ended at 30 m. Only the status changes: a transmitter that never owned its ID could exchange it with its neighbour.

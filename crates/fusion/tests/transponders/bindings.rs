@@ -134,3 +134,32 @@ fn a_moored_ship_that_loses_its_echo_does_not_take_that_of_a_neighbour_73_m_away
         assert_eq!(harbour.get_track_of(OTHER_SHIP).id, expected_ids[1], "seed {seed}");
     }
 }
+
+/// Returns in how many pictures a moored ship is confirmed: on its own echo, and on another.
+fn count_confirmations(spacing_m: f64) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for seed in 0..40 {
+        let berths =
+            [0.0, 1.0, 2.0].map(|index| Target::new([index * spacing_m, 1000.0], [0.0; 2]));
+        let mut harbour = Harbour::new(seed, &berths, 3);
+        for _ in 0..120 {
+            harbour.run_cycles(1);
+            for track in harbour.picture.tracks.iter().filter(|track| track.identity.is_some()) {
+                let Transponder { id, status, .. } = get_transponder(track);
+                let is_own = |&index: &usize| id == TransponderId::Mmsi(MMSI + index as u32);
+                let has_own_echo = harbour.sector.list_targets(track).iter().any(is_own);
+                counts[usize::from(!has_own_echo)] += usize::from(status == Confirmed);
+            }
+        }
+    }
+    counts
+}
+
+#[test]
+fn ships_at_adjacent_berths_are_not_confirmed_on_each_others_echoes() {
+    for spacing_m in [15.0, 30.0, 60.0] {
+        assert_eq!(count_confirmations(spacing_m)[1], 0, "spacing_m={spacing_m}");
+    }
+    let [own_count, other_count] = count_confirmations(150.0);
+    assert!(own_count > 40 * 3 * 90 && other_count == 0, "{own_count} and {other_count}");
+}

@@ -316,15 +316,17 @@ fn a_ship_and_a_boat_keep_their_ids_100_m_after_a_radar_track_has_moved() {
     }
 }
 
+/// A hint would state that two addresses may be one target, so the status states the doubt.
 #[test]
-#[should_panic(expected = "no hint links the ship to its second radar track")]
-fn a_radar_track_that_has_moved_to_a_ship_100_m_from_its_boat_is_linked_to_that_ship() {
+fn a_radar_track_that_has_moved_to_a_ship_100_m_from_its_boat_does_not_confirm_that_boat() {
     for seed in SEEDS {
         let (harbour, [ship_id, _]) = run_boat_departure(seed, 100);
         for track in harbour.picture.tracks.iter().filter(|t| !t.sources.is_empty()) {
             assert!(
-                track.id == ship_id || harbour.has_hint_between(ship_id, track.id),
-                "seed {seed}: no hint links the ship to its second radar track"
+                track.id == ship_id
+                    || harbour.has_hint_between(ship_id, track.id)
+                    || get_transponder(track).status == Probable,
+                "seed {seed}: the second radar track of the ship states no doubt"
             );
         }
     }
@@ -374,7 +376,6 @@ fn a_track_that_appears_near_a_berth_joins_the_ship_only_if_its_next_fix_agrees(
 }
 
 #[test]
-#[should_panic(expected = "no hint links the ship to the track near its berth")]
 fn a_track_that_appears_near_a_berth_is_linked_to_the_ship_before_its_next_fix() {
     let (id, berth) = (TransponderId::Mmsi(MMSI), Target::new([0.0, 1000.0], [0.0; 2]));
     for seed in SEEDS {
@@ -457,5 +458,19 @@ fn a_slow_track_of_unknown_domain_joins_an_aircraft_only_if_a_radar_states_its_s
             &[(Domain::Unknown, 0), (Domain::Air, 1)]
         };
         assert_eq!(Vec::from_iter(tracks), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_track_that_appears_on_its_way_to_a_berth_is_not_linked_to_the_ship_there() {
+    let (id, berth) = (TransponderId::Mmsi(MMSI), Target::new([0.0, 1000.0], [0.0; 2]));
+    for seed in SEEDS {
+        let mut harbour = Harbour::new(seed, &[Target::new([-600.0, 1000.0], [4.0, 0.0])], 0);
+        harbour.set_visible(false);
+        harbour.add_fix(id, berth, 180);
+        harbour.run_cycles(40);
+        harbour.set_visible(true);
+        let tracks = harbour.run_cycles(30);
+        assert!(tracks.len() == 2 && tracks.iter().all(|it| it.possibly.is_empty()), "seed {seed}");
     }
 }

@@ -10,6 +10,7 @@ use super::{
     comparer::{Comparer, has_radar_data},
     comparison::{Comparison, FixKind},
     evidence::{Bond, Evidence, MAX_CLEAR_COST, Pairing, Step},
+    neighbours::list_departed_tracks,
     trails::Trails,
     transmitter::Transmitter,
 };
@@ -30,7 +31,8 @@ const MIN_ESTABLISHED_S: f64 = 40.0;
 const MAX_DEPARTURE_S: f64 = 18.0;
 /// A pairing has a rival if another one has a mean cost below its own plus this.
 const RIVAL_COST_MARGIN: f64 = 1.0;
-/// Another transmitter contests a bond if its own mean cost is lower by this.
+/// Another transmitter contests a bond if its own mean cost is lower by this, and makes it ambiguous
+/// unless that is higher by this.
 const CONTEST_COST_MARGIN: f64 = 2.0;
 /// The transmitters of one parallel task.
 pub const CHUNK_TRANSMITTER_COUNT: usize = 512;
@@ -41,6 +43,7 @@ struct Findings {
     /// `None` if it has no fix that can be tested.
     comparisons: Option<SmallVec<[Comparison; 2]>>,
     is_covered: bool,
+    departed_tracks: Vec<Handle>,
 }
 
 impl Transponders {
@@ -66,12 +69,19 @@ impl Transponders {
                     Some(_) => transmitter.fix_count > 0 && transmitter.radar_observation.is_none(),
                     None => transmitter.is_trusted() || (is_listed && !transmitter.disagrees()),
                 };
+            let is_covered =
+                transmitter.is_expected_on_radar(cycle) && comparer.is_covered(transmitter);
+            let is_at_berth = is_covered && transmitter.classify_fix(cycle) == FixKind::Rare;
             Findings {
                 key,
                 comparisons: (is_due && is_testable)
                     .then(|| comparer.list_comparisons(transmitter, echo)),
-                is_covered: transmitter.is_expected_on_radar(cycle)
-                    && comparer.is_covered(transmitter),
+                is_covered,
+                departed_tracks: if is_at_berth {
+                    list_departed_tracks(transmitter, store, survey, cycle)
+                } else {
+                    Vec::new()
+                },
             }
         };
         let keys: Vec<_> = self.transmitters.keys().collect();
@@ -81,8 +91,9 @@ impl Transponders {
             .map(examine_transmitter)
             .collect();
         let mut steps = Vec::new();
-        for Findings { key, comparisons, is_covered } in findings {
+        for Findings { key, comparisons, is_covered, departed_tracks } in findings {
             let transmitter = &mut self.transmitters[key];
+            transmitter.nearby_vessels = departed_tracks;
             transmitter.evidence.first_cycle.get_or_insert(cycle);
             if let Some(comparisons) = comparisons {
                 let step = add_comparisons(transmitter, store, key, comparisons, cycle);
@@ -169,8 +180,9 @@ impl Transponders {
                 continue;
             };
             let Some(own) = bond.pairing else { continue };
-            bond.is_contested = (rival_costs.get(&own.last.track))
-                .is_some_and(|&cost| cost + CONTEST_COST_MARGIN < own.mean_cost);
+            let rival_cost = rival_costs.get(&own.last.track).copied().unwrap_or(f64::INFINITY);
+            bond.is_contested = rival_cost + CONTEST_COST_MARGIN < own.mean_cost;
+            bond.is_ambiguous = rival_cost < own.mean_cost + CONTEST_COST_MARGIN;
             let has_rival_track = candidates.iter().filter(is_rival).any(|rival| {
                 store.tracks[rival.last.track].pin.is_none()
                     && rival.balance_s >= 0.0

@@ -220,6 +220,8 @@ pub struct Bond {
     pub is_established: bool,
     /// Another transmitter fits the radar sources better.
     pub is_contested: bool,
+    /// Another transmitter fits them nearly as well, so the picture states the bond as probable.
+    pub is_ambiguous: bool,
     /// The successive fixes that do not fit, and the rounded distance of the last.
     pub misfit_count: u32,
     pub offset_m: u32,

@@ -1,4 +1,5 @@
-//! Relates transmitters to each other: the two of one aircraft, and a distress beacon to a vessel.
+//! Relates a transmitter to what does not fit its fix: the other one of its aircraft, the vessel of a
+//! distress beacon, and a track that has left its berth.
 
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain, Estimate, Fix, GeoPoint, LocalPlane, TrackId, TransponderId};
@@ -11,7 +12,7 @@ use super::{
 };
 use crate::{
     association::gater::Gate,
-    estimate::{split_vector, subtract},
+    estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract},
     model::score::{Shares, compute_fit},
     registry::{pin::TransmitterKey, store::Store, survey::Survey, track::Handle},
 };
@@ -23,6 +24,9 @@ const VESSEL_VELOCITY_VARIANCE: f64 = 25.0;
 /// The last fixes of a ship, or of an aircraft, lie within this many `FixedPoint` units of latitude
 /// of its position.
 const SEARCH_BAND_E5: i32 = 3000;
+/// A ship leaves its berth at up to this speed, and its path then points this close to the berth.
+const MAX_DEPARTURE_SPEED_MPS: f64 = 6.0;
+const MAX_BERTH_OFFSET_M: f64 = 100.0;
 /// It bounds the time of one search in any crowd.
 const MAX_EXAMINED_COUNT: usize = 4096;
 
@@ -148,13 +152,54 @@ fn list_radar_vessels(
 ) -> Vec<(f64, Handle)> {
     let Some(estimate) = predict_in_plane(beacon, store, cycle) else { return Vec::new() };
     let search = Estimate { velocity_variance: VESSEL_VELOCITY_VARIANCE, ..estimate };
-    let mut vessels = Vec::new();
+    let measure = |(handle, other): (Handle, Estimate)| {
+        (split_vector(subtract(other.position_m, estimate.position_m)).0, handle)
+    };
+    list_gated_tracks(search, store, survey, cycle).into_iter().map(measure).collect()
+}
+
+/// Returns the tracks that have appeared since the last fix of the moored `ship`, and can have come
+/// from its berth since then. Only its next fix shows whether it has left.
+pub fn list_departed_tracks(
+    ship: &Transmitter,
+    store: &Store,
+    survey: &Survey,
+    cycle: Cycle,
+) -> Vec<Handle> {
+    let Some(berth) = predict_in_plane(ship, store, cycle) else { return Vec::new() };
+    let age_s = ship.compute_age_s(cycle);
+    let sigma_m = MAX_DEPARTURE_SPEED_MPS * age_s / 3.0;
+    let search = Estimate {
+        position_covariance: berth.position_covariance.add_isotropic(sigma_m * sigma_m),
+        velocity_variance: VESSEL_VELOCITY_VARIANCE,
+        observation_age_s: 0.0,
+        ..berth
+    };
+    let has_departed = |&(handle, other): &(Handle, Estimate)| {
+        let track = &store.tracks[handle];
+        let (offset_m, velocity_mps) =
+            (subtract(other.position_m, berth.position_m), other.velocity_mps);
+        let voyage_s = dot(offset_m, velocity_mps) / dot(velocity_mps, velocity_mps);
+        let miss_m = split_vector(add_scaled(offset_m, -voyage_s.min(age_s), velocity_mps)).0;
+        track.pin.is_none()
+            && track.known_since > ship.time.to_cycle()
+            && voyage_s > 0.0
+            && miss_m <= MAX_BERTH_OFFSET_M + split_vector(offset_m).0 / 4.0
+    };
+    let tracks = list_gated_tracks(search, store, survey, cycle).into_iter();
+    tracks.filter(has_departed).map(|(handle, _)| handle).collect()
+}
+
+fn list_gated_tracks(
+    search: Estimate,
+    store: &Store,
+    survey: &Survey,
+    cycle: Cycle,
+) -> Vec<(Handle, Estimate)> {
+    let mut tracks = Vec::new();
     survey.gater.visit_candidates(&Gate::new(&search.into(), 0.0), |handle| {
         let data = store.tracks.states.get(handle).and_then(|track| track.data);
-        vessels.extend(data.map(|data| {
-            let position_m = data.predict_to(cycle).estimate.position_m;
-            (split_vector(subtract(position_m, estimate.position_m)).0, handle)
-        }));
+        tracks.extend(data.map(|data| (handle, data.predict_to(cycle).estimate)));
     });
-    vessels
+    tracks
 }

@@ -86,7 +86,7 @@ pub struct Transmitter {
     /// Its fixes have left its radar track by a jump, so they are false, and not that track.
     pub has_jumped: bool,
     pub evidence: Evidence,
-    /// Of a distress beacon, the nearest first.
+    /// The vessels that may carry a distress beacon, or be a ship that has left its berth unheard.
     pub nearby_vessels: Vec<Handle>,
     pub unseen_cycle_count: u32,
     /// As in the last picture.
