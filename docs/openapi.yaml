@@ -236,7 +236,7 @@ paths:
       - { name: track, in: path, required: true, schema: { $ref: "#/components/schemas/TrackId" } }
     patch:
       operationId: editMark
-      summary: Sets the given fields of the mark of a track. Roots only
+      summary: Sets the given fields of the mark of a track. A radar puts it into its outbox
       security: [{ writeToken: [] }]
       requestBody:
         required: true
@@ -250,10 +250,11 @@ paths:
                   description: The answer is 409 if one of these has neither this value nor the new one.
       responses:
         "200": { $ref: "#/components/responses/Confirmation" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/ChangeError" }
     delete:
       operationId: deleteMark
-      summary: Removes the mark of a track. Roots only
+      summary: Removes the mark of a track. A radar puts it into its outbox
       security: [{ writeToken: [] }]
       requestBody:
         content:
@@ -266,7 +267,47 @@ paths:
                   description: The answer is 409 if one of these has neither this value nor its default.
       responses:
         "200": { $ref: "#/components/responses/Confirmation" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/ChangeError" }
+  /v1/outbox:
+    get:
+      operationId: getOutbox
+      summary: The changes of marks that this radar has taken, oldest first. Radars only
+      responses:
+        "200":
+          description: The changes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, time, track, changes, state, cycle, error]
+                      properties:
+                        id: { type: integer }
+                        time: { type: integer, description: The Unix second at which the radar took it. }
+                        track: { $ref: "#/components/schemas/TrackId" }
+                        changes:
+                          type: [object, "null"]
+                          description: The fields of a mark, null where unchanged. Null for a removal.
+                        state: { enum: [pending, saved, refused] }
+                        cycle: { type: [integer, "null"] }
+                        error: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/outbox/{id}:
+    delete:
+      operationId: dismissChange
+      summary: Removes a saved or refused change from the outbox. A pending one gives 409
+      security: [{ writeToken: [] }]
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: integer } }
+      responses:
+        "200": { description: The outbox no longer lists it }
+        default: { $ref: "#/components/responses/Error" }
   /v1/zones/{id}:
     parameters:
       - $ref: "#/components/parameters/change_id"
@@ -345,6 +386,7 @@ paths:
                   replica_urls: { type: array, items: { type: string } }
                   narration: { type: [string, "null"] }
                   has_coastline: { type: boolean }
+                  radar: { type: [integer, "null"], description: The ID of this node if it is a radar. }
                   feed_faults:
                     type: object
                     description: The description of each feed fault, by its code in a binary picture.
@@ -433,6 +475,11 @@ components:
       content:
         application/json:
           schema: { type: object, required: [error], properties: { error: { type: string } } }
+    Pending:
+      description: The change waits on the disk of this radar
+      content:
+        application/json:
+          schema: { type: object, required: [id], properties: { id: { type: integer } } }
     Confirmation:
       description: A majority has saved the picture of `cycle`, which holds the change
       content:

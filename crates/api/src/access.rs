@@ -29,8 +29,9 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
             (header::ACCESS_CONTROL_MAX_AGE, "7200"),
         ];
         (StatusCode::NO_CONTENT, headers).into_response()
-    } else if !request.method().is_safe() && hub.history.is_none() {
-        ApiError::from_not_found("nothing was changed: only a root replica saves").into_response()
+    } else if !request.method().is_safe() && !takes_change(&hub, request.uri().path()) {
+        ApiError::from_not_found("nothing was changed: only a root replica takes this change")
+            .into_response()
     } else if let Err(error) = check_token(&hub.config, &request) {
         error.into_response()
     } else {
@@ -46,6 +47,11 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
         );
     }
     response
+}
+
+fn takes_change(hub: &Hub, path: &str) -> bool {
+    let is_of_crew = ["/v1/marks/", "/v1/outbox/"].iter().any(|prefix| path.starts_with(prefix));
+    hub.history.is_some() || is_of_crew && hub.outbox.is_some()
 }
 
 fn check_token(config: &ApiConfig, request: &Request) -> Result<(), ApiError> {

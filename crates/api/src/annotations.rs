@@ -11,8 +11,8 @@ use axum::{
     },
     http::{HeaderMap, HeaderValue, StatusCode},
     middleware::{self, Next},
-    response::Response,
-    routing::{get, patch, post, put},
+    response::{IntoResponse, Response},
+    routing::{delete, get, patch, post, put},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -32,6 +32,7 @@ use crate::{
     error::ApiError,
     hub::Hub,
     message::{NoParameters, Parameters, build_job_response},
+    outbox,
     saved::read_saved_picture,
 };
 
@@ -42,7 +43,7 @@ const MAX_CONCURRENT_CHANGES: usize = 16;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 type Body<T> = Result<Json<T>, JsonRejection>;
-type ChangeResult = Result<Json<Confirmation>, ApiError>;
+type ChangeResult = Result<Response, ApiError>;
 
 #[derive(Serialize)]
 struct Confirmation {
@@ -55,8 +56,10 @@ pub fn build_router() -> Router<Arc<Hub>> {
         .route("/v1/marks/{track}", patch(patch_mark).delete(delete_mark))
         .route("/v1/zones/{id}", put(put_zone).delete(delete_zone))
         .route("/v1/acknowledgements", post(post_acknowledgement))
+        .route("/v1/outbox/{id}", delete(outbox::delete_entry))
         .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .route_layer(middleware::from_fn_with_state(permits, limit_changes))
+        .route("/v1/outbox", get(outbox::get_entries))
         .route("/v1/annotations", get(get_annotations))
 }
 
@@ -233,16 +236,26 @@ fn parse_change_id(value: &HeaderValue) -> Result<ChangeId, ApiError> {
     }
 }
 
-async fn submit_edit(hub: &Hub, headers: &HeaderMap, edit: AnnotationEdit) -> ChangeResult {
-    edit.validate().map_err(|text| convert_error(EditError::Invalid(text)))?;
-    let edit = match headers.get("change-id") {
-        Some(value) => Edit::IdentifiedAnnotation(parse_change_id(value)?, edit),
+async fn submit_edit(hub: &Arc<Hub>, headers: &HeaderMap, edit: AnnotationEdit) -> ChangeResult {
+    let change_id = headers.get("change-id").map(parse_change_id).transpose()?;
+    let nonce = change_id.map(|id| id.nonce);
+    match edit {
+        AnnotationEdit::Mark { track, changes, expected } if hub.outbox.is_some() => {
+            return outbox::submit_change(hub, nonce, (track, Some(changes), expected)).await;
+        }
+        AnnotationEdit::RemoveMark { track, expected } if hub.outbox.is_some() => {
+            return outbox::submit_change(hub, nonce, (track, None, expected)).await;
+        }
+        _ => edit.validate().map_err(|text| convert_error(EditError::Invalid(text)))?,
+    }
+    let edit = match change_id {
+        Some(id) => Edit::IdentifiedAnnotation(id, edit),
         None => Edit::Annotation(edit),
     };
     let (sender, receiver) = oneshot::channel();
     hub.send_request(NodeRequest::Edit(edit, EditReply(sender)));
     let result = receiver.await.unwrap_or(Err(EditError::Unconfirmed));
-    result.map(|cycle| Json(Confirmation { cycle })).map_err(convert_error)
+    result.map(|cycle| Json(Confirmation { cycle }).into_response()).map_err(convert_error)
 }
 
 fn convert_error(error: EditError) -> ApiError {

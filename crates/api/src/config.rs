@@ -37,6 +37,10 @@ pub struct ApiConfig {
     pub tour_file: Option<PathBuf>,
     /// On a root: the recorded pictures of partitions.
     pub spool_directory: Option<PathBuf>,
+    /// The ID of this node if it is a radar.
+    pub radar: Option<trackmesh_types::NodeId>,
+    /// On a radar: the file in which changes of marks wait for the root tier.
+    pub outbox_file: Option<PathBuf>,
 }
 
 /// What a launcher tells the console about a running exercise.
@@ -62,6 +66,8 @@ impl Default for ApiConfig {
             coastline_file: None,
             tour_file: None,
             spool_directory: None,
+            radar: None,
+            outbox_file: None,
         }
     }
 }

@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use trackmesh_types::FeedFault;
+use trackmesh_types::{FeedFault, NodeId};
 
 use crate::{
     Tour,
@@ -33,6 +33,8 @@ pub struct Settings {
     #[serde(flatten)]
     tour: Tour,
     has_coastline: bool,
+    /// The ID of this node if it is a radar, whose pictures cross the radio.
+    radar: Option<NodeId>,
     /// The description of each cause that a binary picture can name, by its code.
     feed_faults: HashMap<u8, String>,
 }
@@ -46,7 +48,12 @@ pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>,
     tour.replica_urls.extend_from_slice(&hub.config.replica_urls);
     let feed_faults =
         FeedFault::ALL.into_iter().map(|fault| (fault.to_code(), fault.to_string())).collect();
-    Ok(Json(Settings { tour, has_coastline: hub.config.coastline_file.is_some(), feed_faults }))
+    Ok(Json(Settings {
+        tour,
+        radar: hub.config.radar,
+        has_coastline: hub.config.coastline_file.is_some(),
+        feed_faults,
+    }))
 }
 
 pub async fn get_coastline(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {

@@ -24,6 +24,7 @@ use crate::{
     backlog::{Backlog, lock_mutex},
     encodings::TiledPicture,
     error::ApiError,
+    outbox_store::Outbox,
     position::ServedNumbers,
     snapshot::Snapshot,
 };
@@ -53,6 +54,7 @@ pub enum Priority {
 pub struct Hub {
     pub config: ApiConfig,
     pub history: Option<Arc<dyn History>>,
+    pub outbox: Option<Arc<Outbox>>,
     pub served_numbers: Mutex<ServedNumbers>,
     /// Held while changes are read from the archive for the node.
     pub restore_mutex: tokio::sync::Mutex<()>,
@@ -89,6 +91,7 @@ impl Hub {
         request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
     ) -> Self {
         Self {
+            outbox: config.outbox_file.clone().map(|path| Arc::new(Outbox::open(path))),
             config,
             history,
             served_numbers: Mutex::default(),
@@ -150,6 +153,11 @@ impl Hub {
     /// The receiver is marked as changed after each new result of [`Self::get_newest`].
     pub fn watch_pictures(&self, priority: Priority) -> watch::Receiver<()> {
         self.wake_ups[priority as usize].subscribe()
+    }
+
+    /// Returns the newest picture of each area.
+    pub fn list_newest(&self) -> Vec<Arc<Snapshot>> {
+        lock_mutex(&self.newest).iter().cloned().collect()
     }
 
     pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<TiledPicture>> {

@@ -19,6 +19,8 @@ mod hub;
 mod message;
 mod metrics;
 mod node_request;
+mod outbox;
+mod outbox_store;
 mod partitions;
 mod position;
 mod routes;

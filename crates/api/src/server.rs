@@ -5,13 +5,13 @@ use std::{net::TcpListener, sync::Arc, thread};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
-use trackmesh_types::{Cycle, Picture, Publication};
+use trackmesh_types::{CrewAnswer, Cycle, Picture, Publication};
 
 use crate::{
     ApiConfig, History, StartError, changes, connection,
     hub::{Hub, Priority},
     node_request::NodeRequest,
-    routes,
+    outbox, routes,
     snapshot::Snapshot,
     tls::load_tls_acceptor,
 };
@@ -72,6 +72,9 @@ impl ApiServer {
         };
         let tls_proxy = config.tls_proxy;
         let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
+        hub.outbox
+            .iter()
+            .for_each(|outbox| outbox.send_window(|request| hub.send_request(request)));
         let router = routes::build_router(hub.clone());
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         handle.spawn(hub.clone().forward_wake_ups(hub.watch_pictures(Priority::High)));
@@ -116,6 +119,11 @@ impl ApiServer {
     /// progress. The result is a [`NodeRequest::ArchivedChanges`].
     pub fn read_archived_changes(&self, after: Cycle, picture: Arc<Picture>) {
         self.runtime.spawn(changes::restore_changes(self.hub.clone(), picture, after));
+    }
+
+    /// Starts to store the outcomes of [`NodeRequest::CrewChanges`].
+    pub fn record_crew_answer(&self, answer: CrewAnswer) {
+        self.runtime.spawn(outbox::record_answer(self.hub.clone(), answer));
     }
 
     /// Answers [`NodeRequest::Read`] with the last published picture.

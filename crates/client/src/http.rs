@@ -3,7 +3,7 @@
 use std::{error::Error, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::{Buf, BytesMut};
-use reqwest::{Certificate, Response, StatusCode, Url};
+use reqwest::{Certificate, Method, Response, StatusCode, Url, header::CONTENT_TYPE};
 use trackmesh_types::{Changes, Picture};
 use trackmesh_wire::{
     DecodeError, decode_picture,
@@ -122,12 +122,25 @@ impl Endpoint {
         path: &str,
         parameters: &[(&str, Option<String>)],
     ) -> Result<Response, ClientError> {
+        self.send_with_body(Method::GET, path, parameters, None).await
+    }
+
+    pub async fn send_with_body(
+        &self,
+        method: Method,
+        path: &str,
+        parameters: &[(&str, Option<String>)],
+        body: Option<&serde_json::Value>,
+    ) -> Result<Response, ClientError> {
         let mut url = self.base_url.clone();
         url.set_path(&format!("{}{path}", self.base_url.path().trim_end_matches('/')));
         let parameters =
             parameters.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
         url.query_pairs_mut().extend_pairs(parameters);
-        let mut request = self.http.get(url);
+        let mut request = self.http.request(method, url);
+        if let Some(body) = body {
+            request = request.header(CONTENT_TYPE, "application/json").body(body.to_string());
+        }
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
         }

@@ -20,6 +20,7 @@ mod failover;
 mod http;
 mod load;
 mod mailbox;
+mod marks;
 mod query;
 
 pub use client::Client;
@@ -28,5 +29,6 @@ pub use failover::{Failover, Route};
 pub use http::{ClientError, is_unencrypted_remote};
 pub use load::{LoadGenerator, LoadResult, LoadStream};
 pub use mailbox::Update;
+pub use marks::MarkResult;
 pub use query::NodeClient;
 pub use trackmesh_wire::stream::Announcement;

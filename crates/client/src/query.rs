@@ -18,8 +18,8 @@ const MAX_BODY_BYTES: usize = 256 << 20;
 
 /// Sends each request to the first node of its configuration that answers it.
 pub struct NodeClient {
-    runtime: Runtime,
-    endpoints: Vec<Endpoint>,
+    pub(crate) runtime: Runtime,
+    pub(crate) endpoints: Vec<Endpoint>,
     area: Option<BoundingBox>,
     /// The epoch whose saved cycles are read. By default it is that in which the node saves.
     pub epoch: Option<EpochId>,

@@ -30,7 +30,9 @@ pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
-pub use registry::{PRIMARY_SOURCE_COUNT, Progress, Registry, frame_errors::FrameErrors};
+pub use registry::{
+    PRIMARY_SOURCE_COUNT, Progress, Registry, find_birth_cycle, frame_errors::FrameErrors,
+};
 pub use source_log::ListedSource;
 pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

@@ -2,6 +2,7 @@
 
 use trackmesh_mesh::{Destination, MeshEvent};
 use trackmesh_types::NodeId;
+use trackmesh_wire::messages::crew_changes::CrewMessage;
 
 use crate::{
     Event, Output, SpoolInput,
@@ -111,6 +112,18 @@ impl Roles {
             Payload::Spool(bytes) => context
                 .outputs
                 .push_back(Output::Spool(SpoolInput::Packet { origin, bytes: bytes.to_vec() })),
+            Payload::Crew(bytes) => match CrewMessage::decode(bytes) {
+                Ok(CrewMessage::Request(request)) => {
+                    self.sink.handle_crew_request(context, origin, request)
+                }
+                Ok(CrewMessage::Forwarded(radar, request)) => {
+                    self.sink.crew_changes.add_request(now.monotonic, radar, request)
+                }
+                Ok(CrewMessage::Answer(answer)) => {
+                    context.outputs.push_back(Output::CrewAnswer(answer))
+                }
+                Err(error) => tracing::debug!(%origin, %error, "undecodable change"),
+            },
             Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
             Payload::Replication(message) => {
                 if let Some(replica) = self.sink.replica_mut() {

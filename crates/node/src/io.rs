@@ -85,6 +85,8 @@ pub enum Input<'a> {
     },
     /// What the spool of the driver sends.
     SpoolPackets(Vec<SpoolPacket>),
+    /// The oldest pending changes in the outbox of a radar. They replace the last such input.
+    CrewChanges(Vec<trackmesh_types::CrewChange>),
     SetKeys(KeyRing),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
@@ -111,6 +113,8 @@ pub enum Output {
         request_id: u64,
         result: EditResult,
     },
+    /// Outcomes of `Input::CrewChanges`. They repeat until the driver has replaced those changes.
+    CrewAnswer(trackmesh_types::CrewAnswer),
     /// The driver may call `Evaluation::run` on another thread, which spares the next picture that.
     Evaluation(Arc<Evaluation>),
     Spool(SpoolInput),

@@ -7,6 +7,7 @@ mod arrivals;
 mod backlog;
 mod clustering;
 mod context;
+mod crew_link;
 mod demultiplexer;
 mod head;
 mod io;

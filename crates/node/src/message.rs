@@ -15,6 +15,7 @@ pub use crate::sync_reply::SyncReply;
 
 const MESSAGE_TAG: u8 = 0xD0;
 const SPOOL_TAG: u8 = 0xD8;
+const CREW_TAG: u8 = 0xDC;
 const REPLICATION_TAG: u8 = 0xE0;
 const FORWARDED_TAG: u8 = 0xF0;
 const RETURNED_TAG: u8 = 0xF1;
@@ -27,6 +28,7 @@ pub enum Payload<'a> {
     Clustering,
     Replication(&'a [u8]),
     Spool(&'a [u8]),
+    Crew(&'a [u8]),
     /// Between replicas: a payload that `origin` sent to the sink, and that `entry` received.
     Forwarded {
         entry: NodeId,
@@ -56,6 +58,7 @@ impl<'a> Payload<'a> {
             CLUSTER_REPORT_TAG => Some(Self::ClusterReport),
             CLUSTER_MESSAGE_TAG => Some(Self::Clustering),
             REPLICATION_TAG => Some(Self::Replication(body)),
+            CREW_TAG => Some(Self::Crew(body)),
             SPOOL_TAG => Some(Self::Spool(body)),
             FORWARDED_TAG => {
                 let (entry, rest) = split_node(body)?;
@@ -121,6 +124,10 @@ pub fn unwrap_radar_report(node: NodeId, payload: &[u8]) -> Option<&[u8]> {
         None => payload,
     };
     (report.first() == Some(&RADAR_REPORT_TAG)).then_some(report)
+}
+
+pub fn wrap_crew(bytes: &[u8]) -> Vec<u8> {
+    [&[CREW_TAG], bytes].concat()
 }
 
 pub fn wrap_spool(bytes: &[u8]) -> Vec<u8> {

@@ -80,6 +80,7 @@ impl Node {
             pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
             transponders: TransponderReceiver::new(boot, is_replica),
             backlog: Backlog::default(),
+            crew_link: Default::default(),
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
             own_picture_deadline: Instant::NEVER,
@@ -170,6 +171,7 @@ impl Node {
                 roles.sink.submit_edit(&mut context, request_id, edit)
             }
             Input::SpoolPackets(packets) => spool_link::send_packets(&mut context, packets),
+            Input::CrewChanges(changes) => roles.crew_link.set_changes(now.monotonic, changes),
             Input::SetKeys(keys) => context.mesh.set_keys(keys),
             Input::ReplicaJobFinished(job) => {
                 if let Some(replica) = roles.sink.replica_mut() {

@@ -11,6 +11,7 @@ use crate::{
     backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
+    crew_link::CrewLink,
     head::{intake::Intake, role::Head},
     publish::Pictures,
     radar::{
@@ -43,6 +44,7 @@ pub(crate) struct Roles {
     pub(crate) pictures: Pictures,
     pub(crate) transponders: TransponderReceiver,
     pub(crate) backlog: Backlog,
+    pub(crate) crew_link: CrewLink,
     /// A track list, and when to handle it.
     pub(crate) deferred_list: Option<(Instant, CycleList)>,
     pub(crate) idle_phase_deadline: Instant,
@@ -66,6 +68,7 @@ impl Roles {
             self.pictures.next_deadline(),
             self.own_picture_deadline,
             self.backlog.next_deadline(),
+            self.crew_link.next_deadline(),
             self.deferred_list.as_ref().map_or(Instant::NEVER, |(time, _)| *time),
         ];
         deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
@@ -146,6 +149,7 @@ impl Roles {
             let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });
         }
+        self.crew_link.advance(context);
         self.sink.advance(context, &mut self.pictures);
         self.pictures.advance(context);
         let scope = context.mesh.get_sink().map(|sink| sink.scope);

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
+pub use trackmesh_archive::replace_file;
 use trackmesh_types::{Boot, UnixTime};
 
 const BOOT_FILE: &str = "boot";
@@ -61,16 +62,6 @@ fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     file.write_all(content)?;
     file.set_len(content.len() as u64)?;
     file.sync_all()
-}
-
-/// Replaces the content of `path` atomically and durably.
-pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(content)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
 }
 
 #[cfg(test)]

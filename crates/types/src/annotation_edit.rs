@@ -68,7 +68,7 @@ impl AnnotationEdit {
     /// Checks everything that needs no picture.
     pub fn validate(&self) -> Result<(), String> {
         match self {
-            Self::Mark { track, .. } | Self::RemoveMark { track, .. } if track.is_partial() => {
+            Self::Mark { track, .. } if track.is_partial() => {
                 Err(format!("track {track} has the ID of a partition, which cannot be marked"))
             }
             Self::Mark { changes, .. } if *changes == MarkPatch::default() => {

@@ -13,6 +13,7 @@ pub enum StateTableId {
     StaleTracks = 4,
     Vacancies = 5,
     MarkedAddresses = 6,
+    CrewChanges = 20,
     Transmitters = 7,
     FrameErrors = 12,
 }

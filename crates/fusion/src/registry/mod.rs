@@ -51,7 +51,7 @@ use trackmesh_types::{
     NodeId, Picture, RadarStatus, Scope, Source, TrackId, TransponderLoss,
 };
 
-pub use self::{backlog::PRIMARY_SOURCE_COUNT, tracks::Progress};
+pub use self::{backlog::PRIMARY_SOURCE_COUNT, saved_state::find_birth_cycle, tracks::Progress};
 use self::{
     early::EarlyPasses,
     expiry::ExpiryClock,

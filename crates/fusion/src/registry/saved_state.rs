@@ -67,6 +67,14 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
     state.set_table(StateTableId::Vacancies, records.collect());
 }
 
+/// Returns the cycle of the first list that held `source`, if that is live in `state`.
+pub fn find_birth_cycle(state: &RootState, source: trackmesh_types::Source) -> Option<Cycle> {
+    let record = state.get_table(StateTableId::Radars).find_record(source.radar.0.into())?;
+    let [boot, _, list_offset] = record.to_array();
+    let live = state.live_sources.get(&source.radar)?.iter().find(|s| s.number == source.number)?;
+    (boot == i64::from(source.boot)).then(|| Cycle(live.birth.into()).add_signed(list_offset))
+}
+
 fn list_live_sources(radar: &RadarState) -> Arc<[LiveSource]> {
     if radar.uncounted_numbers.is_empty() {
         return radar.log.sources.clone();

@@ -2,6 +2,7 @@
 
 pub mod annotations;
 pub mod continuity;
+pub mod crew_changes;
 pub mod downlink;
 pub mod edits;
 pub mod merge;

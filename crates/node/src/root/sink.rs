@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
-use trackmesh_types::{Cycle, Edit, Instant, NodeId, Picture, Scope, UnlocatedBeacon};
+use trackmesh_types::{CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope, UnlocatedBeacon};
 use trackmesh_wire::{
     CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
 };
@@ -20,6 +20,7 @@ use crate::{
     publish::Pictures,
     root::{
         continuity::Continuity,
+        crew_changes::CrewChanges,
         downlink::{Downlink, send_reply},
         edits::Edits,
         merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
@@ -56,6 +57,7 @@ pub struct Sink {
     continuity: Continuity,
     downlink: Downlink,
     pub edits: Edits,
+    pub crew_changes: CrewChanges,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
     /// The merge of a partition that this node is still a candidate for but does not serve. An
@@ -90,6 +92,7 @@ impl Sink {
             continuity: Continuity::default(),
             downlink: Downlink::default(),
             edits: Edits::default(),
+            crew_changes: CrewChanges::default(),
             has_worker: false,
             suspended_merge: None,
             leadership: None,
@@ -109,6 +112,17 @@ impl Sink {
 
     pub fn submit_edit(&mut self, context: &mut Context, request_id: u64, edit: Edit) {
         self.edits.submit_edit(context, self.replica.as_ref(), request_id, edit);
+    }
+
+    pub fn handle_crew_request(
+        &mut self,
+        context: &mut Context,
+        radar: NodeId,
+        request: CrewRequest,
+    ) {
+        if let Some(replica) = &self.replica {
+            CrewChanges::handle_request(context, replica, radar, request);
+        }
     }
 
     pub fn get_merge(&self) -> Option<&Merge> {
@@ -291,6 +305,8 @@ impl Sink {
                 Arc::make_mut(&mut picture).network_id = network_id.unwrap_or(self.new_network_id);
                 self.continuity.link_picture(context, replica, &mut picture);
                 self.edits.apply_edits(Arc::make_mut(&mut picture), base.as_deref());
+                let (now, base) = (context.now.monotonic, base.as_deref());
+                self.crew_changes.apply_changes(now, Arc::make_mut(&mut picture), base);
                 let cycle = picture.cycle;
                 if replica.propose(context.now.monotonic, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.

@@ -311,6 +311,7 @@ impl<P: Platform> EventLoop<P> {
                     reply(result);
                 }
             }
+            Output::CrewAnswer(answer) => self.services.api.record_crew_answer(answer),
             Output::Evaluation(evaluation) => self.workers.start_task(Worker::Codec, move || {
                 evaluation.run();
                 None
@@ -361,6 +362,9 @@ impl<P: Platform> EventLoop<P> {
             }
             Request::Api(NodeRequest::ArchivedChanges { after, log }) => {
                 self.handle_input(Input::ArchivedChanges { after, log });
+            }
+            Request::Api(NodeRequest::CrewChanges(changes)) => {
+                self.handle_input(Input::CrewChanges(changes));
             }
             Request::Api(NodeRequest::Status(reply)) => {
                 let mut status = self.node.get_status(now);

@@ -34,6 +34,8 @@ use crate::{
     request::{Request, RequestQueue},
 };
 
+/// In the data directory of a radar, beside its spool.
+const OUTBOX_FILE: &str = "outbox.json";
 const TIMER_SLACK_NS: u64 = 1000;
 
 pub enum RoleSetup {
@@ -112,6 +114,8 @@ impl Daemon {
             RoleSetup::Root { archive, .. } => Some(archive.create_reader()),
         };
         api.spool_directory = archive.is_some().then(|| spool_directory.clone());
+        api.radar = archive.is_none().then_some(node.id);
+        api.outbox_file = api.radar.map(|_| spool_directory.with_file_name(OUTBOX_FILE));
         let spool = SpoolDriver::new(node.id, spool_directory, spool_limit_bytes, archive);
         let sender = requests.create_sender();
         let api = ApiServer::start(api, history, move |request| {

@@ -9,6 +9,7 @@ mod export_range;
 mod fleet;
 mod keygen;
 mod load;
+mod mark;
 mod outcome;
 mod output;
 mod publish;
@@ -46,6 +47,10 @@ pub enum Command {
     Watch(watch::Arguments),
     /// Show nodes, the fleet and alarms; exits 1 on an alarm
     Status(status::Arguments),
+    /// Name, classify or watch a track, on a root or through the outbox of a radar
+    Mark(mark::Arguments),
+    /// List the changes of marks that a radar has taken; exits 1 if one was refused
+    Outbox(mark::OutboxArguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
     /// Send the live picture to a display as ASTERIX CAT062 or Cursor on Target
@@ -90,6 +95,8 @@ impl Command {
             Self::Watch(arguments) => watch::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Mark(arguments) => mark::run(arguments),
+            Self::Outbox(arguments) => mark::run_outbox(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
             Self::Compare(arguments) => compare::run(arguments),

@@ -33,6 +33,7 @@ impl Program {
         kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
     }
 
+    #[allow(dead_code, reason = "not every test program waits for an exit")]
     pub fn wait_for_exit_code(mut self) -> Option<i32> {
         wait_until("the program exits", || self.0.try_wait().unwrap()).code()
     }

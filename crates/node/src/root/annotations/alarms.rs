@@ -2,10 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{
-    Alarm, AlarmCause, Annotations, GeoPoint, LocalPlane, Picture, Sighting, Track, TrackId,
-    convert_to_cm_s,
-};
+use trackmesh_types::{Alarm, AlarmCause, Annotations, Picture, Sighting, TrackId};
 
 /// Each zone has its own limit, so that a flood in one displaces no other alarm.
 pub const MAX_OPEN_COUNT_PER_ZONE: usize = 100;
@@ -18,18 +15,6 @@ enum Group {
     Zone(u64),
     WatchList,
     Distress,
-}
-
-/// Returns where `track` of `picture` was `age_s` earlier, by dead reckoning.
-pub fn create_sighting(picture: &Picture, track: &Track, age_s: u32) -> Sighting {
-    let offset_m = track.velocity_mps().map(|component| -component * f64::from(age_s));
-    let plane = LocalPlane::new(GeoPoint::from(track.position));
-    Sighting {
-        time: picture.time.to_seconds() - i64::from(age_s),
-        position: plane.unproject(offset_m).to_geo_point().into(),
-        speed_cm_s: convert_to_cm_s(track.speed_mps()),
-        course_deg: track.course_deg().round() as u16 % 360,
-    }
 }
 
 pub fn raise_alarm(

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use trackmesh_types::{
     AlarmCause, AnnotationEdit, Annotations, EditError, EndReason, Mark, MarkFields, MarkPatch,
-    Occupant, Picture, Table, TrackEvent, TrackId, Zone, ZoneFields, ZoneFilter, ZoneKind,
+    Occupant, Picture, Sighting, Table, TrackEvent, TrackId, Zone, ZoneFields, ZoneFilter,
+    ZoneKind,
 };
 
 use super::{alarms::acknowledge_alarms, zones::MAX_ALARM_ZONE_COUNT};
@@ -58,10 +59,34 @@ pub fn apply_annotation_edit(
 }
 
 /// The officer's picture is a moment old, so its track can have merged since.
-fn find_survivor(picture: &Picture, id: TrackId) -> TrackId {
+pub fn find_survivor(picture: &Picture, id: TrackId) -> TrackId {
     let merges = &picture.control_state.merges;
     let chain = std::iter::successors(Some(id), |id| Some(merges.find_record(id.0)?.value));
     chain.take(merges.len() + 1).last().unwrap_or(id)
+}
+
+/// Saves a mark for `track`, which the picture lacks, as that of a track that was lost at `sighting`.
+pub fn mark_absent_track(
+    picture: &mut Picture,
+    track: TrackId,
+    changes: &MarkPatch,
+    expected: &MarkPatch,
+    sighting: Sighting,
+) -> Result<(), EditError> {
+    let mut annotations = picture.annotations.clone();
+    if annotations.marks.len() >= MAX_MARK_COUNT {
+        evict_mark(&mut annotations)?;
+    }
+    let (fields, end) = (MarkFields::default(), Some((EndReason::Lost, sighting)));
+    let is_empty = changes.apply_to(&fields) == fields;
+    let blank = Mark { track, fields, edit_time: 0, has_stale_alarm: false, end };
+    annotations.marks.insert_record(Arc::new(blank));
+    let original = std::mem::replace(&mut picture.annotations, annotations);
+    let result = edit_mark(picture, track, changes, expected);
+    if result.is_err() || is_empty {
+        picture.annotations = original;
+    }
+    result
 }
 
 fn edit_mark(

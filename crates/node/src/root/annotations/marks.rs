@@ -6,7 +6,7 @@ use trackmesh_types::{
     AlarmCause, Annotations, EndReason, Mark, MarkFields, Picture, Sighting, Track, TrackId,
 };
 
-use super::alarms::{create_sighting, raise_alarm};
+use super::alarms::raise_alarm;
 
 /// A report that is late or lost makes a track stale for up to this long, which is no alarm.
 pub const MAX_TOLERATED_AGE_CYCLES: u32 = 3;
@@ -106,5 +106,5 @@ pub fn merge_mark(annotations: &mut Annotations, mark: &Mark, into: TrackId, sig
 pub fn find_last_observation(picture: &Picture, track: &Track) -> Sighting {
     let age_s = picture.find_observation_age_s(track);
     let is_known = age_s != Track::UNKNOWN_AGE_S;
-    create_sighting(picture, track, if is_known { age_s } else { track.age_cycles })
+    Sighting::from_track(picture, track, if is_known { age_s } else { track.age_cycles })
 }

@@ -25,7 +25,7 @@ use std::{
 
 use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope};
 
-pub use self::edit::apply_annotation_edit;
+pub use self::edit::{apply_annotation_edit, find_survivor, mark_absent_track};
 
 /// The clients of a picture have the processor for this long before its evaluation starts.
 const EVALUATION_DELAY: Duration = Duration::from_millis(100);

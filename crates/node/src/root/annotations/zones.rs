@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use trackmesh_fusion::FrameErrors;
 use trackmesh_types::{
-    AlarmCause, Annotations, ChartPoint, FixedPoint, Occupant, Picture, Polygon, Table, Track,
-    TrackEvent, TrackId, Zone, ZoneFilter, ZoneKind, compute_chart_scale, project_to_chart,
+    AlarmCause, Annotations, ChartPoint, FixedPoint, Occupant, Picture, Polygon, Sighting, Table,
+    Track, TrackEvent, TrackId, Zone, ZoneFilter, ZoneKind, compute_chart_scale, project_to_chart,
 };
 
-use super::alarms::{create_sighting, raise_alarm};
+use super::alarms::raise_alarm;
 
 /// Each has a bit in `Occupant::zone_bits`.
 pub const MAX_ALARM_ZONE_COUNT: usize = u64::BITS as usize;
@@ -133,7 +133,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
                 && zone.filter.is_match(track);
             if is_entering && (is_crossed || !is_edited) {
                 let (cause, sighting) =
-                    (AlarmCause::Entry { zone: zone.id }, create_sighting(picture, track, 0));
+                    (AlarmCause::Entry { zone: zone.id }, Sighting::from_track(picture, track, 0));
                 raise_alarm(annotations, picture, cause, track.id, sighting);
             }
             if (was_occupied || is_entering)

@@ -1,0 +1,70 @@
+//! Changes marks, and reads the outbox of a radar.
+
+use reqwest::{Method, StatusCode};
+use serde::Deserialize;
+use serde_json::Value;
+use trackmesh_types::{Cycle, TrackId};
+
+use crate::{ClientError, NodeClient, http::read_body};
+
+const MAX_ANSWER_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MarkResult {
+    Saved(Cycle),
+    /// The change waits on the disk of a radar, under this ID.
+    Pending(u64),
+}
+
+impl NodeClient {
+    /// Sends `fields` as the body of `PATCH /v1/marks/TRACK`, or removes the mark without them. It
+    /// tries the next node only if the last one has certainly not taken the change.
+    pub fn change_mark(
+        &mut self,
+        track: TrackId,
+        fields: Option<Value>,
+    ) -> Result<MarkResult, ClientError> {
+        #[derive(Deserialize)]
+        struct Answer {
+            #[serde(default)]
+            id: u64,
+            cycle: Option<Cycle>,
+        }
+        let method = if fields.is_some() { Method::PATCH } else { Method::DELETE };
+        let body = self.send_change(method, &format!("/v1/marks/{track}"), fields)?;
+        let Answer { id, cycle } = serde_json::from_slice(&body)?;
+        Ok(cycle.map_or(MarkResult::Pending(id), MarkResult::Saved))
+    }
+
+    /// Returns the members of `changes` in `GET /v1/outbox`.
+    pub fn fetch_outbox(&mut self) -> Result<Vec<Value>, ClientError> {
+        let body = self.send_change(Method::GET, "/v1/outbox", None)?;
+        Ok(serde_json::from_value(serde_json::from_slice::<Value>(&body)?["changes"].take())?)
+    }
+
+    pub fn dismiss_change(&mut self, id: u64) -> Result<(), ClientError> {
+        self.send_change(Method::DELETE, &format!("/v1/outbox/{id}"), None).map(drop)
+    }
+
+    fn send_change(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<Vec<u8>, ClientError> {
+        let mut result = Err(ClientError::NoUrl);
+        for endpoint in &self.endpoints {
+            result = self.runtime.block_on(async {
+                let response =
+                    endpoint.send_with_body(method.clone(), path, &[], body.as_ref()).await?;
+                read_body(response, MAX_ANSWER_BYTES).await
+            });
+            match &result {
+                Err(ClientError::Transport(error)) if error.is_connect() => {}
+                Err(ClientError::Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {}
+                _ => break,
+            }
+        }
+        result
+    }
+}

@@ -1,0 +1,48 @@
+//! Sends the oldest changes in a radar's outbox, which the driver keeps, until they have outcomes.
+
+use std::time::Duration;
+
+use trackmesh_mesh::{Destination, Priority};
+use trackmesh_types::{CrewChange, CrewRequest, Instant, Scope};
+use trackmesh_wire::messages::crew_changes::CrewMessage;
+
+use crate::{context::Context, message::wrap_crew};
+
+const RETRY_PERIOD: Duration = Duration::from_millis(600);
+/// Within this time of regaining a global sink, the tracks of a partition are in the saved picture.
+const SETTLING_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct CrewLink {
+    changes: Vec<CrewChange>,
+    retry_time: Instant,
+    /// Since when this node has had a global sink without a break.
+    global_since: Option<Instant>,
+}
+
+impl CrewLink {
+    pub fn set_changes(&mut self, now: Instant, changes: Vec<CrewChange>) {
+        (self.changes, self.retry_time) = (changes, now);
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        let is_sending = !self.changes.is_empty() && self.global_since.is_some();
+        if is_sending { self.retry_time } else { Instant::NEVER }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        self.global_since = self.global_since.or(Some(now)).filter(|_| is_global);
+        if context.is_due(self.next_deadline()) {
+            self.retry_time = now + RETRY_PERIOD;
+            let is_settled = self.global_since.is_some_and(|since| now - since >= SETTLING_TIME);
+            let request = CrewRequest { changes: self.changes.clone(), is_settled };
+            send_crew_message(context, Destination::Sink, CrewMessage::Request(request));
+        }
+    }
+}
+
+pub fn send_crew_message(context: &mut Context, destination: Destination, message: CrewMessage) {
+    context.send_payload(destination, Priority::Control, wrap_crew(&message.encode()));
+}

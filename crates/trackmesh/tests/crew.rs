@@ -1,0 +1,232 @@
+//! What a crew does on its radar, on real processes: one root and two radars on loopback.
+
+mod common;
+
+use std::{
+    fs,
+    net::UdpSocket,
+    path::Path,
+    sync::{Arc, Mutex, Weak},
+    thread,
+    time::Duration,
+};
+
+use common::{Program, run_command, wait_until};
+use nix::sys::signal::Signal;
+use trackmesh_client::{Client, ClientConfig};
+use trackmesh_formats::native_feed::encode_track_list;
+use trackmesh_runtime::clock;
+use trackmesh_types::{
+    Covariance, Domain, GeoPoint, LocalPlane, LocalTrack, Picture, Scope, TrackId, TrackList,
+    TrackNumber,
+};
+
+const ROOT_ID: u16 = 1;
+const BOAT_ID: u16 = 2;
+const ORIGIN: GeoPoint = GeoPoint { lat_deg: 63.0, lon_deg: 4.0 };
+
+/// The numbers of the tracks that the boat holds. Each lies that many times 100 m north of `ORIGIN`.
+type Numbers = Mutex<Vec<TrackNumber>>;
+
+struct Sector {
+    directory: tempfile::TempDir,
+    /// Keeps the addresses of the tests apart.
+    port: u16,
+    numbers: Arc<Numbers>,
+}
+
+/// The process ID keeps these loopback addresses apart from those of other test runs.
+fn get_address(host_number: u16) -> String {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    format!("127.{high}.{low}.{host_number}")
+}
+
+fn locate_point(position_m: [f64; 2]) -> GeoPoint {
+    LocalPlane::new(ORIGIN).unproject(position_m).to_geo_point()
+}
+
+fn send_list(id: u16, port: u16, sensor_m: [f64; 2], tracks: &[(TrackNumber, [f64; 2], [f64; 2])]) {
+    let time = clock::read_wall_clock();
+    let create_track = |&(number, position_m, velocity_mps)| LocalTrack {
+        number,
+        generation: 0,
+        time,
+        domain: Domain::Surface,
+        position: locate_point(position_m),
+        velocity_mps,
+        altitude_m: None,
+        position_covariance: Covariance { xx: 400.0, xy: 0.0, yy: 400.0 },
+        velocity_sigma_mps: 1.0,
+        altitude_sigma_m: 0.0,
+    };
+    let list = TrackList {
+        time,
+        unobserved_numbers: Vec::new(),
+        sensor_position: locate_point(sensor_m),
+        sensor_range_m: 12e3,
+        profile: Default::default(),
+        tracks: tracks.iter().map(create_track).collect(),
+    };
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.send_to(&encode_track_list(&list, 1400)[0], (get_address(id), port + 2)).unwrap();
+}
+
+fn feed_radars(port: u16, numbers: &Weak<Numbers>) {
+    while let Some(numbers) = numbers.upgrade().map(|numbers| numbers.lock().unwrap().clone()) {
+        clock::sleep_until((clock::read_wall_clock().to_cycle() + 1).start_time());
+        let to_track = |&number| (number, [0.0, 100.0 * f64::from(number)], [0.0; 2]);
+        send_list(BOAT_ID, port, [0.0; 2], &Vec::from_iter(numbers.iter().map(to_track)));
+    }
+}
+
+impl Sector {
+    fn create(port: u16) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        for id in [ROOT_ID, BOAT_ID] {
+            let (address, subnet) = (get_address(id), get_address(0));
+            let role = match id {
+                ROOT_ID => "replicas = [1]\nposition = [63, 4]".to_owned(),
+                _ => format!("feed = {{ format = 'native', listen = '{address}:{}' }}", port + 2),
+            };
+            let group = get_address(1).replacen("127", "239", 1);
+            let text = format!(
+                "id = {id}\nkey_file = 'network.key'\ndata_directory = 'data-{id}'\n{role}\n\
+                 radio = {{ subnet = '{subnet}/24', multicast_group = '{group}', rate_mbit_s = 10, port = {port} }}\n\
+                 api = {{ listen = '{address}:{port}', write_token_file = 'write.token' }}"
+            );
+            fs::write(directory.path().join(format!("{id}.toml")), text).unwrap();
+        }
+        for arguments in ["keygen network.key", "keygen write.token", "root init --config 1.toml"] {
+            run_command(directory.path(), arguments).unwrap();
+        }
+        let numbers = Arc::new(Mutex::new(vec![10, 20]));
+        let weak_numbers = Arc::downgrade(&numbers);
+        thread::spawn(move || feed_radars(port, &weak_numbers));
+        Self { directory, port, numbers }
+    }
+
+    fn get_path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    fn start_node(&self, id: u16) -> Program {
+        let role = if id == ROOT_ID { "root" } else { "radar" };
+        Program::start(self.get_path(), &format!("{role} --config {id}.toml"))
+    }
+
+    fn get_url(&self, id: u16) -> String {
+        format!("http://{}:{}", get_address(id), self.port)
+    }
+
+    /// Runs `command` against node `id`, and returns its output, also if it fails.
+    fn run_command(&self, id: u16, command: &str) -> String {
+        let arguments = format!("{command} --token-file write.token {}", self.get_url(id));
+        run_command(self.get_path(), &arguments).unwrap_or_else(|(_, text)| text)
+    }
+
+    fn wait_for_picture<T>(
+        &self,
+        id: u16,
+        condition: &str,
+        find: impl Fn(&Picture) -> Option<T>,
+    ) -> T {
+        let config = ClientConfig { base_urls: vec![self.get_url(id)], ..Default::default() };
+        let client = Client::connect(config).unwrap();
+        wait_until(condition, || find(&client.receive_update(Duration::from_secs(1))?.picture))
+    }
+
+    /// Returns the ID of the fresh track of the boat's `number`, in a picture of the given kind.
+    fn wait_for_track(&self, id: u16, number: TrackNumber, is_global: bool) -> TrackId {
+        self.wait_for_picture(id, &format!("node {id} shows track number {number}"), |picture| {
+            let mut tracks = picture.tracks.iter().filter(|track| !track.is_stale());
+            let track = tracks.find(|track| track.sources.iter().any(|s| s.number == number))?;
+            ((picture.scope == Scope::Global) == is_global).then_some(track.id)
+        })
+    }
+
+    fn wait_for_outcomes(&self) -> String {
+        wait_until("no change is pending", || {
+            let text = self.run_command(BOAT_ID, "outbox");
+            (text.contains("track") && !text.contains("pending")).then_some(text)
+        })
+    }
+
+    fn wait_for_names(&self, expected: &[(TrackId, &str)]) {
+        self.wait_for_picture(ROOT_ID, &format!("the marks are {expected:?}"), |picture| {
+            let names =
+                picture.annotations.marks.iter().map(|mark| (mark.track, &*mark.fields.name));
+            names.eq(expected.iter().copied()).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_mark_waits_through_a_partition_and_a_restart_and_overwrites_no_change_made_ashore() {
+    let sector = Sector::create(7400);
+    let (root, boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
+    let [first, second] = [10, 20].map(|number| sector.wait_for_track(BOAT_ID, number, true));
+    sector.run_command(BOAT_ID, &format!("mark {first} --name Trawler --class Suspect"));
+    assert!(sector.wait_for_outcomes().contains("saved in cycle"));
+    sector.wait_for_names(&[(first, "Trawler")]);
+
+    drop(root);
+    sector.wait_for_track(BOAT_ID, 10, false);
+    for (track, name) in [(first, "Dredger"), (second, "Skiff"), (second, "Launch")] {
+        let text = sector.run_command(BOAT_ID, &format!("mark {track} --name {name}"));
+        assert!(text.starts_with("Pending as change"), "{text}");
+    }
+    drop(boat);
+    let _root = sector.start_node(ROOT_ID);
+    wait_until("the change ashore is saved", || {
+        sector
+            .run_command(ROOT_ID, &format!("mark {first} --name Ferry"))
+            .contains("Saved")
+            .then_some(())
+    });
+    let outbox_path = sector.get_path().join("data-2/outbox.json");
+    let old_outbox = fs::read(&outbox_path).unwrap();
+    let boat = sector.start_node(BOAT_ID);
+    let text = sector.wait_for_outcomes();
+    assert!(
+        text.contains(r#"{"name":"Dredger"}  REFUSED: nothing was changed: another"#),
+        "{text}"
+    );
+    sector.wait_for_names(&[(first, "Ferry"), (second, "Launch")]);
+
+    // The radar returns without having stored the outcomes, when the conditions hold again.
+    drop(boat);
+    sector.run_command(ROOT_ID, &format!("mark {second} --remove"));
+    fs::write(&outbox_path, old_outbox).unwrap();
+    let _boat = sector.start_node(BOAT_ID);
+    assert_eq!(sector.wait_for_outcomes(), text);
+    sector.wait_for_names(&[(first, "Ferry")]);
+    let refused_id = text.lines().find(|line| line.contains("REFUSED")).unwrap().split(' ').next();
+    let text = sector.run_command(BOAT_ID, &format!("outbox --dismiss {}", refused_id.unwrap()));
+    assert!(text.contains("Launch") && !text.contains("REFUSED"), "{text}");
+}
+
+#[test]
+fn a_mark_of_a_target_that_only_the_partition_saw_reaches_its_track_or_its_last_position() {
+    let sector = Sector::create(7410);
+    let (root, _boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
+    sector.wait_for_track(BOAT_ID, 10, true);
+    root.send_signal(Signal::SIGSTOP);
+    sector.numbers.lock().unwrap().extend([30, 40]);
+    let [_, departed] = [(30, "Skiff"), (40, "Raft")].map(|(number, name)| {
+        let track = sector.wait_for_track(BOAT_ID, number, false);
+        let text = sector.run_command(BOAT_ID, &format!("mark {track} --name {name}"));
+        assert!(track.is_partial() && text.starts_with("Pending"), "{track}: {text}");
+        track
+    });
+    sector.numbers.lock().unwrap().pop();
+    sector
+        .wait_for_picture(BOAT_ID, "the track has ended", |p| (p.tracks.len() == 3).then_some(()));
+    root.send_signal(Signal::SIGCONT);
+    sector
+        .wait_for_names(&[(sector.wait_for_track(ROOT_ID, 30, true), "Skiff"), (departed, "Raft")]);
+    let (_, sighting) =
+        sector.wait_for_picture(ROOT_ID, "a picture comes", |p| p.annotations.marks[1].end);
+    let position = GeoPoint::from(sighting.position).to_ecef();
+    assert!(position.distance_m(locate_point([0.0, 4000.0]).to_ecef()) < 20.0);
+    assert!(sector.run_command(ROOT_ID, &format!("mark {departed} --remove")).contains("Saved"));
+}

@@ -1,0 +1,71 @@
+//! The changes of marks that a crew makes on its radar, on their way to the root tier.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AnnotationEdit, Cycle, MarkFields, MarkPatch, Sighting, Source, TrackId};
+
+/// A radar has at most this many changes in flight, and always its oldest.
+pub const CREW_CHANGE_WINDOW: usize = 8;
+/// Ascends with the changes of one radar. It starts from the Unix time in milliseconds, so that a
+/// radar with a lost or an old disk repeats none.
+pub type CrewChangeId = u64;
+pub const MAX_CREW_CHANGE_ID: CrewChangeId = (1 << 48) - 1;
+
+/// The outbox of a radar saves it in JSON, so a new field needs a default.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrewChange {
+    pub id: CrewChangeId,
+    pub track: TrackId,
+    /// `None` removes the mark.
+    pub changes: Option<MarkPatch>,
+    pub expected: MarkPatch,
+    /// `None` if the radar had no picture with `track`.
+    pub reference: Option<TrackReference>,
+}
+
+impl CrewChange {
+    /// Returns the edit of the mark of `track`, which continues `self.track`.
+    pub fn to_edit(&self, track: TrackId) -> AnnotationEdit {
+        let expected = self.expected.clone();
+        match self.changes.clone() {
+            Some(changes) => AnnotationEdit::Mark { track, changes, expected },
+            None => AnnotationEdit::RemoveMark { track, expected },
+        }
+    }
+
+    /// Makes each changed field without a condition expect its value in `known`. A change can
+    /// wait for hours, and must not overwrite what an officer has set meanwhile.
+    pub fn complete_conditions(&mut self, known: &MarkFields) {
+        let changes = self.changes.clone().unwrap_or_else(MarkPatch::create_removal);
+        let MarkPatch { name, classification, note, watched } = std::mem::take(&mut self.expected);
+        self.expected = MarkPatch {
+            name: name.or(changes.name.map(|_| known.name.clone())),
+            classification: classification.or(changes.classification.map(|_| known.classification)),
+            note: note.or(changes.note.map(|_| known.note.clone())),
+            watched: watched.or(changes.watched.map(|_| known.watched)),
+        };
+    }
+}
+
+/// The track as the crew saw it. Its ID may be that of a partition, or may end before the change arrives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrackReference {
+    pub cycle: Cycle,
+    pub sighting: Sighting,
+    pub sources: Vec<Source>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CrewRequest {
+    pub changes: Vec<CrewChange>,
+    /// The radar has had a global sink for so long that the root tier knows its tracks.
+    pub is_settled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CrewAnswer {
+    /// Each is saved on a majority: the cycle that holds the change, or why it was refused.
+    pub outcomes: Vec<(CrewChangeId, Result<Cycle, String>)>,
+    /// Of all changes of this radar that the root tier has had.
+    pub max_id: CrewChangeId,
+}
