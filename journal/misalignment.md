@@ -84,5 +84,8 @@ from a radar's own tracks stays, since without it that picture would be false wi
 
 The 5 have most sources bound to other targets by chance, so that the radars seem to agree.
 
+The solver explains a shift of one of two radars by a rotation of both about their centre. With that displacement in the common bias, 12 of 200 layouts with a
+sudden moderate error have such tracks, against 51, and 12 of 200 with the heading error above, against 24.
+
 **Cost.** Of two radars, a heading error is no longer corrected, and shared targets stand twice until the operator declares it. Two healthy radars that lack each other's
 targets inside their stated coverage have a wide `accuracy_m` beside their alarm.

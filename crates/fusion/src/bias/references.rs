@@ -3,11 +3,15 @@
 use std::f64::consts::PI;
 
 use super::rigid::{INLIER_GATE, Point, measure_squared_m2};
+use crate::estimate::{add_scaled, dot, subtract};
 
 const STRIP_WIDTH_M: f64 = 1000.0;
 /// The local density is that of the smallest disc with this many references, up to the radius.
 const DENSITY_SAMPLE_COUNT: usize = 4;
 const MAX_DENSITY_RADIUS_M: f64 = 12e3;
+/// A lattice point is within this share of the spacing from where its nearest neighbours imply one.
+const LATTICE_TOLERANCE: f64 = 0.07;
+const LATTICE_NEIGHBOUR_COUNT: usize = 3;
 
 pub struct References {
     pub points: Vec<Point>,
@@ -65,6 +69,27 @@ impl References {
             best = misfit.filter(|&misfit| misfit < best.0).map_or(best, |m| (m, Some(index)));
         });
         best.1
+    }
+
+    /// Returns whether the reference at `index` is one of an equidistant row of three, or a corner of a
+    /// parallelogram, with references that move like it.
+    pub fn is_lattice_point(&self, index: usize) -> bool {
+        let point = &self.points[index];
+        let others = self.points.iter().enumerate();
+        let mut offsets_m: Vec<_> = (others
+            .filter(|&(i, p)| i != index && point.has_same_motion(p)))
+        .map(|(_, other)| subtract(other.estimate.position_m, point.estimate.position_m))
+        .collect();
+        offsets_m.sort_by_cached_key(|&offset_m| dot(offset_m, offset_m).to_bits());
+        let nearest_m = &offsets_m[..offsets_m.len().min(LATTICE_NEIGHBOUR_COUNT)];
+        nearest_m.iter().enumerate().any(|(rank, &step_m)| {
+            let tolerance_m2 = LATTICE_TOLERANCE.powi(2) * dot(step_m, step_m);
+            // The points beyond the neighbour, in each direction, and the one opposite to it.
+            let implied_m =
+                nearest_m[rank..].iter().map(|&other_m| add_scaled(step_m, 1.0, other_m));
+            (implied_m.chain([step_m.map(|value| -value)]))
+                .any(|p| offsets_m.iter().any(|&q| measure_squared_m2(p, q) < tolerance_m2))
+        })
     }
 
     /// Returns the likelihood that `point` is the target of the reference at `index`, over that of a

@@ -34,6 +34,8 @@ const SHIFTS_PER_ORIGIN: usize = 6;
 const NEARER_MATCH_PROBABILITY: f64 = 0.85;
 /// The only rotations that can map a lattice onto itself.
 const GRID_SYMMETRIES_DEG: [f64; 4] = [60.0, 90.0, 120.0, 180.0];
+/// A result is a lattice if this many evenly spaced matches all belong to one.
+const LATTICE_SAMPLE_COUNT: usize = 8;
 /// Any two matches fit some transform.
 pub const MIN_MATCH_COUNT: usize = 3;
 const MAX_HYPOTHESIS_COUNT: usize = 16;
@@ -356,8 +358,13 @@ impl Search<'_> {
                 && score - best.evidence + best.compute_residual_evidence(other) < MIN_EVIDENCE
         };
         let rivals: Vec<_> = others.iter().map(|(_, other)| other).filter(is_rival).collect();
+        // A small part of a lattice can fit another part in only one way, and so have no rival.
+        let mut samples =
+            best.matches.iter().step_by(best.matches.len() / LATTICE_SAMPLE_COUNT + 1);
+        let is_lattice =
+            samples.all(|m| self.registration.references.is_lattice_point(m.reference_index));
         let is_in_pattern =
-            |m: &&Match| rivals.iter().any(|h| h.find_match(m.point_index).is_some());
+            |m: &&Match| is_lattice || rivals.iter().any(|h| h.find_match(m.point_index).is_some());
         let pattern_evidence: f64 =
             best.matches.iter().filter(is_in_pattern).map(|m| m.evidence.max(0.0)).sum();
         let rival_score = others.first().map_or(0.0, |other| other.0.max(0.0));
@@ -373,7 +380,8 @@ impl Search<'_> {
         // the centre of the rotation is the radar.
         let is_clear_rotation =
             is_rotation_about(&best.transform, self.registration.radar_position_m)
-                && (rivals.is_empty() || !GRID_SYMMETRIES_DEG.iter().any(is_symmetry))
+                && ((rivals.is_empty() && !is_lattice)
+                    || !GRID_SYMMETRIES_DEG.iter().any(is_symmetry))
                 && (score - rival_score >= MIN_EVIDENCE || is_clear_deviation());
         (score - pattern_evidence >= MIN_EVIDENCE || is_clear_rotation).then_some(best)
     }

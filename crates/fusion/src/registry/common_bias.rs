@@ -112,7 +112,7 @@ fn compute_common_bias(
     let position_information = if count > 2.0 { moment_m2 / position_variance_m2 } else { 0.0 };
     let rotation_variance =
         1.0 / (count / heading_variance_deg2.sqrt().to_radians().powi(2) + position_information);
-    let offset_m2 = position_variance_m2 * (2.0 + rotation_variance * position_information) / count;
+    let offset_m2 = (2.0 * position_variance_m2 + rotation_variance * moment_m2) / count;
     Some(CommonBias {
         heading_cdeg: (100.0 * rotation_variance.sqrt().to_degrees()).round() as i32,
         offset_m: offset_m2.sqrt().round() as i32,

@@ -155,28 +155,35 @@ fn small_grids_at_equal_ranges_give_no_correction() {
 }
 
 /// Like a wind farm, of which each radar holds a part.
+fn create_split_grid(seed: u64, rng: &mut Pcg64) -> Sector {
+    let (shape, step_m) = ([(); 2].map(|()| rng.random_range(3..9)), rng.random_range(500.0..5e3));
+    let corner_m = match rng.random() {
+        // The first radar is on the grid.
+        true => [-step_m, 6e3 - step_m],
+        false => [(); 2].map(|()| rng.random_range(-15e3..0.0)),
+    };
+    let (mut targets, speed_mps) =
+        (create_grid(shape, corner_m, [step_m, 0.0]), rng.random_range(0..2));
+    targets.iter_mut().for_each(|target| target.velocity_mps = [5.0 * f64::from(speed_mps), 0.0]);
+    targets.retain(|target| target.position_m[0].hypot(target.position_m[1] - 6e3) > 100.0);
+    let (sin, cos) =
+        (f64::from(rng.random_range(0..8)) * std::f64::consts::FRAC_PI_4 + 0.01).sin_cos();
+    targets.sort_by_key(|t| (t.position_m[0] * cos + t.position_m[1] * sin) as i64);
+    let second = targets.split_off(rng.random_range(4..targets.len() - 3));
+    create_disjoint_sector(seed, [targets, second])
+}
+
 #[test]
 fn the_parts_of_an_exact_grid_give_no_correction() {
-    run_sweep(40, Outcome::AlarmOnly, |seed, rng| {
-        let (shape, step_m) =
-            ([(); 2].map(|()| rng.random_range(3..9)), rng.random_range(500.0..5e3));
-        let corner_m = match rng.random() {
-            // The first radar is on the grid.
-            true => [-step_m, 6e3 - step_m],
-            false => [(); 2].map(|()| rng.random_range(-15e3..0.0)),
-        };
-        let (mut targets, speed_mps) =
-            (create_grid(shape, corner_m, [step_m, 0.0]), rng.random_range(0..2));
-        targets
-            .iter_mut()
-            .for_each(|target| target.velocity_mps = [5.0 * f64::from(speed_mps), 0.0]);
-        targets.retain(|target| target.position_m[0].hypot(target.position_m[1] - 6e3) > 100.0);
-        let (sin, cos) =
-            (f64::from(rng.random_range(0..8)) * std::f64::consts::FRAC_PI_4 + 0.01).sin_cos();
-        targets.sort_by_key(|t| (t.position_m[0] * cos + t.position_m[1] * sin) as i64);
-        let second = targets.split_off(rng.random_range(4..targets.len() - 3));
-        create_disjoint_sector(seed, [targets, second])
-    });
+    run_sweep(40, Outcome::AlarmOnly, create_split_grid);
+}
+
+/// In these of 1,000 seeds, one part of the grid fits the other in only one way.
+#[test]
+fn the_congruent_parts_of_a_small_grid_give_no_correction() {
+    for seed in [321, 561, 605] {
+        run_without_correction(&mut create_split_grid(seed, &mut Pcg64::seed_from_u64(!seed)), 40);
+    }
 }
 
 #[test]
@@ -238,7 +245,7 @@ fn a_random_heading_error_of_one_of_two_radars_widens_the_errors() {
         sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
         sector
     });
-    assert!(false_share <= 0.3, "false_share={false_share}");
+    assert!(false_share <= 0.25, "false_share={false_share}");
 }
 
 #[test]
