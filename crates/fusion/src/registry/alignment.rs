@@ -4,7 +4,7 @@
 //! tracks against the tracks that it lacks. Without two independent references that agree on it, it
 //! only widens the errors and raises an alarm. `journal/misalignment.md` has the reasons.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use trackmesh_types::{
     Alignment, Bias, BiasEstimate, Cycle, Ecef, GeoPoint, NodeId, Picture, Source,
@@ -12,21 +12,22 @@ use trackmesh_types::{
 
 use super::{
     Registry,
+    alignment_search::{may_correct, search_transforms},
     alignment_state::{
-        ALARM_DELAY_CYCLES, Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES,
-        MIN_TRACK_COUNT, add_alignment, is_gross, is_gross_correction,
+        Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_TRACK_COUNT,
+        add_alignment, is_gross_correction,
     },
     common_bias::update_common_biases,
     frame_errors::{compute_displacement_m, restore_frame_errors},
     radar::RadarState,
-    range_bias::{clear_range_biases, detect_range_bias},
+    range_bias::clear_range_biases,
     repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
     store::Store,
     survey::Survey,
     track::Handle,
     witnesses::{
-        Comparison, MAX_PLATFORM_LENGTH_M, MIN_COMMON_TRACK_COUNT, are_on_one_platform,
-        count_witness_tracks, has_independent_pair, to_point,
+        MAX_PLATFORM_LENGTH_M, MIN_COMMON_TRACK_COUNT, are_on_one_platform, count_witness_tracks,
+        to_point,
     },
 };
 use crate::{
@@ -40,19 +41,11 @@ const MIN_REMOTE_DISTANCE_M: f64 = 1000e3;
 const REMOTE_DISTANCE_FACTOR: f64 = 4.0;
 /// Beyond this distance it is remote in a network of any size.
 const MAX_REMOTE_DISTANCE_M: f64 = 2000e3;
-const MAX_SEARCHES_PER_CYCLE: usize = 4;
 /// A search that has failed in the first cycles of a contradiction is repeated with this period. So
 /// is the test of a correction.
 const RETRY_CYCLES: u32 = 4;
 /// Without a contradiction, the period doubles up to this value.
 const MAX_RETRY_CYCLES: u32 = 32;
-
-/// The result of a search that has found a gross transform.
-struct Finding {
-    radar: NodeId,
-    transform: RigidTransform,
-    references: Vec<NodeId>,
-}
 
 /// Marks the active radars that are far from the others and from the root, and agree with no other.
 /// A healthy radar can be one, so this only raises an alarm.
@@ -289,90 +282,14 @@ fn count_doubt(state: &mut AlignmentState) -> bool {
     state.doubt_cycles >= state.searched_doubt_cycles + period
 }
 
-fn search_transforms(
-    (store, survey): (&mut Store, &Survey),
-    solver: &mut BiasSolver,
-    mut suspects: Vec<NodeId>,
-    cycle: Cycle,
-) {
-    suspects.sort_by_key(|id| {
-        let AlignmentState { agreement, doubt_cycles, searched_doubt_cycles, .. } =
-            store.radars[id].alignment;
-        // The waiting time keeps radars with a lasting contradiction from taking every search.
-        let weight = agreement.disputed_count * (doubt_cycles - searched_doubt_cycles) as usize;
-        let priority = weight as f64 / (agreement.shared_count + agreement.disputed_count) as f64;
-        (!agreement.is_contradiction(), Reverse(priority.to_bits()), *id)
-    });
-    suspects.truncate(MAX_SEARCHES_PER_CYCLE);
-    for radar in store.radars.iter_mut().filter(|(id, _)| suspects.contains(id)).map(|r| r.1) {
-        radar.alignment.searched_doubt_cycles = radar.alignment.doubt_cycles;
-    }
-    suspects.retain(|&id| !detect_range_bias(store, survey, id, cycle));
-    // A misaligned radar makes its witnesses suspects too.
-    loop {
-        let register = |&id: &NodeId| register_radar(store, survey, id, cycle);
-        let findings: Vec<_> = suspects.iter().filter_map(register).collect();
-        let is_removal = |finding: &&Finding| {
-            undoes_correction(store, finding.radar, &finding.transform, Bias::default())
-        };
-        let has_references =
-            |finding: &&Finding| may_correct(store, finding.radar, &finding.references);
-        let decided = findings.iter().find(is_removal).or(findings.iter().find(has_references));
-        let Some(&Finding { radar: id, transform, .. }) = decided else {
-            findings.iter().for_each(|finding| suspect_radars(store, finding, cycle));
-            return suspects.iter().for_each(|&id| measure_disagreement(store, survey, id, cycle));
-        };
-        store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
-        command_correction(store, solver, id, &transform);
-        // A corrected radar is suspended, and so is no witness in the next round.
-        suspects = findings.iter().map(|finding| finding.radar).filter(|&r| r != id).collect();
-    }
-}
-
-fn may_correct(store: &Store, id: NodeId, references: &[NodeId]) -> bool {
-    store.radars[&id].alignment.declared.is_none() && has_independent_pair(store, references)
-}
-
-/// The inverse error of the references of one platform explains `finding` as well as an error of its radar.
-fn suspect_radars(store: &mut Store, finding: &Finding, cycle: Cycle) {
-    let is_minority = !has_independent_pair(store, &finding.references);
-    let inverses = finding
-        .references
-        .iter()
-        .filter(|_| is_minority)
-        .map(|&id| (id, finding.transform.invert()));
-    for (id, transform) in inverses.chain([(finding.radar, finding.transform)]) {
-        let error = to_alignment(store, id, &transform);
-        store.radars.entry(id).and_modify(|RadarState { alignment, .. }| {
-            (alignment.suspected_error, alignment.finding_cycle) = (error, cycle);
-        });
-    }
-}
-
-/// Widens the errors of the radar `id` if its contradiction has an alarm and no suspected error.
-fn measure_disagreement(store: &mut Store, survey: &Survey, id: NodeId, cycle: Cycle) {
-    let RadarState { alignment, position_m, .. } = &store.radars[&id];
-    if alignment.contradiction_cycles >= ALARM_DELAY_CYCLES {
-        let distance_m = (position_m.filter(|_| alignment.suspected_error.is_none()))
-            .and_then(|position_m| Comparison::new((store, survey), id, position_m, cycle))
-            .and_then(|comparison| comparison.measure_disagreement_m())
-            .unwrap_or(0.0);
-        store.radars.entry(id).and_modify(|radar| radar.alignment.disagreement_m = distance_m);
-    }
-}
-
-/// Searches for a gross transform that makes the single-sensor tracks of `id` duplicates of others.
-fn register_radar(store: &Store, survey: &Survey, id: NodeId, cycle: Cycle) -> Option<Finding> {
-    let position_m = store.radars[&id].position_m?;
-    let comparison = Comparison::new((store, survey), id, position_m, cycle)?;
-    let hypothesis = comparison.find_transform().filter(|h| is_gross(&h.transform, position_m))?;
-    let references = comparison.list_references(&hypothesis);
-    Some(Finding { radar: id, transform: hypothesis.transform, references })
-}
-
 /// Returns whether the radar `id` is right by its own data after `transform`. That data is one
 /// reference, and the origin of `transform` is the second.
-fn undoes_correction(store: &Store, id: NodeId, transform: &RigidTransform, bias: Bias) -> bool {
+pub fn undoes_correction(
+    store: &Store,
+    id: NodeId,
+    transform: &RigidTransform,
+    bias: Bias,
+) -> bool {
     let state = &store.radars[&id].alignment;
     (state.applied.is_some() || (bias != Bias::default() && state.declared.is_none()))
         && compose_correction(store, id, transform, bias)
@@ -417,7 +334,7 @@ fn get_gross_bias(state: &AlignmentState) -> Option<Bias> {
 }
 
 /// The correction takes over the bias estimate of the radar, which starts afresh.
-fn command_correction(
+pub fn command_correction(
     store: &mut Store,
     solver: &mut BiasSolver,
     id: NodeId,
@@ -445,7 +362,7 @@ fn compose_correction(
 }
 
 /// Returns `transform` as a correction of the radar `id`.
-fn to_alignment(store: &Store, id: NodeId, transform: &RigidTransform) -> Option<Alignment> {
+pub fn to_alignment(store: &Store, id: NodeId, transform: &RigidTransform) -> Option<Alignment> {
     let radar = store.radars.get(&id)?;
     let plane = store.atlas.get_chart(radar.position_m?)?.plane;
     let axis_map = plane.map_axes_at(GeoPoint::from(radar.sensor?.position).to_ecef()).invert();

@@ -4,6 +4,7 @@
 //! New sources are associated by the close of a cycle, and all tentative ones after its picture.
 
 mod alignment;
+mod alignment_search;
 mod alignment_state;
 mod atlas;
 mod atlas_updates;
