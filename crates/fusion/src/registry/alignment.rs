@@ -6,18 +6,16 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{
-    Alignment, Bias, BiasEstimate, Cycle, Ecef, GeoPoint, NodeId, Picture, Source,
-};
+use trackmesh_types::{Alignment, Cycle, Ecef, NodeId, Picture, Source};
 
 use super::{
-    Registry,
     alignment_search::{may_correct, search_transforms},
     alignment_state::{
         Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_TRACK_COUNT,
-        add_alignment, is_gross_correction,
+        is_gross_correction,
     },
     common_bias::update_common_biases,
+    corrections::{command_correction, get_gross_bias, to_alignment, undoes_correction},
     frame_errors::{compute_displacement_m, restore_frame_errors},
     radar::RadarState,
     range_bias::clear_range_biases,
@@ -31,7 +29,7 @@ use super::{
     },
 };
 use crate::{
-    BiasSolver, SyncRequest,
+    BiasSolver,
     bias::rigid::{INLIER_GATE, RigidTransform},
     estimate::subtract,
 };
@@ -132,28 +130,6 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
         let is_corroborated = shared.count() >= min_count
             && radar.alignment.applied_since + MERGE_CYCLES < saved.cycle;
         radar.alignment.restore_position(radar.boot, position, radar.sync_cycle, is_corroborated);
-    }
-}
-
-impl Registry {
-    /// Returns the estimate for the reply to `request`, or `None` if `radar` is to keep its own. Call
-    /// it after `handle_sync` has accepted `request`.
-    pub fn select_bias_estimate(
-        &mut self,
-        solver: &mut BiasSolver,
-        radar: NodeId,
-        request: &SyncRequest,
-    ) -> Option<BiasEstimate> {
-        let state = &mut self.store.radars.get_mut(&radar)?.alignment;
-        if state.record_declaration(request.declared_alignment) {
-            solver.remove_radar(radar);
-        }
-        if request.scope.is_none() {
-            return solver.get_initial_estimate(radar);
-        }
-        solver
-            .get_estimate(radar)
-            .filter(|_| solver.has_changed_since(radar, request.assignment_cycle))
     }
 }
 
@@ -282,20 +258,6 @@ fn count_doubt(state: &mut AlignmentState) -> bool {
     state.doubt_cycles >= state.searched_doubt_cycles + period
 }
 
-/// Returns whether the radar `id` is right by its own data after `transform`. That data is one
-/// reference, and the origin of `transform` is the second.
-pub fn undoes_correction(
-    store: &Store,
-    id: NodeId,
-    transform: &RigidTransform,
-    bias: Bias,
-) -> bool {
-    let state = &store.radars[&id].alignment;
-    (state.applied.is_some() || (bias != Bias::default() && state.declared.is_none()))
-        && compose_correction(store, id, transform, bias)
-            .is_some_and(|correction| !is_gross_correction(correction, 1.0))
-}
-
 /// Corrects a jump of the radar `id` if two independent radars hold its tracks `handles` in position.
 /// Otherwise it may as well be the repair of an error that has grown unnoticed.
 fn handle_jump(
@@ -326,47 +288,4 @@ fn handle_jump(
     } else if let Some(error) = to_alignment(store, id, transform) {
         store.radars.entry(id).and_modify(|radar| radar.alignment.suspect_jump(error, cycle));
     }
-}
-
-fn get_gross_bias(state: &AlignmentState) -> Option<Bias> {
-    let Alignment { heading_deg, offset_m } = state.gross_bias?;
-    Some(Bias { heading_deg, position_m: offset_m, ..Bias::default() })
-}
-
-/// The correction takes over the bias estimate of the radar, which starts afresh.
-pub fn command_correction(
-    store: &mut Store,
-    solver: &mut BiasSolver,
-    id: NodeId,
-    transform: &RigidTransform,
-) {
-    // The radar goes on applying an estimate that the solver has dropped for a lack of shared targets.
-    let bias = get_gross_bias(&store.radars[&id].alignment).unwrap_or(solver.remove_radar(id));
-    let correction = compose_correction(store, id, transform, bias);
-    if let Some((radar, correction)) = store.radars.get_mut(&id).zip(correction) {
-        radar.alignment.command_correction(correction);
-    }
-}
-
-/// Returns the sum of `transform`, `bias` and the correction that the radar applies.
-fn compose_correction(
-    store: &Store,
-    id: NodeId,
-    transform: &RigidTransform,
-    bias: Bias,
-) -> Option<Alignment> {
-    let bias = Alignment { heading_deg: bias.heading_deg, offset_m: bias.position_m };
-    let applied = add_alignment(store.radars.get(&id)?.alignment.applied, bias);
-    let sum = add_alignment(Some(applied), to_alignment(store, id, transform)?);
-    Some(Alignment { heading_deg: libm::remainderf(sum.heading_deg, 360.0), ..sum })
-}
-
-/// Returns `transform` as a correction of the radar `id`.
-pub fn to_alignment(store: &Store, id: NodeId, transform: &RigidTransform) -> Option<Alignment> {
-    let radar = store.radars.get(&id)?;
-    let plane = store.atlas.get_chart(radar.position_m?)?.plane;
-    let axis_map = plane.map_axes_at(GeoPoint::from(radar.sensor?.position).to_ecef()).invert();
-    let shift_m = axis_map.apply(subtract(radar.position_m?, transform.apply(radar.position_m?)));
-    let heading_deg = transform.get_rotation_deg() as f32;
-    Some(Alignment { heading_deg, offset_m: shift_m.map(|value| value as f32) })
 }

@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use trackmesh_types::{Bias, Cycle, NodeId};
 
 use super::{
-    alignment::{command_correction, to_alignment, undoes_correction},
     alignment_state::{ALARM_DELAY_CYCLES, AlignmentState, is_gross},
+    corrections::{command_correction, to_alignment, undoes_correction},
     radar::RadarState,
     range_bias::detect_range_bias,
     store::Store,

@@ -8,9 +8,8 @@ use trackmesh_types::{
 };
 
 use super::{
-    common_bias::CommonBias,
-    range_bias::RangeBias,
     track::{Handle, Input, TrackData},
+    uncorrected_bias::{CommonBias, RangeBias},
 };
 use crate::{
     bias::{

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Bias, Cycle, NodeId};
 
-use super::{store::Store, witnesses::are_on_one_platform};
+use super::{store::Store, uncorrected_bias::CommonBias, witnesses::are_on_one_platform};
 use crate::{BiasSolver, bias::rigid::measure_squared_m2, estimate::add_scaled};
 
 const UPDATE_PERIOD_CYCLES: u64 = 4;
@@ -18,20 +18,6 @@ const SAMPLE_COUNT: usize = 16;
 /// The sigmas of the biases before any scatter is known. They count as one sample.
 const USUAL_HEADING_SIGMA_DEG: f64 = 0.1;
 const USUAL_POSITION_SIGMA_M: f64 = 10.0;
-
-/// Root mean square errors, at the position of a radar.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CommonBias {
-    pub heading_cdeg: i32,
-    pub offset_m: i32,
-}
-
-impl CommonBias {
-    pub fn compute_error_m(self, range_m: f64) -> f64 {
-        let heading_rad = (f64::from(self.heading_cdeg) / 100.0).to_radians();
-        libm::hypot(self.offset_m.into(), heading_rad * range_m)
-    }
-}
 
 /// A radar that shares no target keeps its last value, as it keeps its bias estimate.
 pub fn update_common_biases(store: &mut Store, solver: &BiasSolver, cycle: Cycle) {

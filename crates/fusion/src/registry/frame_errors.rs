@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Alignment, GeoPoint, LocalPlane, NodeId, Picture, StateTableId, Track};
 
-use super::{common_bias::CommonBias, store::Store};
+use super::{store::Store, uncorrected_bias::CommonBias};
 use crate::estimate::{split_vector, subtract};
 
 /// The root mean square of a displacement that is as likely as none, over that displacement.

@@ -9,7 +9,9 @@ mod alignment_state;
 mod atlas;
 mod atlas_updates;
 mod backlog;
+mod bias_reply;
 mod common_bias;
+mod corrections;
 mod decisions;
 mod detections;
 mod early;
@@ -43,6 +45,7 @@ mod survey;
 mod track;
 mod tracks;
 mod transponders;
+mod uncorrected_bias;
 mod witnesses;
 mod workload;
 

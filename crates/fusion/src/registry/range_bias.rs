@@ -5,7 +5,7 @@
 
 use trackmesh_types::{Cycle, NodeId};
 
-use super::{store::Store, survey::Survey, witnesses::Comparison};
+use super::{store::Store, survey::Survey, uncorrected_bias::RangeBias, witnesses::Comparison};
 use crate::BiasSolver;
 
 /// A smaller difference is within the gates of the associator.
@@ -14,12 +14,6 @@ const MIN_RANGE_OFFSET_M: f64 = 150.0;
 const MAX_RESIDUAL_SHARE: f32 = 0.75;
 /// The tracks have this long to merge, and to give the solver a new residual.
 const SETTLING_CYCLES: u64 = 20;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RangeBias {
-    pub sigma_m: u16,
-    pub since: Cycle,
-}
 
 /// Returns whether a range bias explains the disputed tracks of the radar `id`, and records it.
 pub fn detect_range_bias(store: &mut Store, survey: &Survey, id: NodeId, cycle: Cycle) -> bool {
