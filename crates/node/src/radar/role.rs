@@ -74,6 +74,8 @@ pub struct Radar {
     list_count: u64,
     /// The `list_count` before the first list without a feed fault. A sensor can start after its node.
     sensor_start_index: Option<u64>,
+    /// The first lists that were empty for the latency of the sensor. Only tracks start an election.
+    latency_list_count: u64,
     /// The network already had heads when this radar started.
     has_found_heads: bool,
     last_list: Option<(Cycle, TrackList)>,
@@ -113,6 +115,7 @@ impl Radar {
             clutter_filter: ClutterFilter::default(),
             list_count: 0,
             sensor_start_index: None,
+            latency_list_count: 0,
             has_found_heads: false,
             last_list: None,
             last_list_time: Instant(0),
@@ -173,6 +176,9 @@ impl Radar {
         let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         if self.get_feed_fault(context.now).is_none() {
             self.sensor_start_index.get_or_insert(self.list_count);
+        }
+        if list.tracks.is_empty() && self.list_count < list.profile.latency_s.ceil() as u64 {
+            self.latency_list_count = self.list_count + 1;
         }
         self.list_count += 1;
         if self.rate_control.is_rate_limited()
@@ -292,7 +298,8 @@ impl Radar {
         } else {
             0
         };
-        self.has_found_heads || self.list_count > ELECTION_LIST_COUNT + delay
+        self.has_found_heads
+            || self.list_count > self.latency_list_count + ELECTION_LIST_COUNT + delay
     }
 
     /// Returns the picture of this radar alone, if it has a list of the current cycle.
