@@ -1,6 +1,6 @@
 """Fits the simulator's cost of each unit of work to the measured times of the root merge.
 
-    RAYON_NUM_THREADS=1 trackmesh simulate scale --duration-s 12 --compute-factor 1 --threads 1 \\
+    RAYON_NUM_THREADS=1 trackmesh simulate scale --duration-s 12 --compute-factor 1 \\
         --log-filter trackmesh_sim::host::compute_cost=trace 2> jobs.log
     python tools/fit_compute_cost.py jobs.log
 

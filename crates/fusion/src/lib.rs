@@ -24,7 +24,7 @@ pub use bias::{
     BiasSolver, BiasStatistics, REALIGNMENT_CYCLES, correct_alignment, get_bias_prior,
     reset_alignment_bias, widen_ranges,
 };
-pub use combiner::Combiner;
+pub use combiner::{Combiner, Grouping};
 pub use estimate::CovarianceExt;
 pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;
@@ -32,6 +32,7 @@ pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
     PRIMARY_SOURCE_COUNT, Progress, Registry, find_birth_cycle, frame_errors::FrameErrors,
+    has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
 pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};

@@ -10,7 +10,7 @@ use trackmesh_types::{
     SpoolContact, SpoolPacket, TrackDescription, TrackList, TrackNumber,
 };
 
-use crate::{Evaluation, Job};
+use crate::{Evaluation, GroupingJob, Job};
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -90,6 +90,8 @@ pub enum Input<'a> {
     SetKeys(KeyRing),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
+    /// A job of `Output::GroupingJob` has run.
+    GroupingFinished(GroupingJob),
     /// A job of `Output::ReplicaJob` has run.
     ReplicaJobFinished(FinishedJob),
 }
@@ -121,6 +123,8 @@ pub enum Output {
     Event(Event),
     /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.
     Job(Job),
+    /// Like `Job`, on a thread of its own.
+    GroupingJob(GroupingJob),
     /// The driver calls `ReplicaJob::run`, on one further thread for each kind of job.
     ReplicaJob(ReplicaJob),
 }

@@ -23,6 +23,7 @@ mod sync_request;
 mod transponder_messages;
 mod wire_message;
 
+pub use head::grouping::GroupingJob;
 pub use io::*;
 pub use message::unwrap_radar_report;
 pub use node::Node;

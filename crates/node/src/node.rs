@@ -116,7 +116,7 @@ impl Node {
         self.mesh.get_standstill_duration()
     }
 
-    /// Makes the root merge emit its work as `Output::Job` instead of doing it at once.
+    /// Makes the node emit `Output::Job` and `Output::GroupingJob` instead of doing their work at once.
     pub fn delegate_jobs(&mut self) {
         self.roles.sink.has_worker = true;
     }
@@ -157,7 +157,7 @@ impl Node {
                 // After a stall, frames with reports can follow a flush deadline. So no frame
                 // causes a flush, and the deadline is tested when they have all been handled.
                 if context.is_due(roles.get_flush_deadline()) {
-                    roles.head.handle_timeout(&mut context);
+                    roles.head.handle_timeout(&mut context, roles.sink.has_worker);
                 }
             }
             Input::Subscribe { area, after } => {
@@ -178,6 +178,7 @@ impl Node {
                     replica.finish_job(now.monotonic, job);
                 }
             }
+            Input::GroupingFinished(job) => roles.head.finish_grouping(&mut context, job),
             Input::JobFinished(job) => {
                 roles.sink.finish_job(&mut context, &mut roles.pictures, job)
             }

@@ -79,6 +79,10 @@ impl Driver {
             match output {
                 Output::Event(event) => self.events.push(event),
                 Output::Job(job) => self.running_job = Some((self.time + self.job_duration, job)),
+                Output::GroupingJob(mut job) => {
+                    job.run();
+                    self.send_input(Input::GroupingFinished(job));
+                }
                 Output::Picture(Publication { picture, .. })
                     if picture.radars.iter().any(|r| r.age_cycles == 0 && r.feed_ok) =>
                 {

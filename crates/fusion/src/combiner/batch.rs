@@ -9,7 +9,8 @@ use trackmesh_types::{
 
 use super::{
     entries::{Entries, Indexes, recycle_buffer},
-    new_sources::write_new_sources,
+    job::Grouping,
+    new_sources::{NewSources, write_new_sources},
 };
 use crate::{
     BiasStatistics,
@@ -40,6 +41,8 @@ struct Group {
 }
 
 pub struct Batch {
+    /// Differs from that of every other batch of its combiner.
+    pub serial_number: u64,
     pub origin: FixedPoint,
     entries: Entries,
     groups: Vec<Group>,
@@ -54,11 +57,12 @@ pub struct Batch {
 
 impl Batch {
     /// Takes over the buffers of `spare`.
-    pub fn new(origin: FixedPoint, spare: Option<Self>) -> Self {
+    pub fn new(serial_number: u64, origin: FixedPoint, spare: Option<Self>) -> Self {
         let (entries, groups, label_count) = spare.map_or((None, Vec::new(), 0), |spare| {
             (Some(spare.entries), recycle_buffer(spare.groups), spare.group_by_label.len())
         });
         Self {
+            serial_number,
             origin,
             entries: Entries::new(LocalPlane::new(origin.into()), entries),
             groups,
@@ -84,12 +88,10 @@ impl Batch {
 
     /// Returns the cluster tracks of the labelled entries since the last call.
     pub fn take_tracks(&mut self) -> Vec<ClusterTrack> {
-        // This bounds the time of all calibrations of a cycle to twice that of the last one.
-        if self.entries.count_entries() >= 2 * self.calibrated_count {
-            self.calibrate();
-        }
+        self.update_calibration();
         let is_unsent = |&index: &usize| {
-            self.groups[index].entries.last().is_some_and(|&last| last >= self.first_unsent)
+            let last = self.groups[index].entries.last().filter(|&&i| i >= self.first_unsent);
+            last.is_some_and(|&last| self.get_track(last).key.get_label().is_some())
         };
         let unsent_groups: Vec<usize> = (0..self.groups.len()).filter(is_unsent).collect();
         let mut tracks = Vec::with_capacity(unsent_groups.len() * 3 / 2);
@@ -105,13 +107,35 @@ impl Batch {
 
     /// Returns the cluster tracks of the new sources since the last call. Call `take_tracks` first.
     pub fn take_proposals(&mut self, cycle: Cycle, proposes_labels: bool) -> Vec<ClusterTrack> {
-        let unsent = std::mem::replace(&mut self.first_unproposed, self.first_unsent);
-        let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();
-        let new_entries: Vec<u32> = (unsent..self.first_unsent).filter(is_new).collect();
-        let labels = self.groups.iter().take_while(|_| proposes_labels).filter_map(|group| {
-            Some((self.get_track(group.entries[0]).key.get_label()?, &group.entries))
-        });
-        let rows = write_new_sources(&self.entries, &new_entries, labels, cycle);
+        let sources = self.select_new_sources(proposes_labels);
+        self.first_unproposed = self.entries.count_entries();
+        self.add_proposals(write_new_sources(&self.entries, &sources, cycle))
+    }
+
+    /// Takes the new sources that `take_proposals` would, if they and their labels are `min_count`.
+    pub fn take_grouping(
+        &mut self,
+        cycle: Cycle,
+        proposes_labels: bool,
+        min_count: usize,
+    ) -> Option<Grouping> {
+        let sources = self.select_new_sources(proposes_labels);
+        (sources.new_entries.len() + sources.labels.len() >= min_count).then(|| {
+            self.update_calibration();
+            self.first_unproposed = self.entries.count_entries();
+            Grouping {
+                cycle,
+                origin: self.origin,
+                batch_number: self.serial_number,
+                entries: self.entries.copy_measurements(),
+                sources,
+                rows: Vec::new(),
+            }
+        })
+    }
+
+    /// Returns the cluster tracks of `rows`, and keeps their groups for the statistics.
+    pub fn add_proposals(&mut self, rows: Vec<(ClusterTrack, Indexes)>) -> Vec<ClusterTrack> {
         let add_group = |(track, entries): (ClusterTrack, Indexes)| {
             // A new target shows the errors of its radars.
             if track.label.is_none() && entries.len() > 1 {
@@ -122,10 +146,26 @@ impl Batch {
         rows.into_iter().map(add_group).collect()
     }
 
+    fn select_new_sources(&self, proposes_labels: bool) -> NewSources {
+        let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();
+        let new_entries = (self.first_unproposed..self.entries.count_entries()).filter(is_new);
+        let labels = self.groups.iter().take_while(|_| proposes_labels).filter_map(|group| {
+            Some((self.get_track(group.entries[0]).key.get_label()?, &group.entries))
+        });
+        NewSources::select(&self.entries, new_entries.collect(), labels)
+    }
+
     /// Returns the statistics of each radar's errors, if they are due in `cycle`.
     pub fn compute_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
         self.calibrate();
         self.entries.compute_statistics(self.groups.iter().map(|group| &group.entries), cycle)
+    }
+
+    /// Its condition bounds the time of all calibrations of a cycle to twice that of the last one.
+    fn update_calibration(&mut self) {
+        if self.entries.count_entries() >= 2 * self.calibrated_count {
+            self.calibrate();
+        }
     }
 
     fn calibrate(&mut self) {

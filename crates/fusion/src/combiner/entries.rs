@@ -41,6 +41,7 @@ pub type Indexes = SmallVec<[u32; 12]>;
 /// A fusion, and the positions of the measurements that it leaves out.
 type GatedFusion = (Fusion, SmallVec<[usize; 4]>);
 
+#[derive(Clone)]
 struct Radar {
     reporter: Reporter,
     bias: BiasEstimate,
@@ -62,6 +63,7 @@ impl OutlierCount {
     }
 }
 
+#[derive(Clone)]
 pub struct Entry {
     /// The index of its radar among those of the cycle.
     pub radar: usize,
@@ -112,6 +114,17 @@ impl Entries {
             seen_keys: FxHashSet::with_capacity_and_hasher(entries.len(), FxBuildHasher),
             entries: recycle_buffer(entries),
             targets,
+        }
+    }
+
+    /// Returns a copy that can list and fuse measurements.
+    pub fn copy_measurements(&self) -> Self {
+        Self {
+            radars: self.radars.clone(),
+            heading_errors: self.heading_errors.clone(),
+            hulls: self.hulls,
+            entries: self.entries.clone(),
+            ..Self::new(self.plane, None)
         }
     }
 

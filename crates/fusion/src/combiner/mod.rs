@@ -8,6 +8,7 @@ mod batch;
 mod entries;
 mod grouping;
 mod headings;
+mod job;
 mod new_sources;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, GeoPoint, RadarReport};
 
 use self::batch::Batch;
+pub use self::job::Grouping;
 use crate::BiasStatistics;
 
 /// The number of cycles that can be open at once.
@@ -30,6 +32,7 @@ pub struct Combiner {
     /// a proposal, so this is set only in a staged start, which needs it (journal/grouping-at-heads.md).
     pub proposes_labels: bool,
     batches: BTreeMap<Cycle, Vec<Batch>>,
+    batch_count: u64,
     /// The buffers of the last closed cycle. New ones would grow by copying, and fault on each page.
     spare_batch: Option<Batch>,
 }
@@ -49,7 +52,8 @@ impl Combiner {
             GeoPoint::from(batch.origin).to_ecef().distance_m(origin) < MAX_ORIGIN_DISTANCE_M
         };
         let index = batches.iter().position(is_near).unwrap_or_else(|| {
-            batches.push(Batch::new(report.origin, self.spare_batch.take()));
+            self.batch_count += 1;
+            batches.push(Batch::new(self.batch_count, report.origin, self.spare_batch.take()));
             batches.len() - 1
         });
         batches[index].add_report(report);
@@ -71,6 +75,24 @@ impl Combiner {
     /// Like `flush`, but keeps the new sources for a later `flush`.
     pub fn flush_labelled(&mut self, cycle: Cycle) -> Option<ClusterReport> {
         self.take_report(cycle, Batch::take_tracks)
+    }
+
+    /// Takes the new sources of one plane out of the next `flush`, if they and the labels that they
+    /// can be proposed for are at least `min_count`, which must be positive.
+    pub fn take_grouping(&mut self, cycle: Cycle, min_count: usize) -> Option<Grouping> {
+        let mut batches = self.batches.get_mut(&cycle)?.iter_mut();
+        batches.find_map(|batch| batch.take_grouping(cycle, self.proposes_labels, min_count))
+    }
+
+    /// Returns the report of a `grouping` that has run.
+    pub fn finish_grouping(&mut self, grouping: Grouping) -> ClusterReport {
+        let Grouping { cycle, origin, batch_number, rows, .. } = grouping;
+        let mut batches = self.batches.get_mut(&cycle).into_iter().flatten();
+        let tracks = match batches.find(|batch| batch.serial_number == batch_number) {
+            Some(batch) => batch.add_proposals(rows),
+            None => rows.into_iter().map(|(track, _)| track).collect(),
+        };
+        ClusterReport { cycle, origin, tracks }
     }
 
     /// Closes `cycle` and all earlier ones, and returns the statistics for the root's `BiasSolver`.

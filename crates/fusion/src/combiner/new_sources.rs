@@ -17,30 +17,52 @@ const MIN_BURST_COUNT: usize = 64;
 const MAX_SAMPLE_COUNT: usize = 16;
 const MIN_MEMBER_COUNT: usize = 3;
 
-/// Returns the rows of `new_entries`, each with the entries that it holds. `labels` has the entries
-/// of each label.
-pub fn write_new_sources<'a>(
+/// The entries that one run of the associator takes.
+#[derive(Default)]
+pub struct NewSources {
+    pub new_entries: Vec<u32>,
+    /// The entries of each label that a new source can be proposed for.
+    pub labels: Vec<(TrackId, Indexes)>,
+}
+
+impl NewSources {
+    /// `labels` has the entries of each label.
+    pub fn select<'a>(
+        entries: &Entries,
+        new_entries: Vec<u32>,
+        labels: impl Iterator<Item = (TrackId, &'a Indexes)>,
+    ) -> Self {
+        let needs_labels = new_entries.iter().any(|&index| may_join(entries, index));
+        let labels = (labels.take_while(|_| needs_labels))
+            .filter(|(_, indexes)| indexes.iter().all(|&index| is_current(entries, index)))
+            .map(|(label, indexes)| (label, indexes.clone()));
+        Self { labels: labels.collect(), new_entries }
+    }
+}
+
+fn may_join(entries: &Entries, index: u32) -> bool {
+    entries.get_entry(index).track.ages.held_cycles >= MIN_JOINING_CYCLES
+}
+
+fn is_current(entries: &Entries, index: u32) -> bool {
+    entries.get_entry(index).track.ages.coasting_cycles == 0
+}
+
+/// Returns the rows of the new sources, each with the entries that it holds.
+pub fn write_new_sources(
     entries: &Entries,
-    new_entries: &[u32],
-    labels: impl Iterator<Item = (TrackId, &'a Indexes)>,
+    NewSources { new_entries, labels }: &NewSources,
     cycle: Cycle,
 ) -> Vec<(ClusterTrack, Indexes)> {
-    let get_ages = |index: u32| entries.get_entry(index).track.ages;
-    let may_join = |&index: &u32| get_ages(index).held_cycles >= MIN_JOINING_CYCLES;
-    let is_current = |&index: &u32| get_ages(index).coasting_cycles == 0;
-    let needs_labels = new_entries.iter().any(may_join);
-    let (labels, tracks): (Vec<_>, Vec<_>) = (labels.take_while(|_| needs_labels))
-        .filter(|(_, indexes)| indexes.iter().all(is_current))
-        .map(|(label, indexes)| (label, create_item(entries, indexes)))
-        .unzip();
+    let tracks: Vec<_> = labels.iter().map(|(_, indexes)| create_item(entries, indexes)).collect();
     let sources: Vec<_> = new_entries.iter().map(|&index| create_item(entries, &[index])).collect();
     let (mut rows, mut is_proposed) = (Vec::new(), vec![false; sources.len()]);
     let mut sample_count = if sources.len() < MIN_BURST_COUNT { 0 } else { MAX_SAMPLE_COUNT };
     for Proposal { track, sources: mut positions } in propose_groups(&sources, &tracks, cycle) {
         positions.retain(|&mut position| {
-            is_current(&new_entries[position])
+            is_current(entries, new_entries[position])
                 && SlantPlot::find(&sources[position].measurement).is_none()
-                && (track.is_none() || may_join(&new_entries[position]))
+                && (track.is_none() || may_join(entries, new_entries[position]))
         });
         if sample_count > 0 && positions.len() > MIN_MEMBER_COUNT {
             positions.pop();
@@ -66,7 +88,7 @@ pub fn write_new_sources<'a>(
         let mut members: Vec<_> = indexes.iter().map(|&index| entries.to_member(index)).collect();
         // Sorted members take fewer bits.
         members.sort_unstable();
-        rows.push((ClusterTrack { label: track.map(|i| labels[i]), estimate, members }, indexes));
+        rows.push((ClusterTrack { label: track.map(|i| labels[i].0), estimate, members }, indexes));
     }
     for position in (0..sources.len()).filter(|&position| !is_proposed[position]) {
         let (index, estimate) = (new_entries[position], sources[position].measurement.estimate);

@@ -2,97 +2,75 @@
 
 use std::cmp::Ordering;
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
-use trackmesh_types::{
-    Absence, ClusterReport, ClusterTrack, Cycle, LocalPlane, LogTime, Member, Reporter, Source,
-    TrackId,
-};
+use trackmesh_types::{Absence, ClusterReport, Cycle, LogTime, Member, Reporter, Source, TrackId};
 
 use super::{
-    atlas::Chart,
+    binding::{NewSources, PendingBinding},
     jumps::defer_jump,
-    prefetch::{BATCH_LENGTH, prefetch_bindings, prefetch_rows, prefetch_tracks},
+    prefetch::{BATCH_LENGTH, prefetch_bindings, prefetch_members, prefetch_tracks},
     radar::Binding,
+    rows::{Row, Rows, classify_rows, has_plausible_source},
     store::Store,
     track::{Handle, Input},
 };
-use crate::{
-    estimate::{Measurement, PlaneTransform},
-    model::{fuse::REASSOCIATION_GATE, motion::predict_straight, score::compute_rough_distance},
-};
+use crate::model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance};
 
 /// A head does not know which radars see nothing, so a smaller proposal may be two false tracks.
 const MIN_CONFIRMED_PROPOSAL_COUNT: usize = 3;
 
-/// A radar whose reports arrive is heard at least this often.
-const MAX_SILENT_CYCLES: u64 = 5;
+/// The tracks that get the data of one row.
+type Tracks = SmallVec<[Handle; 2]>;
 
-/// Adds part of a head's report, of any recent cycle. Returns the number of new sources.
-pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
-    if report.tracks.is_empty() {
-        return 0;
-    }
-    store.cover_position(report.origin.into());
-    let plane = LocalPlane::new(report.origin.into());
-    let create_transform = |chart: &Chart| (*chart, PlaneTransform::new(&plane, &chart.plane));
-    let common_transform = store.atlas.get_only_chart().map(create_transform);
-    let mut new_count = 0;
-    for (index, ClusterTrack { label, estimate, members }) in report.tracks.iter().enumerate() {
-        if index % BATCH_LENGTH == 0 {
-            prefetch_rows(
-                store,
-                &report.tracks[index..report.tracks.len().min(index + BATCH_LENGTH)],
-            );
-        }
-        let convert = |(chart, transform): &(Chart, PlaneTransform)| {
-            Measurement::from(chart.embed_estimate(transform.transform_estimate(estimate)))
-        };
-        let measurement = common_transform.as_ref().map(convert).or_else(|| {
-            let chart = store.atlas.find_chart(plane.unproject(estimate.position_m))?;
-            Some(convert(&create_transform(chart)))
-        });
-        let Some(mut measurement) = measurement else { continue };
-        let mut cycle = report.cycle;
-        if let [member] = members[..] {
-            let radar = store.radars.get(&member.reporter.radar);
-            measurement.radar_position_m = radar.and_then(|radar| radar.position_m);
-            let coasting_cycles = member.ages.coasting_cycles;
-            cycle = cycle - coasting_cycles.into();
-            let estimate = predict_straight(&measurement.estimate, -f64::from(coasting_cycles));
-            measurement.estimate.position_m = estimate.position_m;
-            measurement.estimate.observation_age_s = estimate.observation_age_s;
-        }
-        let row = Row { report_cycle: report.cycle, cycle, measurement };
-        match (*label, &members[..]) {
-            (Some(label), []) => {
-                let track = store.tracks.adopt_label(label, cycle);
-                if has_plausible_source(store, track, cycle) {
-                    store.add_input(track, cycle, Input { source: None, measurement });
-                }
-            }
-            (Some(label), [member]) if member.ages.held_cycles == 0 => {
-                row.add_labelled_source(store, label, member);
-            }
-            (label, members) => new_count += row.add_new_sources(store, label, members),
+/// Adds parts of heads' reports, which are all of one recent cycle. Returns the number of new sources.
+pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
+    let reports: Vec<_> = reports.iter().copied().filter(|r| !r.tracks.is_empty()).collect();
+    let Some(cycle) = reports.first().map(|report| report.cycle) else { return 0 };
+    debug_assert!(reports.iter().all(|report| report.cycle == cycle));
+    reports.iter().for_each(|report| store.cover_position(report.origin.into()));
+    let mut chunks = classify_rows(store, &reports);
+    let inputs: Vec<_> = chunks.iter().map(|rows| &rows.inputs[..]).collect();
+    store.add_inputs(cycle, &inputs.concat());
+    let mut new_count = add_proposals(store, &mut chunks);
+    for Rows { others, .. } in &chunks {
+        for batch in others.chunks(BATCH_LENGTH) {
+            prefetch_members(store, batch.iter().map(|row| (row.label, row.members)));
+            new_count += batch.iter().map(|row| row.add_any_members(store)).sum::<usize>();
         }
     }
     store.fuse_changed_tracks();
     new_count
 }
 
-/// Returns whether fused data of `cycle` can come from the sources of `track`. Otherwise a partition
-/// has given its label to other sources, which their radars have yet to upload.
-fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
-    let track = &store.tracks[track];
-    let was_heard = |source: &Source| {
-        store
-            .radars
-            .get(&source.radar)
-            .is_some_and(|r| r.heard_cycle.max(r.omitted_cycle) + MAX_SILENT_CYCLES >= cycle)
-    };
-    !track.is_published
-        || track.get_live_sources().iter().any(was_heard)
-        || track.ended_sources.iter().any(|ended| cycle < ended.end_cycle)
+/// Binds the sources of the proposals, and returns their number. A row that repeats a source of an
+/// earlier one joins the other rows.
+fn add_proposals(store: &mut Store, chunks: &mut [Rows]) -> usize {
+    let (mut pending, mut seen_sources) = (Vec::new(), FxHashSet::default());
+    for Rows { proposals, others, .. } in chunks {
+        for batch in proposals.chunks(BATCH_LENGTH) {
+            let labels = batch.iter().filter_map(|(row, _)| row.label);
+            prefetch_tracks(store, labels.filter_map(|label| store.tracks.resolve_label(label)));
+            for (row, sources) in batch {
+                if !sources
+                    .iter()
+                    .all(|(source, _)| seen_sources.insert((source.radar, source.number)))
+                {
+                    others.push(*row);
+                    continue;
+                }
+                for (Source { radar, boot, .. }, _) in sources {
+                    store.observe_boot(*radar, *boot, row.report_cycle);
+                }
+                let mut tracks = Tracks::new();
+                row.list_new_sources(store, sources.clone(), &mut tracks, &mut pending);
+                let source = Some(sources[0].0).filter(|_| sources.len() == 1);
+                tracks.into_iter().for_each(|track| row.add_input(store, track, source));
+            }
+        }
+    }
+    store.insert_bindings(&pending);
+    pending.len()
 }
 
 pub fn add_absences(store: &mut Store, absences: &[Absence], cycle: Cycle) {
@@ -129,15 +107,24 @@ fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> 
     (cycle >= store.open_cycle).then(|| store.tracks.set_awaited(track, false))
 }
 
-/// The data of one cluster track.
-struct Row {
-    report_cycle: Cycle,
-    /// Earlier than `report_cycle` for a source that is coasting.
-    cycle: Cycle,
-    measurement: Measurement,
-}
+impl Row<'_> {
+    /// Adds a row of any kind. Returns the number of new sources.
+    fn add_any_members(&self, store: &mut Store) -> usize {
+        match (self.label, self.members) {
+            (Some(label), []) => {
+                let track = store.tracks.adopt_label(label, self.cycle);
+                if has_plausible_source(store, track, self.cycle) {
+                    self.add_input(store, track, None);
+                }
+            }
+            (Some(label), [member]) if member.ages.held_cycles == 0 => {
+                self.add_labelled_source(store, label, member);
+            }
+            _ => return self.add_new_sources(store),
+        }
+        0
+    }
 
-impl Row {
     fn add_input(&self, store: &mut Store, track: Handle, source: Option<Source>) {
         let input = Input { source, measurement: self.measurement };
         if !defer_jump(store, track, self.cycle, &input) {
@@ -198,21 +185,13 @@ impl Row {
         (distance < REASSOCIATION_GATE).then_some(handle)
     }
 
-    /// Binds `members` to the track of `label`, which their head proposes, or else to a new track.
-    /// Returns how many of them were not bound yet.
-    fn add_new_sources(
-        &self,
-        store: &mut Store,
-        label: Option<TrackId>,
-        members: &[Member],
-    ) -> usize {
-        let mut new_sources = SmallVec::<[(Source, LogTime); 16]>::new();
-        let mut tracks = SmallVec::<[Handle; 2]>::new();
+    /// Binds the members that are not bound yet, and returns their number.
+    fn add_new_sources(&self, store: &mut Store) -> usize {
+        let (mut new_sources, mut tracks) = (NewSources::new(), Tracks::new());
         let mut last_source = None;
-        for member in members {
+        for member in self.members {
             let Some(source) = self.find_source(store, member) else { continue };
-            let cycle = self.report_cycle - member.ages.held_cycles.into();
-            let birth = LogTime { sequence: member.ages.birth, cycle };
+            let birth = self.compute_birth(member);
             if store.radars[&source.radar].log.has_ended(source.number, birth.sequence) {
                 continue;
             }
@@ -233,29 +212,39 @@ impl Row {
             }
             last_source = Some(source);
         }
-        let new_count = new_sources.len();
-        let label = label.filter(|_| new_count > 0);
+        let mut pending = Vec::new();
+        self.list_new_sources(store, new_sources, &mut tracks, &mut pending);
+        store.insert_bindings(&pending);
+        let source = last_source.filter(|_| self.members.len() == 1);
+        tracks.into_iter().for_each(|track| self.add_input(store, track, source));
+        pending.len()
+    }
+
+    /// Lists `new_sources` in the track that their head proposes, or else in a new track, and adds
+    /// those to `tracks`.
+    fn list_new_sources(
+        &self,
+        store: &mut Store,
+        mut new_sources: NewSources,
+        tracks: &mut Tracks,
+        pending: &mut Vec<PendingBinding>,
+    ) {
+        let label = self.label.filter(|_| !new_sources.is_empty());
         if let Some(track) = label.and_then(|label| self.find_proposed_track(store, label)) {
             // The associator decides between a member and the source that its radar has in the track.
-            let (accepted, blocked): (SmallVec<[_; 16]>, _) =
+            let (accepted, blocked): (NewSources, _) =
                 (new_sources.into_iter()).partition(|(source, _)| {
                     store.tracks[track].find_live_source(source.radar).is_none()
                 });
             tracks.extend((!accepted.is_empty() && !tracks.contains(&track)).then_some(track));
-            store.bind_sources(track, &accepted);
+            store.list_sources(track, &accepted, false, pending);
             new_sources = blocked;
         }
         if !new_sources.is_empty() {
-            tracks.push(store.tracks.create_track(self.report_cycle, None));
-            store.bind_sources(tracks[tracks.len() - 1], &new_sources);
-            if new_sources.len() < MIN_CONFIRMED_PROPOSAL_COUNT {
-                new_sources.iter().for_each(|&(source, _)| store.reopen_source(source));
-            }
+            let track = store.tracks.create_track(self.report_cycle, None);
+            let is_tentative = new_sources.len() < MIN_CONFIRMED_PROPOSAL_COUNT;
+            store.list_sources(track, &new_sources, is_tentative, pending);
+            tracks.push(track);
         }
-        let source = last_source.filter(|_| members.len() == 1);
-        for track in tracks {
-            self.add_input(store, track, source);
-        }
-        new_count
     }
 }

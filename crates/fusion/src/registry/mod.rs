@@ -10,6 +10,7 @@ mod atlas;
 mod atlas_updates;
 mod backlog;
 mod bias_reply;
+mod binding;
 mod common_bias;
 mod corrections;
 mod decisions;
@@ -39,10 +40,12 @@ mod responsibility;
 mod restart_window;
 mod restore;
 mod resumption;
+mod rows;
 mod saved_state;
 mod store;
 mod survey;
 mod track;
+mod track_table;
 mod tracks;
 mod transponders;
 mod uncorrected_bias;
@@ -55,7 +58,12 @@ use trackmesh_types::{
     NodeId, Picture, RadarStatus, Scope, Source, TrackId, TransponderLoss,
 };
 
-pub use self::{backlog::PRIMARY_SOURCE_COUNT, saved_state::find_birth_cycle, tracks::Progress};
+pub use self::{
+    backlog::PRIMARY_SOURCE_COUNT,
+    rows::{has_new_sources, is_bulk},
+    saved_state::find_birth_cycle,
+    tracks::Progress,
+};
 use self::{
     early::EarlyPasses,
     expiry::ExpiryClock,
@@ -184,7 +192,12 @@ impl Registry {
 
     /// Takes in part of a head's report, of the open cycle or of an earlier one.
     pub fn add_report(&mut self, report: &ClusterReport) {
-        self.new_source_count += ingest::add_report(&mut self.store, report);
+        self.add_reports(&[report]);
+    }
+
+    /// Like `add_report`, for `reports` of one cycle. It uses all cores if they have many rows.
+    pub fn add_reports(&mut self, reports: &[&ClusterReport]) {
+        self.new_source_count += ingest::add_reports(&mut self.store, reports);
     }
 
     /// Takes in the absences of a head's report of `cycle`.

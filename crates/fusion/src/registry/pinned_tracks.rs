@@ -91,8 +91,13 @@ impl TrackManager {
 impl Store {
     /// Exchanges the radar sources of two tracks, with their data.
     pub fn swap_radar_sources(&mut self, handles: [Handle; 2]) {
-        let Some([first, second]) = self.tracks.states.get_disjoint_mut(handles) else { return };
-        first.swap_radar_state(second);
+        let [first, second] = handles;
+        if first == second || !handles.iter().all(|&h| self.tracks.states.contains_key(h)) {
+            return;
+        }
+        let mut track = std::mem::take(&mut self.tracks[first]);
+        track.swap_radar_state(&mut self.tracks[second]);
+        self.tracks[first] = track;
         let were_awaited = handles.map(|handle| self.tracks.is_awaited(handle));
         for (handle, is_awaited) in handles.into_iter().zip(were_awaited.into_iter().rev()) {
             self.tracks.set_awaited(handle, is_awaited);

@@ -6,7 +6,7 @@
 
 use std::hint::black_box;
 
-use trackmesh_types::{ClusterTrack, Source};
+use trackmesh_types::{Member, Source, TrackId};
 
 use super::{store::Store, track::Handle};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_value};
@@ -35,12 +35,15 @@ pub fn prefetch_bindings(store: &Store, sources: impl Iterator<Item = Source>) {
     }
 }
 
-/// Loads the tracks and the bindings that `rows` name.
-pub fn prefetch_rows(store: &Store, rows: &[ClusterTrack]) {
-    let labels = rows.iter().filter_map(|row| row.label);
+/// Loads the tracks and the bindings that `rows` name by their labels and members.
+pub fn prefetch_members<'a>(
+    store: &Store,
+    rows: impl Iterator<Item = (Option<TrackId>, &'a [Member])> + Clone,
+) {
+    let labels = rows.clone().filter_map(|row| row.0);
     let handles: smallvec::SmallVec<[Handle; BATCH_LENGTH]> =
         labels.filter_map(|label| store.tracks.resolve_label(label)).collect();
-    let sources = rows.iter().flat_map(|row| &row.members).filter_map(|member| {
+    let sources = rows.flat_map(|row| row.1).filter_map(|member| {
         let (radar, boot) = (member.reporter.radar, member.reporter.boot);
         Some(Source { radar, boot, number: member.number? })
     });

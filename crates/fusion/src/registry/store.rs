@@ -36,7 +36,7 @@ pub struct Store {
     /// No source is ever confirmed, so each keeps its evidence.
     pub keeps_sources_tentative: bool,
     /// The tracks whose inputs have changed since they were fused.
-    changed_tracks: Vec<Handle>,
+    changed_tracks: Vec<(Handle, ())>,
 }
 
 impl Store {
@@ -82,23 +82,6 @@ impl Store {
 
     pub fn confirm_source(&mut self, source: Source) {
         self.get_radar_mut(source).tentative.remove(&source.number);
-    }
-
-    /// Binds unbound `sources`, each with its birth, to a track that lacks their radars.
-    pub fn bind_sources(&mut self, track: Handle, sources: &[(Source, LogTime)]) {
-        let (label, cycle) = (self.tracks[track].id, self.open_cycle);
-        for &(source, birth) in sources {
-            tracing::trace!(%cycle, scope = %self.scope, ?source, ?track, ?label, "binding");
-            let radar = self.get_radar_mut(source);
-            radar.bindings.insert(source.number, Binding::new(track, birth, label, cycle));
-            radar.first_binding_cycle.get_or_insert(cycle);
-            radar
-                .uncounted_numbers
-                .extend((radar.log.sequence < birth.sequence).then_some(source.number));
-        }
-        let sources: smallvec::SmallVec<[Source; 16]> = sources.iter().map(|s| s.0).collect();
-        self.tracks[track].add_sources(&sources);
-        self.record_label_change(track, &sources);
     }
 
     /// Points the bindings of `sources`, which their old track no longer lists, to `track`.
@@ -282,11 +265,20 @@ impl Store {
             }
             self.tracks[track].undated_cycle = Some(cycle);
         }
-        if self.tracks[track].add_input(cycle, input) {
-            self.changed_tracks.push(track);
-            // A track that has missed one picture is waited for again.
-            let is_awaited = cycle + 1 == self.open_cycle && self.tracks[track].is_published;
-            self.tracks.set_awaited(track, is_awaited && !self.tracks[track].has_ended);
+        self.add_inputs(cycle, &[(track, input)]);
+    }
+
+    /// Like `add_input`, for `inputs` whose sources are dated.
+    pub fn add_inputs(&mut self, cycle: Cycle, inputs: &[(Handle, Input)]) {
+        // A track that has missed one picture is waited for again.
+        let has_missed_picture = cycle + 1 == self.open_cycle;
+        let changes = self.tracks.states.update_tracks(inputs, |handle, track, &input| {
+            let is_awaited = has_missed_picture && track.is_published && !track.has_ended;
+            track.add_input(cycle, input).then_some((handle, is_awaited))
+        });
+        for (handle, is_awaited) in changes {
+            self.changed_tracks.push((handle, ()));
+            self.tracks.set_awaited(handle, is_awaited);
         }
     }
 
@@ -301,17 +293,17 @@ impl Store {
 
     pub fn mark_changed(&mut self, track: Handle) {
         self.tracks[track].geodetic = None;
-        self.changed_tracks.push(track);
+        self.changed_tracks.push((track, ()));
     }
 
     /// Fuses the tracks with new inputs, and makes the sources that do not fit tentative.
     pub fn fuse_changed_tracks(&mut self) {
-        while let Some(handle) = self.changed_tracks.pop() {
-            let track = self.tracks.states.get_mut(handle).filter(|track| track.geodetic.is_none());
-            for source in track.map(|track| track.fuse_inputs(&self.atlas)).unwrap_or_default() {
-                self.reopen_confirmed(source);
-            }
-        }
+        let misfits = self.tracks.states.update_tracks(&self.changed_tracks, |_, track, ()| {
+            let misfits = track.geodetic.is_none().then(|| track.fuse_inputs(&self.atlas));
+            misfits.filter(|sources| !sources.is_empty())
+        });
+        self.changed_tracks.clear();
+        misfits.into_iter().flatten().for_each(|source| self.reopen_confirmed(source));
     }
 
     /// Asserts that the tracks and the radars agree on every binding.
@@ -344,7 +336,7 @@ impl Store {
         assert_eq!(awaited_count, self.tracks.count_awaited());
     }
 
-    fn get_radar_mut(&mut self, source: Source) -> &mut RadarState {
+    pub(super) fn get_radar_mut(&mut self, source: Source) -> &mut RadarState {
         let cycle = self.open_cycle;
         self.radars.entry(source.radar).or_insert_with(|| RadarState::new(source.boot, cycle))
     }

@@ -6,13 +6,14 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
-use slotmap::{SecondaryMap, SlotMap};
+use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, Source, TrackId, TrackOrigin};
 
 use super::{
     pin::TransmitterKey,
     track::{Handle, TrackState},
+    track_table::TrackTable,
 };
 
 /// More new tracks than this share mean that the last picture does not predict this cycle.
@@ -40,7 +41,7 @@ impl Progress {
 #[derive(Debug)]
 pub struct TrackManager {
     scope: Scope,
-    pub states: SlotMap<Handle, TrackState>,
+    pub states: TrackTable,
     /// The track of each ID and each alias.
     handles: FxHashMap<TrackId, Handle>,
     /// The IDs that have ended without a successor, each with the cycle of its end.
@@ -78,7 +79,7 @@ impl TrackManager {
     pub fn new(scope: Scope, next_id: TrackId) -> Self {
         Self {
             scope,
-            states: SlotMap::default(),
+            states: TrackTable::default(),
             handles: FxHashMap::default(),
             retired_ids: FxHashMap::default(),
             next_id,

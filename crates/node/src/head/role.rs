@@ -16,7 +16,10 @@ use crate::{
     arrivals::ArrivalTimes,
     clustering::Clustering,
     context::Context,
-    head::uplink::Uplink,
+    head::{
+        grouping::{Grouper, GroupingJob},
+        uplink::Uplink,
+    },
     message::{HeadSummary, Message},
     radar::{
         admission::take_waiting_positions, dispatch::compute_positions, rate_control::RateControl,
@@ -58,6 +61,8 @@ struct CycleState {
     /// Some air track is predicted for over `MAX_RELIABLE_PREDICTION_S`.
     has_extrapolated_aircraft: bool,
     has_flushed: bool,
+    /// A flush has left its new sources until the running job has finished.
+    awaits_job: bool,
     /// The local tracks of radars that have no estimate of their bias yet.
     uncalibrated_count: u32,
     absences: Vec<Absence>,
@@ -111,6 +116,7 @@ pub struct Head {
     quiet_time: Duration,
     decoder: ReportDecoder<RadarMessage>,
     combiner: Combiner,
+    grouper: Grouper,
     pub uplink: Uplink,
     cycles: BTreeMap<Cycle, CycleState>,
     arrival_times: ArrivalTimes,
@@ -130,6 +136,7 @@ impl Head {
                 + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
             decoder: ReportDecoder::default(),
             combiner: Combiner::default(),
+            grouper: Grouper::default(),
             uplink: Uplink::new(id),
             cycles: BTreeMap::new(),
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
@@ -194,6 +201,7 @@ impl Head {
             has_overdue_tracks: false,
             has_extrapolated_aircraft: false,
             has_flushed: false,
+            awaits_job: false,
             uncalibrated_count: 0,
             absences: Vec::new(),
             origin: report.origin,
@@ -240,15 +248,22 @@ impl Head {
         }
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context) {
+    /// With `has_worker`, the driver groups a burst of new sources on another thread.
+    pub fn handle_timeout(&mut self, context: &mut Context, has_worker: bool) {
         for (&cycle, state) in &mut self.cycles {
             if context.is_due(state.flush_deadline) {
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
-                let report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
+                if has_worker {
+                    self.grouper.start_job(context, &mut self.combiner, cycle);
+                }
+                state.awaits_job = self.grouper.running_cycle.is_some();
+                let flush =
+                    if state.awaits_job { Combiner::flush_labelled } else { Combiner::flush };
+                let report = flush(&mut self.combiner, cycle).unwrap_or_else(empty_report);
                 let message = ClusterMessage { report, absences: mem::take(&mut state.absences) };
                 self.uplink.send_report(context, message, self.is_rate_limited);
-                while let Some(report) = self.combiner.flush(cycle) {
+                while let Some(report) = flush(&mut self.combiner, cycle) {
                     let message = ClusterMessage { report, absences: Vec::new() };
                     self.uplink.send_report(context, message, self.is_rate_limited);
                 }
@@ -265,6 +280,17 @@ impl Head {
             }
         }
         self.uplink.handle_timeout(context);
+    }
+
+    /// Sends the rows of `job`, and makes the flushes due that have waited for it.
+    pub fn finish_grouping(&mut self, context: &mut Context, job: GroupingJob) {
+        if let Some(report) = self.grouper.finish_job(context, &mut self.combiner, job) {
+            let message = ClusterMessage { report, absences: Vec::new() };
+            self.uplink.send_report(context, message, self.is_rate_limited);
+        }
+        for state in self.cycles.values_mut().filter(|state| state.awaits_job) {
+            state.flush_deadline = state.flush_deadline.min(context.now.monotonic);
+        }
     }
 
     /// Finishes the cycles before `cycle`. Call it in the idle half of each cycle.
@@ -319,8 +345,9 @@ impl Head {
         let is_region_due =
             self.last_load.is_none() || cycle.0.is_multiple_of(REGION_PERIOD_CYCLES);
         // On a slow network the cycle is still arriving, and the statistics are those of the last one.
-        let is_idle =
-            state.is_some_and(|state| state.has_flushed && state.flush_deadline == Instant::NEVER);
+        let is_idle = state.is_some_and(|state| {
+            state.has_flushed && !state.awaits_job && state.flush_deadline == Instant::NEVER
+        });
         // A new bias takes two cycles to reach the reports.
         let is_uncalibrated = state.is_some_and(|state| 10 * state.uncalibrated_count > state.load);
         let pause_cycles = if is_uncalibrated { 1 } else { STATISTICS_PAUSE_CYCLES };

@@ -320,6 +320,10 @@ impl<P: Platform> EventLoop<P> {
                 job.run();
                 Some(Input::JobFinished(job))
             }),
+            Output::GroupingJob(mut job) => self.workers.start_task(Worker::Grouping, || {
+                job.run();
+                Some(Input::GroupingFinished(job))
+            }),
             Output::ReplicaJob(job) => {
                 let worker = match job.get_kind() {
                     JobKind::Disk => Worker::Disk,

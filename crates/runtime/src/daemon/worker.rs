@@ -1,6 +1,7 @@
 //! Runs the work that computes for long or blocks beside the event loop.
 
 use std::{
+    collections::BTreeMap,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::mpsc::{self, Receiver, Sender},
     thread,
@@ -12,9 +13,10 @@ use trackmesh_node::Input;
 use crate::request::RequestSender;
 
 /// Each has one thread, which runs its tasks in order.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Worker {
     Merge,
+    Grouping,
     Codec,
     Disk,
     Spool,
@@ -26,7 +28,7 @@ type TaskResult = anyhow::Result<Input<'static>>;
 /// A thread starts with its first task, because most radars never have one.
 pub struct Workers {
     waker: RequestSender,
-    queues: [Option<Sender<Task>>; 4],
+    queues: BTreeMap<Worker, Sender<Task>>,
     result_sender: Sender<TaskResult>,
     results: Receiver<TaskResult>,
 }
@@ -43,7 +45,7 @@ impl Workers {
         worker: Worker,
         task: impl FnOnce() -> Option<Input<'static>> + Send + 'static,
     ) {
-        let queue = self.queues[worker as usize].get_or_insert_with(|| {
+        let queue = self.queues.entry(worker).or_insert_with(|| {
             let (waker, results) = (self.waker.clone(), self.result_sender.clone());
             spawn_thread(worker, move |result| {
                 // The receiver is gone only if the daemon is stopping.

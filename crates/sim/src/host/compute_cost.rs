@@ -1,17 +1,18 @@
-//! The virtual time that a job of the root merge takes: a linear function of its counted work.
+//! The virtual time that a job of the root merge or of a head takes: a linear function of its counted work.
 //!
 //! `tools/fit_compute_cost.py` fits the costs to the trace log of this module. See journal/simulator.md.
 
-use std::time::Duration;
+use std::{sync::Mutex, time::Duration};
 
-use rustix::time::{ClockId, clock_gettime};
 use tracing::Level;
-use trackmesh_node::{Job, Work, WorkUnit};
+use trackmesh_node::{Work, WorkUnit};
 
-/// Runs `job`, and returns its modelled duration times `compute_factor`, in whole microseconds.
-pub(super) fn run_job(job: &mut Job, compute_factor: f64) -> Duration {
+use super::stopwatch::read_cpu_time;
+
+/// Runs `job`, which counts its work. Returns its modelled duration times `compute_factor`, in whole microseconds.
+pub(super) fn run_job(job: impl FnOnce() -> Work + Send, compute_factor: f64) -> Duration {
     let is_measured = tracing::enabled!(Level::TRACE);
-    let work = if is_measured { run_and_log_times(job) } else { job.run_and_count_work() };
+    let work = if is_measured { run_and_log_times(job) } else { job() };
     let cost_ns: f64 = work.0.iter().map(|(&unit, &count)| get_cost_ns(unit) * count as f64).sum();
     Duration::from_micros((compute_factor * cost_ns / 1e3) as u64)
 }
@@ -19,33 +20,42 @@ pub(super) fn run_job(job: &mut Job, compute_factor: f64) -> Duration {
 /// Returns the serial processor time of one `unit`, plus a seventh of its parallel time.
 fn get_cost_ns(unit: WorkUnit) -> f64 {
     match unit {
-        WorkUnit::LabelledRow => 1500.0,
-        WorkUnit::UnlabelledRow => 2500.0,
-        WorkUnit::NumberedMember => 540.0,
-        WorkUnit::RequestTrack => 70.0,
-        WorkUnit::ClosedTrack => 300.0,
-        WorkUnit::ClosedNewTrack => 7600.0,
-        WorkUnit::ClosedNewSource => 490.0,
-        WorkUnit::MaintainedTrack => 670.0,
-        WorkUnit::TentativeSource => 3800.0,
-        WorkUnit::RestoredSource => 150.0,
+        WorkUnit::LabelledRow => 1560.0,
+        WorkUnit::UnlabelledRow => 1420.0,
+        WorkUnit::NumberedMember => 760.0,
+        WorkUnit::BulkLabelledRow => 490.0,
+        WorkUnit::BulkUnlabelledRow => 270.0,
+        WorkUnit::BulkNumberedMember => 660.0,
+        WorkUnit::RequestTrack => 60.0,
+        WorkUnit::ClosedTrack => 440.0,
+        WorkUnit::ClosedNewTrack => 4230.0,
+        WorkUnit::ClosedNewSource => 0.0,
+        WorkUnit::MaintainedTrack => 380.0,
+        WorkUnit::RecentTrack => 0.0,
+        WorkUnit::TentativeSource => 6740.0,
+        WorkUnit::RestoredSource => 107.0,
+        WorkUnit::GroupedSource => 7740.0,
+        WorkUnit::GroupedLabel => 910.0,
     }
 }
 
 /// Runs `job` on a thread outside the simulator's pool, so that the global pool runs its parallel
-/// steps. The parallel time is valid only while the simulator has one thread.
-fn run_and_log_times(job: &mut Job) -> Work {
-    let read_times = || {
-        [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime]
-            .map(|clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default())
-    };
+/// steps. One job runs at a time, so the processor time of that pool is its own.
+fn run_and_log_times(job: impl FnOnce() -> Work + Send) -> Work {
+    static LOCK: Mutex<()> = Mutex::new(());
+    let read_pool_time = || rayon::broadcast(|_| read_cpu_time()).into_iter().sum::<Duration>();
     let run_timed = || {
-        let (start_times, work) = (read_times(), job.run_and_count_work());
-        let end_times = read_times();
-        let [serial_us, total_us] = [0, 1].map(|i| (end_times[i] - start_times[i]).as_micros());
+        let _guard = LOCK.lock();
+        let (pool_start_time, start_time) = (read_pool_time(), read_cpu_time());
+        let work = job();
+        let serial_us = (read_cpu_time() - start_time).as_micros();
+        let total_us = serial_us + (read_pool_time() - pool_start_time).as_micros();
         tracing::trace!(serial_us, total_us, work = ?work.0, "job");
         work
     };
-    let result = std::thread::scope(|scope| scope.spawn(run_timed).join());
+    let builder = std::thread::Builder::new().name("job".to_owned());
+    let result = std::thread::scope(|scope| {
+        builder.spawn_scoped(scope, run_timed).expect("cannot start the thread of a job").join()
+    });
     result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

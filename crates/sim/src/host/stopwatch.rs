@@ -26,6 +26,6 @@ pub(super) fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     (result, if is_slow { read_cpu_time() - LAST_READING.get().1 } else { Duration::ZERO })
 }
 
-fn read_cpu_time() -> Duration {
+pub(super) fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

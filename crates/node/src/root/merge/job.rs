@@ -37,8 +37,9 @@ pub struct Requester {
 pub enum Task {
     /// Starts from a saved picture.
     Restore(Arc<Picture>),
-    Report {
-        message: ClusterMessage,
+    /// The `messages` are all of one cycle.
+    Reports {
+        messages: Vec<ClusterMessage>,
         arrival_cycle: Cycle,
     },
     Sync {
@@ -152,7 +153,7 @@ impl Fuser {
     fn run_task(&mut self, task: Task, released_cycle: Cycle) -> Option<Outcome> {
         match task {
             Task::Restore(saved) => self.restore_picture(&saved),
-            Task::Report { message, arrival_cycle } => self.add_report(&message, arrival_cycle),
+            Task::Reports { messages, arrival_cycle } => self.add_reports(&messages, arrival_cycle),
             Task::Sync { requester, request } => {
                 let reply = self.create_reply(requester.radar, &request, released_cycle)?;
                 return Some(Outcome::Reply(requester, Box::new(reply)));
@@ -187,10 +188,12 @@ impl Fuser {
         self.registry.set_root_position(self.root_position);
     }
 
-    fn add_report(&mut self, message: &ClusterMessage, arrival_cycle: Cycle) {
+    fn add_reports(&mut self, messages: &[ClusterMessage], arrival_cycle: Cycle) {
         self.registry.begin_cycle(arrival_cycle);
-        self.registry.add_report(&message.report);
-        self.registry.add_absences(&message.absences, message.report.cycle);
+        self.registry.add_reports(&Vec::from_iter(messages.iter().map(|message| &message.report)));
+        for message in messages {
+            self.registry.add_absences(&message.absences, message.report.cycle);
+        }
     }
 
     /// The merge adds the totals.

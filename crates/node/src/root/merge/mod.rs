@@ -218,7 +218,7 @@ impl Merge {
             };
             self.record_progress(now, message.report.tracks.iter().filter(is_awaited).count());
         }
-        self.queue.push_task(now, Task::Report { message, arrival_cycle });
+        self.queue.push_report(now, head, message, arrival_cycle);
     }
 
     fn get_typical_time(&self) -> Option<Duration> {

@@ -1,67 +1,179 @@
 //! The tasks that wait while a job of the root merge runs.
+//!
+//! An overloaded merge sheds only what a newer message replaces. Each head keeps its position in the
+//! queue meanwhile, so all regions are equally late.
 
 use std::{collections::VecDeque, time::Duration};
 
-use trackmesh_types::Instant;
+use rustc_hash::FxHashMap;
+use trackmesh_fusion::has_new_sources;
+use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_wire::ClusterMessage;
 
 use super::job::Task;
 
-/// A task that has waited this long is dropped, so an overloaded merge works on recent cycles.
-/// With the rate of the links, this also bounds the memory.
-const MAX_WAIT: Duration = Duration::from_millis(900);
+/// Any task that has waited this long is dropped. With the rate of the links, this bounds the memory.
+const MAX_WAIT: Duration = Duration::from_secs(4);
+/// A request that has waited this long is dropped if its radar has made a newer one.
+const MAX_REQUEST_WAIT: Duration = Duration::from_millis(900);
 /// Replies leave when their job ends, and a cycle closes only between two jobs.
 const MAX_BATCH_LENGTH: usize = 32;
 
+struct Entry {
+    arrival_time: Instant,
+    /// The head of a report, and the cycle of its rows.
+    origin: Option<(NodeId, Cycle)>,
+    task: Task,
+}
+
 #[derive(Default)]
 pub struct TaskQueue {
-    /// Each task with its expiry. Reports are in the second queue and wait for the first, because
-    /// the labels in the replies make later reports far cheaper to fuse.
-    queues: [VecDeque<(Instant, Task)>; 2],
+    /// The other tasks wait for these, because labels make later reports far cheaper to fuse.
+    requests: VecDeque<Entry>,
+    /// The arrival time of each radar's newest request in `requests`.
+    request_times: FxHashMap<NodeId, Instant>,
+    others: VecDeque<Entry>,
     dropped_count: u64,
 }
 
 impl TaskQueue {
     pub fn push_task(&mut self, now: Instant, task: Task) {
-        let queue = &mut self.queues[usize::from(!matches!(task, Task::Sync { .. }))];
-        while queue.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {
-            self.dropped_count += 1;
-        }
-        queue.push_back((now + MAX_WAIT, task));
+        self.drop_expired_tasks(now);
+        let Task::Sync { requester, .. } = task else {
+            return self.others.push_back(Entry { arrival_time: now, origin: None, task });
+        };
+        self.request_times.insert(requester.radar, now);
+        self.requests.push_back(Entry { arrival_time: now, origin: None, task });
     }
 
-    /// Returns the next tasks, the most urgent first.
+    pub fn push_report(
+        &mut self,
+        now: Instant,
+        head: NodeId,
+        message: ClusterMessage,
+        arrival_cycle: Cycle,
+    ) {
+        self.drop_expired_tasks(now);
+        let origin = Some((head, message.report.cycle));
+        let task = Task::Reports { messages: vec![message], arrival_cycle };
+        self.others.push_back(Entry { arrival_time: now, origin, task });
+    }
+
+    /// Returns the next tasks, the most urgent first. Successive reports of one cycle share a task.
     pub fn take_batch(&mut self, is_holding_requests: bool) -> Vec<Task> {
-        let queues = &mut self.queues[usize::from(is_holding_requests)..];
-        let pop_task = || Some(queues.iter_mut().find_map(VecDeque::pop_front)?.1);
-        std::iter::from_fn(pop_task).take(MAX_BATCH_LENGTH).collect()
+        let mut tasks = Vec::new();
+        for _ in 0..MAX_BATCH_LENGTH {
+            let request = if is_holding_requests { None } else { self.pop_request() };
+            let Some(task) = request.or_else(|| self.pop_other_task()) else { break };
+            append_task(&mut tasks, task);
+        }
+        tasks
     }
 
+    /// Returns the number of tasks that have been dropped, or have lost their labelled rows.
     pub fn get_dropped_count(&self) -> u64 {
         self.dropped_count
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty)
+        self.requests.is_empty() && self.others.is_empty()
+    }
+
+    fn drop_expired_tasks(&mut self, now: Instant) {
+        for queue in [&mut self.requests, &mut self.others] {
+            while queue.pop_front_if(|entry| entry.arrival_time + MAX_WAIT <= now).is_some() {
+                self.dropped_count += 1;
+            }
+        }
+    }
+
+    fn pop_request(&mut self) -> Option<Task> {
+        while let Some(Entry { arrival_time, task, .. }) = self.requests.pop_front() {
+            let is_replaced = matches!(&task, Task::Sync { requester, .. }
+                if arrival_time + MAX_REQUEST_WAIT <= self.request_times[&requester.radar]);
+            if !is_replaced {
+                return Some(task);
+            }
+            self.dropped_count += 1;
+        }
+        self.request_times.clear();
+        None
+    }
+
+    fn pop_other_task(&mut self) -> Option<Task> {
+        let Entry { origin, mut task, .. } = self.others.pop_front()?;
+        if let (Some((head, cycle)), Task::Reports { messages, .. }) = (origin, &mut task)
+            && self.others.iter().any(|e| e.origin.is_some_and(|o| o.0 == head && o.1 > cycle))
+        {
+            messages.iter_mut().for_each(|message| message.report.tracks.retain(has_new_sources));
+            self.dropped_count += 1;
+            // The sort is stable.
+            let entries = self.others.make_contiguous();
+            entries.sort_by_key(|entry| entry.origin.is_none_or(|origin| origin.0 != head));
+        }
+        Some(task)
+    }
+}
+
+fn append_task(tasks: &mut Vec<Task>, task: Task) {
+    match (tasks.last_mut(), task) {
+        (
+            Some(Task::Reports { messages: batch, arrival_cycle: batch_cycle }),
+            Task::Reports { messages, arrival_cycle },
+        ) if *batch_cycle == arrival_cycle && batch[0].report.cycle == messages[0].report.cycle => {
+            batch.extend(messages)
+        }
+        (_, task) => tasks.push(task),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use trackmesh_fusion::LabelTable;
-    use trackmesh_types::{Cycle, NodeId, Scope};
+    use trackmesh_types::*;
 
     use super::*;
     use crate::root::merge::Requester;
 
-    fn create_sync_task() -> Task {
+    fn create_sync_task(radar: u16) -> Task {
         let request = LabelTable::default().create_request(Cycle(1), 1, None, Scope::Global);
-        Task::Sync { requester: Requester { radar: NodeId(2), entry: NodeId(1) }, request }
+        Task::Sync { requester: Requester { radar: NodeId(radar), entry: NodeId(1) }, request }
+    }
+
+    /// Queues a report with a row of the label `head` and a row of a new source.
+    fn push_report(queue: &mut TaskQueue, head: u16, cycle: u64) {
+        let reporter = Reporter { radar: NodeId(9), boot: 1, label_version: Cycle(0) };
+        let member = Member { reporter, number: Some(head), ages: SourceAges::default() };
+        let rows = [(Some(TrackId(head.into())), Vec::new()), (None, vec![member])];
+        let estimate = Estimate::default();
+        let tracks = rows.map(|(label, members)| ClusterTrack { label, estimate, members }).into();
+        let (now, cycle) = (Instant(cycle * 1_000_000), Cycle(cycle));
+        let report = ClusterReport { cycle, origin: FixedPoint::default(), tracks };
+        queue.push_report(
+            now,
+            NodeId(head),
+            ClusterMessage { report, absences: Vec::new() },
+            cycle,
+        );
+    }
+
+    /// Returns the head, the cycle and the row count of each report, by task.
+    fn take_reports(queue: &mut TaskQueue) -> Vec<Vec<(u16, u64, usize)>> {
+        let describe_message = |ClusterMessage { report, .. }: &ClusterMessage| {
+            let head = report.tracks.last().unwrap().members[0].number.unwrap();
+            (head, report.cycle.0, report.tracks.len())
+        };
+        let describe_task = |task| match task {
+            Task::Reports { messages, .. } => messages.iter().map(describe_message).collect(),
+            _ => panic!("expected only reports"),
+        };
+        queue.take_batch(false).into_iter().map(describe_task).collect()
     }
 
     #[test]
     fn requests_leave_first_unless_they_are_held() {
         let mut queue = TaskQueue::default();
-        for task in [Task::Close(Cycle(1)), create_sync_task()] {
+        for task in [Task::Close(Cycle(1)), create_sync_task(2)] {
             queue.push_task(Instant(0), task);
         }
         assert!(matches!(queue.take_batch(true)[..], [Task::Close(_)]));
@@ -75,5 +187,35 @@ mod tests {
         queue.push_task(Instant(0), Task::Close(Cycle(1)));
         queue.push_task(Instant(0) + MAX_WAIT, Task::Close(Cycle(1)));
         assert_eq!((queue.take_batch(false).len(), queue.get_dropped_count()), (1, 1));
+    }
+
+    #[test]
+    fn an_old_request_is_dropped_only_for_a_newer_one_of_its_radar() {
+        let mut queue = TaskQueue::default();
+        for (time_ms, radar) in [(0, 2), (0, 3), (1000, 2)] {
+            queue.push_task(Instant(1000 * time_ms), create_sync_task(radar));
+        }
+        let radars = queue.take_batch(false).into_iter().map(|task| match task {
+            Task::Sync { requester, .. } => requester.radar.0,
+            _ => panic!("expected only requests"),
+        });
+        assert_eq!(radars.collect::<Vec<_>>(), [3, 2]);
+    }
+
+    #[test]
+    fn a_replaced_report_keeps_its_new_sources_and_passes_on_its_position() {
+        let mut queue = TaskQueue::default();
+        for (head, cycle) in [(5, 1), (6, 1), (4, 3), (5, 3)] {
+            push_report(&mut queue, head, cycle);
+        }
+        let expected = [[(5, 1, 1)], [(5, 3, 2)], [(6, 1, 2)], [(4, 3, 2)]];
+        assert_eq!(take_reports(&mut queue), expected);
+    }
+
+    #[test]
+    fn successive_reports_of_one_cycle_share_a_task() {
+        let mut queue = TaskQueue::default();
+        [4, 5].into_iter().for_each(|head| push_report(&mut queue, head, 1));
+        assert_eq!(take_reports(&mut queue), [[(4, 1, 2), (5, 1, 2)]]);
     }
 }

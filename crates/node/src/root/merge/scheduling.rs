@@ -130,7 +130,7 @@ impl Merge {
         } else {
             self.queue.take_batch(self.hold_deadline.is_some())
         };
-        if self.queue.is_empty() && tasks.iter().any(|task| matches!(task, Task::Report { .. })) {
+        if self.queue.is_empty() && tasks.iter().any(|task| matches!(task, Task::Reports { .. })) {
             tasks.push(Task::AssociateEarly);
         }
         if (tasks.is_empty() || context.is_due(self.closed_at + MAX_MAINTENANCE_POSTPONEMENT))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_fusion::Registry;
+use trackmesh_fusion::{Registry, is_bulk};
 
 use super::job::{Job, Task};
 
@@ -13,22 +13,36 @@ pub enum WorkUnit {
     LabelledRow,
     UnlabelledRow,
     NumberedMember,
+    /// The same in a batch of reports that is taken in on all cores.
+    BulkLabelledRow,
+    BulkUnlabelledRow,
+    BulkNumberedMember,
     /// A local track of a radar that makes a request.
     RequestTrack,
     /// At the close of a cycle: any track, an unpublished one, and a newly bound source.
     ClosedTrack,
     ClosedNewTrack,
     ClosedNewSource,
-    /// In the work after a picture: any track, and a tentative source.
+    /// In the work after a picture: any track, one of the last 10 cycles, and a tentative source.
     MaintainedTrack,
+    RecentTrack,
     TentativeSource,
     /// A source of a saved picture from which the merge starts.
     RestoredSource,
+    /// Of a head's grouping: a new source, and a labelled track that it can be proposed for.
+    GroupedSource,
+    GroupedLabel,
 }
 
 /// The number of items of each kind that a job has processed.
 #[derive(Clone, Debug, Default)]
 pub struct Work(pub BTreeMap<WorkUnit, usize>);
+
+impl FromIterator<(WorkUnit, usize)> for Work {
+    fn from_iter<I: IntoIterator<Item = (WorkUnit, usize)>>(items: I) -> Self {
+        Self(items.into_iter().collect())
+    }
+}
 
 impl Job {
     /// Like `run`, for a driver on virtual time.
@@ -47,16 +61,19 @@ impl Work {
                 let source_counts = saved.tracks.iter().map(|track| track.sources.len());
                 self.add_items(WorkUnit::RestoredSource, source_counts.sum());
             }
-            Task::Report { message, .. } => {
-                let rows = &message.report.tracks;
-                let new_row_count = rows.iter().filter(|row| row.label.is_none()).count();
-                self.add_items(WorkUnit::LabelledRow, rows.len() - new_row_count);
-                self.add_items(WorkUnit::UnlabelledRow, new_row_count);
-                let members = rows.iter().flat_map(|row| &row.members);
-                self.add_items(
-                    WorkUnit::NumberedMember,
-                    members.filter(|m| m.number.is_some()).count(),
-                );
+            Task::Reports { messages, .. } => {
+                use WorkUnit::*;
+                let reports = Vec::from_iter(messages.iter().map(|message| &message.report));
+                let [labelled_unit, unlabelled_unit, member_unit] = match is_bulk(&reports) {
+                    true => [BulkLabelledRow, BulkUnlabelledRow, BulkNumberedMember],
+                    false => [LabelledRow, UnlabelledRow, NumberedMember],
+                };
+                let rows = reports.iter().flat_map(|report| &report.tracks);
+                let new_row_count = rows.clone().filter(|row| row.label.is_none()).count();
+                self.add_items(labelled_unit, rows.clone().count() - new_row_count);
+                self.add_items(unlabelled_unit, new_row_count);
+                let members = rows.flat_map(|row| &row.members);
+                self.add_items(member_unit, members.filter(|m| m.number.is_some()).count());
             }
             Task::Sync { request, .. } => {
                 let track_count = request.sensor.map_or(0, |sensor| sensor.track_count as usize);
@@ -71,6 +88,7 @@ impl Work {
             Task::Maintain(_) => {
                 let workload = registry.count_workload();
                 self.add_items(WorkUnit::MaintainedTrack, workload.track_count);
+                self.add_items(WorkUnit::RecentTrack, workload.recent_count);
                 self.add_items(WorkUnit::TentativeSource, workload.tentative_count);
             }
             _ => {}

@@ -1,0 +1,33 @@
+//! The grouping of a burst of new sources, as a job that shares nothing with its combiner.
+
+use trackmesh_types::{ClusterTrack, Cycle, FixedPoint};
+
+use super::{
+    entries::{Entries, Indexes},
+    new_sources::{NewSources, write_new_sources},
+};
+
+/// Call `run` on any thread, and then `Combiner::finish_grouping`.
+pub struct Grouping {
+    pub(super) cycle: Cycle,
+    pub(super) origin: FixedPoint,
+    pub(super) batch_number: u64,
+    pub(super) entries: Entries,
+    pub(super) sources: NewSources,
+    pub(super) rows: Vec<(ClusterTrack, Indexes)>,
+}
+
+impl Grouping {
+    pub fn count_new_sources(&self) -> usize {
+        self.sources.new_entries.len()
+    }
+
+    /// Returns the number of labelled tracks that the new sources can be proposed for.
+    pub fn count_labels(&self) -> usize {
+        self.sources.labels.len()
+    }
+
+    pub fn run(&mut self) {
+        self.rows = write_new_sources(&self.entries, &self.sources, self.cycle);
+    }
+}
