@@ -52,7 +52,7 @@ mod uncorrected_bias;
 mod witnesses;
 mod workload;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use trackmesh_types::{
     Absence, BiasEstimate, ClusterReport, Cycle, Duty, Ecef, GeoPoint, LoadLevel, NetworkTotals,
     NodeId, Picture, RadarStatus, Scope, Source, TrackId, TransponderLoss,
@@ -268,15 +268,7 @@ impl Registry {
         self.store.centre_atlas();
         jumps::accept_isolated_jumps(&mut self.store);
         self.survey.examine_tracks(&mut self.store, cycle);
-        let mut selected: FxHashMap<Handle, bool> =
-            self.survey.suspects.iter().map(|&handle| (handle, true)).collect();
-        for radar in self.store.radars.values() {
-            for binding in radar.tentative.keys().filter_map(|number| radar.bindings.get(number)) {
-                selected.entry(binding.track).or_insert(false);
-            }
-        }
-        let mut selected: Vec<_> = selected.into_iter().collect();
-        selected.sort_unstable();
+        let selected = passes::select_doubtful_tracks(&self.store, &self.survey, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
         self.transponders.reassociate(&mut self.store, &mut self.survey, cycle);
         if self.has_backlog(cycle) {

@@ -1,13 +1,14 @@
 //! Runs the associator: on all regions in parallel, and then on the tracks at their edges.
 
 use rayon::prelude::*;
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, NodeId, Source, TrackNumber};
 
 use super::{
     decisions::{Decisions, apply_decisions},
     early::remove_open_rows,
     prefetch::{iterate_in_batches, prefetch_tracks},
     problem::{Granularity, Problem},
+    radar::RadarState,
     regions::{Region, Selection, split_into_regions},
     resumption::resume_tracks,
     store::Store,
@@ -17,6 +18,29 @@ use super::{
 
 /// Where each parallel pass cuts. The second gets the tracks at the cuts of the first.
 const CUT_SHARES: [f64; 2] = [0.5, 0.3];
+/// The radars of one parallel task.
+const MIN_RADAR_COUNT: usize = 32;
+
+/// Returns the suspects, and the tracks in which a tentative source has its own estimate. A backlog
+/// leaves most tentative sources without one, and those cannot move.
+pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> Vec<Selection> {
+    let find_track = |radar: &RadarState, id: NodeId, number: TrackNumber| {
+        let handle = radar.bindings.get(&number)?.track;
+        let (track, source) =
+            (&store.tracks[handle], Source { radar: id, boot: radar.boot, number });
+        let has_estimate = track.inputs.iter().any(|input| input.source == Some(source));
+        (has_estimate && !track.is_coasting(cycle)).then_some((handle, false))
+    };
+    let radars = Vec::from_iter(&store.radars);
+    let tracks = radars.par_iter().with_min_len(MIN_RADAR_COUNT).flat_map_iter(|&(&id, radar)| {
+        radar.tentative.keys().filter_map(move |&number| find_track(radar, id, number))
+    });
+    let mut selected: Vec<_> = tracks.collect();
+    selected.extend(survey.suspects.iter().map(|&handle| (handle, true)));
+    selected.sort_unstable_by_key(|&(handle, is_suspect)| (handle, !is_suspect));
+    selected.dedup_by_key(|selection| selection.0);
+    selected
+}
 
 /// Associates the sources of the `selected` tracks, and then the suspects among those as wholes.
 /// Tracks that have resumed since the survey are selected too.

@@ -23,9 +23,9 @@ pub enum WorkUnit {
     ClosedTrack,
     ClosedNewTrack,
     ClosedNewSource,
-    /// In the work after a picture: any track, one of the last 10 cycles, and a tentative source.
+    /// In the work after a picture: any track, one that is associated, and a tentative source.
     MaintainedTrack,
-    RecentTrack,
+    DoubtfulTrack,
     TentativeSource,
     /// A source of a saved picture from which the merge starts.
     RestoredSource,
@@ -88,7 +88,7 @@ impl Work {
             Task::Maintain(_) => {
                 let workload = registry.count_workload();
                 self.add_items(WorkUnit::MaintainedTrack, workload.track_count);
-                self.add_items(WorkUnit::RecentTrack, workload.recent_count);
+                self.add_items(WorkUnit::DoubtfulTrack, workload.doubtful_count);
                 self.add_items(WorkUnit::TentativeSource, workload.tentative_count);
             }
             _ => {}
