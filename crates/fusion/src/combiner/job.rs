@@ -4,7 +4,7 @@ use trackmesh_types::{ClusterTrack, Cycle, FixedPoint};
 
 use super::{
     entries::{Entries, Indexes},
-    new_sources::{NewSources, write_new_sources},
+    new_sources::{NewSources, write_new_sources, write_single_source},
 };
 
 /// Call `run` on any thread, and then `Combiner::finish_grouping`.
@@ -25,6 +25,12 @@ impl Grouping {
     /// Returns the number of labelled tracks that the new sources can be proposed for.
     pub fn count_labels(&self) -> usize {
         self.sources.labels.len()
+    }
+
+    /// Like `run`, but proposes no group, which takes a tenth of the time.
+    pub fn write_singly(&mut self) {
+        let indexes = self.sources.new_entries.iter();
+        self.rows = indexes.map(|&index| write_single_source(&self.entries, index)).collect();
     }
 
     pub fn run(&mut self) {

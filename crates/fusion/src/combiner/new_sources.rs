@@ -90,12 +90,15 @@ pub fn write_new_sources(
         members.sort_unstable();
         rows.push((ClusterTrack { label: track.map(|i| labels[i].0), estimate, members }, indexes));
     }
-    for position in (0..sources.len()).filter(|&position| !is_proposed[position]) {
-        let (index, estimate) = (new_entries[position], sources[position].measurement.estimate);
-        let members = vec![entries.to_member(index)];
-        rows.push((ClusterTrack { label: None, estimate, members }, Indexes::from_slice(&[index])));
-    }
+    let singles = (0..sources.len()).filter(|&position| !is_proposed[position]);
+    rows.extend(singles.map(|position| write_single_source(entries, new_entries[position])));
     rows
+}
+
+pub fn write_single_source(entries: &Entries, index: u32) -> (ClusterTrack, Indexes) {
+    let estimate = entries.list_measurements(&[index])[0].estimate;
+    let members = vec![entries.to_member(index)];
+    (ClusterTrack { label: None, estimate, members }, Indexes::from_slice(&[index]))
 }
 
 /// Fuses the entries of one target.

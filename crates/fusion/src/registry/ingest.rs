@@ -65,12 +65,21 @@ fn add_proposals(store: &mut Store, chunks: &mut [Rows]) -> usize {
                 let mut tracks = Tracks::new();
                 row.list_new_sources(store, sources.clone(), &mut tracks, &mut pending);
                 let source = Some(sources[0].0).filter(|_| sources.len() == 1);
-                tracks.into_iter().for_each(|track| row.add_input(store, track, source));
+                row.add_inputs(store, &tracks, source);
             }
         }
     }
     store.insert_bindings(&pending);
     pending.len()
+}
+
+/// Returns the greatest age in `cycle` that the newest observation of the sources of `track` can have.
+fn bound_observation_age_s(store: &Store, track: Handle, cycle: Cycle) -> f64 {
+    let track = &store.tracks[track];
+    let sensors = track.sources.iter().filter_map(|source| store.radars.get(&source.radar)?.sensor);
+    let known_age_s = track.data.map(|data| data.predict_to(cycle).estimate.observation_age_s);
+    let ages_s = sensors.map(|sensor| f64::from(sensor.max_observation_age_s)).chain(known_age_s);
+    ages_s.reduce(f64::min).unwrap_or(0.0)
 }
 
 pub fn add_absences(store: &mut Store, absences: &[Absence], cycle: Cycle) {
@@ -129,6 +138,19 @@ impl Row<'_> {
         let input = Input { source, measurement: self.measurement };
         if !defer_jump(store, track, self.cycle, &input) {
             store.add_input(track, self.cycle, input);
+        }
+    }
+
+    /// Gives the row to each of the `tracks` that hold its members.
+    fn add_inputs(&self, store: &mut Store, tracks: &[Handle], source: Option<Source>) {
+        for &track in tracks {
+            let mut row = *self;
+            // The row states the newest observation of any member, which another track may hold.
+            if tracks.len() > 1 {
+                let age_s = &mut row.measurement.estimate.observation_age_s;
+                *age_s = age_s.max(bound_observation_age_s(store, track, self.cycle));
+            }
+            row.add_input(store, track, source);
         }
     }
 
@@ -216,7 +238,7 @@ impl Row<'_> {
         self.list_new_sources(store, new_sources, &mut tracks, &mut pending);
         store.insert_bindings(&pending);
         let source = last_source.filter(|_| self.members.len() == 1);
-        tracks.into_iter().for_each(|track| self.add_input(store, track, source));
+        self.add_inputs(store, &tracks, source);
         pending.len()
     }
 

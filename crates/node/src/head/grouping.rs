@@ -1,20 +1,25 @@
 //! Groups a burst of new sources beside the event loop, which goes on acknowledging frames.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use trackmesh_fusion::{Combiner, Grouping};
-use trackmesh_types::{ClusterReport, Cycle, EpochId};
+use trackmesh_types::{ClusterReport, Cycle, EpochId, Instant};
 
 use crate::{Output, Work, WorkUnit, context::Context};
 
 /// Fewer new sources and labels take under 5 ms, and leave in one report with the labelled rows.
 const MIN_JOB_ITEM_COUNT: usize = 400;
+/// The root merge takes no report that is 3 s old. So after a job that has taken longer than this,
+/// the head sends its new sources singly for `SINGLES_DURATION`.
+const MAX_JOB_DURATION: Duration = Duration::from_millis(1500);
+const SINGLES_DURATION: Duration = Duration::from_secs(10);
 
 /// A driver calls `run`, and returns it in `Input::GroupingFinished`.
 pub struct GroupingJob {
     /// The epoch of the labels.
     epoch: Option<EpochId>,
     grouping: Box<Grouping>,
+    sends_singly: bool,
 }
 
 impl fmt::Debug for GroupingJob {
@@ -25,15 +30,20 @@ impl fmt::Debug for GroupingJob {
 
 impl GroupingJob {
     pub fn run(&mut self) {
-        self.grouping.run();
+        if self.sends_singly { self.grouping.write_singly() } else { self.grouping.run() }
     }
 
     /// Like `run`, for a driver on virtual time.
     pub fn run_and_count_work(&mut self) -> Work {
         self.run();
+        let (source_count, label_count) =
+            (self.grouping.count_new_sources(), self.grouping.count_labels());
+        // A single source is converted like a label.
+        let [source_count, label_count] =
+            if self.sends_singly { [0, source_count] } else { [source_count, label_count] };
         Work::from_iter([
-            (WorkUnit::GroupedSource, self.grouping.count_new_sources()),
-            (WorkUnit::GroupedLabel, self.grouping.count_labels()),
+            (WorkUnit::GroupedSource, source_count),
+            (WorkUnit::GroupedLabel, label_count),
         ])
     }
 }
@@ -41,19 +51,28 @@ impl GroupingJob {
 /// Runs one job at a time. Meanwhile the new sources stay in the combiner, so no queue can grow.
 #[derive(Default)]
 pub struct Grouper {
-    /// The cycle of the running job.
-    pub running_cycle: Option<Cycle>,
+    /// Of the running job.
+    start_time: Option<Instant>,
+    sends_singly_until: Instant,
 }
 
 impl Grouper {
+    pub fn is_running(&self) -> bool {
+        self.start_time.is_some()
+    }
+
     /// Starts a job if `cycle` has a burst of new sources, and no job is running.
     pub fn start_job(&mut self, context: &mut Context, combiner: &mut Combiner, cycle: Cycle) {
-        if self.running_cycle.is_none()
+        if !self.is_running()
             && let Some(grouping) = combiner.take_grouping(cycle, MIN_JOB_ITEM_COUNT)
         {
-            let job = GroupingJob { epoch: context.mesh.get_epoch(), grouping: Box::new(grouping) };
+            let job = GroupingJob {
+                epoch: context.mesh.get_epoch(),
+                grouping: Box::new(grouping),
+                sends_singly: !context.is_due(self.sends_singly_until),
+            };
             context.outputs.push_back(Output::GroupingJob(job));
-            self.running_cycle = Some(cycle);
+            self.start_time = Some(context.now.monotonic);
         }
     }
 
@@ -64,8 +83,10 @@ impl Grouper {
         combiner: &mut Combiner,
         job: GroupingJob,
     ) -> Option<ClusterReport> {
-        let cycle = self.running_cycle.take();
+        if context.is_due(self.start_time.take()? + MAX_JOB_DURATION) {
+            self.sends_singly_until = context.now.monotonic + SINGLES_DURATION;
+        }
         let is_current = job.epoch.is_none_or(|epoch| Some(epoch) == context.mesh.get_epoch());
-        (cycle.is_some() && is_current).then(|| combiner.finish_grouping(*job.grouping))
+        is_current.then(|| combiner.finish_grouping(*job.grouping))
     }
 }

@@ -257,7 +257,7 @@ impl Head {
                 if has_worker {
                     self.grouper.start_job(context, &mut self.combiner, cycle);
                 }
-                state.awaits_job = self.grouper.running_cycle.is_some();
+                state.awaits_job = self.grouper.is_running();
                 let flush =
                     if state.awaits_job { Combiner::flush_labelled } else { Combiner::flush };
                 let report = flush(&mut self.combiner, cycle).unwrap_or_else(empty_report);

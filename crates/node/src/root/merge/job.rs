@@ -55,6 +55,15 @@ pub enum Task {
     Close(Cycle),
 }
 
+impl Task {
+    pub fn get_arrival_cycle(&self) -> Option<Cycle> {
+        match self {
+            Self::Reports { arrival_cycle, .. } => Some(*arrival_cycle),
+            _ => None,
+        }
+    }
+}
+
 pub enum Outcome {
     Reply(Requester, Box<SyncReply>),
     TransponderReply(Requester, TransponderReply),

@@ -84,6 +84,10 @@ pub struct Merge {
     /// A report can reach the root tier through two replicas.
     seen_reports: BTreeSet<MessageId>,
     closed_at: Instant,
+    /// When the last job that took any time has ended.
+    busy_until: Instant,
+    /// The newest arrival cycle of a report in a job. No earlier cycle can be closed.
+    intake_cycle: Cycle,
     /// Since when nearly all tracks of the open cycle have arrived.
     completed_at: Option<Instant>,
     /// Set while sync requests wait for the release of the picture.
@@ -149,6 +153,8 @@ impl Merge {
             hold_ended_at: None,
             completed_at: None,
             closed_at: context.now.monotonic,
+            busy_until: Instant(0),
+            intake_cycle: Cycle(0),
             maintenance_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
             detours,

@@ -30,7 +30,7 @@ struct Entry {
 pub struct TaskQueue {
     /// The other tasks wait for these, because labels make later reports far cheaper to fuse.
     requests: VecDeque<Entry>,
-    /// The arrival time of each radar's newest request in `requests`.
+    /// The arrival time of each radar's newest request.
     request_times: FxHashMap<NodeId, Instant>,
     others: VecDeque<Entry>,
     dropped_count: u64,
@@ -59,15 +59,21 @@ impl TaskQueue {
         self.others.push_back(Entry { arrival_time: now, origin, task });
     }
 
-    /// Returns the next tasks, the most urgent first. Successive reports of one cycle share a task.
-    pub fn take_batch(&mut self, is_holding_requests: bool) -> Vec<Task> {
+    /// Returns the next tasks that have arrived by `latest_time`, the most urgent first. Successive
+    /// reports of one cycle share a task.
+    pub fn take_batch(&mut self, is_holding_requests: bool, latest_time: Instant) -> Vec<Task> {
         let mut tasks = Vec::new();
         for _ in 0..MAX_BATCH_LENGTH {
-            let request = if is_holding_requests { None } else { self.pop_request() };
-            let Some(task) = request.or_else(|| self.pop_other_task()) else { break };
+            let request = if is_holding_requests { None } else { self.pop_request(latest_time) };
+            let Some(task) = request.or_else(|| self.pop_other_task(latest_time)) else { break };
             append_task(&mut tasks, task);
         }
         tasks
+    }
+
+    /// Returns whether a report waits that has arrived in `cycle`.
+    pub fn has_report(&self, cycle: Cycle) -> bool {
+        self.others.iter().any(|entry| entry.task.get_arrival_cycle() == Some(cycle))
     }
 
     /// Returns the number of tasks that have been dropped, or have lost their labelled rows.
@@ -87,8 +93,9 @@ impl TaskQueue {
         }
     }
 
-    fn pop_request(&mut self) -> Option<Task> {
-        while let Some(Entry { arrival_time, task, .. }) = self.requests.pop_front() {
+    fn pop_request(&mut self, latest_time: Instant) -> Option<Task> {
+        let has_arrived = |entry: &mut Entry| entry.arrival_time <= latest_time;
+        while let Some(Entry { arrival_time, task, .. }) = self.requests.pop_front_if(has_arrived) {
             let is_replaced = matches!(&task, Task::Sync { requester, .. }
                 if arrival_time + MAX_REQUEST_WAIT <= self.request_times[&requester.radar]);
             if !is_replaced {
@@ -96,14 +103,16 @@ impl TaskQueue {
             }
             self.dropped_count += 1;
         }
-        self.request_times.clear();
         None
     }
 
-    fn pop_other_task(&mut self) -> Option<Task> {
-        let Entry { origin, mut task, .. } = self.others.pop_front()?;
+    fn pop_other_task(&mut self, latest_time: Instant) -> Option<Task> {
+        let has_arrived = |entry: &Entry| entry.arrival_time <= latest_time;
+        let index = self.others.iter().position(has_arrived)?;
+        let Entry { origin, mut task, .. } = self.others.remove(index)?;
+        let mut origins = self.others.iter().filter(|e| has_arrived(e)).filter_map(|e| e.origin);
         if let (Some((head, cycle)), Task::Reports { messages, .. }) = (origin, &mut task)
-            && self.others.iter().any(|e| e.origin.is_some_and(|o| o.0 == head && o.1 > cycle))
+            && origins.any(|other| other.0 == head && other.1 > cycle)
         {
             messages.iter_mut().for_each(|message| message.report.tracks.retain(has_new_sources));
             self.dropped_count += 1;
@@ -167,7 +176,7 @@ mod tests {
             Task::Reports { messages, .. } => messages.iter().map(describe_message).collect(),
             _ => panic!("expected only reports"),
         };
-        queue.take_batch(false).into_iter().map(describe_task).collect()
+        queue.take_batch(false, Instant::NEVER).into_iter().map(describe_task).collect()
     }
 
     #[test]
@@ -176,9 +185,12 @@ mod tests {
         for task in [Task::Close(Cycle(1)), create_sync_task(2)] {
             queue.push_task(Instant(0), task);
         }
-        assert!(matches!(queue.take_batch(true)[..], [Task::Close(_)]));
+        assert!(matches!(queue.take_batch(true, Instant::NEVER)[..], [Task::Close(_)]));
         queue.push_task(Instant(0), Task::Close(Cycle(1)));
-        assert!(matches!(queue.take_batch(false)[..], [Task::Sync { .. }, Task::Close(_)]));
+        assert!(matches!(
+            queue.take_batch(false, Instant::NEVER)[..],
+            [Task::Sync { .. }, Task::Close(_)]
+        ));
     }
 
     #[test]
@@ -186,7 +198,10 @@ mod tests {
         let mut queue = TaskQueue::default();
         queue.push_task(Instant(0), Task::Close(Cycle(1)));
         queue.push_task(Instant(0) + MAX_WAIT, Task::Close(Cycle(1)));
-        assert_eq!((queue.take_batch(false).len(), queue.get_dropped_count()), (1, 1));
+        assert_eq!(
+            (queue.take_batch(false, Instant::NEVER).len(), queue.get_dropped_count()),
+            (1, 1)
+        );
     }
 
     #[test]
@@ -195,7 +210,7 @@ mod tests {
         for (time_ms, radar) in [(0, 2), (0, 3), (1000, 2)] {
             queue.push_task(Instant(1000 * time_ms), create_sync_task(radar));
         }
-        let radars = queue.take_batch(false).into_iter().map(|task| match task {
+        let radars = queue.take_batch(false, Instant::NEVER).into_iter().map(|task| match task {
             Task::Sync { requester, .. } => requester.radar.0,
             _ => panic!("expected only requests"),
         });
@@ -210,6 +225,17 @@ mod tests {
         }
         let expected = [[(5, 1, 1)], [(5, 3, 2)], [(6, 1, 2)], [(4, 3, 2)]];
         assert_eq!(take_reports(&mut queue), expected);
+    }
+
+    #[test]
+    fn a_report_after_the_latest_time_waits_and_replaces_none() {
+        let mut queue = TaskQueue::default();
+        [1, 2].into_iter().for_each(|cycle| push_report(&mut queue, 5, cycle));
+        let tasks = queue.take_batch(false, Instant(1_900_000));
+        assert!(
+            matches!(&tasks[..], [Task::Reports { messages, .. }] if messages[0].report.tracks.len() == 2)
+        );
+        assert_eq!(take_reports(&mut queue), [[(5, 2, 2)]]);
     }
 
     #[test]

@@ -36,6 +36,10 @@ const MAX_BURST_REQUEST_HOLD: Duration = Duration::from_millis(1400);
 const BURST_CYCLES: u64 = 5;
 /// The typical arrival time counts as at most this multiple of that of the open cycle.
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
+/// A busy merge closes a cycle up to this long after its end, and otherwise skips it.
+const MAX_OVERRUN: Duration = Duration::from_millis(500);
+/// A cycle closes after its queued reports, but at most this long after the last one.
+const MAX_CLOSING_INTERVAL: Duration = Duration::from_secs(2);
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
 /// What a finished job has for other nodes.
@@ -85,6 +89,10 @@ impl Merge {
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
         self.budget.record_job(now - job.start_time);
+        if now > job.start_time {
+            self.busy_until = now;
+        }
+        tracing::trace!(duration = ?(now - job.start_time), progress = ?self.progress, "finished a job");
         let mut results = JobResults::default();
         for outcome in job.outcomes {
             match outcome {
@@ -124,12 +132,21 @@ impl Merge {
             return vec![task];
         }
         self.hold_deadline.take_if(|deadline| context.is_due(*deadline));
-        let is_closing = context.is_due(self.get_closing_deadline(context));
-        let mut tasks = if is_closing {
-            Vec::new()
+        let (cycle, is_holding) = (self.find_open_cycle(context), self.hold_deadline.is_some());
+        let is_due = context.is_due(self.get_closing_deadline(context));
+        let mut tasks = if !is_due {
+            self.queue.take_batch(is_holding, Instant::NEVER)
+        } else if self.urgent_cycle.is_none()
+            && !context.is_due(self.closed_at + MAX_CLOSING_INTERVAL)
+        {
+            // Each picture costs the same, so one without its reports would only add to an overload.
+            self.queue.take_batch(is_holding, context.get_cycle_start(cycle) + MAX_CLOSING_TIME)
         } else {
-            self.queue.take_batch(self.hold_deadline.is_some())
+            Vec::new()
         };
+        let is_closing = is_due && tasks.is_empty();
+        self.intake_cycle =
+            tasks.iter().filter_map(Task::get_arrival_cycle).fold(self.intake_cycle, Cycle::max);
         if self.queue.is_empty() && tasks.iter().any(|task| matches!(task, Task::Reports { .. })) {
             tasks.push(Task::AssociateEarly);
         }
@@ -140,8 +157,7 @@ impl Merge {
         }
         if is_closing {
             // The restoration may have lasted into the next cycle, whose reports are still to come.
-            let cycle =
-                self.urgent_cycle.take().unwrap_or(context.get_cycle()).max(self.next_cycle);
+            let cycle = self.urgent_cycle.take().unwrap_or(cycle).max(self.next_cycle);
             tracing::debug!(%cycle, progress = ?self.progress, "closing");
             context.emit_stage(cycle, Stage::RootClosed);
             self.deferral_budget.record_closing(self.progress);
@@ -163,11 +179,22 @@ impl Merge {
         tasks
     }
 
+    /// Returns the cycle of the next picture. It is the previous one if jobs have delayed its close.
+    fn find_open_cycle(&self, context: &Context) -> Cycle {
+        let cycle = context.get_cycle();
+        let is_overrun = self.next_cycle < cycle
+            && self.intake_cycle < cycle
+            && self.busy_until >= context.get_cycle_start(cycle - 1) + MAX_CLOSING_TIME
+            && !context.is_due(context.get_cycle_start(cycle) + MAX_OVERRUN)
+            && (self.intake_cycle + 1 == cycle || self.queue.has_report(cycle - 1));
+        if is_overrun { cycle - 1 } else { cycle.max(self.next_cycle) }
+    }
+
     fn get_closing_deadline(&self, context: &Context) -> Instant {
         if self.is_blocked {
             return Instant::NEVER;
         }
-        let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
+        let cycle_start = context.get_cycle_start(self.find_open_cycle(context));
         // `progress` does not count the reports in the queue.
         let is_current = self.queue.is_empty() && self.load.backlog_cycles == 0;
         let closing_time = if is_current {
