@@ -612,6 +612,9 @@ components:
         observation_age_s:
           type: [integer, "null"]
           description: Seconds since the newest observation, or null if no sensor states its time.
+        unit:
+          type: integer
+          description: The radar whose platform this friendly track is. Absent in the history of a track.
         possibly:
           type: array
           description: The other tracks whose target this may be, the most likely first.

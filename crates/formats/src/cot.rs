@@ -90,11 +90,13 @@ fn format_track(
     let Track { id, accuracy_m, .. } = track;
     let age = track.find_known_observation_age_s().map_or("unknown".into(), |s| format!("{s} s"));
     let GeoPoint { lat_deg, lon_deg } = track.position.into();
-    let event_type = match track.domain {
-        Domain::Surface => "a-u-S",
-        Domain::Air => "a-u-A",
-        Domain::Unknown => "a-u-Z",
+    let dimension = match track.domain {
+        Domain::Surface => 'S',
+        Domain::Air => 'A',
+        Domain::Unknown => 'Z',
     };
+    let affiliation = if picture.find_unit(track).is_some() { 'f' } else { 'u' };
+    let event_type = format!("a-{affiliation}-{dimension}");
     // `m-p` is machine-predicted and `m-f` is machine-fused.
     let (how, stale_label) = if track.is_stale() { ("m-p", " STALE") } else { ("m-f", "") };
     let scope_label = match scope {

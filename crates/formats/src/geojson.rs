@@ -96,7 +96,7 @@ fn iterate_features<'a>(
     picture: &'a Picture,
     changes: &'a Changes,
 ) -> impl Iterator<Item = Feature<'a>> + Clone {
-    let convert = |track| TrackJson::new(track, changes.find_origin(track.id));
+    let convert = |track| TrackJson::from_picture(picture, track, changes.find_origin(track.id));
     picture.tracks.iter().map(move |track| Feature::new(picture, convert(track)))
 }
 

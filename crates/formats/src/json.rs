@@ -20,7 +20,7 @@ pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -
         radars: RadarLists,
         tracks: T,
     }
-    let convert = |track| TrackJson::new(track, changes.find_origin(track.id));
+    let convert = |track| TrackJson::from_picture(picture, track, changes.find_origin(track.id));
     let tracks = Sequence(picture.tracks.iter().map(convert));
     let (header, radars) = (PictureHeader::new(picture, changes), RadarLists::new(picture));
     Ok(serde_json::to_writer(writer, &PictureJson { header, radars, tracks })?)
@@ -138,6 +138,9 @@ pub struct TrackJson<'a> {
     pub possibly: &'a [TrackId],
     #[serde(skip_serializing_if = "Option::is_none")]
     pub identity: Option<IdentityJson<'a>>,
+    /// The radar whose platform this is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unit: Option<trackmesh_types::NodeId>,
 }
 
 impl<'a> TrackJson<'a> {
@@ -165,7 +168,12 @@ impl<'a> TrackJson<'a> {
             replaces,
             possibly: &track.possibly,
             identity: track.identity.as_deref().map(IdentityJson::from),
+            unit: None,
         }
+    }
+
+    pub fn from_picture(picture: &Picture, track: &'a Track, origin: Option<TrackOrigin>) -> Self {
+        Self { unit: picture.find_unit(track), ..Self::new(track, origin) }
     }
 }
 

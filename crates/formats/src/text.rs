@@ -51,7 +51,7 @@ impl TextFormat {
         origin: Option<TrackOrigin>,
     ) {
         bytes.push(b',');
-        let track = TrackJson::new(track, origin);
+        let track = TrackJson::from_picture(picture, track, origin);
         match self {
             Self::Json => append_value(bytes, &track),
             Self::GeoJson => append_value(bytes, &Feature::new(picture, track)),

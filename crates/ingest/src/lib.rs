@@ -21,6 +21,7 @@ mod senders;
 mod sensor;
 mod tracks;
 pub mod transponder;
+pub mod unit;
 
 pub use chunk::Chunk;
 pub use error::SensorError;

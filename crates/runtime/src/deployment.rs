@@ -85,7 +85,9 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         Role::Root => 0,
     };
     let role = match &config.feed {
-        Some(feed) => RoleSetup::Radar { feed: feed::open_feed(config.id, feed)? },
+        Some(feed) => RoleSetup::Radar {
+            feed: feed::add_unit_track(feed::open_feed(config.id, feed)?, config.unit.as_ref()),
+        },
         None => {
             let directory = config.get_archive_directory();
             let mut archive =

@@ -4,7 +4,8 @@ mod common;
 
 use std::{
     fs,
-    net::UdpSocket,
+    io::{Read, Write},
+    net::{TcpStream, UdpSocket},
     path::Path,
     sync::{Arc, Mutex, Weak},
     thread,
@@ -14,15 +15,19 @@ use std::{
 use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
 use trackmesh_client::{Client, ClientConfig};
-use trackmesh_formats::native_feed::encode_track_list;
+use trackmesh_formats::{
+    cot::EventEncoder, native_feed::encode_track_list, transponder::encode_self_report,
+};
 use trackmesh_runtime::clock;
 use trackmesh_types::{
-    Covariance, Domain, GeoPoint, LocalPlane, LocalTrack, Picture, Scope, TrackId, TrackList,
-    TrackNumber,
+    Covariance, Domain, Fix, GeoPoint, LocalPlane, LocalTrack, Picture, Scope, SelfReport, TrackId,
+    TrackList, TrackNumber, TransponderId,
 };
 
 const ROOT_ID: u16 = 1;
 const BOAT_ID: u16 = 2;
+const SHORE_ID: u16 = 3;
+const BOAT_SPEED_MPS: f64 = 8.0;
 const ORIGIN: GeoPoint = GeoPoint { lat_deg: 63.0, lon_deg: 4.0 };
 
 /// The numbers of the tracks that the boat holds. Each lies that many times 100 m north of `ORIGIN`.
@@ -71,22 +76,54 @@ fn send_list(id: u16, port: u16, sensor_m: [f64; 2], tracks: &[(TrackNumber, [f6
     socket.send_to(&encode_track_list(&list, 1400)[0], (get_address(id), port + 2)).unwrap();
 }
 
+fn send_fix(port: u16, position_m: [f64; 2]) {
+    let fix = Fix {
+        domain: Domain::Surface,
+        position: locate_point(position_m).into(),
+        velocity_dm_s: Some(Fix::quantize_velocity([BOAT_SPEED_MPS, 0.0])),
+        altitude_m: None,
+        interval_s: 10,
+        is_inoperative: false,
+        is_on_ground: false,
+        is_altitude_geometric: false,
+        distress: None,
+    };
+    let (id, time) = (TransponderId::Mmsi(257_000_001), clock::read_wall_clock());
+    let (_, text) = encode_self_report(&SelfReport {
+        id,
+        time,
+        fix: Some(fix),
+        description: Default::default(),
+    });
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.send_to(text.as_bytes(), (get_address(SHORE_ID), port + 3)).unwrap();
+}
+
 fn feed_radars(port: u16, numbers: &Weak<Numbers>) {
+    let start_time = clock::read_wall_clock();
     while let Some(numbers) = numbers.upgrade().map(|numbers| numbers.lock().unwrap().clone()) {
         clock::sleep_until((clock::read_wall_clock().to_cycle() + 1).start_time());
         let to_track = |&number| (number, [0.0, 100.0 * f64::from(number)], [0.0; 2]);
-        send_list(BOAT_ID, port, [0.0; 2], &Vec::from_iter(numbers.iter().map(to_track)));
+        let boat_m = [BOAT_SPEED_MPS * clock::read_wall_clock().seconds_since(start_time), 0.0];
+        send_list(BOAT_ID, port, boat_m, &Vec::from_iter(numbers.iter().map(to_track)));
+        // The echo of the boat, and a vessel whose number is that of a unit at other radars.
+        let echoes =
+            [(7, [boat_m[0] + 12.0, 9.0], [BOAT_SPEED_MPS, 0.5]), (65535, [0.0, -900.0], [0.0; 2])];
+        send_list(SHORE_ID, port, [0.0, -5000.0], &echoes);
+        send_fix(port, boat_m);
     }
 }
 
 impl Sector {
-    fn create(port: u16) -> Self {
+    fn create(port: u16, boat_keys: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        for id in [ROOT_ID, BOAT_ID] {
+        for id in [ROOT_ID, BOAT_ID, SHORE_ID] {
             let (address, subnet) = (get_address(id), get_address(0));
+            let feed = format!("feed = {{ format = 'native', listen = '{address}:{}' }}", port + 2);
             let role = match id {
                 ROOT_ID => "replicas = [1]\nposition = [63, 4]".to_owned(),
-                _ => format!("feed = {{ format = 'native', listen = '{address}:{}' }}", port + 2),
+                BOAT_ID => format!("{feed}\n{boat_keys}"),
+                _ => feed,
             };
             let group = get_address(1).replacen("127", "239", 1);
             let text = format!(
@@ -122,6 +159,23 @@ impl Sector {
     fn run_command(&self, id: u16, command: &str) -> String {
         let arguments = format!("{command} --token-file write.token {}", self.get_url(id));
         run_command(self.get_path(), &arguments).unwrap_or_else(|(_, text)| text)
+    }
+
+    /// Returns the response of the root to a request such as `GET /v1/picture`.
+    fn send_request(&self, line: &str, body: &str) -> String {
+        let token = fs::read_to_string(self.get_path().join("write.token")).unwrap();
+        let (address, length) = (get_address(ROOT_ID), body.len());
+        let mut stream = TcpStream::connect((&*address, self.port)).unwrap();
+        write!(
+            stream,
+            "{line} HTTP/1.0\r\nHost: {address}\r\nAuthorization: Bearer {}\r\n\
+             Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}",
+            token.trim()
+        )
+        .unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response
     }
 
     fn wait_for_picture<T>(
@@ -162,7 +216,7 @@ impl Sector {
 
 #[test]
 fn a_mark_waits_through_a_partition_and_a_restart_and_overwrites_no_change_made_ashore() {
-    let sector = Sector::create(7400);
+    let sector = Sector::create(7400, "");
     let (root, boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
     let [first, second] = [10, 20].map(|number| sector.wait_for_track(BOAT_ID, number, true));
     sector.run_command(BOAT_ID, &format!("mark {first} --name Trawler --class Suspect"));
@@ -207,7 +261,7 @@ fn a_mark_waits_through_a_partition_and_a_restart_and_overwrites_no_change_made_
 
 #[test]
 fn a_mark_of_a_target_that_only_the_partition_saw_reaches_its_track_or_its_last_position() {
-    let sector = Sector::create(7410);
+    let sector = Sector::create(7410, "");
     let (root, _boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
     sector.wait_for_track(BOAT_ID, 10, true);
     root.send_signal(Signal::SIGSTOP);
@@ -229,4 +283,61 @@ fn a_mark_of_a_target_that_only_the_partition_saw_reaches_its_track_or_its_last_
     let position = GeoPoint::from(sighting.position).to_ecef();
     assert!(position.distance_m(locate_point([0.0, 4000.0]).to_ecef()) < 20.0);
     assert!(sector.run_command(ROOT_ID, &format!("mark {departed} --remove")).contains("Saved"));
+}
+
+#[test]
+fn a_unit_is_one_named_track_with_its_echo_and_its_transponder_and_is_no_dark_vessel() {
+    let sector = Sector::create(7420, "unit = { domain = 'Surface', name = 'KV Tromsø' }");
+    let root = sector.start_node(ROOT_ID);
+    sector.numbers.lock().unwrap().clear();
+    let zone = r#"{"name": "Dark", "kind": "alarm", "not_transmitting": true, "vertices":
+        [{"lat": 62.9, "lon": 3.9}, {"lat": 62.9, "lon": 4.3}, {"lat": 63.2, "lon": 4.0}]}"#;
+    sector
+        .wait_for_picture(ROOT_ID, "the root saves", |p| (p.scope == Scope::Global).then_some(()));
+    wait_until("the zone is saved", || {
+        sector.send_request("PUT /v1/zones/1", zone).contains("200 OK").then_some(())
+    });
+    let _boat = sector.start_node(BOAT_ID);
+    let find_unit = |picture: &Picture| {
+        let track = picture.tracks.iter().find(|track| picture.find_unit(track).is_some());
+        track.filter(|track| !track.is_stale()).cloned()
+    };
+    let alone = sector.wait_for_picture(ROOT_ID, "the unit has its name", |picture| {
+        find_unit(picture)
+            .filter(|t| t.identity.as_ref().is_some_and(|i| i.description.name == "KV Tromso"))
+    });
+    assert!((alone.speed_mps() - BOAT_SPEED_MPS).abs() < 1.0, "{alone:?}");
+
+    let mut config =
+        fs::File::options().append(true).open(sector.get_path().join("3.toml")).unwrap();
+    let shore = sector.start_node(SHORE_ID);
+    let picture =
+        sector.wait_for_picture(ROOT_ID, "the echo has joined, and an alarm is open", |picture| {
+            let is_joined = find_unit(picture)?.sources.len() == 2 && picture.tracks.len() == 2;
+            (is_joined && !picture.annotations.alarms.is_empty()).then(|| picture.clone())
+        });
+    let dark_id = picture.tracks[1].id;
+    assert_eq!(
+        Vec::from_iter(picture.annotations.alarms.iter().map(|alarm| alarm.track)),
+        [dark_id]
+    );
+    assert_eq!(sector.send_request("GET /v1/picture", "").matches(r#""unit":"#).count(), 1);
+    let events = EventEncoder::default().encode_picture(&picture).concat();
+    let events = String::from_utf8(events).unwrap();
+    assert_eq!(["a-f-S", "a-u-S"].map(|kind| events.matches(kind).count()), [1, 1]);
+
+    drop(shore);
+    let input = format!("udp://{}:7423", get_address(SHORE_ID));
+    write!(config, "\ntransponders = [{{ format = 'ais', input = '{input}' }}]").unwrap();
+    let _shore = sector.start_node(SHORE_ID);
+    let id = sector.wait_for_picture(ROOT_ID, "the transponder has joined", |picture| {
+        let track = find_unit(picture).filter(|_| picture.tracks.len() == 2)?;
+        track.identity?.transponder.map(|_| track.id)
+    });
+    assert_eq!(id, alone.id);
+
+    drop(root);
+    sector.wait_for_picture(BOAT_ID, "the partition has the unit", |picture| {
+        find_unit(picture).filter(|_| picture.scope != Scope::Global && picture.tracks.len() == 2)
+    });
 }

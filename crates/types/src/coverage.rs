@@ -24,6 +24,9 @@ pub struct RadarCoverage {
     /// Some of its altitudes are derived from air pressure, and are not geometric.
     #[serde(default)]
     pub has_barometric_altitude: bool,
+    /// Its source with [`crate::UNIT_TRACK_NUMBER`] is its own platform.
+    #[serde(default)]
+    pub has_unit_track: bool,
     /// Cycles since the root last heard the radar, 0 if it did within the past second, or
     /// [`Self::NEVER_HEARD_AGE`].
     pub age_cycles: u32,
@@ -45,6 +48,7 @@ impl RadarCoverage {
             range_m: 0,
             domains: DomainSet::ALL,
             has_barometric_altitude: false,
+            has_unit_track: false,
             age_cycles: Self::NEVER_HEARD_AGE,
             feed_ok: false,
             feed_fault: None,

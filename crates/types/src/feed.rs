@@ -45,6 +45,9 @@ impl FromIterator<Domain> for DomainSet {
     }
 }
 
+/// The local track of the platform that carries a radar, if the radar states that it has one.
+pub const UNIT_TRACK_NUMBER: TrackNumber = TrackNumber::MAX;
+
 /// What a sensor observes, and how often.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SensorProfile {
@@ -56,6 +59,8 @@ pub struct SensorProfile {
     pub measures_altitude: bool,
     /// Some of its altitudes are derived from air pressure, and are not geometric.
     pub has_barometric_altitude: bool,
+    /// [`UNIT_TRACK_NUMBER`] names the platform of the sensor.
+    pub has_unit_track: bool,
 }
 
 impl Default for SensorProfile {
@@ -66,6 +71,7 @@ impl Default for SensorProfile {
             latency_s: 0.0,
             measures_altitude: true,
             has_barometric_altitude: false,
+            has_unit_track: false,
         }
     }
 }

@@ -123,6 +123,16 @@ impl Picture {
         self.radars.iter().chain(&self.roster.retired).any(|radar| radar.age_cycles > 0)
     }
 
+    /// Returns the radar whose platform `track` is.
+    pub fn find_unit(&self, track: &Track) -> Option<crate::NodeId> {
+        let sources =
+            track.sources.iter().filter(|source| source.number == crate::UNIT_TRACK_NUMBER);
+        sources.map(|source| source.radar).find(|id| {
+            let index = self.radars.binary_search_by_key(id, |radar| radar.id);
+            index.is_ok_and(|index| self.radars[index].has_unit_track)
+        })
+    }
+
     /// Returns whether a barometric altitude may have entered that of `track`.
     pub fn is_altitude_barometric(&self, track: &Track) -> bool {
         let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);

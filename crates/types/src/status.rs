@@ -228,18 +228,23 @@ pub struct RadarHealth {
     /// The radar also opens frames with a second key.
     #[serde(default)]
     pub has_secondary_key: bool,
+    /// As in its `SensorProfile`.
+    #[serde(default)]
+    pub has_unit_track: bool,
     pub clock_offset_ms: i32,
     /// The neighbour through which the radar reaches the root.
     pub next_hop: Option<NodeId>,
 }
 
-/// The binary form packs both flags into one byte, to save airtime. JSON has the derived form.
+/// The binary form packs the flags into one byte, to save airtime. JSON has the derived form.
 impl Serialize for RadarHealth {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        let flags = u8::from(self.feed_ok) | u8::from(self.has_secondary_key) << 1;
+        let flags = u8::from(self.feed_ok)
+            | u8::from(self.has_secondary_key) << 1
+            | u8::from(self.has_unit_track) << 2;
         (flags, self.feed_fault, self.version, self.key_id, self.clock_offset_ms, self.next_hop)
             .serialize(serializer)
     }
@@ -259,6 +264,7 @@ impl<'de> Deserialize<'de> for RadarHealth {
             version,
             key_id,
             has_secondary_key,
+            has_unit_track: flags & 4 != 0,
             clock_offset_ms,
             next_hop,
         })

@@ -96,6 +96,7 @@ fn decode_profile(bytes: &mut &[u8]) -> Result<SensorProfile, FeedError> {
         latency_s: bytes.get_f32().into(),
         measures_altitude: flags & PROFILE_ALTITUDE != 0,
         has_barometric_altitude: flags & PROFILE_BAROMETRIC != 0,
+        has_unit_track: false,
     };
     let is_valid = flags <= PROFILE_SURFACE | PROFILE_AIR | PROFILE_ALTITUDE | PROFILE_BAROMETRIC
         && [profile.scan_period_s, profile.latency_s].iter().all(|s| (0.0..=60.0).contains(s));

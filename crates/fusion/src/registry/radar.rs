@@ -141,8 +141,8 @@ impl RadarState {
 
     /// Returns what the picture of `cycle` shows of a radar.
     pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
-        let RadarCoverage { range_m, domains, feed_ok, feed_fault, .. } = *coverage;
-        let health = RadarHealth { feed_ok, feed_fault, ..RadarHealth::default() };
+        let RadarCoverage { range_m, domains, feed_ok, feed_fault, has_unit_track, .. } = *coverage;
+        let health = RadarHealth { feed_ok, feed_fault, has_unit_track, ..RadarHealth::default() };
         let sensor = (coverage.position).map(|position| SensorState {
             position,
             range_m,
@@ -275,6 +275,7 @@ impl RadarState {
             position: (range_m > 0).then_some(position),
             domains,
             has_barometric_altitude: self.sensor?.has_barometric_altitude,
+            has_unit_track: health.has_unit_track,
             feed_ok: health.feed_ok,
             feed_fault: health.feed_fault,
             ..RadarCoverage::create_watching(id, position, range_m)

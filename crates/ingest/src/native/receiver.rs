@@ -150,6 +150,7 @@ impl ListReceiver {
             latency_s: (self.observer.estimate_latency_s() - list_wait_s).max(0.0),
             measures_altitude: self.observer.has_altitude,
             has_barometric_altitude: false,
+            has_unit_track: false,
         }
     }
 }

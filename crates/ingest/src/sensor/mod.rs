@@ -242,6 +242,7 @@ impl Sensor {
             latency_s: config.latency_s.max(self.observer.estimate_latency_s()),
             measures_altitude: config.measures_altitude.unwrap_or(self.observer.has_altitude),
             has_barometric_altitude: self.has_barometric_altitude,
+            has_unit_track: false,
         }
     }
 }

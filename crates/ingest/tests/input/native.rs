@@ -35,6 +35,7 @@ fn build_list(time_s: i64, track_count: u16) -> TrackList {
             latency_s: 0.5,
             measures_altitude: false,
             has_barometric_altitude: true,
+            has_unit_track: false,
         },
         tracks,
     }

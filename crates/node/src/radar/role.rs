@@ -307,7 +307,9 @@ impl Radar {
         let (cycle, list) = self.last_list.as_ref().filter(|last| last.0 == context.get_cycle())?;
         let report = self.create_report(context, *cycle, list);
         let range_m = list.sensor_range_m as u32;
-        Some(build_own_picture(&report, range_m, &self.labels))
+        let mut picture = build_own_picture(&report, range_m, &self.labels);
+        picture.radars.iter_mut().for_each(|radar| radar.has_unit_track = self.has_unit_track());
+        Some(picture)
     }
 
     fn create_report(&self, context: &Context, cycle: Cycle, list: &TrackList) -> RadarReport {
@@ -399,6 +401,10 @@ impl Radar {
         self.last_list.as_ref().is_some_and(|(_, list)| list.profile.has_barometric_altitude)
     }
 
+    fn has_unit_track(&self) -> bool {
+        self.last_list.as_ref().is_some_and(|(_, list)| list.profile.has_unit_track)
+    }
+
     fn count_sensor_lists(&self) -> u64 {
         self.list_count - self.sensor_start_index.unwrap_or(0)
     }
@@ -452,6 +458,7 @@ impl Radar {
                 ]
                 .map(|part| part.parse().unwrap_or(u8::MAX)),
                 key_id: context.mesh.get_key_id(),
+                has_unit_track: self.has_unit_track(),
                 has_secondary_key: context.mesh.has_secondary_key(),
                 clock_offset_ms: context.mesh.get_clock_error_ms(context.now) as i32,
                 next_hop: sink.next_hop,

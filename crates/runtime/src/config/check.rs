@@ -26,6 +26,7 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
     check_transponders(config)?;
     check_alignment(config)?;
     if config.get_role() == Role::Root {
+        ensure!(config.unit.is_none(), "a root, which has no [feed], takes no [unit]");
         return check_root(config);
     }
     ensure!(

@@ -48,6 +48,8 @@ pub struct Config {
 
     /// Only on a radar.
     pub feed: Option<FeedConfig>,
+    /// Only on a radar: its platform is a track.
+    pub unit: Option<trackmesh_ingest::unit::UnitConfig>,
     /// Only on a radar.
     spool_limit_mb: Option<u32>,
     /// Only on a radar.

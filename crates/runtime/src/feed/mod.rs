@@ -8,6 +8,7 @@ mod port;
 mod sensor;
 mod stream;
 mod transponders;
+mod unit;
 
 use std::net::SocketAddr;
 
@@ -25,6 +26,7 @@ pub use self::{
     interface::Feed,
     sensor::SensorFeedConfig,
     transponders::{TransponderConfig, open_transponder_feed},
+    unit::add_unit_track,
 };
 use crate::{endpoint::Endpoint, socket::Descriptors};
 

@@ -41,6 +41,7 @@ impl Detector {
                 latency_s,
                 measures_altitude: config.measures_altitude,
                 has_barometric_altitude: false,
+                has_unit_track: false,
             },
             scan_phase_s,
             detection_share: config.detection_share,

@@ -99,6 +99,7 @@ fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {
         range_m,
         domains,
         has_barometric_altitude,
+        has_unit_track,
         age_cycles,
         feed_ok,
         feed_fault,
@@ -108,6 +109,7 @@ fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {
     let defaults = (true, DomainSet::ALL, None, Duty::OnDuty);
     hash_unless_default((position.is_some(), domains, feed_fault, duty), defaults, hasher);
     hash_unless_default(has_barometric_altitude, false, hasher);
+    hash_unless_default(u16::from(has_unit_track), 0, hasher);
 }
 
 fn hash_unless_default<T: Hash + PartialEq>(value: T, default: T, hasher: &mut ChunkHasher) {

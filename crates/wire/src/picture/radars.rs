@@ -23,6 +23,7 @@ const NO_AIR: i64 = 2;
 const OFF_DUTY: i64 = 4;
 const NO_POSITION: i64 = 8;
 const BAROMETRIC_ALTITUDE: i64 = 16;
+const UNIT_TRACK: i64 = 32;
 
 fn list_fields(radar: &RadarCoverage) -> [i64; COLUMN_COUNT] {
     let FixedPoint { lat_e5, lon_e5 } = radar.position.unwrap_or_default();
@@ -30,7 +31,8 @@ fn list_fields(radar: &RadarCoverage) -> [i64; COLUMN_COUNT] {
         | (i64::from(!radar.domains.air) * NO_AIR)
         | (i64::from(radar.duty == Duty::OffDuty) * OFF_DUTY)
         | (i64::from(radar.position.is_none()) * NO_POSITION)
-        | (i64::from(radar.has_barometric_altitude) * BAROMETRIC_ALTITUDE);
+        | (i64::from(radar.has_barometric_altitude) * BAROMETRIC_ALTITUDE)
+        | (i64::from(radar.has_unit_track) * UNIT_TRACK);
     let fault_code = radar.feed_fault.map_or(0, FeedFault::to_code).into();
     let (range_m, age_cycles) = (radar.range_m.into(), radar.age_cycles.into());
     [lat_e5.into(), lon_e5.into(), range_m, radar.feed_ok.into(), age_cycles, flags, fault_code]
@@ -46,6 +48,7 @@ fn build_radar(id: NodeId, fields: [i64; COLUMN_COUNT]) -> RadarCoverage {
         range_m: range_m as u32,
         domains: DomainSet { surface: flags & NO_SURFACE == 0, air: flags & NO_AIR == 0 },
         has_barometric_altitude: flags & BAROMETRIC_ALTITUDE != 0,
+        has_unit_track: flags & UNIT_TRACK != 0,
         age_cycles: age_cycles as u32,
         feed_ok: feed_ok != 0,
         feed_fault: FeedFault::from_code(fault_code as u8),

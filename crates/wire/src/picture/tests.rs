@@ -85,6 +85,7 @@ prop_compose! {
 
 prop_compose! {
     fn any_radar()(
+        has_unit_track in any::<bool>(),
         id in any_id(),
         position in option::of(any_position()),
         (range_m, age_cycles, feed_ok) in any::<(u32, u32, bool)>(),
@@ -96,7 +97,7 @@ prop_compose! {
         let id = NodeId(id.0 as u16);
         RadarCoverage {
             id, position, range_m, domains, has_barometric_altitude, age_cycles, feed_ok, feed_fault,
-            duty,
+            duty, has_unit_track,
         }
     }
 }

@@ -212,7 +212,8 @@ fn edit_zone(
 fn remove_unmatched_occupants(picture: &mut Picture, zone_bit: u64, filter: ZoneFilter) {
     let occupants = picture.annotations.occupants.iter().filter_map(|occupant| {
         let track = picture.find_track(picture.follow_merges(occupant.track));
-        let is_match = track.is_some_and(|track| filter.is_match(track));
+        let is_match =
+            track.is_some_and(|track| filter.is_match(track, picture.find_unit(track).is_some()));
         let zone_bits = occupant.zone_bits & if is_match { u64::MAX } else { !zone_bit };
         (zone_bits != 0).then_some(Occupant { track: occupant.track, zone_bits })
     });

@@ -130,7 +130,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
             // The filter applies only to an entry: a track that slows down inside has not left.
             let is_entering = !was_occupied
                 && (is_crossed || zone.polygon.contains_point(point))
-                && zone.filter.is_match(track);
+                && zone.filter.is_match(track, picture.find_unit(track).is_some());
             if is_entering && (is_crossed || !is_edited) {
                 let (cause, sighting) =
                     (AlarmCause::Entry { zone: zone.id }, Sighting::from_track(picture, track, 0));

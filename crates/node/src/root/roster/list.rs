@@ -62,13 +62,20 @@ impl RadarList {
         let known = self.listed.entry(heard.id).or_insert(heard);
         if heard.age_cycles < known.age_cycles {
             // A radar that starts without a feed does not know its position, which the roster may.
-            let RadarCoverage { position, range_m, domains, has_barometric_altitude, .. } =
-                if heard.position.is_some() { heard } else { *known };
+            let RadarCoverage {
+                position,
+                range_m,
+                domains,
+                has_barometric_altitude,
+                has_unit_track,
+                ..
+            } = if heard.position.is_some() { heard } else { *known };
             *known = RadarCoverage {
                 position,
                 range_m,
                 domains,
                 has_barometric_altitude,
+                has_unit_track,
                 duty: known.duty,
                 ..heard
             };

@@ -8,6 +8,7 @@ use toml::Value;
 use trackmesh_formats::csv_table::{
     Header, check_encoding, is_same_name, parse_number, parse_ungrouped_number,
 };
+use trackmesh_ingest::unit::UnitConfig;
 
 use crate::config::{ApiConfig, BackboneConfig, Config, RadioConfig, load::KEYWORD_KEYS};
 
@@ -88,9 +89,9 @@ impl KeyColumn {
             return Some(Self { name: name.into(), path: path.into(), kind });
         }
         let path = find_key_path(name)?;
-        let is_file_name = path.ends_with("_file") || path.ends_with("_directory");
+        let is_text = ["_file", "_directory", ".name"].iter().any(|end| path.ends_with(end));
         let is_keyword = path.rsplit('.').next().is_some_and(|key| KEYWORD_KEYS.contains(&key));
-        let kind = match (is_file_name, is_keyword) {
+        let kind = match (is_text, is_keyword) {
             (true, _) => Kind::Text,
             (_, true) => Kind::Keyword,
             _ => Kind::Inferred,
@@ -116,11 +117,12 @@ fn find_key_path(name: &str) -> Option<String> {
         ("", top_level_keys),
         ("api.", serde_introspect::<ApiConfig>()),
         ("radio.", serde_introspect::<RadioConfig>()),
+        ("unit.", serde_introspect::<UnitConfig>()),
         ("backbone.", serde_introspect::<BackboneConfig>()),
     ];
     // These would take a descriptive column, such as the model of the radio, for a whole table.
     let is_descriptive =
-        |path: &str| ["api", "radio", "feed", "position", "transponders"].contains(&path);
+        |path: &str| ["api", "radio", "feed", "position", "transponders", "unit"].contains(&path);
     let known_path = (tables.iter())
         .flat_map(|(prefix, keys)| keys.iter().map(move |key| format!("{prefix}{key}")))
         .find(|path| !is_descriptive(path) && is_same_name(name, path));

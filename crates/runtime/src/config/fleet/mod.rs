@@ -221,6 +221,9 @@ fn build_node(
     ensure!(is_root || backbone.is_none(), "a radar takes no `backbone`");
     // A control character would end the comment that holds the name.
     let name = cells.get_text(NAME).unwrap_or_default().replace(char::is_control, " ");
+    if table.contains_key("unit") {
+        set_default(&mut table, "unit.name", name.clone());
+    }
     Ok((id, Node { line: cells.row.line, name, is_root, backbone, table }))
 }
 

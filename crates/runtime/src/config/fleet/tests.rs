@@ -164,3 +164,17 @@ fn every_node_gets_the_urls_of_the_roots_that_it_can_reach() {
         }
     }
 }
+
+#[test]
+fn a_row_with_a_unit_domain_is_a_unit_with_the_name_of_its_node() {
+    let text = "id,role,name,lat,lon,format,input,Unit Domain,unit\n1,root,A,63,4,,,,\n\
+                2,radar,042,,,native,127.0.0.1:7410,Air,\n3,radar,Cape,,,native,127.0.0.1:7410,,North";
+    let files = parse_fleet(text).unwrap().files;
+    let [drone, cape] =
+        ["radar-2.toml", "radar-3.toml"].map(|name| parse_config(&files[name]).unwrap().unit);
+    assert_eq!(
+        drone.map(|unit| (unit.domain, unit.name)),
+        Some((trackmesh_types::Domain::Air, "042".into()))
+    );
+    assert_eq!(cape, None);
+}
