@@ -12,7 +12,11 @@ const ACCELERATION_SIGMA_MPS2: f64 = 0.5;
 /// The limits of the changes of course and speed that those two accumulate.
 pub const COURSE_CHANGE_SIGMA_RAD: f64 = 1.2;
 const SPEED_CHANGE_SIGMA_MPS: f64 = 8.0;
+/// Above this speed, the changes of speed grow in proportion to it.
+const AGILE_SPEED_MPS: f64 = 60.0;
 pub const CLIMB_RATE_SIGMA_MPS: f64 = 5.0;
+/// The standard deviation of the climb rate in a manoeuvre, as a share of the speed.
+pub const CLIMB_GRADIENT_SIGMA: f64 = 0.07;
 /// The share of a manoeuvre's acceleration that a track without a sign of one is allowed.
 const UNDETECTED_MANOEUVRE_SHARE: f64 = 0.15;
 /// The mean time between two manoeuvres.
@@ -89,7 +93,7 @@ pub fn compute_manoeuvre_probability(seconds: f64) -> f64 {
 pub fn compute_manoeuvre_error(velocity_mps: [f64; 2], seconds: f64) -> ManoeuvreError {
     let (speed, course) = split_vector(velocity_mps);
     let turn_rad = saturate(TURN_RATE_SIGMA_RAD_S * seconds, COURSE_CHANGE_SIGMA_RAD);
-    let speed_change_mps = compute_speed_change_sigma_mps(seconds);
+    let speed_change_mps = compute_speed_change_sigma_mps(speed, seconds);
     let across_m = 0.5 * speed * turn_rad * seconds;
     let turn_covariance =
         CovarianceExt::from_axes(course, (across_m * turn_rad).powi(2), across_m * across_m);
@@ -103,8 +107,9 @@ pub fn compute_manoeuvre_error(velocity_mps: [f64; 2], seconds: f64) -> Manoeuvr
 }
 
 #[inline]
-pub fn compute_speed_change_sigma_mps(seconds: f64) -> f64 {
+pub fn compute_speed_change_sigma_mps(speed_mps: f64, seconds: f64) -> f64 {
     saturate(ACCELERATION_SIGMA_MPS2 * seconds, SPEED_CHANGE_SIGMA_MPS)
+        * (speed_mps / AGILE_SPEED_MPS).max(1.0)
 }
 
 #[inline]

@@ -13,8 +13,8 @@ use super::{
     gap::compute_gap_density,
     hull::{LONG_HULL_SHARE, compute_hull_covariance},
     motion::{
-        COURSE_CHANGE_SIGMA_RAD, compute_manoeuvre_error, compute_manoeuvre_probability,
-        compute_speed_change_sigma_mps,
+        CLIMB_GRADIENT_SIGMA, COURSE_CHANGE_SIGMA_RAD, compute_manoeuvre_error,
+        compute_manoeuvre_probability, compute_speed_change_sigma_mps,
     },
     slant::{SlantPlot, SquaredAltitude, UNKNOWN_AIRCRAFT_SHARE, infer_altitude},
 };
@@ -317,14 +317,17 @@ impl Difference {
         let turn_mps =
             (dot(self.velocity_mps, self.velocity_mps) - speed_change_mps.powi(2)).max(0.0).sqrt();
         let seconds = a.observation_age_s.max(b.observation_age_s);
-        let speed_variance =
-            compute_speed_change_sigma_mps(seconds).powi(2) + TURN_SPEED_SHARE.powi(2) * variance;
+        let speed_mps = split_vector(b.velocity_mps).0;
+        let climb_variance = (CLIMB_GRADIENT_SIGMA * speed_mps * seconds).powi(2);
+        let speed_variance = compute_speed_change_sigma_mps(speed_mps, seconds).powi(2)
+            + TURN_SPEED_SHARE.powi(2) * variance;
         let speed_factor = ((self.velocity_variance + variance)
             / (self.velocity_variance + speed_variance))
             .sqrt();
         let residual = Self {
             position_m: subtract(self.position_m, displacement_m),
             velocity_mps: [speed_factor * speed_change_mps, turn_mps],
+            altitude: self.altitude.map(|(square, variance)| (square, variance + climb_variance)),
             ..*self
         };
         speed_factor * residual.compute_density(residual_covariance, variance).0
@@ -383,6 +386,20 @@ mod tests {
             let turned = create_estimate(position_m, [200.0 * cos, 200.0 * sin]);
             compute_cost(turned, predict_straight(&start, seconds), 0.0)
         })
+    }
+
+    #[test]
+    fn a_jet_that_has_accelerated_or_climbed_in_a_short_gap_fits() {
+        let create_jet = |east_m, speed_mps, altitude_m| Estimate {
+            domain: Domain::Air,
+            altitude_m: Some(altitude_m),
+            altitude_variance: 1e3,
+            ..create_estimate([east_m, 0.0], [speed_mps, 0.0])
+        };
+        let predicted = predict_straight(&create_jet(0.0, 200.0, 1e3), 12.0);
+        let jets = [create_jet(2616.0, 236.0, 1e3), create_jet(2400.0, 200.0, 1400.0)];
+        let costs = jets.map(|jet| compute_cost(jet, predicted, 0.0));
+        assert!(costs.iter().all(|&cost| cost < 14.0), "{costs:?}");
     }
 
     #[test]
