@@ -28,7 +28,7 @@ const ACQUISITION_ODDS: f64 = 0.0;
 /// two is evidence for two targets, up to a limit.
 const MERGE_CYCLES: u64 = 5;
 const COEXISTENCE_CYCLE_COST: f64 = 0.2;
-const MAX_COEXISTENCE_COST: f64 = 4.0;
+const MAX_COEXISTENCE_COST: f64 = 8.0;
 
 /// The track that a group was at the start. `K` names it.
 pub struct Lineage<K> {
@@ -120,6 +120,13 @@ pub struct Group<K> {
     pub elements: SmallVec<[usize; 4]>,
     /// `None` without elements.
     pub(super) summary: Option<Summary>,
+}
+
+impl<K> Group<K> {
+    /// Returns the fusion of its elements, as of the last turn of the associator.
+    pub fn get_measurement(&self) -> Option<&Measurement> {
+        self.summary.as_ref().map(|summary| &summary.fused)
+    }
 }
 
 /// The elements of a group that have current data, or else the newest prediction.

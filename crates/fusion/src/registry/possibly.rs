@@ -15,7 +15,7 @@ use crate::association::{associator::CONFIRMATION_MARGIN, row::Row};
 /// A track may be a duplicate if each of its parts would lose less than this by joining another.
 const MAX_DUPLICATE_LOSS: f64 = 4.0;
 /// The limit for a single source with few neighbours, which may be an outlier of one that lacks its radar.
-const MAX_OUTLIER_LOSS: f64 = 8.0;
+const MAX_OUTLIER_LOSS: f64 = 11.0;
 /// A source that leaves its track after this long, for no other, names that track for as long again.
 const SETTLED_CYCLES: u64 = 15;
 
