@@ -16,6 +16,7 @@ mod corrections;
 mod decisions;
 mod detections;
 mod early;
+mod ended_state;
 mod exchange;
 mod expiry;
 pub(crate) mod frame_errors;

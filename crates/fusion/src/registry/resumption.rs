@@ -98,6 +98,7 @@ pub fn resume_tracks(
                 && handles.iter().all(|handle| !merged.contains(handle))
             {
                 merged.extend(handles);
+                store.tracks[pair.predecessor].keep_ended_state(cycle);
                 problem.add_whole_tracks(store, survey, &handles);
             }
             store.tracks[pair.predecessor].is_superseded |= is_final;
@@ -196,8 +197,8 @@ fn score_claimant(
     let elements: Vec<_> = predecessors.iter().map(create_element).collect::<Option<_>>()?;
     let radar = store.radars.get(&store.tracks[claimant].sources[0].radar)?;
     let prior = survey.compute_prior(radar, &element.measurement.estimate);
-    let resumptions =
-        score_resumptions(&element, &prior, &elements, cycle, survey.shares.compute_shares());
+    let shares = survey.shares.compute_shares();
+    let resumptions = score_resumptions(&element, &prior, &elements, cycle, shares);
     let create_match = |resumption: Resumption| Match {
         claimant,
         predecessor: predecessors[resumption.index],
