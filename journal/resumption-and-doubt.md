@@ -77,7 +77,31 @@ a neighbour's sources. Adding the squared distance to the best rival, times its 
 | Count the misses of a track that ended as evidence of clutter | The score fell so far that the pair was no hint either. It is now a condition of the merge |
 | A hint to a track that has ended | Kept for 30 cycles, it put a hint on over 2% of the tracks after a long outage of all nodes. So a hint ends with its track, which an ended one does after 5 to 8 cycles |
 
+## Causes that a second sweep found
+
+Each row is one change, on the seeds that showed its cause.
+
+| cause | change | before | after |
+|---|---|---|---|
+| A wrong plot displaces a local track for several scans, and its source leaves the ship | The radar sees the jump, and widens the stated error | `squall-line`, 10 seeds: 63 violations | 18 |
+| &nbsp; That kept a track which had jumped to another target bound for over 15 cycles | Only while the displacement shrinks, and not after a change of velocity | | 26, and such a source leaves within 7 cycles |
+| A restored track had the velocity error of one radar | That of the mean of up to 4 | `crowd_beside_partition`, 40 seeds: 9 violations, 171 ambiguous | 7 and 146 |
+| Manoeuvres had the acceleration and the climb of a ship | Both grow with the speed | `air-raid`, 15 seeds: 25 | 17 |
+| One lucky scan merged two aircraft that had been two for 45 cycles | Up to 8 nats against it, in place of 4 | `air-raid`, 10 seeds: 17; `harsh_sensors`, 20 seeds: 78 | 9; 65 |
+| A track beyond the recognition radius was ended as soon as it had a hint | It stays for its 5 cycles | a distant restart had no hint | it has one, but so had 5% of the tracks after an outage of 11 minutes |
+| The odds count only the best rival, and after minutes every track is one | Such a hint needs a share of the probability of all pairs | 5.0% of the tracks | 4.1% at a share of 0.35, 1.4% at 0.5, 0.3% at 0.7, each also without the odds of a reboot at the edge of the coverage. Only a share of 0.6 is used |
+| Two tracks that resumed after a reboot were merged, when one had resumed with a neighbour's source | The one whose prediction fits worse becomes stale again | 2,000 boats: 26 changed IDs, 10 of them moved | 4 and 2 |
+
+On real processes, traces of a restart of all nodes showed two fragments of one vessel, from different radars, that
+competed for its track. That looked like the cause of the moved IDs, and three rules were built against it: defer the weaker
+fragment, count a resumed track as a rival, and count a track that another radar's fragment holds. Together they
+gave 29 changed IDs for 26, and 7 for 4 beside the undoing. Once a radar kept its bias across a restart of the roots,
+6 real runs had no changed ID with or without the first rule. The commit "Defer a fragment of a target's sources in the resumption" has it.
+
+Merging earlier only trades doubles for wrong IDs. On 40 seeds of `crowd_beside_partition`, a lead of 2 cycles in place
+of 3 gave 120 ambiguous cases for 145, and 19 wrong merges for 13. A merge after 2 cycles at 4 nats gave 137 and 15.
+
 ## Still open
 
-Most doubles of `harbour-restarts` follow the reboot of a radar with a compass error of 1°, whose first sources join
-the neighbours of their boats. Most other violations are clutter that joins a ship which its radar lacks.
+A lone radar that enters a dense lane of stale tracks cannot tell every ship from its neighbours within 4 cycles. Most
+other violations are clutter that joins a ship which its radar lacks, and tracks whose only plot is an outlier.

@@ -85,6 +85,23 @@ The root said `lost` after 8 cycles, and 4 of 6 scripted restarts got new IDs. T
 the log has passed the 3 cycles after the end, and all 6 keep their IDs. The ghost rule demanded the
 opposite, so it changed too, in exchange for a stricter `stable_ids`.
 
+That rule had been widened to reboots and missing pictures. Only a cut makes the wait necessary, so the rule was restored, and
+6 of 400 generated seeds then had a ghost. A heavily jammed radar looks like one that is cut off, so no rule is right in both worlds.
+
+| option | result |
+|---|---|
+| Never wait | No ghost, but a track that restarts or is handed over in a cut loses its ID. Rejected on paper |
+| Do not wait for a target that has left the range | Rejected on paper: it would have cleared 1 of 8 traced seeds, and a handover within a partition is where the wait keeps an ID |
+| **Do not wait for probable clutter** | 7 of the 8 traced ghosts were false tracks of 2 to 7 cycles. None of those seeds has one now |
+
+The traced changes of ID had the opposite cause, an end that came too early:
+
+| case | before | now |
+|---|---|---|
+| The roots stop within 3 cycles of an end. Their first picture ended the track before its restart was associated | 12 of 12 scripted runs changed IDs | 0 of 12: the time counts from that picture |
+| A returning radar has reused the number, which ended the track at once | 4 of 12 IDs in a scripted pause | 0: only after 2 cycles of requests |
+| A rebooted radar has stated its sources, and is cut off before their first report | 31 changed IDs on one generated seed | the track waits |
+
 ## Wrong guesses
 
 - The ghost rule first waited only for a cut in the 3 cycles after an end. 6 of 64 generated seeds then
