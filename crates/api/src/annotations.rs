@@ -94,7 +94,7 @@ async fn get_annotations(
     connection.lower_priority().await;
     let picture = match cycle {
         Some(cycle) => read_saved_picture(&hub, cycle).await?,
-        // Every area has all annotations, so a radar need not pull any track for them.
+        // A radar fetches all annotations for this area, and no track.
         None => hub.read_newest(Some(BoundingBox::EMPTY)).await?.picture.clone(),
     };
     let encode = move || Ok(serde_json::to_vec(&AnnotationsJson::new(&picture))?);

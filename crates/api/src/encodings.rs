@@ -12,8 +12,8 @@ use bytes::Bytes;
 use trackmesh_formats::text::{PICTURE_SUFFIX, TextFormat};
 use trackmesh_types::{Area, Changes, Cycle, Picture, Track};
 use trackmesh_wire::{
-    SubsetEncoder, compute_picture_checksum, count_client_bytes, encode_picture,
-    read_picture_header, stream::StreamHeader,
+    SubsetEncoder, compute_picture_checksum, encode_picture, read_picture_header,
+    stream::StreamHeader, to_client_bytes,
 };
 
 use crate::{
@@ -130,17 +130,17 @@ impl Encodings {
         Self { tiled, meter: meter.clone(), own_changes, text_parts, binary_parts }
     }
 
-    /// Adopts a log entry without its root state, unless it is of another picture, or is a delta against
+    /// Adopts a log entry without the state of the roots, unless it is of another picture, or is a delta against
     /// another cycle than that of `previous`, a whole picture of the same scope and history.
     pub fn insert_encoding(&self, encoding: Bytes, previous: Option<&TiledPicture>) {
         let picture = &self.tiled.picture;
         if let Ok(header) = read_picture_header(&encoding)
-            && let Ok(length) = count_client_bytes(&encoding)
+            && let Ok(bytes) = to_client_bytes(&encoding)
             && (header.cycle, header.scope) == (picture.cycle, picture.scope)
         {
             let base = previous.filter(|base| Some(base.picture.cycle) == header.base_cycle);
             if base.is_some() || header.base_cycle.is_none() {
-                self.get_binary_parts(base).whole_picture.get_or_init(|| encoding.slice(..length));
+                self.get_binary_parts(base).whole_picture.get_or_init(|| bytes.into());
             }
         }
     }
@@ -184,14 +184,17 @@ impl Encodings {
         let (picture, base_cycle) = (&self.tiled.picture, view.get_base_cycle());
         let base = view.base.as_ref().map(|base| &*base.picture);
         let parts = self.get_binary_parts(view.base.as_deref());
-        let body = if view.area.is_none() {
-            let encode = || self.meter.charge_buffer(encode_picture(picture, base));
-            parts.whole_picture.get_or_init(encode).clone()
-        } else {
+        let body = if let Some(area) = &view.area {
             let encoder = parts.subset_encoder.get_or_init(|| SubsetEncoder::new(picture, base));
             let base = view.base.as_ref().map(|base| base.select_subset(view.area));
-            self.meter
-                .charge_buffer(encoder.encode_subset(self.tiled.select_subset(view.area), base))
+            let subset = self.tiled.select_subset(view.area);
+            self.meter.charge_buffer(encoder.encode_subset(area, subset, base))
+        } else {
+            let encode = || {
+                let bytes = to_client_bytes(&encode_picture(picture, base));
+                self.meter.charge_buffer(bytes.expect("the encoder writes a valid picture"))
+            };
+            parts.whole_picture.get_or_init(encode).clone()
         };
         let changes = Changes { cursor: Some(view.changes.get_cursor(picture)), ..view.changes };
         let header = StreamHeader::Picture { base: base_cycle, changes };

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use trackmesh_types::{
-    Area, BoundingBox, Cursor, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, PictureId, Scope,
+    Area, Cursor, Cycle, MAX_SKIPPED_CYCLES, NewestByArea, NodeStatus, PictureId, Scope,
     covers_area, unite_areas,
 };
 
@@ -32,6 +32,8 @@ use crate::{
 /// The number of global pictures that can be the base for a client that comes from another node.
 const RECENT_PICTURE_COUNT: usize = 3;
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
+/// The node gets this many areas in each `SUBSCRIBE_INTERVAL`, and then the box around all of them.
+const MAX_SEPARATE_AREA_COUNT: usize = 4;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -51,6 +53,8 @@ pub enum Priority {
     Low,
 }
 
+type ReadAnswer = watch::Sender<Option<Arc<Snapshot>>>;
+
 pub struct Hub {
     pub config: ApiConfig,
     pub history: Option<Arc<dyn History>>,
@@ -59,12 +63,12 @@ pub struct Hub {
     /// Held while changes are read from the archive for the node.
     pub restore_mutex: tokio::sync::Mutex<()>,
     request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
-    newest: Mutex<Option<Arc<Snapshot>>>,
+    newest: Mutex<NewestByArea<Arc<Snapshot>>>,
     /// Indexed by [`Priority`].
     wake_ups: [watch::Sender<()>; 3],
     recent_pictures: Mutex<VecDeque<Arc<TiledPicture>>>,
     next_request_id: AtomicU64,
-    pending_reads: Mutex<BTreeMap<u64, watch::Sender<Option<Arc<Snapshot>>>>>,
+    pending_reads: Mutex<BTreeMap<u64, (Area, ReadAnswer)>>,
     subscriptions: Mutex<Subscriptions>,
     slow_job_permits: Arc<Semaphore>,
     pub backlog: Arc<Backlog<Arc<TiledPicture>>>,
@@ -74,14 +78,8 @@ pub struct Hub {
 struct Subscriptions {
     /// The area of each client, and the cycle since which it needs the changes.
     clients: BTreeMap<u64, (Area, Option<Cycle>)>,
-    last_request: Option<(Instant, Area, Option<Cycle>)>,
-}
-
-impl Subscriptions {
-    /// A node pulls one area at a time, so each request covers the areas of all clients.
-    fn unite_with(&self, area: Area) -> Area {
-        self.clients.values().map(|&(area, _)| area).fold(area, unite_areas)
-    }
+    /// The requests of the last `SUBSCRIBE_INTERVAL`.
+    recent_requests: Vec<(Instant, Area, Option<Cycle>)>,
 }
 
 impl Hub {
@@ -117,7 +115,8 @@ impl Hub {
         }
         let evicted = (recent.len() > RECENT_PICTURE_COUNT).then(|| recent.pop_back());
         drop(recent);
-        let replaced = lock_mutex(&self.newest).replace(Arc::new(snapshot));
+        let picture = picture.clone();
+        let replaced = lock_mutex(&self.newest).insert_value(&picture, area, Arc::new(snapshot));
         self.wake_ups[Priority::High as usize].send_replace(());
         // Freeing a large picture takes a millisecond, so the clients are woken first.
         drop((evicted, replaced));
@@ -141,23 +140,29 @@ impl Hub {
     }
 
     pub fn confirm_read(&self, request_id: u64) {
-        if let Some(answer) = lock_mutex(&self.pending_reads).get(&request_id) {
-            answer.send_replace(self.get_newest());
+        if let Some((area, answer)) = lock_mutex(&self.pending_reads).get(&request_id) {
+            answer.send_replace(self.find_newest(*area));
         }
     }
 
+    /// Returns the newest picture of any area.
     pub fn get_newest(&self) -> Option<Arc<Snapshot>> {
-        lock_mutex(&self.newest).clone()
+        lock_mutex(&self.newest).get_newest().cloned()
     }
 
-    /// The receiver is marked as changed after each new result of [`Self::get_newest`].
+    /// Returns the newest picture that holds all of `area`.
+    pub fn find_newest(&self, area: Area) -> Option<Arc<Snapshot>> {
+        lock_mutex(&self.newest).find_value(area).cloned()
+    }
+
+    /// The receiver is marked as changed after each new picture.
     pub fn watch_pictures(&self, priority: Priority) -> watch::Receiver<()> {
         self.wake_ups[priority as usize].subscribe()
     }
 
     /// Returns the newest picture of each area.
     pub fn list_newest(&self) -> Vec<Arc<Snapshot>> {
-        lock_mutex(&self.newest).iter().cloned().collect()
+        lock_mutex(&self.newest).iterate_values().cloned().collect()
     }
 
     pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<TiledPicture>> {
@@ -186,29 +191,26 @@ impl Hub {
 
     /// Returns a picture of `area` that the node has confirmed as the newest.
     pub async fn read_newest(&self, area: Area) -> Result<Arc<Snapshot>, ApiError> {
+        timeout(READ_TIMEOUT, self.wait_for_read(area)).await.map_err(|_| {
+            ApiError::from_unavailable(format!(
+                "the node could not confirm its newest picture within {READ_TIMEOUT:?}"
+            ))
+        })
+    }
+
+    /// Like [`Self::read_newest`], without a timeout.
+    pub async fn wait_for_read(&self, area: Area) -> Arc<Snapshot> {
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, mut receiver) = watch::channel(None);
-        lock_mutex(&self.pending_reads).insert(request_id, sender);
+        lock_mutex(&self.pending_reads).insert(request_id, (area, sender));
         let _pending_read = PendingRead { hub: self, request_id };
-        let needs_tracks = area != Some(BoundingBox::EMPTY);
-        let is_answer = |answer: &Option<Arc<Snapshot>>| {
-            answer
-                .as_ref()
-                .is_some_and(|snapshot| !needs_tracks || covers_area(snapshot.area, area))
-        };
-        let deadline = Instant::now() + READ_TIMEOUT;
-        while Instant::now() < deadline {
-            let area =
-                if needs_tracks { lock_mutex(&self.subscriptions).unite_with(area) } else { area };
+        loop {
             self.send_request(NodeRequest::Read { request_id, area });
-            let answer = timeout(READ_RETRY_INTERVAL, receiver.wait_for(is_answer)).await;
+            let answer = timeout(READ_RETRY_INTERVAL, receiver.wait_for(Option::is_some)).await;
             if let Some(snapshot) = answer.ok().and_then(|answer| answer.ok()?.clone()) {
-                return Ok(snapshot);
+                return snapshot;
             }
         }
-        Err(ApiError::from_unavailable(format!(
-            "the node could not confirm its newest picture within {READ_TIMEOUT:?}"
-        )))
     }
 
     /// Runs `build` as a slow job, unless unread answers fill the memory.
@@ -291,16 +293,20 @@ impl Subscription {
         let after = after.filter(|&after| newest_cycle.cycles_since(after) < MAX_SKIPPED_CYCLES);
         let mut subscriptions = lock_mutex(&self.hub.subscriptions);
         subscriptions.clients.insert(self.id, (self.area, after));
-        if subscriptions.last_request.is_some_and(|(sent_at, sent_area, sent_after)| {
-            sent_at.elapsed() < SUBSCRIBE_INTERVAL
-                && covers_area(sent_area, self.area)
+        let Subscriptions { clients, recent_requests } = &mut *subscriptions;
+        recent_requests.retain(|(sent_at, ..)| sent_at.elapsed() < SUBSCRIBE_INTERVAL);
+        // A small area keeps its own pace beside a larger one that covers it.
+        let is_separate = recent_requests.len() < MAX_SEPARATE_AREA_COUNT;
+        if recent_requests.iter().any(|&(_, sent_area, sent_after)| {
+            (sent_area == self.area || !is_separate && covers_area(sent_area, self.area))
                 && after.is_none_or(|after| sent_after.is_some_and(|sent| sent <= after))
         }) {
             return;
         }
-        let area = subscriptions.unite_with(self.area);
-        let after = subscriptions.clients.values().filter_map(|&(_, after)| after).min();
-        subscriptions.last_request = Some((Instant::now(), area, after));
+        let areas = clients.values().map(|&(area, _)| area).filter(|_| !is_separate);
+        let area = areas.fold(self.area, unite_areas);
+        let after = clients.values().filter_map(|&(_, after)| after).min();
+        recent_requests.push((Instant::now(), area, after));
         drop(subscriptions);
         self.hub.send_request(NodeRequest::Subscribe { area, after });
     }

@@ -13,7 +13,7 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-use trackmesh_types::{Area, Changes, Cursor, Cycle, Scope, covers_area};
+use trackmesh_types::{Area, Changes, Cursor, Cycle, Scope};
 use trackmesh_wire::stream::{MAX_LIVE_AGE, StreamFrame, StreamHeader};
 
 use crate::{
@@ -70,7 +70,7 @@ impl PictureStream {
     pub fn new(hub: Arc<Hub>, mut selection: Selection, base: Option<(Cycle, u32)>) -> Self {
         let mut initial_snapshot = None;
         if let Position::After { cycle, served, .. } = &mut selection.position {
-            let newest = hub.get_newest();
+            let newest = hub.find_newest(selection.area);
             *served = (lock_mutex(&hub.served_numbers).find_range(*cycle))
                 .filter(|range| newest.as_ref().is_some_and(|it| it.picture.scope == range.scope));
             initial_snapshot =
@@ -110,7 +110,7 @@ impl PictureStream {
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
             self.pictures.mark_unchanged();
-            let newest = self.hub.get_newest();
+            let newest = self.hub.find_newest(self.selection.area);
             let selected = newest.and_then(|newest| Some((self.select_picture(&newest)?, newest)));
             let changed = timeout_at(deadline, self.pictures.changed());
             let result = match (selected, &mut self.confirmation) {
@@ -138,15 +138,13 @@ impl PictureStream {
 
     /// Returns the cursor after `snapshot`, if the client gets that picture.
     fn select_picture(&self, snapshot: &Arc<Snapshot>) -> Option<Cursor> {
-        let (Selection { position, area, is_global_only, .. }, id) =
-            (self.selection, snapshot.get_id());
+        let (Selection { position, is_global_only, .. }, id) = (self.selection, snapshot.get_id());
         let is_ready = match position.relate_to(id, &snapshot.change_log) {
             Relation::Continuous(after) | Relation::Ambiguous(after) => !snapshot.needs_pull(after),
             Relation::Unrelated | Relation::First => true,
         };
         let is_selected = is_ready
             && (id.scope == Scope::Global || !is_global_only)
-            && covers_area(snapshot.area, area)
             && snapshot.get_age() <= self.max_age
             && !(id.is_renumbered() && self.initial_snapshot.as_ptr() == Arc::as_ptr(snapshot));
         position.compute_next(id).filter(|_| is_selected)
@@ -206,20 +204,7 @@ impl PictureStream {
 
 /// Completes once the newest picture is no older than any that a client had at the first poll.
 async fn confirm_newest_picture(hub: Arc<Hub>, area: Area) {
-    let read = async { while hub.read_newest(area).await.is_err() {} };
-    // On a slow radio every read times out. A radar requests each picture after it got the previous
-    // one, so the second from now is as new.
-    let pulls = async {
-        let (mut pictures, mut pull_count) = (hub.watch_pictures(Priority::High), 0);
-        while pull_count < 2 && pictures.changed().await.is_ok() {
-            let scope = hub.get_newest().map(|newest| newest.picture.scope);
-            pull_count += u32::from(scope == Some(Scope::Global));
-        }
-    };
-    tokio::select! {
-        () = read => {}
-        () = pulls, if hub.history.is_none() => {}
-    }
+    hub.wait_for_read(area).await;
 }
 
 /// Returns an endless body with a heartbeat at once, for each new picture, and at each interval.

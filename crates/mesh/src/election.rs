@@ -105,6 +105,12 @@ impl Election {
         known.is_settled(now).then_some(known.candidacy)
     }
 
+    /// Returns whether the active candidacy is so old that its successor is being elected.
+    pub fn is_succession_due(&self, now: Micros) -> bool {
+        let active = self.candidacies.iter().find(|known| now < self.get_time(known, EXPIRY_AGE));
+        active.is_none_or(|known| now >= self.get_time(known, ELECTION_AGE))
+    }
+
     pub fn get_fresh_candidacy(&self, now: Micros) -> Option<Candidacy> {
         let known = self.candidacies.iter().find(|known| now < self.get_time(known, FRESH_AGE))?;
         Some(known.candidacy)

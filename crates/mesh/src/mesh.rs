@@ -3,6 +3,7 @@
 mod acks;
 mod advertising;
 mod attempt;
+mod datagrams;
 mod discovery;
 mod epochs;
 mod flights;
@@ -35,7 +36,9 @@ use trackmesh_types::{
     ChannelLoad, Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, SendQueue, UnixTime,
 };
 
+pub use self::datagrams::UpstreamNeighbour;
 use self::{
+    datagrams::Datagrams,
     hello_schedule::HelloSchedule,
     link_scheduler::LinkScheduler,
     next_hop::Router,
@@ -94,6 +97,7 @@ pub struct Mesh {
     backbone: Option<Medium>,
     /// Sealed control frames, which leave before any packet.
     outbox: VecDeque<Frame>,
+    datagrams: Datagrams,
 
     position: Option<GeoPoint>,
     beacon_payload: Vec<u8>,
@@ -154,6 +158,7 @@ impl Mesh {
             radio: Medium::new(time, Interface::Radio, config.radio),
             backbone: config.backbone.map(|link| Medium::new(time, Interface::Backbone, link)),
             outbox: VecDeque::new(),
+            datagrams: Datagrams::default(),
             position: None,
             reach_m: 0.0,
             beacon_payload: Vec::new(),
@@ -210,6 +215,10 @@ impl Mesh {
         if let Some(frame) = self.borrow_transmitter().pop_control_frame(radio_queue) {
             return Some(frame);
         }
+        self.pop_link_frame().or_else(|| self.pop_datagram_frame())
+    }
+
+    fn pop_link_frame(&mut self) -> Option<Frame> {
         if self.active_links.is_empty() {
             return None;
         }
@@ -236,6 +245,7 @@ impl Mesh {
             self.schedule.get_next_deadline(),
             self.get_probe_deadline(),
             self.link_test_at,
+            self.get_datagram_deadline(),
             self.parked_packets.first().map_or(NEVER, |&(time, _)| time),
             self.outgoing.get_next_deadline(),
             self.borrow_scheduler().get_link_deadline(),

@@ -24,6 +24,8 @@ pub enum Record<'a> {
     Segment(SegmentHeader, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// Follows a hello on the backbone: the replicas that the sender reaches there.
     BackbonePeers(SmallVec<[NodeId; 8]>),
+    /// A payload for the receivers of the frame, which do not acknowledge it.
+    Datagram(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
 }
 
 /// Serde would write a slice byte by byte, to the same result.

@@ -182,8 +182,6 @@ struct IncomingTransfer {
 pub struct Reassembler {
     transfers: BTreeMap<(NodeId, u32), IncomingTransfer>,
     buffered_bytes: usize,
-    /// When a new fragment last arrived, unless it completed its message.
-    pub progress_at: Option<Micros>,
 }
 
 #[derive(Default)]
@@ -235,9 +233,6 @@ impl Reassembler {
             self.buffered_bytes -= std::mem::take(&mut transfer.byte_count);
             std::mem::take(&mut transfer.prefix)
         });
-        if is_new {
-            self.progress_at = message.is_none().then_some(now);
-        }
         // A gap that has held up the window is reported as soon as it closes.
         let has_closed_gap = transfer.first_missing - previous_first_missing > 8;
         let status = (header.requests_status || has_closed_gap || message.is_some()).then(|| {

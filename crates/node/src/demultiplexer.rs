@@ -1,6 +1,6 @@
 //! Passes each message from the mesh to the role that handles it.
 
-use trackmesh_mesh::{Destination, MeshEvent};
+use trackmesh_mesh::MeshEvent;
 use trackmesh_types::NodeId;
 use trackmesh_wire::messages::crew_changes::CrewMessage;
 
@@ -28,14 +28,7 @@ impl Roles {
             MeshEvent::Delivered { origin, payload } => {
                 self.backlog.push_message(context.now.monotonic, origin, payload)
             }
-            MeshEvent::Undeliverable { destination, payload } => {
-                if let Destination::Node(requester) = destination
-                    && let Some(Payload::Message(
-                        Message::PictureReply(reply) | Message::KeyframeReply(reply, _),
-                    )) = Payload::parse(&payload)
-                {
-                    self.pictures.handle_undeliverable_reply(requester, &reply);
-                }
+            MeshEvent::Undeliverable { payload, .. } => {
                 notify_radar(context, &payload, Attempt::Unconfirmed)
             }
         }
@@ -144,21 +137,7 @@ impl Roles {
             Payload::Message(Message::Edit(message)) => {
                 self.sink.edits.handle_message(now.monotonic, origin, message)
             }
-            // A node that has just become a sink gets its own request. A reply would replace its base.
-            Payload::Message(Message::PictureRequest(_) | Message::KeyframeRequest(..))
-                if origin == context.id => {}
-            Payload::Message(Message::PictureRequest(request)) => {
-                self.pictures.handle_request(now.monotonic, origin, request, None)
-            }
-            Payload::Message(Message::KeyframeRequest(request, digest)) => {
-                self.pictures.handle_request(now.monotonic, origin, request, Some(digest))
-            }
-            Payload::Message(Message::PictureReply(reply)) => {
-                self.pictures.handle_reply(context, &reply, Default::default())
-            }
-            Payload::Message(Message::KeyframeReply(reply, omitted)) => {
-                self.pictures.handle_reply(context, &reply, omitted)
-            }
+            Payload::Picture => self.pictures.handle_message(context, origin, &bytes),
         }
     }
 }

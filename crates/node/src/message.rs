@@ -1,14 +1,12 @@
 //! The messages between nodes. The first byte names the kind; the frame names the format version.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{BiasStatistics, SyncRequest, TransponderReply, TransponderReport};
 use trackmesh_mesh::Priority;
-use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, Edit, EditResult, NodeId, Scope};
+use trackmesh_types::{BoundingBox, Cycle, Edit, EditResult, NodeId};
 use trackmesh_wire::{
-    AnnotationDigest, BucketSet, CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId,
-    RADAR_REPORT_TAG, messages::report_receipt::ReportReceipt,
+    CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG,
+    messages::{pictures::PICTURE_MESSAGE_TAG, report_receipt::ReportReceipt},
 };
 
 pub use crate::sync_reply::SyncReply;
@@ -26,6 +24,7 @@ pub enum Payload<'a> {
     RadarReport,
     ClusterReport,
     Clustering,
+    Picture,
     Replication(&'a [u8]),
     Spool(&'a [u8]),
     Crew(&'a [u8]),
@@ -57,6 +56,7 @@ impl<'a> Payload<'a> {
             RADAR_REPORT_TAG => Some(Self::RadarReport),
             CLUSTER_REPORT_TAG => Some(Self::ClusterReport),
             CLUSTER_MESSAGE_TAG => Some(Self::Clustering),
+            PICTURE_MESSAGE_TAG => Some(Self::Picture),
             REPLICATION_TAG => Some(Self::Replication(body)),
             CREW_TAG => Some(Self::Crew(body)),
             SPOOL_TAG => Some(Self::Spool(body)),
@@ -156,8 +156,6 @@ pub enum Message {
     SyncRequest(#[serde(with = "crate::sync_request")] Box<SyncRequest>),
     SyncReply(Box<SyncReply>),
     HeadSummary(HeadSummary),
-    PictureRequest(PictureRequest),
-    PictureReply(PictureReply),
     /// To a radar: its head lacks the base of a message.
     RadarReceipt(#[serde(with = "crate::wire_message")] ReportReceipt),
     /// To a head: a replica or the partition root lacks the base of a message.
@@ -173,10 +171,6 @@ pub enum Message {
     Edit(EditMessage),
     TransponderReport(#[serde(with = "crate::transponder_messages::report")] TransponderReport),
     TransponderReply(#[serde(with = "crate::transponder_messages::reply")] TransponderReply),
-    /// From a requester that may get a keyframe, with the digest of the annotations that it has.
-    KeyframeRequest(PictureRequest, AnnotationDigest),
-    /// The keyframe omits the annotations in the buckets that equal those of the digest.
-    KeyframeReply(PictureReply, BucketSet),
 }
 
 impl Message {
@@ -217,36 +211,6 @@ pub struct HeadSummary {
     /// Sent every few cycles, since only the status page shows it.
     pub region: Option<Vec<BoundingBox>>,
     pub bias_statistics: Vec<BiasStatistics>,
-}
-
-/// Asks the sink for its newest picture. The sink replies as soon as it has one after `base`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PictureRequest {
-    pub sequence: u64,
-    pub area: Option<BoundingBox>,
-    /// The last picture of `area` that the requester has.
-    pub base: Option<(Scope, Cycle)>,
-    /// From `compute_picture_checksum`, or 0 without `base`.
-    pub base_checksum: u32,
-    /// The clients of the requester need the changes after this cycle.
-    pub after: Option<Cycle>,
-    /// In the scope of `base`, the requester lacks only the changes after `base`.
-    pub has_changes_to_base: bool,
-    /// The reply must bring the requester up to the newest picture that any client has.
-    pub needs_confirmation: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PictureReply {
-    /// Without `after` if the sink is still reading those changes from its archive.
-    pub request: PictureRequest,
-    /// A delta against the base, or a keyframe. `None` if the base is the newest picture.
-    pub picture: Option<Vec<u8>>,
-    /// The requested changes that the sink has and `picture` lacks.
-    pub changes: Vec<Arc<ChangeLogEntry>>,
-    /// The sink has another picture for `request.base` than the requester.
-    pub has_base_mismatch: bool,
-    pub ambiguous_cycles: trackmesh_types::AmbiguousCycles,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

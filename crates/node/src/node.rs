@@ -77,7 +77,7 @@ impl Node {
             head: Head::new(id, radio.rate_bit_s),
             intake: Intake::default(),
             sink: Sink::new(replica, backbone.is_some(), stale_limit, short_seed),
-            pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
+            pictures: Pictures::new(id, RosterKeeper::new(declared_radars)),
             transponders: TransponderReceiver::new(boot, is_replica),
             backlog: Backlog::default(),
             crew_link: Default::default(),
@@ -163,9 +163,11 @@ impl Node {
             Input::Subscribe { area, after } => {
                 roles.pictures.subscribe(now.monotonic, area, after)
             }
-            Input::ArchivedChanges { after, log } => roles.pictures.restore_changes(after, log),
+            Input::ArchivedChanges { after, log } => {
+                roles.pictures.restore_changes(now.monotonic, after, log)
+            }
             Input::Read { request_id, area } => {
-                roles.pictures.begin_read(now.monotonic, request_id, area)
+                roles.pictures.begin_read(&context, request_id, area)
             }
             Input::Edit { request_id, edit } => {
                 roles.sink.submit_edit(&mut context, request_id, edit)

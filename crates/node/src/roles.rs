@@ -184,7 +184,7 @@ impl Roles {
     fn run_idle_phase(&mut self, context: &mut Context) {
         let cycle = context.get_cycle();
         self.sink.remove_old_reports(cycle);
-        self.pictures.remove_oldest_picture();
+        self.pictures.remove_old_pictures(context.now.monotonic);
         if let Some(merge) = self.sink.get_merge().filter(|m| m.get_scope() == Scope::Global) {
             self.pictures.roster.refresh_records(cycle, || merge.list_radars(cycle));
         }
@@ -200,7 +200,7 @@ impl Roles {
         self.transponders.send_reports(context, merge_node, level.unwrap_or_default());
         let contact = spool_link::describe_contact(context, self.sink.get_replica());
         context.outputs.push_back(Output::Spool(SpoolInput::Contact(contact)));
-        self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
+        self.own_picture_deadline = if self.pictures.is_receiving(context.now.monotonic) {
             context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
         } else {
             context.now.monotonic

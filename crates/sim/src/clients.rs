@@ -10,8 +10,8 @@ use std::{
 use trackmesh_client::Failover;
 use trackmesh_scenario::{Network, RadarClient};
 use trackmesh_types::{
-    Area, Changes, Cursor, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, PictureId,
-    Publication, Scope, covers_area,
+    Area, Changes, Cursor, Cycle, Instant, MAX_SKIPPED_CYCLES, NewestByArea, NodeId, Picture,
+    PictureId, Publication, Scope,
 };
 use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt, ViewRecorder};
 use trackmesh_wire::stream::{Announcement, MAX_LIVE_AGE};
@@ -27,8 +27,8 @@ const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
 /// The state of the client API of one node.
 #[derive(Default)]
 struct Server {
-    /// The newest picture, and when the node published it.
-    newest: Option<(Publication, Instant)>,
+    /// The newest pictures, and when the node published them.
+    newest: NewestByArea<(Publication, Instant)>,
     subscribe_at: Instant,
 }
 
@@ -153,12 +153,15 @@ impl Clients {
     }
 
     pub fn get_newest_picture(&self, node: NodeId) -> Option<&Picture> {
-        self.servers.get(&node)?.newest.as_ref().map(|(newest, _)| &*newest.picture)
+        self.servers.get(&node)?.newest.find_value(None).map(|(newest, _)| &*newest.picture)
     }
 
     /// Call [`Self::poll`] afterwards.
     pub fn publish_picture(&mut self, now: Instant, node: NodeId, publication: Publication) {
-        self.servers.entry(node).or_default().newest = Some((publication, now));
+        let (picture, area) = (publication.picture.to_client_picture(), publication.area);
+        let publication = Publication { picture: picture.clone(), ..publication };
+        let server = self.servers.entry(node).or_default();
+        server.newest.insert_value(&picture, area, (publication, now));
         for client in self.clients.iter_mut().filter(|client| client.endpoints == [node]) {
             client.deadline = now;
         }
@@ -243,7 +246,7 @@ impl Client {
     ) -> Option<NodeId> {
         for (index, node) in self.endpoints.iter().enumerate() {
             if scheduler.get_host(*node).is_running() {
-                let newest = servers.get(node).and_then(|server| server.newest.as_ref());
+                let newest = servers.get(node).and_then(|server| server.newest.get_newest());
                 let announcement =
                     newest.map(|(Publication { picture, .. }, published_at)| Announcement {
                         id: PictureId::from_picture(picture),
@@ -262,13 +265,12 @@ impl Client {
         server: &Server,
         scheduler: &Scheduler,
     ) -> Option<Receipt> {
-        let (publication, published_at) = server.newest.as_ref()?;
+        let (publication, published_at) = server.newest.find_value(self.area)?;
         let picture = &publication.picture;
         let (id, last) = (PictureId::from_picture(picture), self.failover.get_cursor());
         let next = Cursor::compute_next(last, id)?;
         let after = last.filter(|last| !last.needs_reset(next)).map(|last| last.sequence);
         if now - *published_at > MAX_LIVE_AGE
-            || !covers_area(publication.area, self.area)
             || after.is_some_and(|after| publication.needs_pull(after))
             || !self.failover.accept_picture(now, id, next.cycle)
         {

@@ -1,8 +1,10 @@
 //! Heals the faults after the scenario, waits for the replicas, and reads their archives back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use trackmesh_archive::ArchiveReader;
 use trackmesh_types::{Cycle, ReplicaState, Role};
 use trackmesh_verify::recording::{Entry, PictureDigest, PictureLog};
 
@@ -60,25 +62,41 @@ impl Simulation {
             let max_count = 2 * self.environment.scenario.duration_s as usize;
             for cycle in (first.0..=last.0).take(max_count).map(Cycle).chain(cycles.clone()) {
                 let Ok(Some(picture)) = reader.read_picture(cycle) else { continue };
+                let picture = picture.to_client_picture();
                 log.store(&picture, PictureDigest::compute(&picture))?;
                 cycles.insert(cycle);
             }
         }
         let cycles = &cycles;
-        let entries: Vec<_> = (archives.par_iter())
-            .flat_map_iter(|&(node, ref reader)| {
-                let read_back = move |&cycle| {
-                    let picture = reader.read_picture(cycle).ok().flatten();
-                    Entry::ReadBack {
-                        node,
-                        cycle,
-                        digest: picture.map(|p| PictureDigest::compute(&p)),
-                    }
-                };
-                let size = Entry::ArchiveSize { node, bytes: reader.get_statistics().byte_count };
-                cycles.iter().map(read_back).chain([size])
-            })
-            .collect();
+        let read_archive = |(_, reader): &(_, ArchiveReader)| -> Vec<_> {
+            let read_digests = |&cycle| {
+                let picture = reader.read_picture(cycle).ok().flatten()?;
+                Some((
+                    PictureDigest::compute(&picture.to_client_picture()),
+                    picture.control_state.clone(),
+                ))
+            };
+            cycles.iter().map(read_digests).collect()
+        };
+        let read_backs: Vec<_> = archives.par_iter().map(read_archive).collect();
+        let mut entries = Vec::new();
+        // No client gets the control state, so the checker cannot compare it.
+        let mut control_states = BTreeMap::new();
+        for ((node, reader), read_backs) in archives.iter().zip(read_backs) {
+            for (&cycle, read_back) in cycles.iter().zip(read_backs) {
+                let digest = read_back.as_ref().map(|&(digest, _)| digest);
+                entries.push(Entry::ReadBack { node: *node, cycle, digest });
+                if let Some((digest, state)) = read_back
+                    && *control_states.entry(digest).or_insert_with(|| state.clone()) != state
+                {
+                    let problem =
+                        format!("replica {node} has another control state in cycle {cycle}");
+                    self.outcome.problems.push(problem);
+                }
+            }
+            let bytes = reader.get_statistics().byte_count;
+            entries.push(Entry::ArchiveSize { node: *node, bytes });
+        }
         entries.into_iter().try_for_each(|entry| self.log_entry(entry))
     }
 

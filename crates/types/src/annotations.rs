@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track, TrackId,
-    UnlocatedBeacon,
+    BoundingBox, Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track,
+    TrackId, UnlocatedBeacon, meets_bounds,
 };
 
 /// Part of every picture, so it is saved, replayed and backed up with it.
@@ -38,6 +38,28 @@ impl Annotations {
     pub fn skip_saved_revisions(&mut self, cycle: Cycle) {
         let first_unsaved = cycle.0 * Self::REVISIONS_PER_CYCLE + Self::REVISIONS_PER_CYCLE * 3 / 4;
         self.revision = self.revision.max(first_unsaved);
+    }
+
+    /// Returns those of `area`, whose tracks are `tracks`. Distress alarms concern every area, and an
+    /// alarm keeps its zone.
+    pub fn crop_to(&self, area: &BoundingBox, tracks: &[Track]) -> Self {
+        let has_track = |id| tracks.binary_search_by_key(&id, |track| track.id).is_ok();
+        let is_inside = |sighting: Sighting| area.contains(sighting.position.into());
+        let mut cropped = self.clone();
+        cropped.alarms.retain_records(|alarm| match alarm.cause {
+            AlarmCause::Distress { .. } | AlarmCause::UnlocatedDistress { .. } => true,
+            _ => has_track(alarm.track) || is_inside(alarm.sighting),
+        });
+        let alarms = &cropped.alarms;
+        cropped.marks.retain_records(|mark| {
+            has_track(mark.track) || mark.end.is_some_and(|(_, sighting)| is_inside(sighting))
+        });
+        cropped.zones.retain_records(|zone| {
+            meets_bounds(area, &zone.fields.vertices)
+                || alarms.iter().any(|alarm| alarm.cause == AlarmCause::Entry { zone: zone.id })
+        });
+        cropped.occupants.retain_records(|occupant| has_track(occupant.track));
+        cropped
     }
 
     /// Returns the cycle of the last change.

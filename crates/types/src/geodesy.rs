@@ -180,7 +180,7 @@ pub struct BoundingBox {
 }
 
 impl BoundingBox {
-    /// The area of a reader that needs no track, and takes a picture of any area.
+    /// The area of a reader that needs no track.
     pub const EMPTY: Self = Self { west_deg: 0.0, south_deg: 0.0, east_deg: 0.0, north_deg: 0.0 };
 
     pub fn contains(&self, point: GeoPoint) -> bool {

@@ -1,5 +1,7 @@
 //! The fused picture. Values are quantized, so that every copy of a picture is identical.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -161,8 +163,17 @@ impl Picture {
         }
     }
 
-    /// Returns a copy with only the tracks inside `area`.
+    /// Returns a copy with only the tracks and annotations of `area`.
     pub fn crop_to(&self, area: &BoundingBox) -> Self {
-        self.filter_tracks(|track| area.contains(track.position.into()))
+        let picture = self.filter_tracks(|track| area.contains(track.position.into()));
+        Self { annotations: self.annotations.crop_to(area, &picture.tracks), ..picture }
+    }
+
+    /// Returns the whole picture as a client gets it: without the state of the roots.
+    pub fn to_client_picture(self: &Arc<Self>) -> Arc<Self> {
+        if self.control_state == ControlState::default() {
+            return self.clone();
+        }
+        Arc::new(self.filter_tracks(|_| true))
     }
 }

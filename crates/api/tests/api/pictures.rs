@@ -380,13 +380,34 @@ fn a_stream_without_after_begins_with_a_confirmed_picture() {
 }
 
 #[test]
-fn the_stream_of_a_radar_that_pulls_pictures_begins_although_no_read_completes() {
+fn the_stream_of_a_radar_begins_after_a_read_that_outlasts_the_timeout_of_a_request() {
     let node = TestNode::start_radar();
     let response = node.build_request("/v1/stream?format=json").send().unwrap();
     let mut lines = BufReader::new(response).lines();
-    let first_index = generate_pictures(10, 5).iter().position(|picture| {
-        node.publish_picture(picture);
-        !lines.next().unwrap().unwrap().is_empty()
-    });
-    assert!(first_index >= Some(2), "first_index is {first_index:?}");
+    // Each blank line takes 600 ms.
+    for picture in generate_pictures(10, 5) {
+        node.publish_picture(&picture);
+        let line = lines.next().unwrap().unwrap();
+        assert!(line.is_empty(), "the stream began with an unconfirmed picture");
+    }
+    node.publish_picture(&generate_pictures(11, 5)[10]);
+    // This answers the first request, which was sent over 5 s ago.
+    node.confirm_next_read();
+    let line = lines.map(Result::unwrap).take(10).find(|line| !line.is_empty()).unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["cycle"], 110);
+}
+
+#[test]
+fn a_small_area_of_a_radar_does_not_wait_for_a_large_one() {
+    let (node, pictures) = (TestNode::start_radar(), generate_pictures(3, 50));
+    let [small, large] = ["4,63,5,64", "0,60,9,69"];
+    for (picture, area) in [(&pictures[2], small), (&pictures[1], large)] {
+        let area = Some(area.parse().unwrap());
+        node.server.publish_picture(Publication { area, ..node.record_picture(picture) }, None);
+    }
+    node.start_confirming_reads();
+    for (area, expected_cycle) in [(small, 102), (large, 101), ("4,63,6,64", 101)] {
+        let (_, body) = node.fetch_json(&format!("/v1/picture?bbox={area}"));
+        assert_eq!(body["cycle"], expected_cycle, "{area}");
+    }
 }

@@ -218,6 +218,7 @@ impl Mesh {
         }
         for record in records {
             match record {
+                Record::Datagram(payload) => self.receive_datagram(arrival, payload),
                 Record::Probe(_) => priority = Some(Priority::Control),
                 Record::Ack(ack) => self.borrow_transmitter().handle_ack(arrival, &ack),
                 Record::AckFor(node, ack) if node == self.id => {

@@ -20,6 +20,16 @@ impl Mesh {
         self.election.get_own_candidacy().map(Candidacy::to_scope)
     }
 
+    /// Returns whether this node has no sink, or is about to lose it.
+    pub fn is_sink_in_doubt(&self) -> bool {
+        self.election.is_succession_due(self.now)
+    }
+
+    /// Returns whether this node was joined to its sink both ways within the last second.
+    pub fn is_sink_fresh(&self) -> bool {
+        !self.election.is_unsettled(self.now)
+    }
+
     /// Returns a partial scope of this node that no candidacy and no other call has.
     pub fn reserve_partial_scope(&mut self) -> Scope {
         let since = self.election.reserve_since(Cycle(self.get_cycle().max(0) as u64));

@@ -14,15 +14,8 @@ const BACKBONE_LIMITS: TransferLimits =
     TransferLimits { window_fragments: 2048, status_timeout: 200 * MILLISECOND };
 const MIN_BULK_BYTES: usize = 48 << 10;
 const RADIO_WINDOW_FRAGMENTS: u32 = 96;
-/// An incoming message counts as stalled when no fragment has arrived for this long.
-const PROGRESS_TIMEOUT: Micros = 700 * MILLISECOND;
 
 impl Mesh {
-    /// Returns whether a message of several fragments is arriving.
-    pub fn is_receiving_long_message(&self) -> bool {
-        self.reassembler.progress_at.is_some_and(|time| self.now - time < PROGRESS_TIMEOUT)
-    }
-
     pub(super) fn start_transfer(
         &mut self,
         destination: Destination,

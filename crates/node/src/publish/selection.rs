@@ -8,8 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use trackmesh_types::{
-    BoundingBox, Cycle, DomainSet, FeedFault, GeoPoint, Instant, NodeId, Picture, Publication,
-    Scope, TrackList,
+    BoundingBox, Cycle, DomainSet, FeedFault, GeoPoint, Instant, NewestByArea, NodeId, Picture,
+    Publication, Scope, TrackList,
 };
 
 /// A picture or a track is overdue when it is older than this.
@@ -32,7 +32,9 @@ pub struct Selection {
     own_positions_expiry: Instant,
     own_domains: DomainSet,
     has_barometric_altitude: bool,
-    published: Option<(Arc<Picture>, Option<BoundingBox>)>,
+    /// The newest of any area.
+    published: Option<Arc<Picture>>,
+    area_cycles: NewestByArea<Cycle>,
     published_at: Instant,
     /// The scope whose pictures are being withheld, and the cycle of the first of them.
     withheld: Option<(Scope, Cycle)>,
@@ -47,6 +49,7 @@ impl Selection {
             own_domains: DomainSet::ALL,
             has_barometric_altitude: false,
             published: None,
+            area_cycles: NewestByArea::default(),
             published_at: Instant(0),
             withheld: None,
         }
@@ -71,8 +74,14 @@ impl Selection {
         }
     }
 
-    pub fn get_published_picture(&self) -> Option<&Picture> {
-        self.published.as_ref().map(|(picture, _)| &**picture)
+    /// Returns the newest cycle of `scope` that is published for all of `area`.
+    pub fn find_cycle(&self, scope: Scope, area: Option<BoundingBox>) -> Option<Cycle> {
+        self.get_published_picture().filter(|last| last.scope == scope)?;
+        self.area_cycles.find_value(area).copied()
+    }
+
+    fn get_published_picture(&self) -> Option<&Picture> {
+        self.published.as_deref()
     }
 
     /// Returns whether the clients lack a recent picture in `cycle`. They came at `subscribed_at`.
@@ -88,10 +97,10 @@ impl Selection {
     /// Returns whether the clients get `publication`, which comes from a root merge.
     pub fn select_publication(&mut self, now: Instant, publication: &Publication) -> bool {
         let Publication { ref picture, area, .. } = *publication;
-        if let Some((last, last_area)) = &self.published
-            && last.scope == picture.scope
-        {
-            if last.cycle > picture.cycle || (last.cycle, *last_area) == (picture.cycle, area) {
+        let last = self.get_published_picture().filter(|last| last.scope == picture.scope);
+        let last_cycle = last.map(|last| last.cycle);
+        if last_cycle.is_some() {
+            if self.find_cycle(picture.scope, area) >= Some(picture.cycle) {
                 return false;
             }
         } else if picture.scope != Scope::Global && self.lacks_tracks(now, picture, area) {
@@ -102,13 +111,17 @@ impl Selection {
                 return false;
             }
         }
-        (self.published, self.withheld) = (Some((picture.clone(), area)), None);
-        self.published_at = now;
+        self.area_cycles.insert_value(picture, area, picture.cycle);
+        if last_cycle <= Some(picture.cycle) {
+            (self.published, self.published_at) = (Some(picture.clone()), now);
+        }
+        self.withheld = None;
         true
     }
 
     pub fn record_own_picture(&mut self, now: Instant, picture: Arc<Picture>) {
-        (self.published, self.published_at) = (Some((picture, None)), now);
+        self.area_cycles.insert_value(&picture, None, picture.cycle);
+        (self.published, self.published_at) = (Some(picture), now);
     }
 
     fn lacks_tracks(&self, now: Instant, picture: &Picture, area: Option<BoundingBox>) -> bool {

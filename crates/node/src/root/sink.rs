@@ -340,7 +340,7 @@ impl Sink {
         if context.is_due(replica.next_deadline()) {
             replica.handle_timeout(now);
         }
-        if let Some(token) = pictures.take_confirmation_request(context) {
+        if let Some(token) = pictures.reads.take_confirmation_request(context) {
             replica.request_read(now, token);
         }
         if let Some(saved) = replica.get_newest_saved() {
@@ -373,7 +373,7 @@ impl Sink {
                     }
                     handle_saved_picture(context, pictures, self.merge.as_mut(), picture)
                 }
-                ReplicaEvent::ReadReady { request_id } => pictures.confirm_reads(request_id),
+                ReplicaEvent::ReadReady { request_id } => pictures.reads.confirm_token(request_id),
             }
         }
         context

@@ -8,13 +8,16 @@ use crate::{DecodeError, bits::BitWriter};
 
 /// Both lists ascend by key.
 #[derive(Serialize, Deserialize)]
-struct TableDelta<T> {
+pub struct TableDelta<T> {
     removed_keys: Vec<u64>,
     /// The new and the changed records.
     records: Vec<T>,
 }
 
-fn compute_delta<'a, T: Record + Eq>(table: &'a Table<T>, base: &Table<T>) -> TableDelta<&'a T> {
+pub fn compute_delta<'a, T: Record + Eq>(
+    table: &'a Table<T>,
+    base: &Table<T>,
+) -> TableDelta<&'a T> {
     let mut delta = TableDelta { removed_keys: Vec::new(), records: Vec::new() };
     if table == base {
         return delta;
@@ -32,7 +35,7 @@ fn compute_delta<'a, T: Record + Eq>(table: &'a Table<T>, base: &Table<T>) -> Ta
     delta
 }
 
-fn apply_delta<T: Record + Eq>(
+pub fn apply_delta<T: Record + Eq>(
     delta: TableDelta<T>,
     base: &Table<T>,
 ) -> Result<Table<T>, DecodeError> {

@@ -1,13 +1,24 @@
 //! Identifies the base of a delta. Its cycle does not, since two histories can share a cycle.
 
-use trackmesh_types::Picture;
+use trackmesh_types::{Picture, Track};
 
-/// Returns the CRC-32 of all fields of `picture` in postcard, which no platform changes.
+/// Returns the CRC-32 of all that a client gets of `picture`, in postcard, which no platform changes.
 pub fn compute_picture_checksum(picture: &Picture) -> u32 {
+    if picture.control_state != Default::default() {
+        return compute_picture_checksum(&picture.filter_tracks(|_| true));
+    }
     // The serialization of a track skips `identity`.
     let identities: Vec<_> = picture.tracks.iter().map(|track| track.identity.as_deref()).collect();
     let bytes = postcard::to_stdvec(&(picture, identities));
     crc32fast::hash(&bytes.expect("a picture has no unsized sequence"))
+}
+
+pub fn compute_track_checksum<'a>(tracks: impl IntoIterator<Item = &'a Track>) -> u32 {
+    let append_track = |bytes, track: &Track| {
+        postcard::to_extend(&(track, &track.identity), bytes)
+            .expect("every list has a known length")
+    };
+    crc32fast::hash(&tracks.into_iter().fold(Vec::new(), append_track))
 }
 
 #[cfg(test)]

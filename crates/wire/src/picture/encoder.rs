@@ -9,7 +9,7 @@ use super::{
     header::Outline,
     optional, radars,
     root_state::write_root_state,
-    sections::{Sections, Version, append_section},
+    sections::{Sections, Version, append_section, append_tagged_sections},
 };
 use crate::{DecodeError, bits::BitReader};
 
@@ -66,22 +66,22 @@ pub fn encode_log_entry(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
     bytes
 }
 
-/// Returns the length of the prefix of the log entry `bytes` that precedes the root state.
-pub fn count_client_bytes(bytes: &[u8]) -> Result<usize, DecodeError> {
+/// Removes the control state and the root state from the encoded picture or log entry `bytes`.
+pub fn to_client_bytes(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
     let mut sections = Sections::new(bytes)?;
     if sections.version == Version::One {
-        return Ok(bytes.len());
+        return Ok(bytes.to_vec());
     }
     let outline = Outline::read(&mut BitReader::new(sections.take_section()?), sections.version)?;
     // The radars precede the blocks.
     for _ in 0..=outline.track_edit.count_items().div_ceil(TRACKS_PER_BLOCK) {
         sections.take_section()?;
     }
-    for _ in 0..sections.take_byte()? {
-        sections.take_byte()?;
-        sections.take_section()?;
-    }
-    Ok(bytes.len() - sections.count_remaining_bytes())
+    let mut client_bytes = bytes[..bytes.len() - sections.count_remaining_bytes()].to_vec();
+    let mut tagged_sections = sections.take_tagged_sections()?;
+    tagged_sections.retain(|&(tag, _)| tag != optional::CONTROL_STATE_TAG);
+    append_tagged_sections(&mut client_bytes, &tagged_sections);
+    Ok(client_bytes)
 }
 
 fn append_blocks<'a>(

@@ -4,7 +4,6 @@
 //! block of tracks, and tagged optional sections. `docs/archive-format.md` specifies them.
 
 mod alignment;
-mod annotation_digest;
 mod annotations;
 mod block;
 mod checksum;
@@ -25,18 +24,21 @@ mod sample;
 mod sample_annotations;
 mod sections;
 mod subset;
+mod summary;
 #[cfg(test)]
 mod tests;
+mod tile;
 
 use self::sections::Sections;
 pub use self::{
-    annotation_digest::{AnnotationDigest, BucketSet},
     checksum::compute_picture_checksum,
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
-    encoder::{MIN_PARALLEL_TRACK_COUNT, count_client_bytes, encode_log_entry, encode_picture},
+    encoder::{MIN_PARALLEL_TRACK_COUNT, encode_log_entry, encode_picture, to_client_bytes},
     header::PictureHeader,
     subset::SubsetEncoder,
+    summary::{AnnotationRecord, RecordReference, Summary},
+    tile::{TileId, TileRange, decode_tile, encode_tile, index_tiles},
 };
 #[cfg(any(test, feature = "samples"))]
 pub use self::{sample::generate_sample_picture, sample_annotations::generate_sample_annotations};

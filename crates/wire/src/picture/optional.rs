@@ -22,7 +22,7 @@ use crate::{
 const ENDING_TAG: u8 = 1;
 const ROSTER_TAG: u8 = 2;
 const ANNOTATIONS_TAG: u8 = 3;
-const CONTROL_STATE_TAG: u8 = 4;
+pub const CONTROL_STATE_TAG: u8 = 4;
 const NETWORK_ID_TAG: u8 = 5;
 const UNLOCATED_BEACONS_TAG: u8 = 6;
 

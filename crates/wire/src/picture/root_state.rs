@@ -183,7 +183,7 @@ mod tests {
     use trackmesh_types::{LiveSource, NodeId, Picture, Scope, SourceState, StateTableId};
 
     use super::*;
-    use crate::{count_client_bytes, decode_picture, encode_log_entry, encode_picture};
+    use crate::{decode_picture, encode_log_entry, encode_picture, to_client_bytes};
 
     const CYCLE: Cycle = Cycle(1_800_000_000);
 
@@ -222,7 +222,7 @@ mod tests {
             let (picture, base) = (create_picture(state), base.map(create_picture));
             let entry = encode_log_entry(&picture, base.as_ref());
             prop_assert_eq!(decode_picture(&entry, base.as_ref()), Ok(picture.clone()));
-            let client_bytes = &entry[..count_client_bytes(&entry).unwrap()];
+            let client_bytes = &to_client_bytes(&entry).unwrap()[..];
             prop_assert_eq!(client_bytes, encode_picture(&picture, base.as_ref()));
             prop_assert!(decode_picture(client_bytes, base.as_ref()).unwrap().root_state.is_empty());
         }

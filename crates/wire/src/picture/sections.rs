@@ -25,6 +25,16 @@ pub fn append_section(bytes: &mut Vec<u8>, write_contents: impl FnOnce(&mut BitW
     bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
 }
 
+/// Appends the count, and each section with its tag.
+pub fn append_tagged_sections(bytes: &mut Vec<u8>, sections: &[(u8, &[u8])]) {
+    bytes.push(sections.len() as u8);
+    for &(tag, contents) in sections {
+        bytes.push(tag);
+        bytes.extend((contents.len() as u32).to_le_bytes());
+        bytes.extend_from_slice(contents);
+    }
+}
+
 /// The unread sections of an encoded picture.
 pub struct Sections<'a> {
     pub version: Version,
@@ -52,6 +62,10 @@ impl<'a> Sections<'a> {
 
     pub fn take_byte(&mut self) -> Result<u8, DecodeError> {
         self.bytes.split_off_first().copied().ok_or(DecodeError::Truncated)
+    }
+
+    pub fn take_tagged_sections(&mut self) -> Result<Vec<(u8, &'a [u8])>, DecodeError> {
+        (0..self.take_byte()?).map(|_| Ok((self.take_byte()?, self.take_section()?))).collect()
     }
 
     pub fn take_section(&mut self) -> Result<&'a [u8], DecodeError> {

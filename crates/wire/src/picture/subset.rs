@@ -1,42 +1,56 @@
-//! Encodes many subsets of the tracks of one picture, which share every other section.
+//! Encodes many areas of one picture, which share the sections that depend on no area.
 
-use trackmesh_types::{Picture, Track};
+use trackmesh_types::{Annotations, BoundingBox, Picture, Track};
 
 use super::{
+    block::TRACKS_PER_BLOCK,
     encoder::encode_picture,
-    sections::{Sections, Version},
+    sections::{Sections, append_tagged_sections},
 };
 
-/// The sections of a picture that do not depend on its tracks: the radars and the optional ones.
 pub struct SubsetEncoder {
-    radars: Vec<u8>,
-    optional_sections: Vec<u8>,
+    /// The encoding of the picture without tracks and annotations.
+    shared: Vec<u8>,
+}
+
+/// The parts of an output of `encode_picture`.
+struct Parts<'a> {
+    outline: &'a [u8],
+    radars: &'a [u8],
+    blocks: &'a [u8],
+    tagged_sections: Vec<(u8, &'a [u8])>,
 }
 
 impl SubsetEncoder {
     pub fn new(picture: &Picture, base: Option<&Picture>) -> Self {
-        let remove_tracks = |picture: &Picture| picture.filter_tracks(|_| false);
-        let bytes = encode_picture(&remove_tracks(picture), base.map(remove_tracks).as_ref());
-        let [_, radars, optional_sections] = split_at_radars(&bytes);
-        Self { radars: radars.into(), optional_sections: optional_sections.into() }
+        let select_shared = |picture: &Picture| Picture {
+            annotations: Annotations::default(),
+            ..picture.filter_tracks(|_| false)
+        };
+        Self { shared: encode_picture(&select_shared(picture), base.map(select_shared).as_ref()) }
     }
 
-    /// Equals `encode_picture` on the two pictures of [`Self::new`], each with only the tracks
-    /// that are given here.
+    /// Equals `encode_picture` on the two pictures of [`Self::new`], each cropped to `area`. Their
+    /// tracks in it are given here.
     pub fn encode_subset(
         &self,
+        area: &BoundingBox,
         (picture, tracks): (&Picture, Vec<Track>),
         base: Option<(&Picture, Vec<Track>)>,
     ) -> Vec<u8> {
-        let base = base.map(|(base, tracks)| copy_outline(base, tracks));
-        let bytes = encode_picture(&copy_outline(picture, tracks), base.as_ref());
-        let [outline, _, rest] = split_at_radars(&bytes);
-        // The last byte is the count of the optional sections, of which an outline has none.
-        [outline, &self.radars, &rest[..rest.len() - 1], &self.optional_sections].concat()
+        let base = base.map(|(base, tracks)| copy_outline(base, area, tracks));
+        let track_count = tracks.len();
+        let bytes = encode_picture(&copy_outline(picture, area, tracks), base.as_ref());
+        let (own, shared) = (split_parts(&bytes, track_count), split_parts(&self.shared, 0));
+        let mut tagged_sections = [own.tagged_sections, shared.tagged_sections].concat();
+        tagged_sections.sort_by_key(|&(tag, _)| tag);
+        let mut bytes = [own.outline, shared.radars, own.blocks].concat();
+        append_tagged_sections(&mut bytes, &tagged_sections);
+        bytes
     }
 }
 
-fn copy_outline(picture: &Picture, tracks: Vec<Track>) -> Picture {
+fn copy_outline(picture: &Picture, area: &BoundingBox, tracks: Vec<Track>) -> Picture {
     Picture {
         time: picture.time,
         is_time_confirmed: picture.is_time_confirmed,
@@ -45,17 +59,24 @@ fn copy_outline(picture: &Picture, tracks: Vec<Track>) -> Picture {
         previous_cycle: picture.previous_cycle,
         next_track_id: picture.next_track_id,
         ended: picture.ended.clone(),
+        annotations: picture.annotations.crop_to(area, &tracks),
         tracks,
         ..Picture::create_empty(picture.cycle, picture.scope)
     }
 }
 
-/// Returns the bytes of an output of `encode_picture` before, in and after the section of the radars.
-fn split_at_radars(bytes: &[u8]) -> [&[u8]; 3] {
-    let mut sections = Sections::new(bytes).expect("the encoder writes a known version");
-    let mut take_length =
-        || size_of::<u32>() + sections.take_section().expect("the encoder writes it").len();
-    let (outline, rest) = bytes.split_at(size_of::<Version>() + take_length());
-    let (radars, rest) = rest.split_at(take_length());
-    [outline, radars, rest]
+fn split_parts(bytes: &[u8], track_count: usize) -> Parts<'_> {
+    const REASON: &str = "the encoder writes every section";
+    let (mut sections, mut start) = (Sections::new(bytes).expect(REASON), 0);
+    let [outline, radars, blocks] = [1, 1, track_count.div_ceil(TRACKS_PER_BLOCK)].map(|count| {
+        (0..count).for_each(|_| _ = sections.take_section().expect(REASON));
+        let end = bytes.len() - sections.count_remaining_bytes();
+        &bytes[std::mem::replace(&mut start, end)..end]
+    });
+    Parts {
+        outline,
+        radars,
+        blocks,
+        tagged_sections: sections.take_tagged_sections().expect(REASON),
+    }
 }

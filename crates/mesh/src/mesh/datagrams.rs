@@ -1,0 +1,126 @@
+//! Unacknowledged frames to radio neighbours, which leave only when no packet is ready.
+
+use std::{collections::VecDeque, time::Duration};
+
+use trackmesh_types::{Frame, FrameKind, Interface, NodeId};
+
+use super::{
+    Mesh,
+    receive::{Arrival, MAX_LATENESS},
+    sink_locator::Uplink,
+};
+use crate::{
+    offers::RouteKind,
+    peer::HOP_COST,
+    records::{Record, encode_into},
+    routes::Path,
+    time::{Micros, NEVER, to_duration},
+};
+
+/// Further datagrams are dropped, in each direction.
+const MAX_QUEUED_COUNT: usize = 64;
+/// The tag of the record and the length of its payload.
+const RECORD_OVERHEAD_BYTES: usize = 4;
+
+#[derive(Default)]
+pub struct Datagrams {
+    /// Each with its receiver, or `None` for a broadcast.
+    outgoing: VecDeque<(Option<NodeId>, Vec<u8>)>,
+    incoming: VecDeque<(NodeId, Vec<u8>)>,
+}
+
+/// A radio neighbour that has a route to a gateway. One good hop costs about 1.5.
+#[derive(Clone, Copy, Debug)]
+pub struct UpstreamNeighbour {
+    pub id: NodeId,
+    pub link_cost: f32,
+    /// From the neighbour to its nearest gateway.
+    pub route_cost: f32,
+}
+
+impl Mesh {
+    /// Sends `payload` once to `receiver`, or to all neighbours. It is dropped if it exceeds
+    /// [`Self::get_max_datagram_bytes`].
+    pub fn send_datagram(&mut self, receiver: Option<NodeId>, payload: Vec<u8>) {
+        if payload.len() <= self.get_max_datagram_bytes()
+            && self.datagrams.outgoing.len() < MAX_QUEUED_COUNT
+        {
+            self.datagrams.outgoing.push_back((receiver, payload));
+        }
+    }
+
+    /// Returns the sender and the payload of the next datagram that has arrived.
+    pub fn poll_datagram(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.datagrams.incoming.pop_front()
+    }
+
+    pub fn count_queued_datagrams(&self) -> usize {
+        self.datagrams.outgoing.len()
+    }
+
+    pub fn get_max_datagram_bytes(&self) -> usize {
+        self.radio.get_body_capacity().saturating_sub(RECORD_OVERHEAD_BYTES)
+    }
+
+    /// Returns the time within which an idle neighbour answers a short frame.
+    pub fn get_answer_timeout(&self) -> Duration {
+        to_duration(self.radio.get_idle_timeout() + self.radio.get_usual_stall())
+    }
+
+    /// Returns the next hop to the sink if that is on the backbone.
+    pub fn get_backbone_uplink(&self) -> Option<NodeId> {
+        match self.borrow_locator().get_uplink()? {
+            Uplink::Backbone(id) => Some(id),
+            Uplink::Local => None,
+        }
+    }
+
+    /// Returns the neighbours with a route to a gateway, by ID. A stalled route counts only if all are.
+    pub fn list_upstream_neighbours(&self) -> Vec<UpstreamNeighbour> {
+        let mut gateways: Vec<_> = self.borrow_locator().get_gateways().collect();
+        if gateways.iter().any(|gateway| gateway.route.is_reachable(self.now)) {
+            gateways.retain(|gateway| gateway.route.is_reachable(self.now));
+        }
+        let peers = (self.peers.iter())
+            .filter(|(key, peer)| key.interface == Interface::Radio && peer.is_usable(self.now));
+        let mut neighbours: Vec<_> = peers
+            .filter_map(|(key, peer)| {
+                let keys = gateways.iter().map(|gateway| (RouteKind::Anchor, gateway.id));
+                let route_cost = keys.filter_map(|key| peer.offers.get_cost(key)).min()?;
+                let [link_cost, route_cost] =
+                    [Path::to_neighbour(self.now, key.id, peer).cost, route_cost]
+                        .map(|cost| f32::from(cost) / f32::from(HOP_COST));
+                Some(UpstreamNeighbour { id: key.id, link_cost, route_cost })
+            })
+            .collect();
+        neighbours.sort_by_key(|neighbour| neighbour.id);
+        neighbours
+    }
+
+    pub(super) fn receive_datagram(&mut self, arrival: Arrival, payload: &[u8]) {
+        if arrival.lateness <= MAX_LATENESS
+            && self.accepts_packet(arrival, false)
+            && self.datagrams.incoming.len() < MAX_QUEUED_COUNT
+        {
+            self.datagrams.incoming.push_back((arrival.peer.id, payload.to_vec()));
+        }
+    }
+
+    pub(super) fn get_datagram_deadline(&self) -> Micros {
+        if self.datagrams.outgoing.is_empty() {
+            return NEVER;
+        }
+        self.radio.get_next_send_time(self.now, false)
+    }
+
+    pub(super) fn pop_datagram_frame(&mut self) -> Option<Frame> {
+        let is_due = self.get_datagram_deadline() <= self.now;
+        let (receiver, payload) = self.datagrams.outgoing.pop_front_if(|_| is_due)?;
+        let mut body = Vec::with_capacity(payload.len() + RECORD_OVERHEAD_BYTES);
+        encode_into(&mut body, &Record::Datagram(&payload));
+        let (mut transmitter, interface) = (self.borrow_transmitter(), Interface::Radio);
+        let bytes = transmitter.seal_body(interface, receiver, false, &body);
+        let frame = Frame { interface, receiver, kind: FrameKind::Picture, bytes };
+        Some(transmitter.record_frame(frame, None))
+    }
+}

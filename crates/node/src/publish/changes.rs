@@ -1,0 +1,116 @@
+//! Fetches the ends and origins of the pictures that this node has skipped.
+
+use std::{sync::Arc, time::Duration};
+
+use trackmesh_types::{
+    ChangeLog, ChangeLogEntry, Changes, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Scope,
+};
+use trackmesh_wire::{
+    Summary,
+    messages::pictures::{Base, Directory, ObjectName, Part, Urgency, decode_changes},
+};
+
+use super::{
+    relay::{Relay, create_whole_need},
+    view::Fetch,
+};
+
+/// A picture waits this long for its changes. They take longer if the sink reads its archive.
+const PICTURE_TIMEOUT: Duration = Duration::from_millis(500);
+/// After this, the sink may no longer have the picture that the request names.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct ChangeFetcher {
+    /// The oldest cycle since which a client needs the changes.
+    pub after: Option<Cycle>,
+    pending: Option<(ObjectName, Instant)>,
+    /// The sink has sent all that it has for this object.
+    answered: Option<ObjectName>,
+}
+
+impl ChangeFetcher {
+    pub fn reset_transfer(&mut self) {
+        (self.pending, self.answered) = (None, None);
+    }
+
+    /// Asks for what `change_log` lacks before the summaries of `fetch`, for the clients and for
+    /// a view whose last picture is `last_cycle`.
+    pub fn request_changes(
+        &mut self,
+        now: Instant,
+        relay: &mut Relay,
+        change_log: &ChangeLog,
+        fetch: &Fetch,
+        last_cycle: Option<Cycle>,
+    ) {
+        let Directory { cycle, previous_cycle: Some(mut previous_cycle), .. } = *fetch.directory
+        else {
+            return;
+        };
+        // Each summary brings the changes of its own cycle.
+        let summaries = fetch.missing.iter().rev().filter(|link| link.name.part == Part::Summary);
+        for link in summaries.take_while(|link| link.name.base == Base::Previous) {
+            previous_cycle = link.base_cycle.unwrap_or(previous_cycle);
+        }
+        let first_cycle = match relay.scope {
+            Scope::Global => Cycle(0),
+            Scope::Partial { since, .. } => since,
+        };
+        let is_usable = |&after: &Cycle| {
+            after >= first_cycle && cycle.cycles_since(after) <= MAX_SKIPPED_CYCLES
+        };
+        let previous = Picture::create_empty(previous_cycle, relay.scope);
+        let Some(after) = self.after.into_iter().chain(last_cycle).filter(is_usable).min() else {
+            return;
+        };
+        if self.pending.is_none()
+            && after < self.get_pulled_after(change_log, &previous)
+            && !change_log.has_changes(after, &previous)
+        {
+            let base = Base::Earlier(cycle.cycles_since(after) as u16);
+            self.pending = Some((ObjectName { cycle, part: Part::Changes, base }, now));
+            relay.has_new_objects = true;
+            self.request_pending(now, relay);
+        }
+    }
+
+    fn request_pending(&self, now: Instant, relay: &mut Relay) {
+        if let Some((name, _)) = self.pending {
+            relay.add_demand(now, name, &create_whole_need(Urgency::Near));
+        }
+    }
+
+    pub fn receive_changes(&mut self, now: Instant, relay: &mut Relay, change_log: &mut ChangeLog) {
+        let Some((name, requested_at)) = self.pending else { return };
+        if let Some(bytes) = relay.cache.get_bytes(name) {
+            for entry in decode_changes(bytes).into_iter().flatten() {
+                change_log.insert_entry(relay.scope, Arc::new(entry));
+            }
+            (self.pending, self.answered) = (None, Some(name));
+        }
+        self.pending.take_if(|_| now > requested_at + REQUEST_TIMEOUT);
+        self.request_pending(now, relay);
+    }
+
+    /// Returns whether the picture of `cycle` should wait for its changes.
+    pub fn is_due_soon(&self, now: Instant, cycle: Cycle) -> bool {
+        self.pending.is_some_and(|(name, time)| name.cycle == cycle && now < time + PICTURE_TIMEOUT)
+    }
+
+    /// Returns the cycle after which `change_log` has every change up to `picture` that the sink has.
+    pub fn get_pulled_after(&self, change_log: &ChangeLog, picture: &Picture) -> Cycle {
+        let answered = self.answered.filter(|name| {
+            name.cycle == picture.cycle || change_log.has_changes(name.cycle, picture)
+        });
+        answered.and_then(|name| name.find_base_cycle(None)).unwrap_or(picture.cycle)
+    }
+}
+
+pub fn record_summary(change_log: &mut ChangeLog, summary: &Summary) {
+    let Picture { cycle, previous_cycle, scope, .. } = summary.outline;
+    change_log.record_picture(&summary.outline);
+    let changes =
+        Changes { origins: summary.origins.clone(), ..Changes::from_picture(&summary.outline) };
+    change_log.insert_entry(scope, Arc::new(ChangeLogEntry { cycle, previous_cycle, changes }));
+}

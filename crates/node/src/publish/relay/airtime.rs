@@ -1,0 +1,87 @@
+//! When in a cycle pictures may use the radio, and how much of it.
+
+use std::time::Duration;
+
+use trackmesh_types::{Cycle, Instant};
+use trackmesh_wire::messages::pictures::Urgency;
+
+use crate::context::Context;
+
+/// The tracks of a cycle have the channel to themselves from this long before its start, until its
+/// picture is out or `MAX_PAUSE` has passed.
+const TRACKS_GUARD: Duration = Duration::from_millis(15);
+const MAX_PAUSE: Duration = Duration::from_millis(600);
+/// A picture is late this long after the latest of the last few.
+const ARRIVAL_MARGIN: Duration = Duration::from_millis(50);
+/// The shares of its radio that a relay may use even on a full channel, by urgency.
+const MIN_SHARES: [f64; 2] = [0.1, 0.03];
+/// Several relays see the same spare share, so each takes only this part of it.
+const SPARE_GAIN: f64 = 0.5;
+const DECREASE_FACTOR: f64 = 0.8;
+
+#[derive(Default)]
+pub struct Airtime {
+    /// The newest cycle of which a picture is known to be out.
+    announced_cycle: Cycle,
+    /// The times in their cycles at which the last pictures were out.
+    arrival_phases: [Duration; 4],
+    budget_cycle: Cycle,
+    allowed_share: f64,
+    used_share: f64,
+}
+
+impl Airtime {
+    pub fn record_announcement(&mut self, context: &Context, cycle: Cycle) {
+        if cycle > self.announced_cycle || self.announced_cycle > context.get_cycle() + 2 {
+            self.announced_cycle = cycle;
+            self.arrival_phases.rotate_right(1);
+            let phase = context.now.monotonic - context.get_cycle_start(cycle);
+            self.arrival_phases[0] = phase.min(MAX_PAUSE);
+        }
+    }
+
+    /// Returns the time at which a node that lacks the picture of `cycle` should ask for it.
+    pub fn get_overdue_time(&self, context: &Context, cycle: Cycle) -> Instant {
+        if cycle <= self.announced_cycle {
+            return context.get_cycle_start(cycle);
+        }
+        let phase = self.arrival_phases.into_iter().max().unwrap_or_default() + ARRIVAL_MARGIN;
+        context.get_cycle_start(cycle) + phase
+    }
+
+    /// Returns the earliest time from `time` on at which the tracks do not have the channel.
+    pub fn postpone_time(&self, context: &Context, time: Instant) -> Instant {
+        let (time, cycle) = (time.max(context.now.monotonic), context.get_cycle());
+        if time + TRACKS_GUARD < context.get_cycle_start(cycle + 1) {
+            time.max(self.get_overdue_time(context, cycle))
+        } else {
+            time.max(self.get_overdue_time(context, cycle + 1))
+        }
+    }
+
+    /// Returns the least urgent objects that the budget of this cycle still allows.
+    pub fn find_allowed_urgency(&mut self, context: &Context) -> Option<Urgency> {
+        if std::mem::replace(&mut self.budget_cycle, context.get_cycle()) != self.budget_cycle {
+            let used_share = std::mem::take(&mut self.used_share);
+            self.allowed_share =
+                match (0.8 - f64::from(context.mesh.get_channel_load().busy_share)).max(0.0) {
+                    0.0 => used_share * DECREASE_FACTOR,
+                    spare_share => used_share + spare_share * SPARE_GAIN,
+                };
+        }
+        [Urgency::Distant, Urgency::Near]
+            .into_iter()
+            .find(|&urgency| self.used_share < self.allowed_share.max(MIN_SHARES[urgency as usize]))
+    }
+
+    /// Returns the airtime of `byte_count`.
+    pub fn record_bytes(&mut self, context: &Context, byte_count: usize) -> Duration {
+        let airtime = compute_airtime(context, byte_count);
+        self.used_share += airtime.as_secs_f64();
+        airtime
+    }
+}
+
+pub fn compute_airtime(context: &Context, byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 * 8.0 / context.mesh.get_radio_rate_bit_s())
+}

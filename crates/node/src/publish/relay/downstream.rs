@@ -1,0 +1,154 @@
+//! Serves the children of a relay.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_wire::messages::pictures::{
+    MAX_HEADER_BYTES, Need, ObjectName, Part, PictureBody, Request, Subscription, Urgency,
+};
+
+use super::{Relay, airtime::compute_airtime, create_whole_need, outbox::MAX_NEED_COUNT};
+use crate::context::Context;
+
+/// Outlasts two lost refreshes.
+const CHILD_LIFETIME: Duration = Duration::from_millis(3500);
+/// Chunks are chosen late, so that an urgent one need not wait behind others.
+const MAX_QUEUED_DATAGRAM_COUNT: usize = 2;
+
+pub struct Child {
+    pub subscription: Subscription,
+    /// The key of its outbox.
+    receiver: Option<NodeId>,
+    expiry: Instant,
+}
+
+impl Relay {
+    /// `child_cycle` is that of the newest directory that `sender` has.
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        sender: NodeId,
+        child_cycle: Cycle,
+        request: Request,
+    ) {
+        let Some(subscription) = request.subscription else {
+            self.children.remove(&sender);
+            return;
+        };
+        let receiver = request.is_routed.then_some(sender);
+        let is_changed = self.children.get(&sender).is_none_or(|c| c.subscription != subscription);
+        self.children
+            .insert(sender, Child { subscription, receiver, expiry: now + CHILD_LIFETIME });
+        if is_changed {
+            self.handle_subscription_change(now);
+        }
+        self.owes_answer |= request.needs_answer && !request.is_routed;
+        let newest_cycle = self.get_newest_cycle();
+        let directory = ObjectName::from_step(newest_cycle, Part::Directory);
+        if child_cycle < newest_cycle && self.cache.get_bytes(directory).is_some() {
+            let outbox = self.outboxes.entry(receiver).or_default();
+            outbox.add_need(now, directory, &create_whole_need(Urgency::Near));
+        }
+        for (name, need) in &request.needs {
+            self.add_child_need(now, receiver, *name, need);
+        }
+    }
+
+    fn add_child_need(
+        &mut self,
+        now: Instant,
+        receiver: Option<NodeId>,
+        name: ObjectName,
+        need: &Need,
+    ) {
+        self.outboxes.entry(receiver).or_default().add_need(now, name, need);
+        self.add_demand(now, name, need);
+    }
+
+    /// Queues the delta `name` for its subscribers, once.
+    pub(super) fn offer_step(&mut self, now: Instant, name: ObjectName) {
+        if !self.has_children()
+            || self.offered.len() >= MAX_NEED_COUNT
+            || !self.offered.insert(name)
+        {
+            return;
+        }
+        let mut subscribers = BTreeMap::new();
+        for child in self.children.values() {
+            if let Some(urgency) = child.subscription.find_urgency(name.part) {
+                let (known, count) = subscribers.entry(child.receiver).or_insert((urgency, 0u8));
+                (*known, *count) = (urgency.min(*known), count.saturating_add(1));
+            }
+        }
+        for (receiver, (urgency, count)) in subscribers {
+            self.add_child_need(now, receiver, name, &create_whole_need(urgency));
+            self.outboxes.entry(receiver).or_default().set_subscriber_count(name, count);
+        }
+    }
+
+    pub(super) fn remove_expired_children(&mut self, now: Instant) {
+        self.children.retain(|_, child| now < child.expiry);
+        self.outboxes.retain(|&receiver, outbox| {
+            outbox.remove_expired_needs(now);
+            self.children.values().any(|child| child.receiver == receiver)
+        });
+    }
+
+    /// Returns when there may be more to send.
+    pub(super) fn send_chunks(&mut self, context: &mut Context) -> Instant {
+        let next_time = self.send_queued_chunks(context);
+        // Any broadcast answers all polls, also one that is still queued.
+        if std::mem::take(&mut self.owes_answer) && context.mesh.count_queued_datagrams() == 0 {
+            self.send_body(context, None, false, PictureBody::Chunks(Vec::new()));
+        }
+        next_time
+    }
+
+    fn send_queued_chunks(&mut self, context: &mut Context) -> Instant {
+        let now = context.now.monotonic;
+        while self.outboxes.values().any(|outbox| outbox.has_queued_objects(Urgency::Distant)) {
+            let start_time = self.airtime.postpone_time(context, self.send_time);
+            if now < start_time {
+                return start_time;
+            }
+            let next_cycle_start = context.get_cycle_start(context.get_cycle() + 1);
+            let Some(urgency) = self.airtime.find_allowed_urgency(context) else {
+                return next_cycle_start;
+            };
+            let receivers: Vec<_> = (self.outboxes.iter())
+                .filter(|(_, outbox)| outbox.has_queued_objects(urgency))
+                .map(|(&receiver, _)| receiver)
+                .collect();
+            if receivers.is_empty() {
+                return next_cycle_start;
+            }
+            if context.mesh.count_queued_datagrams() >= MAX_QUEUED_DATAGRAM_COUNT {
+                return now + compute_airtime(context, context.mesh.get_max_datagram_bytes());
+            }
+            receivers.into_iter().for_each(|receiver| self.send_frame(context, receiver, urgency));
+        }
+        Instant::NEVER
+    }
+
+    fn send_frame(&mut self, context: &mut Context, receiver: Option<NodeId>, urgency: Urgency) {
+        let (now, cycle) = (context.now.monotonic, self.get_newest_cycle());
+        let Some(outbox) = self.outboxes.get_mut(&receiver) else { return };
+        let capacity = match receiver {
+            None => context.mesh.get_max_datagram_bytes(),
+            Some(_) => context.mesh.get_max_payload_bytes(),
+        };
+        let flight = now..now + context.mesh.get_answer_timeout();
+        let room = capacity.saturating_sub(MAX_HEADER_BYTES);
+        let chunks = outbox.take_chunks(&self.cache, urgency, (cycle, room), flight);
+        if chunks.is_empty() {
+            return;
+        }
+        let byte_count = self.send_body(context, receiver, true, PictureBody::Chunks(chunks));
+        let airtime = self.airtime.record_bytes(context, byte_count);
+        match receiver {
+            None => self.owes_answer = false,
+            // The queue of the mesh has no limit that would pace these.
+            Some(_) => self.send_time = self.send_time.max(now) + airtime * 3 / 2,
+        }
+    }
+}

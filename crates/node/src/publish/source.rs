@@ -1,0 +1,204 @@
+//! Encodes the objects of the recent pictures of a sink, when a child first needs them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use trackmesh_types::{
+    ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Scope, Table, Track,
+};
+use trackmesh_wire::{
+    AnnotationRecord, RecordReference, Summary, TileId, encode_tile, index_tiles,
+    messages::pictures::{Base, Directory, ObjectName, Part, encode_changes},
+};
+
+use super::relay::Relay;
+use crate::{Output, context::Context};
+
+/// A child that joins starts from the keyframe of a multiple of this, which all such children share.
+pub const KEYFRAME_PERIOD_CYCLES: u64 = 8;
+/// With children, a sink keeps this many pictures, for those that catch up.
+const RECENT_PICTURE_COUNT: usize = 16;
+/// This many older pictures stay while slow children use them, each for `USE_LIFETIME`.
+const MAX_USED_PICTURE_COUNT: usize = 4;
+pub const USE_LIFETIME: Duration = Duration::from_secs(10);
+
+struct SourcePicture {
+    picture: Arc<Picture>,
+    tiles: OnceLock<BTreeMap<TileId, Vec<u32>>>,
+    records: Arc<OnceLock<Records>>,
+    /// When a child last needed an object of it, other than a delta against its predecessor.
+    used_at: Option<Instant>,
+}
+
+struct Records {
+    references: Table<RecordReference>,
+    by_hash: BTreeMap<u64, AnnotationRecord>,
+}
+
+impl SourcePicture {
+    fn get_tiles(&self) -> &BTreeMap<TileId, Vec<u32>> {
+        self.tiles.get_or_init(|| index_tiles(&self.picture.tracks))
+    }
+
+    fn list_tracks(&self, tile: TileId) -> Vec<&Track> {
+        let indexes = self.get_tiles().get(&tile).into_iter().flatten();
+        indexes.map(|&index| &self.picture.tracks[index as usize]).collect()
+    }
+
+    fn get_records(&self) -> &Records {
+        self.records.get_or_init(|| {
+            let (mut references, mut by_hash) = (Table::default(), BTreeMap::new());
+            for record in AnnotationRecord::list_records(&self.picture.annotations) {
+                let reference = record.to_reference();
+                references.insert_record(reference);
+                by_hash.insert(reference.hash, record);
+            }
+            Records { references, by_hash }
+        })
+    }
+
+    fn build_summary(&self) -> Summary {
+        Summary::from_picture(&self.picture, self.get_records().references.clone())
+    }
+}
+
+#[derive(Default)]
+pub struct Source {
+    pub has_children: bool,
+    recent: VecDeque<SourcePicture>,
+    /// The archive lacks some changes after this cycle, so it is not read again for an older one.
+    unarchived_after: Cycle,
+}
+
+impl Source {
+    pub fn add_picture(&mut self, now: Instant, picture: Arc<Picture>) {
+        self.remove_old_pictures(now);
+        self.recent.retain(|old| old.picture.epoch == picture.epoch);
+        let has_same_records = |last: &&SourcePicture| {
+            let (old, new) = (&last.picture.annotations, &picture.annotations);
+            old.marks == new.marks && old.zones == new.zones
+        };
+        let records = self.recent.back().filter(has_same_records).map(|last| last.records.clone());
+        let (records, tiles) = (records.unwrap_or_default(), OnceLock::new());
+        self.recent.push_back(SourcePicture { picture, tiles, records, used_at: None });
+    }
+
+    /// Leaves room for one picture. Freeing one takes about 30 ns for each track.
+    pub fn remove_old_pictures(&mut self, now: Instant) {
+        let recent_count =
+            if self.has_children { RECENT_PICTURE_COUNT } else { KEYFRAME_PERIOD_CYCLES as usize };
+        let old_count = self.recent.len().saturating_sub(recent_count - 1);
+        let mut used_count = 0;
+        for index in (0..old_count).rev() {
+            let is_used = self.recent[index].used_at.is_some_and(|time| now < time + USE_LIFETIME);
+            used_count += usize::from(is_used);
+            if !is_used || used_count > MAX_USED_PICTURE_COUNT {
+                self.recent.remove(index);
+            }
+        }
+    }
+
+    pub fn get_newest_picture(&self) -> Option<&Arc<Picture>> {
+        self.recent.back().map(|newest| &newest.picture)
+    }
+
+    /// `change_log` now holds what the archive has after cycle `after`.
+    pub fn finish_archive_read(&mut self, after: Cycle, change_log: &ChangeLog) {
+        if self.get_newest_picture().is_some_and(|newest| needs_archive(after, newest, change_log))
+        {
+            self.unarchived_after = self.unarchived_after.max(after);
+        }
+    }
+
+    /// Keeps the picture of `name`, which a child needs, as a base for that child.
+    pub fn record_use(&mut self, now: Instant, scope: Scope, name: ObjectName) {
+        if let Some(index) =
+            self.find_index(scope, name.cycle).filter(|_| name.base != Base::Previous)
+        {
+            self.recent[index].used_at = Some(now);
+        }
+    }
+
+    /// Announces the newest picture to the children of `relay`, and encodes what they need.
+    pub fn supply_relay(&self, context: &mut Context, relay: &mut Relay, change_log: &ChangeLog) {
+        let Some(newest) = self.get_newest_picture() else { return };
+        let announce = |context: &mut Context, relay: &mut Relay, name| {
+            if let Some(bytes) = self.encode_object(context, relay.scope, name, change_log) {
+                relay.insert_object(context, name, bytes);
+            }
+        };
+        if relay.get_newest_cycle() < newest.cycle {
+            announce(context, relay, ObjectName::from_step(newest.cycle, Part::Directory));
+        }
+        relay.list_demands().into_iter().for_each(|name| announce(context, relay, name));
+    }
+
+    fn find_index(&self, scope: Scope, cycle: Cycle) -> Option<usize> {
+        self.recent.iter().rposition(|it| (it.picture.scope, it.picture.cycle) == (scope, cycle))
+    }
+
+    fn encode_object(
+        &self,
+        context: &mut Context,
+        scope: Scope,
+        name: ObjectName,
+        change_log: &ChangeLog,
+    ) -> Option<Vec<u8>> {
+        if let Part::Record(hash) = name.part {
+            let mut tables = self.recent.iter().rev().map(|it| &it.get_records().by_hash);
+            return tables.find_map(|table| table.get(&hash)).map(AnnotationRecord::encode);
+        }
+        let source = &self.recent[self.find_index(scope, name.cycle)?];
+        let Picture { cycle, previous_cycle, .. } = *source.picture;
+        let base_cycle = name.find_base_cycle(previous_cycle);
+        let base = base_cycle.and_then(|cycle| Some(&self.recent[self.find_index(scope, cycle)?]));
+        match name.part {
+            Part::Directory => {
+                let tiles = source.get_tiles().keys().copied().collect();
+                let ambiguous_cycles = change_log.ambiguous_cycles;
+                let find_previous = |&index: &usize| {
+                    self.find_index(scope, self.recent[index].picture.previous_cycle?)
+                        .filter(|&previous| previous < index)
+                };
+                let indexes = std::iter::successors(self.find_index(scope, cycle), find_previous);
+                // The oldest ones would be gone before a request arrives.
+                let indexes = indexes.take(RECENT_PICTURE_COUNT - 3);
+                let mut kept_cycles =
+                    Vec::from_iter(indexes.map(|it| self.recent[it].picture.cycle));
+                kept_cycles.reverse();
+                Some(
+                    Directory { cycle, previous_cycle, kept_cycles, tiles, ambiguous_cycles }
+                        .encode(),
+                )
+            }
+            Part::Summary => {
+                Some(source.build_summary().encode(base.map(SourcePicture::build_summary).as_ref()))
+            }
+            Part::Tile(tile) => {
+                let base_tracks = base.map(|base| base.list_tracks(tile)).unwrap_or_default();
+                let elapsed_cycles = base.map_or(0, |base| cycle.cycles_since(base.picture.cycle));
+                Some(encode_tile(&source.list_tracks(tile), &base_tracks, elapsed_cycles as u32))
+            }
+            Part::Changes => {
+                let (after, picture) = (base_cycle?, source.picture.clone());
+                if after > self.unarchived_after && needs_archive(after, &picture, change_log) {
+                    context.outputs.push_back(Output::ReadArchivedChanges { after, picture });
+                    return None;
+                }
+                // The entry of the picture itself keeps the object from being empty.
+                Some(encode_changes(change_log.iterate_entries(after, &picture)))
+            }
+            Part::Record(_) => None,
+        }
+    }
+}
+
+/// Returns whether `change_log` lacks saved changes from cycle `after` to `newest`.
+fn needs_archive(after: Cycle, newest: &Picture, change_log: &ChangeLog) -> bool {
+    newest.scope == Scope::Global
+        && (1..=MAX_SKIPPED_CYCLES).contains(&newest.cycle.cycles_since(after))
+        && !change_log.has_changes(after, newest)
+}
