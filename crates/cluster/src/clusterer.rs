@@ -8,7 +8,7 @@ use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
     NodeId,
 };
-use trackmesh_wire::CLUSTER_MESSAGE_TAG;
+use trackmesh_wire::{CLUSTER_MESSAGE_TAG, messages::zones::decode_relay_reply};
 
 use crate::{
     Network,
@@ -99,6 +99,7 @@ impl Clusterer {
                 target: LoadTarget::default(),
                 has_surged: false,
                 is_isolated: false,
+                is_congested: false,
                 partition_root: None,
                 suspects: BTreeMap::new(),
                 rng: Pcg64Mcg::seed_from_u64(seed),
@@ -215,6 +216,14 @@ impl Clusterer {
         self.local.now = now;
         if let Some(body) = message.strip_prefix(&[CLUSTER_MESSAGE_TAG]) {
             self.policy.handle_message(&self.local, origin, body);
+        }
+    }
+
+    /// Takes a reply of the [`ZoneRelay`](crate::ZoneRelay). Any bytes are safe.
+    pub fn handle_relay_reply(&mut self, now: Instant, network: &mut dyn Network, bytes: &[u8]) {
+        self.local.now = now;
+        if let Ok(reply) = decode_relay_reply(bytes) {
+            self.policy.handle_relay_reply(&self.local, network, reply);
         }
     }
 
@@ -344,6 +353,7 @@ impl Clusterer {
     fn update_beacon(&mut self, network: &mut dyn Network) {
         let local = &mut self.local;
         local.peers = read_peers(network);
+        local.is_congested = network.is_congested();
         local.partition_root = network.get_partition_root();
         if local.position.is_some() {
             // While links are first measured the score never falls. Otherwise two radars could each

@@ -10,8 +10,10 @@ mod codec;
 mod network;
 mod policy;
 mod region;
+mod relay;
 mod whole_radar;
 
 pub use beacon::list_radar_positions;
 pub use clusterer::{Clusterer, UndeliverableReport};
 pub use network::*;
+pub use relay::{RelayClient, ZoneRelay};

@@ -20,10 +20,16 @@ pub trait Network {
     fn is_jammed(&self) -> bool {
         false
     }
+    /// Returns whether the radios around this node are so busy that routes cost more for it.
+    fn is_congested(&self) -> bool {
+        false
+    }
     fn set_beacon_payload(&mut self, payload: Vec<u8>);
     fn set_advertisement(&mut self, advertisement: Option<Advertisement>);
     /// Sends to a neighbour or an advertiser. The message may be lost.
     fn send(&mut self, destination: NodeId, payload: Vec<u8>);
+    /// Sends to the [`ZoneRelay`](crate::ZoneRelay) at the sink. The message may be lost.
+    fn send_to_sink(&mut self, payload: Vec<u8>);
 }
 
 /// A node that this node hears directly.

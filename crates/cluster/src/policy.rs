@@ -6,11 +6,12 @@ use rand_pcg::Pcg64Mcg;
 use trackmesh_types::{
     BoundingBox, Cycle, Ecef, GeoPoint, HeadStatus, Instant, MAX_LINK_LENGTH_M, NodeId,
 };
+use trackmesh_wire::messages::zones::RelayReply;
 
 use crate::{
     Network,
     beacon::{Beacon, Peer},
-    region::LoadTarget,
+    region::{LoadTarget, estimate_mean_load},
 };
 
 /// What a node knows under every policy.
@@ -31,6 +32,7 @@ pub(crate) struct LocalState {
     pub has_surged: bool,
     /// At the start of this cycle the radar was its own partition root, and heard no other node.
     pub is_isolated: bool,
+    pub is_congested: bool,
     /// The node of the root merge, if this node is in a partition.
     pub partition_root: Option<NodeId>,
     /// Heads that failed to take a report, with the time until which they are avoided.
@@ -55,10 +57,10 @@ impl LocalState {
         distances.fold(self.sensor_range_m.max(1000.0), f64::max)
     }
 
-    /// Returns whether this radar can lose the root majority faster than its zone adapts. In a
-    /// partition, the mesh gives up a fading link earlier.
-    pub fn may_depart(&self) -> bool {
-        self.partition_root.is_none() && self.beacon.is_fast(self.estimate_hop_length_m())
+    /// Returns the nominal load from the totals, or from the neighbours until those arrive.
+    pub fn estimate_nominal_load(&self) -> f64 {
+        let estimate_locally = || estimate_mean_load(self.list_track_counts());
+        self.target.get_nominal_load().unwrap_or_else(estimate_locally)
     }
 
     pub fn find_peer(&self, id: NodeId) -> Option<&Peer> {
@@ -66,7 +68,7 @@ impl LocalState {
     }
 
     /// Returns the track counts of the neighbours and of this radar.
-    pub fn list_track_counts(&self) -> Vec<u32> {
+    fn list_track_counts(&self) -> Vec<u32> {
         let beacons = self.peers.iter().map(|peer| peer.beacon).chain([self.beacon]);
         beacons.map(|beacon| beacon.track_count).collect()
     }
@@ -94,6 +96,8 @@ pub(crate) trait Policy: Send {
     fn handle_timeout(&mut self, local: &mut LocalState, network: &mut dyn Network);
 
     fn handle_message(&mut self, local: &LocalState, origin: NodeId, body: &[u8]);
+
+    fn handle_relay_reply(&mut self, _: &LocalState, _: &mut dyn Network, _: RelayReply) {}
 
     fn get_deadline(&self) -> Instant;
 

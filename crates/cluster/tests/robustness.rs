@@ -5,7 +5,9 @@ use std::time::Duration;
 use proptest::{prelude::*, test_runner::RngSeed};
 use trackmesh_types::{ClusteringPolicy, Cycle, GeoPoint, Instant, NetworkTotals, NodeId};
 
-use trackmesh_cluster::{Advertisement, Clusterer, KnownAdvertisement, Neighbour, Network};
+use trackmesh_cluster::{
+    Advertisement, Clusterer, KnownAdvertisement, Neighbour, Network, RelayClient, ZoneRelay,
+};
 
 const POSITION: GeoPoint = GeoPoint { lat_deg: 63.0, lon_deg: 4.0 };
 const PEER_COUNT: u16 = 6;
@@ -20,6 +22,8 @@ struct SharedChannel {
     beacons: [Vec<u8>; PEER_COUNT as usize],
     advertisements: [Vec<u8>; PEER_COUNT as usize],
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
+    relay: ZoneRelay,
+    relay_requests: Vec<(NodeId, Vec<u8>)>,
     mutations: Vec<Mutation>,
 }
 
@@ -61,7 +65,8 @@ impl Network for SharedChannel {
             origin,
             payload: &self.advertisements[index],
             hop_count: 1,
-            cost: 1.0,
+            // A weak route makes the node use the relay.
+            cost: if self.id == PEER_COUNT - 1 { 9.0 } else { 1.0 },
             age: Default::default(),
             is_reachable: true,
         };
@@ -88,6 +93,11 @@ impl Network for SharedChannel {
     fn send(&mut self, destination: NodeId, payload: Vec<u8>) {
         let payload = self.mutate(payload);
         self.messages.push((NodeId(self.id), destination, payload));
+    }
+
+    fn send_to_sink(&mut self, payload: Vec<u8>) {
+        let payload = self.mutate(payload);
+        self.relay_requests.push((NodeId(self.id), payload));
     }
 }
 
@@ -122,6 +132,17 @@ fn run_cycle(clusterers: &mut [Clusterer], channel: &mut SharedChannel, cycle_in
                 clusterer.handle_message(now, origin, &payload);
             }
         }
+        let mut replies =
+            if time_ms == 600 { channel.relay.publish_list(cycle) } else { Vec::new() };
+        for (node, request) in std::mem::take(&mut channel.relay_requests) {
+            let client = RelayClient { node, gateway: NodeId(0) };
+            replies.extend(channel.relay.handle_request(now, cycle, client, &request));
+        }
+        for (client, reply) in replies {
+            channel.id = client.node.0;
+            let reply = channel.mutate(reply);
+            clusterers[usize::from(client.node.0)].handle_relay_reply(now, channel, &reply);
+        }
     }
 }
 
@@ -155,6 +176,7 @@ proptest! {
                 channel.mutations.clone_from(&mutations);
             }
             if cycle_index == 15 {
+                channel.relay_requests.push((NodeId(1), arbitrary.clone()));
                 for format in 0..0x12 {
                     let message = [&[trackmesh_wire::CLUSTER_MESSAGE_TAG, format], &arbitrary[..]].concat();
                     channel.messages.extend((0..PEER_COUNT).map(|id| (NodeId(0), NodeId(id), message.clone())));

@@ -46,6 +46,8 @@ impl Network for SingleRoute {
     fn set_advertisement(&mut self, _: Option<Advertisement>) {}
 
     fn send(&mut self, _: NodeId, _: Vec<u8>) {}
+
+    fn send_to_sink(&mut self, _: Vec<u8>) {}
 }
 
 #[test]

@@ -9,8 +9,13 @@ use trackmesh_types::{
     NodeId, Now, Scope,
 };
 
+use crate::message::Message;
+
 /// A clustering message is superseded by that of the next cycle.
 const MESSAGE_LIFETIME: Duration = Duration::from_millis(800);
+
+/// A busier relay adds as much to the cost of a route as a fading link does.
+const MAX_UNCONGESTED_SHARE: f32 = 0.3;
 
 /// A [`Clusterer`], whose methods document the calling contract, on a [`Mesh`].
 pub struct Clustering {
@@ -40,6 +45,10 @@ impl Clustering {
 
     pub fn handle_message(&mut self, now: Now, origin: NodeId, message: &[u8]) {
         self.clusterer.handle_message(now.monotonic, origin, message);
+    }
+
+    pub fn handle_relay_reply(&mut self, now: Now, mesh: &mut Mesh, bytes: &[u8]) {
+        self.clusterer.handle_relay_reply(now.monotonic, &mut MeshNetwork { now, mesh }, bytes);
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -163,6 +172,10 @@ impl Network for MeshNetwork<'_> {
         self.mesh.is_jamming_sustained()
     }
 
+    fn is_congested(&self) -> bool {
+        self.mesh.get_channel_load().busy_share > MAX_UNCONGESTED_SHARE
+    }
+
     fn set_beacon_payload(&mut self, payload: Vec<u8>) {
         self.mesh.set_beacon_payload(payload);
     }
@@ -184,5 +197,10 @@ impl Network for MeshNetwork<'_> {
     fn send(&mut self, destination: NodeId, payload: Vec<u8>) {
         let destination = Destination::Node(destination);
         self.mesh.send(self.now, destination, Priority::Control, MESSAGE_LIFETIME, payload);
+    }
+
+    fn send_to_sink(&mut self, payload: Vec<u8>) {
+        let payload = Message::ZoneRelayRequest(payload).encode();
+        self.mesh.send(self.now, Destination::Sink, Priority::Control, MESSAGE_LIFETIME, payload);
     }
 }

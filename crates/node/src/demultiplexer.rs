@@ -91,6 +91,7 @@ impl Roles {
             | Payload::Message(
                 Message::SyncRequest(_)
                 | Message::TransponderReport(_)
+                | Message::ZoneRelayRequest(_)
                 | Message::HeadSummary(_)
                 | Message::DetourReceipt { .. },
             ) => {
@@ -118,6 +119,9 @@ impl Roles {
                 Err(error) => tracing::debug!(%origin, %error, "undecodable change"),
             },
             Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
+            Payload::Message(Message::ZoneRelayReply(reply)) => {
+                self.clustering.handle_relay_reply(now, context.mesh, &reply)
+            }
             Payload::Replication(message) => {
                 if let Some(replica) = self.sink.replica_mut() {
                     replica.handle_message(now.monotonic, origin, message);

@@ -171,6 +171,9 @@ pub enum Message {
     Edit(EditMessage),
     TransponderReport(#[serde(with = "crate::transponder_messages::report")] TransponderReport),
     TransponderReply(#[serde(with = "crate::transponder_messages::reply")] TransponderReply),
+    /// To and from the `ZoneRelay` at the sink, in the encodings of `messages::zones`.
+    ZoneRelayRequest(Vec<u8>),
+    ZoneRelayReply(Vec<u8>),
 }
 
 impl Message {
@@ -183,6 +186,7 @@ impl Message {
             // Each cycle without these labels costs more airtime than they do.
             Self::SyncReply(reply) if reply.is_bulk() => Priority::Control,
             Self::TransponderReport(report) if report.is_urgent() => Priority::Control,
+            Self::ZoneRelayRequest(_) | Self::ZoneRelayReply(_) => Priority::Control,
             _ => Priority::Background,
         }
     }

@@ -185,6 +185,7 @@ impl Roles {
         let cycle = context.get_cycle();
         self.sink.remove_old_reports(cycle);
         self.pictures.remove_old_pictures(context.now.monotonic);
+        self.sink.publish_zone_list(context);
         if let Some(merge) = self.sink.get_merge().filter(|m| m.get_scope() == Scope::Global) {
             self.pictures.roster.refresh_records(cycle, || merge.list_radars(cycle));
         }

@@ -171,7 +171,6 @@ fn a_collapsed_network_exceeds_the_budget_of_a_working_one() {
 }
 
 #[test]
-#[should_panic(expected = "balance/head_overloaded")]
 fn a_second_head_of_a_small_network_keeps_balance() {
     assert_eq!(search_failures(700_484..=700_484), []);
 }

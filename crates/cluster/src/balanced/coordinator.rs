@@ -3,21 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{Cycle, NodeId};
+use trackmesh_wire::messages::zones::ZoneEntry;
 
 use super::{
+    apportionment::ZoneDemand,
     context::Context,
-    coverage::{Coverage, UNDERLOAD_THRESHOLD},
+    coverage::Coverage,
     detachment::{Detachment, move_site},
-    founding::prefers_detours,
-    limits::{LEAD_CYCLES, MAX_REPORT_COUNT, MAX_SEARCH_HOPS, SETTLING_CYCLES},
+    limits::{LEAD_CYCLES, MAX_REPORT_COUNT, SETTLING_CYCLES},
     messages::{MessageBody, Phase, ZoneRecord},
-    sizing::{JumpFilter, Sizing, compute_ideal_count, needs_urgent_resize},
+    sizing::{JumpFilter, Sizing},
     transfers::PendingTransfers,
     zone::Zone,
 };
 use crate::region::{
-    Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, estimate_mean_load,
-    select_heads,
+    Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, select_heads,
 };
 
 /// A head whose report is missing in this many successive cycles is replaced.
@@ -34,16 +34,15 @@ const MAX_ZONE_RATIO: f64 = 1.3;
 const URGENT_ZONE_RATIO: f64 = 1.5;
 /// The advertised load is updated when the measured load differs from it by this factor.
 const LOAD_UPDATE_RATIO: f64 = 1.3;
-/// A zone with fewer nominal loads than this ends, if a heavier zone can take its area. A whole
-/// number of heads cannot carry so little at an even load.
-const SETTLING_MIN_LOAD: f64 = 2.0;
-const SETTLED_MIN_LOAD: f64 = 1.5;
-/// A zone that can fill one head does not end in favour of a zone farther away than this.
-const MAX_SUCCESSOR_HOPS: u8 = 8;
-/// A settled zone ends only after it has been too light for this many cycles.
-const LIGHT_CYCLES: u32 = 3;
-/// Totals are outdated if one zone has more than this multiple of their tracks.
-const MAX_LOAD_OVER_TOTALS: f64 = 2.0;
+/// A zone with fewer nominal loads than this is light: a heavier zone nearby may take its area.
+const MIN_NOMINAL_LOADS: f64 = 1.5;
+/// A light zone takes the area of another only until this many cycles after that one has started.
+/// The change would be a large share of its load, and the apportionment balances both as they are.
+const MERGING_CYCLES: u64 = 1;
+/// No zone ends if its radars would then be farther from their coordinator.
+const MAX_RADIUS_HOPS: u8 = 9;
+/// After more revisions without a list of zones, a zone sizes itself by the nominal load.
+const MAX_LISTLESS_COUNT: u32 = 3;
 /// How many hops nearer to a range another radar must be to replace a working head.
 const SETTLING_INCUMBENCY: f64 = 0.4;
 const SETTLED_INCUMBENCY: f64 = 2.5;
@@ -65,10 +64,16 @@ pub(super) struct Coordinator {
     revised_cycle: Cycle,
     late_cycle: Option<Cycle>,
     transfers: PendingTransfers,
+    /// The net load of `transfers` at the last revision.
+    revised_transfer_load: f64,
     resigned: BTreeSet<NodeId>,
-    sizing: Sizing,
+    /// The radars that could be heads, as of the last revision.
+    candidate_count: usize,
+    /// The zone is ending without a successor in reach.
+    is_dispensable: bool,
+    /// The successive revisions without a list of zones.
+    listless_count: u32,
     jumps: JumpFilter,
-    light_cycles: u32,
     detachment: Detachment,
     coverage: Coverage,
 }
@@ -84,10 +89,12 @@ impl Coordinator {
             revised_cycle: Cycle::default(),
             late_cycle: None,
             transfers: PendingTransfers::default(),
+            revised_transfer_load: 0.0,
             resigned: BTreeSet::new(),
-            sizing: Sizing::default(),
+            candidate_count: record.table.get_head_count(),
+            is_dispensable: false,
+            listless_count: 0,
             jumps: JumpFilter::default(),
-            light_cycles: 0,
             detachment: Detachment::new(record),
             coverage: Coverage::new(record.hop_limit),
         }
@@ -125,12 +132,14 @@ impl Coordinator {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
         self.transfers.remove_expired(cycle);
-        self.revised_cycle = cycle;
+        (self.revised_cycle, self.revised_transfer_load) =
+            (cycle, self.transfers.compute_net_load());
+        self.listless_count =
+            context.zone_list.map_or(self.listless_count.saturating_add(1), |_| 0);
         // A successor that is only silent may already have cut for this zone's load.
         let is_successor =
             |zone: &Zone| zone.record.site != record.site && !zone.record.is_ending();
-        let has_successor = context.view.get_zones().any(is_successor)
-            || prefers_detours(context.local, record.load.into(), 1);
+        let has_successor = context.view.get_zones().any(is_successor) || self.is_dispensable;
         if record.is_ending() && cycle + 1 < record.effective_cycle && !has_successor {
             // The successor has failed, or has ended too on a stale view of this zone.
             record.table = context.zone.get_table(cycle).clone();
@@ -158,6 +167,24 @@ impl Coordinator {
         });
         move_site(context, &mut record);
         record
+    }
+
+    /// Returns the net load of the transfers that have arrived since the last revision.
+    pub fn compute_unrevised_load(&self) -> f64 {
+        self.transfers.compute_net_load() - self.revised_transfer_load
+    }
+
+    /// Returns the entry of the zone in the list of all zones. The relay fills in the coordinator.
+    pub fn build_entry(&self, record: &ZoneRecord) -> ZoneEntry {
+        let load = self.jumps.get_accepted_load().unwrap_or(record.load.into());
+        ZoneEntry {
+            coordinator: 0,
+            site_hash: record.site.compute_hash(),
+            load: (load + self.compute_unrevised_load()) as u32,
+            head_count: record.table.get_head_count() as u32,
+            candidate_count: self.candidate_count as u32,
+            recent_fall: (self.jumps.get_peak_load() - load) as u32,
+        }
     }
 
     /// Counts missing reports and drops old ones. Returns whether the rest describe the zone.
@@ -188,9 +215,15 @@ impl Coordinator {
         };
         // An overload can itself be what delays a report, so it is acted on without waiting.
         let reported_load: f64 = self.reports.values().map(|report| f64::from(report.load)).sum();
-        let capacity = context.mean_load * context.zone.record.table.get_head_count() as f64;
+        let capacity = context.nominal_load * context.zone.record.table.get_head_count() as f64;
         !self.reports.is_empty()
             && (table.get_heads().all(is_accounted) || reported_load > 1.5 * capacity)
+    }
+
+    /// Returns whether lists are not arriving, or are not to be expected yet.
+    fn is_unlisted(&self, context: &Context) -> bool {
+        self.listless_count > MAX_LISTLESS_COUNT
+            || context.local.cycle <= context.zone.record.start_cycle + 1
     }
 
     fn is_dead(&self, head: NodeId) -> bool {
@@ -202,7 +235,6 @@ impl Coordinator {
         let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
         let profile = self.build_profile(context);
         let load = profile.get_load();
-        let mean_load = correct_mean_load(context, load);
         let peak_load = profile.compute_peak_load(&record.table);
         let is_overloaded =
             peak_load * record.table.get_head_count() as f64 > URGENT_ZONE_RATIO * load;
@@ -214,31 +246,32 @@ impl Coordinator {
             || is_overloaded
             || cycle < record.settled_cycle
             || transfer_cycle.is_some();
-        let has_fallen = self.jumps.has_doubted_fall();
         if self.jumps.is_doubtful(load, expects_jump) {
             return;
         }
-        if has_fallen || transfer_cycle.is_some() {
-            self.sizing.skip_delay();
-        }
-        let is_urgent =
-            is_first || needs_urgent_resize(load / mean_load, record.table.get_head_count());
-        if is_urgent || context.nominal_load.is_none() {
+        self.candidate_count =
+            self.list_candidates(context, false).len().min(context.max_head_count);
+        let head_count = record.table.get_head_count();
+        let demand = ZoneDemand {
+            load,
+            peak_load: self.jumps.get_peak_load(),
+            head_count,
+            max_head_count: self.candidate_count,
+        };
+        let sizing = Sizing::new(context, demand, is_first || self.is_unlisted(context));
+        let (is_urgent, mean_load) = (is_first || sizing.is_urgent(demand), sizing.mean_load);
+        if is_urgent || context.local.target.get_nominal_load().is_none() {
             record.settled_cycle = cycle + SETTLING_CYCLES;
         }
         let is_settling = cycle < record.settled_cycle;
-        if self.should_end(context, load, is_settling) {
+        self.is_dispensable = sizing.is_dispensable;
+        if self.should_end(context) {
             record.load = load as u32;
             end_zone(record, cycle);
             return;
         }
-        let head_count = if is_settling {
-            compute_ideal_count(load / mean_load)
-        } else {
-            self.sizing.adjust_count(load / mean_load, record.table.get_head_count())
-        };
         let candidates = self.list_candidates(context, is_settling);
-        let head_count = head_count.min(candidates.len()).min(context.max_head_count);
+        let head_count = sizing.head_count.min(self.candidate_count);
         if head_count == 0 {
             return;
         }
@@ -302,35 +335,28 @@ impl Coordinator {
         self.profile.insert(profile).clone()
     }
 
-    fn should_end(&mut self, context: &Context, load: f64, is_settling: bool) -> bool {
-        let min_load = if is_settling { SETTLING_MIN_LOAD } else { SETTLED_MIN_LOAD };
-        let nominal_load = context.nominal_load.unwrap_or(0.0);
-        let is_light = load < min_load * nominal_load;
-        let max_hop_count = if load < UNDERLOAD_THRESHOLD * nominal_load {
-            MAX_SEARCH_HOPS
-        } else {
-            MAX_SUCCESSOR_HOPS
-        };
-        self.light_cycles = if is_light { self.light_cycles.saturating_add(1) } else { 0 };
+    fn should_end(&mut self, context: &Context) -> bool {
+        let (record, target) = (&context.zone.record, &context.local.target);
+        let min_load = MIN_NOMINAL_LOADS * target.get_nominal_load().unwrap_or(0.0);
+        let is_light = self.jumps.get_peak_load() < min_load;
         // Both sides compare advertised loads, so two zones never end in favour of each other.
-        let record = &context.zone.record;
-        let rank = (record.load, record.site);
-        let mut others = context.view.get_other_zones(record.site);
-        let has_successor = others.any(|other| {
-            other.hop_count <= max_hop_count
+        let successors = context.view.get_other_zones(record.site).filter(|other| {
+            other.hop_count.saturating_add(record.estimate_radius()) <= MAX_RADIUS_HOPS
                 && !other.is_route_weak
                 && !other.is_fading()
                 && (record.is_fast || !other.record.is_fast)
-                && (other.record.load, other.record.site) > rank
+                && (other.record.load, other.record.site) > (record.load, record.site)
         });
+        let successor_load = successors.map(|other| f64::from(other.record.load)).reduce(f64::max);
         // A zone whose tracks still surround its site can share a border.
-        let is_absorbed = self.detachment.record_contact(has_successor)
+        let is_absorbed = self.detachment.record_contact(successor_load.is_some())
             && record.is_detached
             && (is_light || !record.table.grid.contains([0.0; 2]));
-        let is_dispensable = self.light_cycles >= LIGHT_CYCLES
-            && prefers_detours(context.local, load, record.table.get_head_count());
-        let is_too_light = self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES };
-        is_dispensable || is_absorbed || (has_successor && is_too_light && !record.is_detached)
+        let accepts_light_successor = context.local.cycle <= record.start_cycle + MERGING_CYCLES
+            || (target.needs_single_head() && context.zone_list.is_some());
+        let is_merged =
+            successor_load.is_some_and(|load| accepts_light_successor || load >= min_load);
+        self.is_dispensable || is_absorbed || (is_merged && is_light && !record.is_detached)
     }
 
     /// Returns the nominated radars that are free to be heads here, each with a cost.
@@ -379,17 +405,6 @@ impl Coordinator {
     }
 }
 
-/// Returns the mean head load for a zone with `zone_load`. Totals with far fewer tracks than that
-/// are those of a partition that this node has left.
-fn correct_mean_load(context: &Context, zone_load: f64) -> f64 {
-    let track_count = f64::from(context.local.target.get_track_count());
-    if zone_load > MAX_LOAD_OVER_TOTALS * track_count {
-        context.mean_load.max(estimate_mean_load(context.local.list_track_counts()))
-    } else {
-        context.mean_load
-    }
-}
-
 /// Returns the partition root, if it is a candidate and the partition needs only one head. Its
 /// tracks then save a hop, and the head is the same node as the fallback head.
 fn find_head_at_root(context: &Context, candidates: &[(Candidate, f64)]) -> Option<NodeId> {
@@ -400,8 +415,10 @@ fn find_head_at_root(context: &Context, candidates: &[(Candidate, f64)]) -> Opti
 
 /// Ends a zone so that its neighbours can still cut for the added load.
 fn end_zone(record: &mut ZoneRecord, cycle: Cycle) {
-    let is_first_round = record.phase == Phase::Founded && record.is_surveyed_in(cycle);
-    record.end(if is_first_round { record.start_cycle } else { cycle + LEAD_CYCLES + 1 });
+    // The radars of a departing group still have the zone that they were leaving.
+    let is_withdrawn =
+        record.is_surveyed_in(cycle) && (record.phase == Phase::Founded || record.is_detached);
+    record.end(if is_withdrawn { record.start_cycle } else { cycle + LEAD_CYCLES + 1 });
 }
 
 /// Keeps this node as long as it is a head, and otherwise names the most central head. A fast

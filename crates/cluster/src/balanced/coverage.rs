@@ -2,12 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{
-    context::Context,
-    limits::{BASE_HOP_LIMIT, MAX_SEARCH_HOPS},
-    messages::{Phase, ZoneRecord},
-    zone::Zone,
-};
+use super::{context::Context, limits::BASE_HOP_LIMIT, messages::ZoneRecord, zone::Zone};
 
 /// A radar that needs more than `BASE_HOP_LIMIT` repeats its request at this interval.
 pub(super) const REQUEST_INTERVAL_CYCLES: u64 = 5;
@@ -16,8 +11,6 @@ const MEMORY_CYCLES: usize = 3 * REQUEST_INTERVAL_CYCLES as usize;
 /// A radar repeats its request for a longer sensor range too, so that a wrong one does not last.
 pub(super) const BASE_SENSOR_RANGE_KM: u16 = 60;
 const MAX_HOP_LIMIT: u8 = 96;
-/// A zone with fewer nominal loads than this cannot fill even one head.
-pub(super) const UNDERLOAD_THRESHOLD: f64 = 0.7;
 /// A zone takes over area from an ending one if no other is nearer to it by this factor.
 const SUCCESSOR_DISTANCE_RATIO: f64 = 1.5;
 
@@ -67,25 +60,12 @@ impl Coverage {
     }
 }
 
-/// Returns the hop limit with which this zone can take over the areas of lighter ones.
+/// Returns the hop limit with which this zone can take over the areas of ending ones.
 fn compute_neighbour_need(context: &Context) -> u8 {
-    let own = &context.zone.record;
-    let nominal_load = context.nominal_load.unwrap_or(0.0);
-    let is_underloaded = |record: &ZoneRecord| {
-        record.phase == Phase::Measured
-            && f64::from(record.load) < UNDERLOAD_THRESHOLD * nominal_load
-    };
-    let mut others = context.view.get_zones().filter(|zone| zone.record.site != own.site);
-    let ending =
-        others.clone().filter(|zone| zone.record.is_ending() && is_successor(context, zone));
-    let get_radius = |zone: &Zone| zone.record.hop_limit.saturating_sub(BASE_HOP_LIMIT / 2);
-    let needed = ending.map(|zone| zone.hop_count.saturating_add(get_radius(zone))).max();
-    // Underloaded zones and their neighbours search outwards until they hear each other. Doubling
-    // crosses a long and nearly empty area in a few cycles.
-    let is_searching = is_underloaded(own) || others.any(|zone| is_underloaded(&zone.record));
-    let doubled =
-        if is_searching { own.hop_limit.saturating_mul(2).min(MAX_SEARCH_HOPS) } else { 0 };
-    needed.unwrap_or(0).max(doubled)
+    let others = context.view.get_zones().filter(|z| z.record.site != context.zone.record.site);
+    let ending = others.filter(|zone| zone.record.is_ending() && is_successor(context, zone));
+    let needs = ending.map(|zone| zone.hop_count.saturating_add(zone.record.estimate_radius()));
+    needs.max().unwrap_or(0)
 }
 
 fn is_successor(context: &Context, ending: &Zone) -> bool {

@@ -9,8 +9,6 @@ use crate::region::{RangeTable, Site};
 
 /// A zone with more heads is never detached, because no neighbour should absorb that much load.
 const MAX_HEAD_COUNT: usize = 4;
-/// A zone with this share of the tracks in the totals is the only one in its part of the network.
-const MIN_TRACK_SHARE: f64 = 0.7;
 /// A zone that finds no successor for this many cycles after its part has joined another stops
 /// being detached.
 const TIMEOUT_CYCLES: u32 = 30;
@@ -52,8 +50,8 @@ impl Detachment {
         let (record, cycle) = (&context.zone.record, context.local.cycle);
         let has_border =
             context.view.get_other_zones(record.site).any(|z| z.has_entered(cycle + LEAD_CYCLES));
-        let is_only_zone = context.local.target.get_recent_totals(cycle).is_some_and(|totals| {
-            f64::from(record.load) >= MIN_TRACK_SHARE * f64::from(totals.track_count)
+        let is_only_zone = context.zone_list.is_some_and(|list| {
+            list.entries.iter().all(|entry| entry.site_hash == record.site.compute_hash())
         });
         self.remaining_cycles = if has_border || record.table.get_head_count() > MAX_HEAD_COUNT {
             0

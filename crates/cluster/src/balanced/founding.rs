@@ -27,8 +27,8 @@ pub(super) const COLD_START_DELAY: Duration = Duration::from_millis(500);
 /// How long a zone is silent before its first head takes over. Later heads wait longer.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 const TAKEOVER_RANK_DELAY: Duration = Duration::from_millis(150);
-/// Radars with less than this share of a head's load, and no route to a zone, keep none themselves.
-const MAX_DETOURED_SHARE: f64 = 0.5;
+/// A radar with a score below this share of the nominal load founds no zone if the network has heads.
+const MIN_FOUNDING_SHARE: f64 = 0.4;
 const MAX_RANK: usize = 6;
 
 /// Returns whether this radar has listened for long enough to know that no zone is near.
@@ -56,32 +56,20 @@ pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
     let is_present =
         |zone: &&Zone| !zone.record.is_ending() || zone.record.effective_cycle > local.cycle + 1;
     let totals = local.target.get_recent_totals(local.cycle);
+    let has_heads = totals.is_some_and(|totals| totals.head_count > 0);
+    let is_light =
+        f64::from(local.beacon.score) < MIN_FOUNDING_SHARE * local.estimate_nominal_load();
     local.beacon.track_count > 0
-        && !(local.beacon.is_impaired && totals.is_some_and(|totals| totals.head_count > 0))
-        && !prefers_detours(local, local.beacon.score.into(), 0)
+        && !(has_heads && (local.beacon.is_impaired || is_light))
         && (view.get_zones().filter(is_present).all(leaves_room) || is_departing(local, view))
 }
 
-/// Returns whether this radar is losing the routes to all zones, faster than they could follow.
+/// Returns whether this radar is losing the routes to all zones.
 /// Its group then takes its load to a zone of its own while it can still be heard.
 fn is_departing(local: &LocalState, view: &View) -> bool {
-    local.may_depart()
+    view.may_depart(local)
         && view.get_zones().next().is_some()
         && view.get_zones().all(|zone| zone.is_fading())
-}
-
-/// Returns whether `load` is too little for a head, and the root has heads to pass it to.
-/// `head_count` heads of the network carry it now.
-pub(super) fn prefers_detours(local: &LocalState, load: f64, head_count: usize) -> bool {
-    local.target.get_recent_totals(local.cycle).is_some_and(|totals| {
-        let other_load = f64::from(totals.track_count) - load;
-        // For some cycles the totals also count the heads of a zone that has ended as too light.
-        let needed_count = (other_load / local.target.get_mean_load().unwrap_or(1.0)).ceil();
-        let other_count = (f64::from(totals.head_count) - head_count as f64).min(needed_count);
-        // The totals lack the heads whose summaries are lost, so `other_count` can be too low.
-        let max_load = local.target.get_nominal_load().unwrap_or(0.0);
-        other_count >= 1.0 && load < max_load.min(MAX_DETOURED_SHARE * other_load / other_count)
-    })
 }
 
 /// Returns whether this radar leaves zones to a neighbour, because it would miss their reports.
@@ -110,8 +98,11 @@ pub(super) fn compute_founding_delay(local: &LocalState) -> Duration {
 
 /// Returns the record of a zone at this radar, with this radar as its only head.
 pub(super) fn found_zone(local: &LocalState, view: &View) -> Option<ZoneRecord> {
+    // A radar that has not moved may be leaving the zone that it once founded.
+    let site = Site::new(local.position?);
+    let is_taken = view.find_zone(site).is_some_and(|zone| zone.is_live());
     Some(ZoneRecord {
-        site: Site::new(local.position?),
+        site: if is_taken { site.to_adjacent() } else { site },
         coordinator: local.id,
         phase: Phase::Founded,
         load: local.beacon.score,

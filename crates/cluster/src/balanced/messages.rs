@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, NodeId};
 
+use super::limits::BASE_HOP_LIMIT;
 use crate::{
     codec::Payload,
     region::{LoadReport, RangeTable, Site},
@@ -51,6 +52,11 @@ impl ZoneRecord {
 
     pub fn is_surveyed_in(&self, cycle: Cycle) -> bool {
         cycle + 1 == self.start_cycle
+    }
+
+    /// Returns the hops from the coordinator to the farthest radar with tracks in the zone.
+    pub fn estimate_radius(&self) -> u8 {
+        self.hop_limit.saturating_sub(BASE_HOP_LIMIT / 2)
     }
 
     pub fn is_ending(&self) -> bool {

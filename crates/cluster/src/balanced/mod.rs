@@ -3,9 +3,10 @@
 //! Top scorers about four hops apart found *zones*, and a position belongs to the zone with the
 //! nearest site. Each cycle the heads of a zone send samples of their load to one of them, the
 //! *coordinator*, which moves boundaries, recruits and retires, and advertises the result for a
-//! named cycle. Zones never balance against each other: each takes as many heads as its load needs
-//! at the mean head load of the network. So a disturbance of any size takes one step to correct.
+//! named cycle. Zones move no load to each other: each coordinator apportions the heads from the same
+//! list of zone loads, which the sink relays. So a disturbance of any size takes one step to correct.
 
+mod apportionment;
 mod context;
 mod coordinator;
 mod coverage;
@@ -14,6 +15,7 @@ mod extent;
 mod founding;
 mod limits;
 mod messages;
+mod relay_client;
 mod reporting;
 mod routing;
 mod sizing;
@@ -24,11 +26,14 @@ mod zone;
 use std::{collections::BTreeSet, time::Duration};
 
 use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
+use trackmesh_wire::messages::zones::{RelayReply, RelayedPayload};
 
+pub(crate) use self::limits::RELAYED_RECORD_LIFETIME;
 use self::{
     context::Context,
     coordinator::Coordinator,
     messages::{HeadAdvertisement, Phase, ZoneMessage, ZoneRecord},
+    relay_client::RelayState,
     transfers::Announcements,
     view::{View, find_nearest_zone},
     zone::Zone,
@@ -38,7 +43,7 @@ use crate::{
     beacon::is_isolated,
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
-    region::{RangeTable, Site, estimate_mean_load},
+    region::{RangeTable, Site},
 };
 
 /// A radar has the current tables this many cycles after the last in which it was isolated.
@@ -63,6 +68,7 @@ const RIVAL_CHECK_DELAY: Duration = Duration::from_millis(170);
 #[derive(Default)]
 pub(crate) struct BalancedPolicy {
     view: View,
+    relay: RelayState,
     announcements: Announcements,
     /// The record that this node advertises, as coordinator or until its successor does.
     published: Option<ZoneRecord>,
@@ -83,6 +89,11 @@ pub(crate) struct BalancedPolicy {
     /// When to look for a rival founder, or to take a zone over.
     recheck_time: Option<Instant>,
     revision_time: Option<Instant>,
+    /// After `revision_time`, the revision waits for the list of zones until this time.
+    list_deadline: Option<Instant>,
+    is_awaiting_list: bool,
+    /// When to post the load that radars have announced at the start of the cycle.
+    transfer_post_time: Option<Instant>,
     repeat_time: Option<Instant>,
     repeated_messages: Vec<(NodeId, Vec<u8>)>,
 }
@@ -90,7 +101,7 @@ pub(crate) struct BalancedPolicy {
 impl BalancedPolicy {
     /// Reads the advertisements, takes up or lays down the coordinator role, and advertises.
     fn synchronize(&mut self, local: &LocalState, network: &mut dyn Network) {
-        self.view.refresh(local, network, self.published.as_ref());
+        self.view.refresh(local, network, &self.relay, self.published.as_ref());
         if local.position.is_none() {
             return;
         }
@@ -116,12 +127,20 @@ impl BalancedPolicy {
             (self.founding_time, self.recheck_time) = (None, None);
         } else if self.coordinator.is_none() {
             self.assume_coordination(local);
+            if self.coordinator.is_some() {
+                relay_client::request_list(network);
+            }
         }
         if self.published != previous {
             tracing::debug!(record = ?self.published, "changed the advertised zone");
-            self.view.refresh(local, network, self.published.as_ref());
+            self.view.refresh(local, network, &self.relay, self.published.as_ref());
         }
         self.advertise(local, network);
+        let is_used = |zone: &&Zone| {
+            self.track_sites.contains(&zone.record.site) || zone.record.table.has_head(local.id)
+        };
+        let unheard = self.view.get_zones().filter(is_used).filter(|zone| zone.is_unheard());
+        self.relay.subscribe_to_sites(local, network, unheard.map(|zone| zone.record.site));
     }
 
     fn check_published(&mut self, local: &LocalState) {
@@ -186,28 +205,27 @@ impl BalancedPolicy {
     }
 
     fn revise_zone(&mut self, local: &LocalState, network: &mut dyn Network) {
+        self.is_awaiting_list = false;
         let zone = self.published.as_ref().and_then(|record| self.view.find_zone(record.site));
         let (Some(coordinator), Some(zone)) = (&mut self.coordinator, zone) else { return };
-        self.published = Some(
-            coordinator.revise_record(&Context {
-                local,
-                view: &self.view,
-                zone,
-                nominal_load: local.target.get_nominal_load(),
-                mean_load: local
-                    .target
-                    .get_mean_load()
-                    .unwrap_or_else(|| estimate_mean_load(local.list_track_counts())),
-                max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
-            }),
-        );
-        if self.published.as_ref() != Some(&zone.record) {
-            tracing::debug!(record = ?self.published, "revised the zone");
+        let record = coordinator.revise_record(&Context {
+            local,
+            view: &self.view,
+            zone,
+            zone_list: self.relay.get_list(local.cycle),
+            nominal_load: local.estimate_nominal_load(),
+            max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
+        });
+        if record != zone.record {
+            tracing::debug!(?record, "revised the zone");
         }
+        relay_client::post_zone(network, coordinator.build_entry(&record), &record);
+        self.published = Some(record);
         self.synchronize(local, network);
     }
 
-    /// Sends each message now, and if `repeats` is set once more after `REPEAT_DELAY`.
+    /// Sends each message now, and once more: through the relay if the radio route is doubtful, or
+    /// else after `REPEAT_DELAY` if `repeats` is set.
     fn send_messages(
         &mut self,
         local: &LocalState,
@@ -221,7 +239,13 @@ impl BalancedPolicy {
                 continue;
             }
             let bytes = message.encode_message();
-            if repeats {
+            // A survey has many senders, and their links have not been measured yet.
+            let zone = self.view.find_zone(message.site);
+            if zone.is_some_and(|zone| zone.needs_relay() && zone.record.start_cycle <= local.cycle)
+            {
+                tracing::debug!(%destination, "forwarding through the relay");
+                relay_client::forward_message(network, destination, message.encode());
+            } else if repeats {
                 self.repeat_time = Some(local.now + REPEAT_DELAY);
                 self.repeated_messages.push((destination, bytes.clone()));
             }
@@ -259,11 +283,6 @@ impl Policy for BalancedPolicy {
         arrivals: &[Arrival],
     ) {
         self.synchronize(local, network);
-        let ending_zones = self.view.get_zones().filter(|zone| zone.record.is_ending());
-        let head_counts = ending_zones.map(|zone| zone.get_table(local.cycle).get_head_count());
-        if let Some(head_count) = head_counts.reduce(usize::saturating_add) {
-            local.target.discount_ending_heads(local.cycle, head_count);
-        }
         let mut messages = reporting::build_surveys(local, &self.view, &self.tracks);
         messages.extend(reporting::build_coverage_requests(local, &self.view, &self.track_sites));
         self.send_messages(local, network, address_messages(messages), false);
@@ -280,6 +299,8 @@ impl Policy for BalancedPolicy {
         if local.position.is_some() && self.view.has_survey(local.cycle) {
             self.poll_time.get_or_insert(local.now + FIRST_TABLE_DELAY);
         }
+        (self.list_deadline, self.is_awaiting_list) =
+            (Some(local.now + LATE_REPORT_TIMEOUT), false);
         self.revision_time = self.coordinator.as_ref().map(|coordinator| {
             local.now
                 + if coordinator.has_late_reports(local.cycle) {
@@ -298,7 +319,22 @@ impl Policy for BalancedPolicy {
             }
         }
         if self.revision_time.take_if(|time| local.now >= *time).is_some() {
-            self.revise_zone(local, network);
+            // A new zone must have its table in the next cycle.
+            let is_new = self.published.as_ref().is_some_and(|r| local.cycle < r.start_cycle);
+            self.list_deadline = self.list_deadline.filter(|&time| !is_new && local.now < time);
+            match self.list_deadline.take() {
+                Some(time) if self.relay.get_list(local.cycle).is_none() => {
+                    (self.revision_time, self.is_awaiting_list) = (Some(time), true);
+                }
+                _ => self.revise_zone(local, network),
+            }
+        }
+        // Otherwise the list of this cycle would have that load in both zones, or in neither.
+        if self.transfer_post_time.take_if(|time| local.now >= *time).is_some()
+            && let (Some(coordinator), Some(record)) = (&self.coordinator, &self.published)
+            && coordinator.compute_unrevised_load() != 0.0
+        {
+            relay_client::post_zone(network, coordinator.build_entry(record), record);
         }
     }
 
@@ -308,9 +344,33 @@ impl Policy for BalancedPolicy {
         }
     }
 
+    fn handle_relay_reply(
+        &mut self,
+        local: &LocalState,
+        network: &mut dyn Network,
+        reply: RelayReply,
+    ) {
+        match reply {
+            RelayReply::List(list) => {
+                self.relay.set_list(list);
+                if self.is_awaiting_list && self.relay.get_list(local.cycle).is_some() {
+                    self.revision_time = self.revision_time.and(Some(local.now));
+                }
+            }
+            RelayReply::Advertisement(RelayedPayload { node, payload }) => {
+                self.relay.add_advertisement(local.now, NodeId(node as u16), &payload);
+                self.synchronize(local, network);
+            }
+            RelayReply::Forwarded(RelayedPayload { node, payload }) => {
+                self.handle_message(local, NodeId(node as u16), &payload);
+            }
+        }
+    }
+
     fn get_deadline(&self) -> Instant {
         let times = [
             self.repeat_time,
+            self.transfer_post_time,
             self.poll_time,
             self.founding_time,
             self.recheck_time,
@@ -346,6 +406,7 @@ impl Policy for BalancedPolicy {
         if self.published.as_ref().is_some_and(|record| record.is_surveyed_in(local.cycle)) {
             self.revision_time = Some(local.now + REPORT_TIMEOUT);
         }
+        self.transfer_post_time = self.coordinator.as_ref().map(|_| local.now + REPORT_TIMEOUT);
         heads
     }
 

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     policy::{Arrival, LocalState},
-    region::{LoadReport, Site, estimate_mean_load, list_candidates, predict_positions},
+    region::{LoadReport, Site, list_candidates, predict_positions},
 };
 
 /// Less than this share of the target load is not reported to a neighbouring zone.
@@ -40,10 +40,6 @@ fn group_by_zone<'a>(
     zones.iter().copied().zip(groups)
 }
 
-fn get_target_load(local: &LocalState) -> f64 {
-    local.target.get_nominal_load().unwrap_or_else(|| estimate_mean_load(local.list_track_counts()))
-}
-
 /// Returns a report of this radar's own tracks at `positions`, which nominates this radar alone.
 pub(super) fn sample_own_tracks(
     local: &LocalState,
@@ -54,7 +50,7 @@ pub(super) fn sample_own_tracks(
     candidates.truncate(positions.len().min(1));
     // The beacon names the coordinator that this radar is leaving.
     candidates.iter_mut().for_each(|candidate| candidate.beacon.coordinator = None);
-    let (grid, load) = (zone.record.table.grid, get_target_load(local));
+    let (grid, load) = (zone.record.table.grid, local.estimate_nominal_load());
     LoadReport::new(local.cycle, &mut positions, grid, load, candidates)
 }
 
@@ -111,7 +107,7 @@ pub(super) fn build_load_reports<'a>(
     };
     let predicted = predict_positions(arrivals.iter().copied(), &plane, LEAD_CYCLES);
     let predicted = predicted.zip(&arrivals).filter_map(locate_arrival);
-    let target_load = get_target_load(local);
+    let target_load = local.estimate_nominal_load();
     let (mut messages, mut region) = (Vec::new(), Vec::new());
     for (zone, mut positions) in group_by_zone(&owners, predicted) {
         let is_own = zone.record.coordinator == local.id

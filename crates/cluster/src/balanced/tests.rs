@@ -30,6 +30,8 @@ impl Network for SilentNetwork {
     fn set_advertisement(&mut self, _: Option<Advertisement>) {}
 
     fn send(&mut self, _: NodeId, _: Vec<u8>) {}
+
+    fn send_to_sink(&mut self, _: Vec<u8>) {}
 }
 
 fn create_local_state() -> LocalState {
@@ -45,6 +47,7 @@ fn create_local_state() -> LocalState {
         target: LoadTarget::default(),
         has_surged: false,
         is_isolated: false,
+        is_congested: false,
         partition_root: None,
         suspects: BTreeMap::new(),
         rng: SeedableRng::seed_from_u64(1),
@@ -57,7 +60,6 @@ fn a_zone_that_has_ended_as_too_light_is_not_founded_again() {
     local
         .target
         .update(local.cycle, NetworkTotals { radar_count: 18, track_count: 720, head_count: 2 });
-    assert!(founding::prefers_detours(&local, 167.0, 1));
     // The totals still count the head of that zone.
     local.beacon.score = 167;
     assert!(!founding::needs_zone(&local, &View::default()));
@@ -69,7 +71,7 @@ fn a_pending_takeover_leaves_no_expired_deadline() {
     let mut policy = BalancedPolicy::default();
     let record = founding::found_zone(&local, &policy.view).unwrap();
     let record = ZoneRecord { coordinator: NodeId(2), ..record };
-    policy.view.refresh(&local, &SilentNetwork, Some(&record));
+    policy.view.refresh(&local, &SilentNetwork, &policy.relay, Some(&record));
     // This head is far enough from the site to found a zone, when its coordinator falls silent.
     local.position = Some(GeoPoint { lat_deg: 63.5, lon_deg: 4.0 });
     policy.synchronize(&local, &mut SilentNetwork);

@@ -132,6 +132,11 @@ impl PendingTransfers {
         loads.into_iter().max_by_key(|&(_, load)| load).map(|(cycle, _)| cycle)
     }
 
+    /// Returns the added load less the removed load.
+    pub fn compute_net_load(&self) -> f64 {
+        self.0.values().map(|it| f64::from(it.added.load) - f64::from(it.removed.load)).sum()
+    }
+
     pub fn get_candidates(&self) -> impl Iterator<Item = &Candidate> {
         self.0.values().flat_map(|transfer| &transfer.added.candidates)
     }

@@ -8,8 +8,9 @@ use std::{
 use trackmesh_types::{Cycle, Ecef, NodeId};
 
 use super::{
-    limits::{ENTRY_DELAY_CYCLES, LEAD_CYCLES, MAX_SEARCH_HOPS},
+    limits::{ENTRY_DELAY_CYCLES, LEAD_CYCLES, MAX_SUCCESSOR_HOPS},
     messages::{HeadAdvertisement, ZoneRecord},
+    relay_client::RelayState,
     zone::{Candidacy, Zone},
 };
 use crate::{KnownAdvertisement, Network, codec::Payload, policy::LocalState, region::Site};
@@ -19,6 +20,9 @@ const ZONE_TIMEOUT: Duration = Duration::from_millis(1900);
 /// A zone with less than this share of the target load owns nothing while a heavier zone is
 /// known. So a radar that founded a zone in isolation takes no load from others on its return.
 const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
+
+/// No outage lets a route fade for this many cycles.
+const SLOW_FADING_CYCLES: u64 = 7;
 
 #[derive(Default)]
 pub(super) struct View {
@@ -35,12 +39,14 @@ impl View {
         &mut self,
         local: &LocalState,
         network: &dyn Network,
+        relay: &RelayState,
         published: Option<&ZoneRecord>,
     ) {
         let own = published.cloned().map(|record| Candidacy {
             origin: local.id,
             hop_count: 0,
             cost: 0.0,
+            age: Duration::ZERO,
             record,
         });
         let mut candidacies: Vec<_> = own.into_iter().collect();
@@ -49,9 +55,18 @@ impl View {
             let Some(HeadAdvertisement(record)) = HeadAdvertisement::decode(known.payload) else {
                 continue;
             };
-            let KnownAdvertisement { origin, hop_count, cost, .. } = known;
+            let KnownAdvertisement { origin, hop_count, cost, age, .. } = known;
             self.reachable.insert(origin, hop_count);
-            candidacies.extend(record.map(|record| Candidacy { origin, hop_count, cost, record }));
+            candidacies.extend(record.map(|record| Candidacy {
+                origin,
+                hop_count,
+                cost,
+                age,
+                record,
+            }));
+        }
+        for (origin, record) in relay.get_records(local.now) {
+            self.add_relayed_record(&mut candidacies, origin, record);
         }
         self.advertisers =
             candidacies.iter().map(|candidacy| (candidacy.origin, candidacy.record.site)).collect();
@@ -75,7 +90,7 @@ impl View {
         }
         let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
         self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));
-        if local.may_depart() {
+        if self.may_depart(local) {
             self.leave_fading_zones(local.cycle);
         }
         if self.get_entered_zones(local.cycle + LEAD_CYCLES).next().is_none() {
@@ -85,13 +100,55 @@ impl View {
         self.schedule_entries(local.cycle);
     }
 
+    /// The relay only keeps a known zone current. A zone that is new to this node comes by radio.
+    fn add_relayed_record(
+        &self,
+        candidacies: &mut Vec<Candidacy>,
+        origin: NodeId,
+        record: &ZoneRecord,
+    ) {
+        let Some(zone) = self.zones.get(&record.site) else { return };
+        match candidacies.iter_mut().find(|candidacy| candidacy.origin == origin) {
+            Some(heard) if heard.record.effective_cycle < record.effective_cycle => {
+                heard.record = record.clone();
+            }
+            Some(_) => {}
+            None => candidacies.push(Candidacy {
+                origin,
+                hop_count: zone.hop_count,
+                cost: f32::INFINITY,
+                age: Duration::MAX,
+                record: record.clone(),
+            }),
+        }
+    }
+
+    /// Returns whether this radar turns to a zone of its own group if its routes fade. In a partition
+    /// the mesh gives up a fading link instead.
+    ///
+    /// Outages and congestion look like fading, so a slow radar takes its time. It has no reason to
+    /// leave a single head, or many that it still hears: the loss of its load unbalances neither.
+    pub fn may_depart(&self, local: &LocalState) -> bool {
+        // Once one radar of the group has founded a zone, the others need not wait as long.
+        let has_refuge = self.get_zones().any(Zone::is_refuge);
+        let is_left = |zone: &Zone| {
+            (zone.record.is_detached || zone.route_cost.is_infinite())
+                && zone.is_fading()
+                && (has_refuge || zone.count_fading_cycles(local.cycle) >= SLOW_FADING_CYCLES)
+        };
+        let may_leave_slowly = || {
+            !local.is_congested
+                && !local.target.needs_single_head()
+                && self.get_zones().any(is_left)
+        };
+        local.partition_root.is_none()
+            && (local.beacon.is_fast(local.estimate_hop_length_m()) || may_leave_slowly())
+    }
+
     /// Turns to a detached zone with a good route, if the routes to all other zones are fading.
     fn leave_fading_zones(&mut self, cycle: Cycle) {
-        let is_refuge = |zone: &Zone| {
-            zone.record.is_detached && zone.is_live() && !zone.is_route_weak && !zone.is_fading()
-        };
         let (mut refuges, mut others): (Vec<_>, Vec<_>) =
-            self.zones.values_mut().partition(|zone| is_refuge(zone));
+            self.zones.values_mut().partition(|zone| zone.is_refuge());
         refuges.sort_by(|a, b| b.route_cost.total_cmp(&a.route_cost));
         let nearest = refuges.pop();
         others.extend(refuges.into_iter().filter(|zone| zone.entry_cycle.is_some()));
@@ -194,8 +251,10 @@ impl View {
             zone.record.start_cycle <= cycle && zone.get_table(cycle).get_head_count() > 0
         });
         let is_significant = |zone: &&Zone| f64::from(zone.get_load(cycle)) >= min_load;
-        let mut significant =
-            zones.clone().filter(is_significant).filter(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
+        let mut significant = zones
+            .clone()
+            .filter(is_significant)
+            .filter(|zone| zone.hop_count <= MAX_SUCCESSOR_HOPS);
         let has_significant = significant.clone().next().is_some();
         let has_entered = significant.any(|zone| zone.has_entered(cycle));
         zones

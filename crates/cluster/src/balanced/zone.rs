@@ -1,5 +1,7 @@
 //! What one node knows of one zone.
 
+use std::time::Duration;
+
 use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
 
 use super::{
@@ -17,6 +19,8 @@ const FADING_LINK_COST: f32 = 2.5;
 const MIN_SIDE_SHARE: f64 = 0.25;
 /// The estimate of a fading link is noisy, so its route can seem good again for this many cycles.
 const FADING_CYCLES: u64 = 3;
+/// An older sign of the coordinator shows that its radio route may have failed.
+const MAX_ROUTE_AGE: Duration = Duration::from_millis(1200);
 const MAX_SCHEDULE_LENGTH: usize = 5;
 
 pub(super) struct Zone {
@@ -31,10 +35,12 @@ pub(super) struct Zone {
     pub is_route_weak: bool,
     /// The route has been good at some time.
     has_had_good_route: bool,
-    /// The last cycle in which it was weak after that.
-    fading_cycle: Option<Cycle>,
+    /// The first and the last cycle in which it has lately been weak after that.
+    fading_cycles: Option<[Cycle; 2]>,
     /// Since when no running node has advertised the zone.
     pub silent_since: Option<Instant>,
+    /// The last sign of the coordinator by radio is older than `MAX_ROUTE_AGE`.
+    is_route_old: bool,
     pub rival: Option<Rival>,
     /// The first cycle in which the zone may take area from the zones that were known before it.
     /// `None` while the two share no border.
@@ -64,8 +70,9 @@ impl Zone {
             route_cost: 0.0,
             is_route_weak: false,
             has_had_good_route: false,
-            fading_cycle: None,
+            fading_cycles: None,
             silent_since: None,
+            is_route_old: false,
             rival: None,
             entry_cycle,
             exit_cycle: None,
@@ -110,7 +117,26 @@ impl Zone {
 
     /// Returns whether a route that was good has lately been weak.
     pub fn is_fading(&self) -> bool {
-        self.fading_cycle.is_some()
+        self.fading_cycles.is_some()
+    }
+
+    /// Returns whether a radar that is losing its other zones can turn to this one.
+    pub fn is_refuge(&self) -> bool {
+        self.record.is_detached && self.is_live() && !self.is_route_weak && !self.is_fading()
+    }
+
+    pub fn count_fading_cycles(&self, cycle: Cycle) -> u64 {
+        self.fading_cycles.map_or(0, |[first, _]| cycle.0.saturating_sub(first.0))
+    }
+
+    /// Returns whether the radio may not carry the messages for the coordinator.
+    pub fn needs_relay(&self) -> bool {
+        self.is_route_weak || self.is_route_old || self.silent_since.is_some()
+    }
+
+    /// Returns whether the radio may not bring the next record. Flooding gets past most weak routes.
+    pub fn is_unheard(&self) -> bool {
+        (self.is_route_weak && self.is_route_old) || self.silent_since.is_some()
     }
 
     /// Returns whether the zone is advertised and not about to end.
@@ -147,12 +173,13 @@ impl Zone {
 
     pub fn adopt(&mut self, candidacy: Candidacy, cycle: Cycle) {
         self.route_cost = candidacy.cost;
+        self.is_route_old = candidacy.age > MAX_ROUTE_AGE;
         self.is_route_weak = candidacy.is_route_weak();
         self.has_had_good_route |= !self.is_route_weak;
-        self.fading_cycle =
+        self.fading_cycles =
             match candidacy.compute_excess_cost() > FADING_LINK_COST && self.has_had_good_route {
-                true => Some(cycle),
-                false => self.fading_cycle.filter(|&last| cycle < last + FADING_CYCLES),
+                true => Some([self.fading_cycles.map_or(cycle, |[first, _]| first), cycle]),
+                false => self.fading_cycles.filter(|&[_, last]| cycle < last + FADING_CYCLES),
             };
         let Candidacy { record, hop_count, .. } = candidacy;
         self.schedule.retain(|other| other.effective_cycle < record.effective_cycle);
@@ -170,7 +197,9 @@ impl Zone {
 pub(super) struct Candidacy {
     pub origin: NodeId,
     pub hop_count: u8,
+    /// Infinite if the record has come only through the relay.
     pub cost: f32,
+    pub age: Duration,
     pub record: ZoneRecord,
 }
 
@@ -208,7 +237,7 @@ mod tests {
             sensor_range_km: 10,
             table: RangeTable::new(Grid::fit([[0.0; 2], [1e4; 2]].into_iter()), &[origin], &[]),
         };
-        Candidacy { origin, hop_count: 1, cost: 1.0, record }
+        Candidacy { origin, hop_count: 1, cost: 1.0, age: Duration::ZERO, record }
     }
 
     #[test]

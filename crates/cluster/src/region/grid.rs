@@ -30,6 +30,17 @@ impl Site {
         GeoPoint { lat_deg, lon_deg }
     }
 
+    /// Returns 28 bits that differ between any two sites within 16 degrees of each other.
+    pub fn compute_hash(self) -> u32 {
+        let [lat, lon] = self.0.map(|steps| steps as u32 & 0x3FFF);
+        lat << 14 | lon
+    }
+
+    /// Returns the next site towards the equator.
+    pub fn to_adjacent(self) -> Self {
+        Self([self.0[0] + if self.0[0] > 0 { -1 } else { 1 }, self.0[1]])
+    }
+
     pub fn to_plane(self) -> LocalPlane {
         LocalPlane::new(self.to_geo_point())
     }

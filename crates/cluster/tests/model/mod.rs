@@ -9,7 +9,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_cluster::{Clusterer, UndeliverableReport};
+use trackmesh_cluster::{Clusterer, RelayClient, UndeliverableReport, ZoneRelay};
 use trackmesh_types::{
     ClusteringPolicy, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NetworkTotals, NodeId,
 };
@@ -76,6 +76,8 @@ pub struct Model {
     stations: Vec<Station>,
     messages: Vec<Message>,
     last_heads: BTreeSet<usize>,
+    /// The relay of each connected part, by the lowest index in it.
+    relays: BTreeMap<usize, ZoneRelay>,
 }
 
 impl Model {
@@ -92,6 +94,7 @@ impl Model {
             stations: Vec::new(),
             messages: Vec::new(),
             last_heads: BTreeSet::new(),
+            relays: BTreeMap::new(),
         }
     }
 
@@ -136,6 +139,7 @@ impl Model {
         for time_ms in (0..1000).step_by(TICK_MS as usize) {
             let now = Instant(start.0 + time_ms * 1000);
             self.deliver_messages(now);
+            self.run_relays(now, cycle, time_ms == 520);
             for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| r.is_running) {
                 let (stations, messages) = (&mut self.stations[..], &mut self.messages);
                 let network = &mut StationNetwork { index, now, stations, messages };
@@ -271,9 +275,7 @@ impl Model {
             }
         }
         let mut parts = BTreeMap::<usize, Part>::new();
-        let find_part = |index: usize| {
-            self.stations[index].hop_counts.iter().position(|&hops| hops != UNREACHABLE).unwrap()
-        };
+        let find_part = |index: usize| self.stations[index].find_part();
         for &index in &running {
             let part = parts.entry(find_part(index)).or_default();
             part.totals.radar_count += u32::from(track_counts[index] > 0);
@@ -287,6 +289,31 @@ impl Model {
             self.radars[index].totals.push_back(parts[&find_part(index)].totals);
         }
         parts.into_values().collect()
+    }
+
+    fn run_relays(&mut self, now: Instant, cycle: Cycle, publishes_lists: bool) {
+        let mut replies = Vec::new();
+        for (index, station) in self.stations.iter_mut().enumerate() {
+            let (node, part) = (NodeId(index as u16), station.find_part());
+            station.relay_requests.retain(|_| !self.rng.random_bool(MESSAGE_LOSS));
+            for request in station.relay_requests.drain(..) {
+                let client = RelayClient { node, gateway: NodeId(part as u16) };
+                let relay = self.relays.entry(part).or_default();
+                replies.extend(relay.handle_request(now, cycle, client, &request));
+            }
+        }
+        if publishes_lists {
+            replies.extend(self.relays.values_mut().flat_map(|relay| relay.publish_list(cycle)));
+        }
+        for (client, reply) in replies {
+            let index = usize::from(client.node.0);
+            let is_joined = self.stations[index].find_part() == usize::from(client.gateway.0);
+            if self.radars[index].is_running && is_joined && !self.rng.random_bool(MESSAGE_LOSS) {
+                let (stations, messages) = (&mut self.stations[..], &mut self.messages);
+                let network = &mut StationNetwork { index, now, stations, messages };
+                self.radars[index].clusterer.handle_relay_reply(now, network, &reply);
+            }
+        }
     }
 
     fn deliver_messages(&mut self, now: Instant) {

@@ -23,6 +23,15 @@ pub struct Station {
     pub advertisements: Vec<(Instant, Option<Advertisement>)>,
     /// For each other station: when a path to it last existed, and its hop count then.
     pub last_paths: Vec<Option<(Instant, u8)>>,
+    /// The requests that have yet to reach the relay.
+    pub relay_requests: Vec<Vec<u8>>,
+}
+
+impl Station {
+    /// Returns the lowest index in the connected part of this station.
+    pub fn find_part(&self) -> usize {
+        self.hop_counts.iter().position(|&hops| hops != UNREACHABLE).unwrap()
+    }
 }
 
 pub struct Message {
@@ -101,6 +110,10 @@ impl Network for StationNetwork<'_> {
         if changes.last().and_then(|(_, last)| last.as_ref()) != advertisement.as_ref() {
             changes.push((self.now, advertisement));
         }
+    }
+
+    fn send_to_sink(&mut self, payload: Vec<u8>) {
+        self.stations[self.index].relay_requests.push(payload);
     }
 
     fn send(&mut self, destination: NodeId, payload: Vec<u8>) {

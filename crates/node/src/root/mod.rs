@@ -9,3 +9,4 @@ pub mod merge;
 pub mod roster;
 pub mod sink;
 pub mod source_budget;
+pub mod zone_relay;

@@ -24,6 +24,7 @@ use crate::{
         downlink::{Downlink, send_reply},
         edits::Edits,
         merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
+        zone_relay::SinkRelay,
     },
 };
 
@@ -58,6 +59,7 @@ pub struct Sink {
     downlink: Downlink,
     pub edits: Edits,
     pub crew_changes: CrewChanges,
+    zone_relay: SinkRelay,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
     /// The merge of a partition that this node is still a candidate for but does not serve. An
@@ -93,6 +95,7 @@ impl Sink {
             downlink: Downlink::default(),
             edits: Edits::default(),
             crew_changes: CrewChanges::default(),
+            zone_relay: SinkRelay::default(),
             has_worker: false,
             suspended_merge: None,
             leadership: None,
@@ -201,6 +204,9 @@ impl Sink {
                     send_reply(context, entry, origin, &request);
                 }
             }
+            (Some(Payload::Message(Message::ZoneRelayRequest(request))), Some(_)) => {
+                self.zone_relay.handle_request(context, entry, origin, &request)
+            }
             (Some(payload), Some(merge)) => merge_payload(context, merge, entry, origin, payload),
             _ => {}
         }
@@ -239,6 +245,15 @@ impl Sink {
     pub fn remove_old_reports(&mut self, cycle: Cycle) {
         self.decoder.remove_old_messages(cycle);
         self.standby.finish_cycle(cycle);
+    }
+
+    /// Call it at the start of the idle half of each cycle.
+    pub fn publish_zone_list(&mut self, context: &mut Context) {
+        if self.merge.is_some() {
+            self.zone_relay.publish_list(context);
+        } else {
+            self.zone_relay = SinkRelay::default();
+        }
     }
 
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.

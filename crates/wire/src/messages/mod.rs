@@ -7,6 +7,7 @@ pub mod slow_links;
 pub mod source_log;
 pub mod spool;
 pub mod transponders;
+pub mod zones;
 
 use crate::DecodeError;
 
