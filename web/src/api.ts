@@ -1,5 +1,6 @@
 /** The JSON of the HTTP API, as far as the console reads it. See docs/openapi.yaml. */
 
+import type { Box } from "./feed/area";
 import type { Annotations } from "./marks/api";
 
 export interface Position {
@@ -51,6 +52,8 @@ export interface Track extends Position {
   /** The IDs of other tracks whose target this may be. */
   possibly?: string[];
   identity?: Identity;
+  /** The radar whose platform this is. */
+  unit?: number;
 }
 
 export interface TrackEnd {
@@ -75,6 +78,13 @@ export interface Radar extends RadarState, Position {
   range_km: number;
 }
 
+/** A box whose tracks a picture holds. */
+export interface Area {
+  box: Box;
+  /** How much older its cycle is than that of the picture. */
+  lagS: number;
+}
+
 export interface Picture {
   /** Orders the pictures. It is no time. */
   cycle: number;
@@ -91,6 +101,8 @@ export interface Picture {
   unlocated_radars?: RadarState[];
   /** Only the binary form has them. */
   annotations?: Annotations;
+  /** Set by the console if it has only these boxes. The first has precedence. */
+  areas?: Area[];
 }
 
 export interface TrackHistory {
@@ -122,6 +134,8 @@ export interface Settings {
   replica_urls: string[];
   narration: string | null;
   has_coastline: boolean;
+  /** The ID of the node if it is a radar. */
+  radar?: number | null;
   /** The description of each `feed_fault_code`. */
   feed_faults: Record<number, string | undefined>;
 }

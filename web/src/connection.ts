@@ -3,11 +3,13 @@
 import { batch, computed } from "@preact/signals";
 import type { GeoJSON } from "geojson";
 
+import { requestedBoxes, setOwnPosition } from "./afloat";
 import type { NodeStatus, Settings } from "./api";
 import { fetchSavedRange } from "./archive";
 import { readCoastline } from "./coastline";
 import type { FrameEvent } from "./feed/subscriptions";
 import type { FeedCommand } from "./feed/worker";
+import { pollOutbox } from "./marks/outbox";
 import { fetchJson, hasStatus } from "./request";
 import * as state from "./state";
 
@@ -29,15 +31,21 @@ const lastStatuses = new Map<string, NodeStatus>();
 export function connectToNodes() {
   setInterval(() => (state.clock.value = performance.now()), CLOCK_INTERVAL_MS);
   startLiveFeed();
-  for (const poll of [pollSettings, pollSavedRange, pollNetwork, pollClock]) startPolling(poll);
+  const polls = [pollSettings, pollOwnPosition, pollOutbox, pollSavedRange, pollNetwork, pollClock];
+  for (const poll of polls) startPolling(poll);
 }
 
 function startLiveFeed() {
   const tabId = Math.random();
+  const hasSettings = computed(() => state.settings.value !== undefined);
   const command = computed(() => {
     const others = state.isPinned.value ? [] : state.listReplicaUrls();
     const nodes = { urls: [...new Set([location.origin, ...others])], token: state.token.value };
-    return { kind: "live", tabId, nodes } satisfies FeedCommand;
+    // The settings tell whether the pictures cross a radio.
+    const requests = hasSettings.value
+      ? requestedBoxes.value.map((box) => ({ ...nodes, box }))
+      : [];
+    return { kind: "live", tabId, requests } satisfies FeedCommand;
   });
   // A worker loads its script from the node that served the page. This one is loaded now, so that
   // the feed can continue if the shared worker ends after that node has failed.
@@ -55,15 +63,17 @@ function startLiveFeed() {
       return restartTimer();
     }
     // Streams of several tabs to the page's own node would block the shared worker's script.
-    const nodes = { ...command.value.nodes, urls: command.value.nodes.urls.slice(1) };
-    const kind = nodes.urls.length > 0 ? "live" : "unsubscribe";
-    tabWorker.postMessage({ kind, tabId, nodes } satisfies FeedCommand);
+    const requests = command.value.requests
+      .map((request) => ({ ...request, urls: request.urls.slice(1) }))
+      .filter(({ urls }) => urls.length > 0);
+    tabWorker.postMessage({ kind: "live", tabId, requests } satisfies FeedCommand);
   };
   const selectPort = (newPort: MessagePort | Worker) => {
     port = newPort;
     port.onmessage = ({ data }: MessageEvent<FrameEvent>) => {
       renewSubscription();
-      state.livePicture.value = state.stampPicture(data);
+      const last = data.isRepeat ? state.livePicture.value : undefined;
+      state.livePicture.value = last ? { ...last, frame: data.frame } : state.stampPicture(data);
     };
     renewSubscription();
   };
@@ -106,6 +116,11 @@ async function pollSettings() {
     throw error;
   });
   const old = state.settings.value;
+  // The first settings are those of the node that served the page.
+  if (!old && typeof settings.radar === "number") {
+    state.ownRadarId.value = settings.radar;
+    await pollOwnPosition().catch(() => undefined);
+  }
   batch(() => {
     state.refusedToken.value = undefined;
     // A tour is about the network, unless the URL that opened the page says what to show.
@@ -129,6 +144,12 @@ async function pollSettings() {
       state.coastlineError.value = (error as Error).message;
     }
   }
+}
+
+async function pollOwnPosition() {
+  if (state.ownRadarId.value === undefined) return;
+  const { position } = await fetchFrom<NodeStatus>([location.origin], "/v1/status?brief=true");
+  if (position) setOwnPosition({ lat: position.lat_deg, lon: position.lon_deg });
 }
 
 async function pollSavedRange() {

@@ -35,6 +35,15 @@ export function isTransmitting(identity?: Identity): boolean {
   return identity?.squawk !== undefined;
 }
 
+/** Equals `ZoneFilter::not_transmitting`: an own unit is known without a transponder. */
+export function isDark({ identity, unit }: Track): boolean {
+  return unit === undefined && !isTransmitting(identity);
+}
+
+export function getUnitName({ identity, unit }: Track): string {
+  return identity?.name ?? `Unit ${String(unit)}`;
+}
+
 /**
  * A track has no more than one sensor unless a second radar, or its transponder, confirms it. With
  * `watchingIds`, only those radars count.

@@ -68,6 +68,7 @@ render(
 );
 effect(() => {
   document.body.dataset.feed = state.feedState.value;
+  document.body.classList.toggle("is-compact", !state.showsAllControls.value);
   const alarms = liveOpenAlarms.value.length > 0 ? `(${liveOpenAlarms.value.length}) ` : "";
   document.title = `${alarms}${HEADLINES[state.feedState.value][0]} · Trackmesh`;
 });

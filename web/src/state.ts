@@ -97,6 +97,8 @@ export const token = signal(tabStore.getItem("token") ?? "");
 /** The last token that the nodes refused; empty if they refused a request without one. */
 export const refusedToken = signal<string>();
 export const settings = signal<Settings>();
+/** The ID of the node that served the page, if that is a radar. */
+export const ownRadarId = signal<number>();
 export const coastline = signal<Coastline>();
 /** Why the node's coastline file is not drawn. */
 export const coastlineError = signal<string>();
@@ -120,6 +122,8 @@ export const filterInput = signal(ALL_TRACKS);
 export const filter = computed<TrackFilter>(() => {
   return { ...filterInput.value, minSpeedKn: parseSpeed(filterInput.value.speedText) };
 });
+/** On a phone: the filters, the tools and the timeline, which otherwise leave their space to the chart. */
+export const showsAllControls = signal(false);
 export const showsRoster = signal(false);
 export const showsVectors = signal(true);
 export const showsNetwork = signal(false);
@@ -182,7 +186,15 @@ export function computePictureAgeS(): number {
 }
 
 export type FeedState =
-  "waiting" | "global" | "delayed" | "partial" | "frozen" | "replay" | "loading" | "missing";
+  | "waiting"
+  | "global"
+  | "mixed"
+  | "delayed"
+  | "partial"
+  | "frozen"
+  | "replay"
+  | "loading"
+  | "missing";
 
 export const feedState = computed<FeedState>(() => {
   const shown = picture.value;
@@ -194,5 +206,6 @@ export const feedState = computed<FeedState>(() => {
   if (!shown) return "waiting";
   if (clock.value - shown.receivedAt > FROZEN_TIMEOUT_MS) return "frozen";
   if (shown.frame.scope === "partial") return "partial";
-  return computeArrivalAgeS(shown) > MAX_LIVE_AGE_S ? "delayed" : "global";
+  if (computeArrivalAgeS(shown) > MAX_LIVE_AGE_S) return "delayed";
+  return shown.frame.areas?.some(({ lagS }) => lagS !== 0) ? "mixed" : "global";
 });

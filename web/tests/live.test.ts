@@ -60,7 +60,7 @@ function startNodes(context: TestContext, servePicture: PictureSource) {
 function startFeed(context: TestContext, servePicture: PictureSource) {
   const advanceTime = startNodes(context, servePicture);
   const deliveries: (Picture & { url: string; atMs: number })[] = [];
-  const feed = new LiveFeed({ urls: URLS, token: "" }, (picture, url) =>
+  const feed = new LiveFeed({ urls: URLS, token: "" }, ({ picture, url }) =>
     deliveries.push({ ...picture, url, atMs: performance.now() }),
   );
   context.after(() => feed.stop());
@@ -120,13 +120,14 @@ void test("a tab that changes its feed during a partition keeps its annotations"
   const advanceTime = startNodes(t, (_, time) =>
     buildPicture(time, time < 3 ? { annotations } : { scope: "partial" }),
   );
-  for (const tabId of [1, 2]) renewSubscription(tabId, { urls: URLS, token: "" }, () => undefined);
+  for (const tabId of [1, 2])
+    renewSubscription(tabId, [{ urls: URLS, token: "" }], () => undefined);
   await advanceTime(6000);
   // Tab 2 starts a new feed, and tab 1 joins that of tab 3, which has had no global picture.
-  renewSubscription(3, { urls: [URLS[1]], token: "" }, () => undefined);
+  renewSubscription(3, [{ urls: [URLS[1]], token: "" }], () => undefined);
   const zoneCounts: Record<number, number> = {};
   for (const tabId of [2, 1])
-    renewSubscription(tabId, { urls: [URLS[tabId]], token: "" }, ({ frame }) => {
+    renewSubscription(tabId, [{ urls: [URLS[tabId]], token: "" }], ({ frame }) => {
       zoneCounts[tabId] = frame.annotations.zones.length;
     });
   await advanceTime(2000);

@@ -20,7 +20,7 @@ const MAX_LABEL_COUNT = 30;
 
 export const CLASSIFICATION_COLORS: Record<MarkFields["classification"], string> = {
   unknown: COLOR.text,
-  friendly: "#5fe0ff",
+  friendly: COLOR.friendly,
   neutral: "#a8f07a",
   suspect: "#ffd84d",
   hostile: "#ff7ad9",

@@ -49,7 +49,7 @@ export function drawCoverage(context: Context, view: View, radars: Radar[], land
 }
 
 /** Returns a transparent pattern in whose tile `pixels` have `color`. */
-function createPattern(context: Context, color: string, pixels: Point[]): CanvasPattern {
+export function createPattern(context: Context, color: string, pixels: Point[]): CanvasPattern {
   const tile = new OffscreenCanvas(TILE_PIXELS, TILE_PIXELS);
   const tileContext = tile.getContext("2d") as OffscreenCanvasRenderingContext2D;
   tileContext.fillStyle = color;

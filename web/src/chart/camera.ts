@@ -4,7 +4,9 @@ import { computed, effect, untracked } from "@preact/signals";
 import { select } from "d3-selection";
 import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
+import { surroundings, SURROUNDINGS_SIDE_M, SURROUNDINGS_STEP_M } from "../afloat";
 import type { Position } from "../api";
+import { getCenter } from "../feed/area";
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
 import { showsWatch } from "../marks/state";
 import * as state from "../state";
@@ -66,6 +68,7 @@ export class Camera {
     for (const target of [element, ...document.querySelectorAll(OBSTACLE_SELECTOR)])
       observer.observe(target);
     computed(() => state.selection.value?.track.id).subscribe(() => this.scheduleReveal());
+    surroundings.subscribe(() => (this.fittedRadarCount = 0));
     // Each step of following would interrupt an animated zoom.
     const durationMs = this.zoomBehaviour.duration();
     effect(() => void this.zoomBehaviour.duration(state.isFollowing.value ? 0 : durationMs));
@@ -146,8 +149,17 @@ export class Camera {
     this.zoomBehaviour.translateTo(target, ...projectToWorld(center, this.originLon));
   }
 
-  /** Shows every track and the range of every radar. */
+  /** Shows every track and the range of every radar. A radar shows its surroundings instead. */
   private fitFrame({ radars, rows, trackCount }: Frame) {
+    if (surroundings.value) {
+      const pixels = Math.max(this.element.clientWidth, this.element.clientHeight);
+      this.moveTo(
+        getCenter(surroundings.value),
+        (SURROUNDINGS_SIDE_M - SURROUNDINGS_STEP_M / 3) / pixels,
+      );
+      [state.chosenView.value, this.fittedRadarCount] = [undefined, Infinity];
+      return;
+    }
     const tracks = Array.from({ length: trackCount }, (_, index) => {
       const row = index * ROW_LENGTH;
       return { lat: rows[row + COLUMN.lat], lon: rows[row + COLUMN.lon], range_km: 0 };

@@ -3,11 +3,14 @@
 import { computed } from "@preact/signals";
 import { pointer, select } from "d3-selection";
 
+import { setView } from "../afloat";
 import { type Frame, packFrame, readTrack } from "../feed/frame";
+import { outbox } from "../marks/outbox";
 import { appliesMasks, draftZoneId, zoneDraft } from "../marks/state";
 import { addHandleListeners, handleDraftClick } from "../marks/zone-editor";
 import { addRulerEnd, followPicks, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
+import { drawAreaCaptions, drawAreas, drawPendingMarks, drawUnits } from "./afloat";
 import { drawAlarms, drawDraft, drawMarks, drawZoneLabels, drawZoneOutlines } from "./annotations";
 import { drawCoverage, drawGraticule, drawMargins } from "./background";
 import { Camera } from "./camera";
@@ -94,6 +97,7 @@ export class Chart {
       state.ruler,
       state.markedPosition,
       zoneDraft,
+      outbox,
       pictureAgeS,
     ])
       input.subscribe(() => (this.isDirty.overlay = true));
@@ -148,6 +152,7 @@ export class Chart {
     const elapsedS = isMoving ? Math.min(ageS, MAX_ADVANCE_S) + advanceS : 0;
     this.camera.followSelection(elapsedS);
     const view = this.camera.getView();
+    setView(view.getBox());
     // The position under a resting pointer changes with every move of the camera.
     if (this.isDirty.overlay) state.cursor.value = this.pointerAt && view.unproject(this.pointerAt);
     const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
@@ -167,9 +172,10 @@ export class Chart {
     this.isDirty = { background: false, tracks: false, overlay: false };
   }
 
-  private drawBackground(context: Context, view: View, { radars }: Frame) {
+  private drawBackground(context: Context, view: View, { radars, areas }: Frame) {
     this.element.classList.toggle("shows-network", showsLiveNetwork());
     drawCoverage(context, view, radars, this.land);
+    drawAreas(context, view, areas);
     drawGraticule(context, view);
     drawZoneOutlines(context, view);
     if (showsLiveNetwork()) drawRegionsAndLinks(context, view, radars);
@@ -195,12 +201,15 @@ export class Chart {
     drawRuler(overlay);
     drawAlarms(overlay, sprites.frame);
     drawMarks(overlay, sprites.frame);
+    drawPendingMarks(overlay);
+    drawUnits(overlay, sprites.frame);
     drawWarnings(overlay, sprites);
     drawZoneLabels(overlay, sprites.frame);
     drawDraft(overlay);
     const hovered = this.pointerAt && this.findTrackAt(this.pointerAt);
     if (hovered) drawHover(overlay, hovered);
     drawTrackLabels(overlay, sprites);
+    drawAreaCaptions(overlay, sprites.frame);
   }
 }
 

@@ -68,7 +68,8 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
         .join(" · ");
       const [x, y] = batch.getPosition(index);
       // A name takes the place of the ID.
-      if (track.id === selectedId || (!isStale && marksByTrack.value.get(track.id)?.name)) continue;
+      const isNamed = track.unit !== undefined || marksByTrack.value.get(track.id)?.name;
+      if (track.id === selectedId || (!isStale && isNamed)) continue;
       const [size, { width }] = [sprites.sizePixels, context.measureText(text)];
       const start = space.reserveBeside([x, y + size / 3], size / 2 + 2, width, gap);
       if (start) drawLabel(context, text, start, color);

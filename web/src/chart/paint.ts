@@ -8,6 +8,9 @@ export type Context = CanvasRenderingContext2D;
 export const COLOR = {
   watchedSea: "#04162a",
   unwatchedSea: "#25282d",
+  unreceived: "#1a0f08",
+  grid: "#54371c",
+  friendly: "#5fe0ff",
   hatch: "#3d424a",
   unwatchedAir: "#41648f",
   land: "#3b3927",

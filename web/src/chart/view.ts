@@ -1,6 +1,7 @@
 /** The Mercator projection from positions to screen pixels. */
 
 import type { Position, Track } from "../api";
+import { type Box, createBox } from "../feed/area";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE, wrapLongitude } from "../units";
 
 export type Point = [x: number, y: number];
@@ -49,6 +50,16 @@ export class View {
       lat: Math.atan(Math.sinh((originY - y) / k)) / RADIANS_PER_DEGREE,
       lon: wrapLongitude((x - originX) / k / RADIANS_PER_DEGREE + this.originLon),
     };
+  }
+
+  getBox(): Box {
+    const [north, south] = [0, this.height].map((y) => this.unproject([this.width / 2, y]));
+    const widthDeg = this.width / this.transform.k / RADIANS_PER_DEGREE;
+    return createBox(
+      { ...north, lat: (north.lat + south.lat) / 2 },
+      widthDeg,
+      north.lat - south.lat,
+    );
   }
 
   /** Returns the scale at `lat`, by default that of the centre. */

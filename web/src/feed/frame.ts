@@ -1,7 +1,7 @@
 /** A picture with its tracks in typed arrays, which move from the worker without a copy. */
 
 import type { Identity, Picture, RadarState, Source, Track } from "../api";
-import { findWarning, hasOneSensor, isInDistress, isTransmitting } from "../identity";
+import { findWarning, hasOneSensor, isDark, isInDistress } from "../identity";
 import { type Annotations, NO_ANNOTATIONS } from "../marks/api";
 import { type Survey, surveyTracks } from "../marks/survey";
 import { isWatching } from "../radar-state";
@@ -34,9 +34,11 @@ export const COLUMN = {
   hasOneSensor: 16,
   /** For the symbol. */
   hasOneWatchingSensor: 17,
+  /** `Track.unit`, or NaN. */
+  unit: 18,
 } as const;
 export const DOMAINS = ["surface", "air", "unknown"] as const;
-export const ROW_LENGTH = 18;
+export const ROW_LENGTH = 19;
 /** Radars reuse track numbers, so sources identify a target only across a step up to this. */
 export const MAX_SOURCE_STEP_S = 15;
 
@@ -58,6 +60,8 @@ export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars">, Sur
   warnedIndexes: number[];
   /** `Track.possibly` by the index of each track that has it. */
   possiblyLists: Map<number, string[]>;
+  /** By the ID of a radar, the index of the track of its platform. */
+  unitIndexes: Map<number, number>;
 }
 
 /** The stream decoder keeps an unchanged identity from picture to picture. */
@@ -69,6 +73,7 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   const replacements = new Map<string, string>();
   const warnedIndexes: number[] = [];
   const possiblyLists = new Map<number, string[]>();
+  const unitIndexes = new Map<number, number>();
   const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
   const watchingIds = new Set(roster.filter(isWatching).map(({ id }) => id));
   let identityText = "";
@@ -94,7 +99,9 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     rows[row + COLUMN.identityStart] = identityText.length;
     if (track.identity) identityText += formatIdentity(track.identity);
     rows[row + COLUMN.identityEnd] = identityText.length;
-    rows[row + COLUMN.isTransmitting] = Number(isTransmitting(track.identity));
+    rows[row + COLUMN.isTransmitting] = Number(!isDark(track));
+    rows[row + COLUMN.unit] = track.unit ?? NaN;
+    if (track.unit !== undefined) unitIndexes.set(track.unit, index);
     rows[row + COLUMN.hasOneSensor] = Number(hasOneSensor(track));
     rows[row + COLUMN.hasOneWatchingSensor] = Number(hasOneSensor(track, watchingIds));
     // The chart draws a limited number of warnings, from the start of the list.
@@ -104,7 +111,7 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   const counts = { trackCount: tracks.length, staleCount };
   const annotations = summary.annotations ?? NO_ANNOTATIONS;
   const marks = { annotations, ...surveyTracks(tracks, annotations, summary.scope === "partial") };
-  const identities = { identityText, warnedIndexes, possiblyLists };
+  const identities = { identityText, warnedIndexes, possiblyLists, unitIndexes };
   return {
     ...summary,
     ...counts,
@@ -155,6 +162,7 @@ export function readTrack(frame: Frame, index: number): Track {
     sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
     ...(possibly && { possibly }),
     ...(identity && { identity }),
+    ...(!Number.isNaN(row[COLUMN.unit]) && { unit: row[COLUMN.unit] }),
   };
 }
 

@@ -5,6 +5,8 @@
 
 import type { Picture } from "../api";
 import { hasStatus, type Nodes, sendRequest } from "../request";
+import type { Box } from "./area";
+import type { BoxPicture } from "./combination";
 import { type DecodedFrame, FrameDecoder } from "./stream";
 
 /** Pictures come every 1,000 ms. */
@@ -19,6 +21,11 @@ const CURSOR_TIMEOUT_MS = 5000;
 const STALL_MS = 700;
 const TICK_MS = 100;
 const RETRY_DELAY_MS = 500;
+
+/** `urls` begins with the node that served the page. Without `box`, it is for the whole picture. */
+export interface FeedRequest extends Nodes {
+  box?: Box;
+}
 
 interface StreamTarget {
   url: string;
@@ -48,13 +55,21 @@ export class LiveFeed {
   /** The scopes have separate cursors, because a partition can have a wrong clock. */
   private readonly last: Record<Picture["scope"], Delivery>;
 
-  /** `nodes.urls` begins with the node that served the page. */
   constructor(
-    public nodes: Nodes,
-    private readonly onPicture: (picture: Picture, url: string) => void,
+    public request: FeedRequest,
+    private readonly onPicture: (picture: BoxPicture) => void,
   ) {
-    const [url, receivedAt] = [nodes.urls[0], -Infinity];
+    const [url, receivedAt] = [request.urls[0], -Infinity];
     this.last = { global: { url, receivedAt }, partial: { url, receivedAt } };
+    this.updateStreams();
+  }
+
+  /** The streams of a new box continue after the cursors of the old one. */
+  setRequest(request: FeedRequest) {
+    const hasMoved = String(request.box) !== String(this.request.box);
+    this.request = request;
+    if (!hasMoved) return;
+    for (const stream of this.streams.splice(0)) stream.controller.abort();
     this.updateStreams();
   }
 
@@ -64,7 +79,7 @@ export class LiveFeed {
   }
 
   private selectTargets(now: number): StreamTarget[] {
-    const [{ urls }, { global, partial }] = [this.nodes, this.last];
+    const [{ urls }, { global, partial }] = [this.request, this.last];
     if (urls.length === 1) return [{ url: urls[0], scope: "any" }];
     const current: StreamTarget = { url: global.url, scope: "global" };
     const stream = this.findStream(current);
@@ -87,7 +102,7 @@ export class LiveFeed {
 
   /** Partial pictures stay with one node, and move to the one that served the page if it has any. */
   private isPreferred(url: string): boolean {
-    return url === this.last.partial.url || url === this.nodes.urls[0];
+    return url === this.last.partial.url || url === this.request.urls[0];
   }
 
   private findStream(target: StreamTarget): Stream | undefined {
@@ -133,8 +148,10 @@ export class LiveFeed {
     const continuesPartial =
       scope === "any" && partial.url === url && partial.receivedAt > global.receivedAt;
     const cursor = (continuesPartial ? partial : global).frame?.cursor;
-    const streamUrl = `${url}/v1/stream?scope=${scope}${cursor ? `&cursor=${cursor}` : ""}`;
-    const { body } = await sendRequest(streamUrl, this.nodes.token, controller.signal);
+    const { box } = this.request;
+    const query = (cursor ? `&cursor=${cursor}` : "") + (box ? `&bbox=${String(box)}` : "");
+    const streamUrl = `${url}/v1/stream?scope=${scope}${query}`;
+    const { body } = await sendRequest(streamUrl, this.request.token, controller.signal);
     const reader = body?.getReader();
     const decoder = (stream.decoder = new FrameDecoder());
     for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
@@ -149,7 +166,8 @@ export class LiveFeed {
   private handleFrame(frame: DecodedFrame, url: string) {
     if (!this.isAcceptable(frame, url)) return;
     this.last[frame.picture.scope] = { url, frame, receivedAt: performance.now() };
-    this.onPicture(frame.picture, url);
+    const sequence = `${frame.encoded.epoch} ${frame.encoded.scopeName}`;
+    this.onPicture({ picture: frame.picture, box: this.request.box, sequence, url });
     this.updateStreams();
   }
 

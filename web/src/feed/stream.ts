@@ -13,7 +13,8 @@ const MAX_HEARTBEAT_BYTES = 40;
 const HEARTBEAT_KIND = 0;
 const END_REASONS = ["merged", "lost", "expired"] as const;
 const ORIGIN_NAMES = ["split_from", "replaces"] as const;
-const RADAR_FLAG = { noSurface: 1, noAir: 2, offDuty: 4, noPosition: 8 };
+const RADAR_FLAG = { noSurface: 1, noAir: 2, offDuty: 4, noPosition: 8, unitTrack: 32 };
+const UNIT_TRACK_NUMBER = 65_535;
 const REMAINDER_STEPS_PER_DM_S = 20;
 const UNKNOWN_AGE_S = 2 ** 32 - 1;
 const NEVER_HEARD_AGE = 2 ** 32 - 1;
@@ -97,7 +98,22 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
     radars: radars.filter(({ flags }) => !(flags & RADAR_FLAG.noPosition)).map(convertRadar),
     unlocated_radars: radars.filter(({ flags }) => flags & RADAR_FLAG.noPosition).map(convertState),
   };
+  markUnits(picture.tracks, radars);
   return { picture, encoded, cursor };
+}
+
+/** Equals `Picture::find_unit`. */
+function markUnits(tracks: Track[], radars: EncodedRadar[]) {
+  const ids = new Set(
+    radars.filter(({ flags }) => flags & RADAR_FLAG.unitTrack).map(({ id }) => id),
+  );
+  if (ids.size === 0) return;
+  for (const track of tracks) {
+    const source = track.sources.find(
+      ([id, , number]) => number === UNIT_TRACK_NUMBER && ids.has(id),
+    );
+    if (source) track.unit = source[0];
+  }
 }
 
 /** Skips the cycle that the node gives this client, since the console orders each scope by itself. */

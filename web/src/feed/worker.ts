@@ -4,11 +4,12 @@ import { fetchSavedPicture, type ReplayAbsence } from "../archive";
 import type { Nodes } from "../request";
 import type { EncodedPicture } from "./delta";
 import { type Frame, packFrame } from "./frame";
+import type { FeedRequest } from "./live";
 import { cancelSubscription, type FrameEvent, renewSubscription } from "./subscriptions";
 
 /** A worker serves either the live feed or replay, so a replay delays no live picture. */
 export type FeedCommand =
-  | { kind: "live"; tabId: number; nodes: Nodes }
+  | { kind: "live"; tabId: number; requests: FeedRequest[] }
   | { kind: "unsubscribe"; tabId: number }
   | { kind: "replay"; time: number; nodes: Nodes };
 
@@ -33,7 +34,7 @@ async function postSavedPicture(nodes: Nodes, time: number) {
 function handleCommand(command: FeedCommand, postLiveFrame: (event: FrameEvent) => void) {
   if (command.kind === "replay") void postSavedPicture(command.nodes, command.time);
   else if (command.kind === "unsubscribe") cancelSubscription(command.tabId);
-  else renewSubscription(command.tabId, command.nodes, postLiveFrame);
+  else renewSubscription(command.tabId, command.requests, postLiveFrame);
 }
 
 addEventListener("message", ({ data }: MessageEvent<FeedCommand>) =>

@@ -50,7 +50,7 @@ export const writeObstacle = computed(() => {
   if (state.feedState.value === "partial") {
     return "This station is cut off from the majority, so nothing can be saved until the picture is global.";
   }
-  const isLive = ["global", "delayed"].includes(state.feedState.value);
+  const isLive = ["global", "mixed", "delayed"].includes(state.feedState.value);
   return isLive ? undefined : "Nothing can be saved without a live picture.";
 });
 

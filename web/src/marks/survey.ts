@@ -2,7 +2,7 @@
 
 import type { Track } from "../api";
 import { type Point, projectToWorld } from "../chart/view";
-import { findWarning, isTransmitting } from "../identity";
+import { findWarning, isDark } from "../identity";
 import { wrapLongitude } from "../units";
 import { type Annotations, isOpen, type Vertex, type Zone } from "./api";
 
@@ -17,7 +17,7 @@ export interface Survey {
 }
 
 /**
- * A mask never hides a track that has a warning, or is or may be one with a mark or an open alarm. In a partial picture it
+ * A mask never hides an own unit, or a track that has a warning, or is or may be one with a mark or an open alarm. In a partial picture it
  * hides nothing, since the marks that are known there can be outdated.
  */
 export function surveyTracks(
@@ -38,6 +38,7 @@ export function surveyTracks(
       if (
         zone.kind === "mask" &&
         (isPartial ||
+          track.unit !== undefined ||
           [track.id, ...(track.possibly ?? [])].some((id) => notableIds.has(id)) ||
           findWarning(track.identity))
       )
@@ -52,12 +53,13 @@ export function surveyTracks(
 }
 
 /** A track of unknown domain raises the alarms of both domains, and the mask of neither hides it. */
-function passesFilter(zone: Zone, { domain, speed_mps, identity }: Track): boolean {
+function passesFilter(zone: Zone, track: Track): boolean {
+  const { domain, speed_mps } = track;
   return (
     ((zone.domain ?? domain) === domain || (domain === "unknown" && zone.kind === "alarm")) &&
     speed_mps >= (zone.min_speed_mps ?? 0) &&
     speed_mps <= (zone.max_speed_mps ?? Infinity) &&
-    !(zone.not_transmitting && isTransmitting(identity))
+    (!zone.not_transmitting || isDark(track))
   );
 }
 

@@ -9,6 +9,7 @@ import * as state from "../state";
 import { browserStore, tabStore } from "../storage";
 import { type Alarm, isOpen, type MarkFields, NO_MARK, type Zone } from "./api";
 import { isSameZone, listMarkDifferences } from "./compare";
+import { outbox, pollOutbox } from "./outbox";
 import { getAlarmName, getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
 
 const TOKEN_NAME = "write_token";
@@ -19,11 +20,11 @@ const TIMEOUT_MS = 12_000;
 const ACKNOWLEDGEMENT_PATH = "/v1/acknowledgements";
 const MAX_ACKNOWLEDGEMENT_COUNT = 1000;
 /** Every replica would give the same answer. */
-const FINAL_STATUSES = [200, 400, 409, 413];
+const FINAL_STATUSES = [200, 202, 400, 409, 413];
 /** The most telling refusal comes first. A radar answers 404. */
 const REFUSAL_STATUSES = [504, 401, 503, 429, 403, 404];
 
-/** The outcome of a change. It has no `error` once the change is saved. */
+/** The outcome of a change. It has no `error` once it is saved, or waits in the outbox. */
 export interface ChangeResult {
   error?: string;
   isConflict?: boolean;
@@ -52,6 +53,8 @@ class Answer extends Error {
   constructor(
     readonly status: number,
     message = `the node answered with status ${status}`,
+    /** Of the change in the outbox of a radar. */
+    readonly entryId?: number,
   ) {
     super(message.charAt(0).toUpperCase() + message.slice(1));
   }
@@ -178,7 +181,10 @@ addEventListener("beforeunload", (event) => {
 /** Waits for this tab's earlier changes of the same mark or zone. */
 function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   const predecessors = [...pendingPaths]
-    .filter(([, earlierPath]) => !writeObstacle.value && mayShareTarget(earlierPath, path))
+    .filter(
+      ([, earlierPath]) =>
+        (outbox.value ?? !writeObstacle.value) && mayShareTarget(earlierPath, path),
+    )
     .map(([result]) => result);
   const send = () => submitChange(method, path, body);
   const result = predecessors.length > 0 ? Promise.allSettled(predecessors).then(send) : send();
@@ -206,10 +212,14 @@ function getKeyPrefix(path: string): string {
 }
 
 async function submitChange(method: string, path: string, body?: object): Promise<ChangeResult> {
+  if (outbox.value && !state.replay.value && path.startsWith("/v1/marks/")) {
+    const result = await submitToOutbox(method, path, body);
+    if (result) return result;
+  }
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
   const failure = await cancelUnconfirmedChanges(getKeyPrefix(path));
   if (failure) return failure;
-  const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
+  const nonce = createNonce();
   awaitedNonces.add(nonce);
   const answer = await sendRequest(nonce, method, path, body);
   awaitedNonces.delete(nonce);
@@ -217,6 +227,36 @@ async function submitChange(method: string, path: string, body?: object): Promis
     return { error: `Not confirmed. ${answer.message}.`, isUncertain: true, nonce };
   if (answer.status === 200) return {};
   return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
+}
+
+function createNonce(): bigint {
+  return crypto.getRandomValues(new BigUint64Array(1))[0];
+}
+
+/** Returns nothing if the radar has no write token, so that only a replica can take the change. */
+async function submitToOutbox(
+  method: string,
+  path: string,
+  body?: object,
+): Promise<ChangeResult | undefined> {
+  const answer = await sendRequest(createNonce(), method, path, body, location.origin);
+  if (answer.status === 403) return undefined;
+  // The result reports this refusal.
+  if (answer.status === 409 && answer.entryId !== undefined) await dismissEntry(answer.entryId);
+  else await pollOutbox();
+  if (answer.status === 504)
+    return {
+      error:
+        "Not confirmed. The radar gave no answer. It lists the change as pending if it has it.",
+      isUncertain: true,
+    };
+  if (answer.status < 300) return {};
+  return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
+}
+
+export async function dismissEntry(id: number) {
+  await sendRequest(createNonce(), "DELETE", `/v1/outbox/${id}`, undefined, location.origin);
+  await pollOutbox();
 }
 
 /**
@@ -239,11 +279,13 @@ async function cancelUnconfirmedChanges(keyPrefix: string): Promise<ChangeResult
   return undefined;
 }
 
+/** Without `radarUrl`, it asks the replicas. */
 async function sendRequest(
   nonce: bigint,
   method: string,
   path: string,
   body?: object,
+  radarUrl?: string,
 ): Promise<Answer> {
   const token = tabStore.getItem(TOKEN_NAME) ?? "";
   const headers = {
@@ -259,24 +301,22 @@ async function sendRequest(
       body: JSON.stringify(body),
       signal,
     });
-    const answer = new Answer(
-      response.status,
-      ((await response.json()) as { error?: string }).error,
-    );
+    const { error, id } = (await response.json()) as { error?: string; id?: number };
+    const answer = new Answer(response.status, error, id);
     if (!FINAL_STATUSES.includes(answer.status)) throw answer;
     return answer;
   };
-  const { urls } = state.getReplicas();
+  const urls = radarUrl ? [radarUrl] : state.getReplicas().urls;
   // A request outlives its tab, which can crash without any event.
   const key = getKeyPrefix(path) + String(nonce);
-  if (path !== ACKNOWLEDGEMENT_PATH) browserStore.setItem(key, "");
+  if (path !== ACKNOWLEDGEMENT_PATH && !radarUrl) browserStore.setItem(key, "");
   const answer = await requestAny(urls, TIMEOUT_MS, request, HEDGE_DELAY_MS).catch(selectRefusal);
   if (!answer.isUncertain) browserStore.removeItem(key);
   if (answer.status !== 401) return answer;
   const newToken = await askForToken(token !== "");
   if (newToken === undefined) return new Answer(401, "a change needs the write token");
   tabStore.setItem(TOKEN_NAME, newToken);
-  return sendRequest(nonce, method, path, body);
+  return sendRequest(nonce, method, path, body, radarUrl);
 }
 
 function selectRefusal({ errors }: AggregateError): Answer {

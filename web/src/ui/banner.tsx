@@ -12,6 +12,7 @@ const CLOCK_WARNING_S = 10;
 export const HEADLINES = {
   waiting: ["NO PICTURE", "Waiting for a node to deliver one"],
   global: ["GLOBAL", "Live, saved on a majority of replicas"],
+  mixed: ["MIXED", "Saved pictures of two cycles. The tinted area is older"],
   delayed: ["DELAYED", "Global, but over 3 s old on arrival"],
   partial: ["PARTIAL", "Only the radars on this side of a partition. Not saved"],
   frozen: ["FEED LOST", "The chart is frozen. Reconnecting"],
@@ -30,6 +31,7 @@ export function Banner() {
       <h1 aria-live="assertive">{headline}</h1>
       <p>
         {explanation} {namesTime && formatDateTime(time)}
+        {shown?.frame.areas && "· Only the received area"}
         <ClockWarning />
         {shown?.frame.epoch_conflict && (
           <strong class="is-warning" role="alert">

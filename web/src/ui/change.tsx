@@ -1,19 +1,58 @@
 /** What every control that saves a change shares. */
 
 import { type ChangeNotice, changeNotices, removeNotices } from "../marks/changes";
-import { writeObstacle, zoneDraft } from "../marks/state";
-import { tokenPrompt } from "../marks/write";
+import { getChangedFields, outbox, type OutboxEntry, pendingEntries } from "../marks/outbox";
+import { getTrackName, writeObstacle, zoneDraft } from "../marks/state";
+import { dismissEntry, tokenPrompt } from "../marks/write";
+import { formatTime } from "../units";
 import { TokenForm } from "./panel";
 
 export function ChangeNotices() {
-  if (changeNotices.value.length === 0) return null;
+  const refused = outbox.value?.filter(({ state }) => state === "refused") ?? [];
+  const pendingCount = pendingEntries.value.length;
+  if (changeNotices.value.length + refused.length + pendingCount === 0) return null;
   return (
     <section class="panel change-notices" aria-label="Changes">
       {changeNotices.value.toReversed().map((notice) => (
         <NoticeRow key={notice} notice={notice} />
       ))}
+      {refused.map((entry) => (
+        <p key={entry.id} class="notice is-alarm" role="alert">
+          <span>
+            <EntryText entry={entry} />. Not saved: {entry.error}.
+          </span>
+          <button aria-label="Dismiss" onClick={() => void dismissEntry(entry.id)}>
+            ×
+          </button>
+        </p>
+      ))}
+      {pendingCount > 0 && (
+        <details class="notice is-warning">
+          <summary>Marks pending on this radar: {pendingCount}</summary>
+          {pendingEntries.value.map((entry) => (
+            <div key={entry.id}>
+              <EntryText entry={entry} />
+            </div>
+          ))}
+        </details>
+      )}
     </section>
   );
+}
+
+function EntryText({ entry }: { entry: OutboxEntry }) {
+  return (
+    <>
+      {formatTime(entry.time)} <bdi>{getTrackName(entry.track)}</bdi>:{" "}
+      <bdi>{describeEntry(entry)}</bdi>
+    </>
+  );
+}
+
+export function describeEntry(entry: OutboxEntry): string {
+  const fields = Object.entries(getChangedFields(entry));
+  const texts = fields.map(([name, value]) => `${name} ${JSON.stringify(value)}`);
+  return entry.changes ? texts.join(", ") : "removal of the mark";
 }
 
 function NoticeRow({ notice }: { notice: ChangeNotice }) {

@@ -8,6 +8,7 @@ import { CLASSIFICATIONS, type Mark, type MarkFields, NO_MARK } from "../marks/a
 import { MAX_NAME_LENGTH, MAX_NOTE_LENGTH } from "../marks/api";
 import { isChangePending, runChange } from "../marks/changes";
 import { listMarkDifferences, MARK_FIELD_LABELS } from "../marks/compare";
+import { computeExpectedMark, pendingEntries } from "../marks/outbox";
 import { annotations, marksByTrack } from "../marks/state";
 import {
   buildMarkChange,
@@ -17,6 +18,7 @@ import {
 } from "../marks/write";
 import * as state from "../state";
 import { formatDateTime } from "../units";
+import { describeEntry } from "./change";
 import { focusOnMount } from "./panel";
 
 interface MarkDraft {
@@ -41,7 +43,7 @@ function setDraft(track: string, draft?: MarkDraft) {
 export function MarkSection(props: { id: string; formerIds: string[]; isAbsent: boolean }) {
   const { id, formerIds, isAbsent } = props;
   const mark = marksByTrack.value.get(id);
-  const fields = mark ?? NO_MARK;
+  const fields = computeExpectedMark(id);
   const ids = [id, ...formerIds];
   const draft = markDrafts.value.find(({ track }) => ids.includes(track));
   const isPending = (kind: string) => ids.some((track) => isChangePending(`${kind} ${track}`));
@@ -53,6 +55,13 @@ export function MarkSection(props: { id: string; formerIds: string[]; isAbsent: 
   return (
     <div class="mark">
       {mark && <MarkText mark={mark} />}
+      {pendingEntries.value
+        .filter(({ track }) => ids.includes(track))
+        .map((entry) => (
+          <p key={entry.id} class="notice is-warning">
+            Pending: <bdi>{describeEntry(entry)}</bdi>
+          </p>
+        ))}
       {mergedMarks.map((merged) => (
         <div key={merged.track} class="notice">
           Track {merged.track} merged into this one, and was marked as:
@@ -88,7 +97,7 @@ function MarkText({ mark: { name, classification, note, edit_time } }: { mark: M
 
 function MarkForm({ id, draft, isPending }: { id: string; draft: MarkDraft; isPending: boolean }) {
   const { name, classification, note } = { ...draft.base, ...draft.changes };
-  const saved = state.replay.value ? draft.base : (marksByTrack.value.get(id) ?? NO_MARK);
+  const saved = state.replay.value ? draft.base : computeExpectedMark(id);
   // The report of a conflict can arrive before the picture that holds the other version.
   useLayoutEffect(() => {
     const changedFields = listMarkDifferences(draft.base, saved);

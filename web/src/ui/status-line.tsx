@@ -14,6 +14,11 @@ export function StatusLine() {
       <span>
         <i class="swatch air" /> Air not watched
       </span>
+      {state.ownRadarId.value !== undefined && (
+        <span>
+          <i class="swatch unreceived" /> Not received
+        </span>
+      )}
       {state.showsVectors.value && airVectorS > 0 && (
         <span>
           Vectors: surface {formatDuration(surfaceVectorS)}, air {formatDuration(airVectorS)}

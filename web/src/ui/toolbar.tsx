@@ -43,6 +43,13 @@ export function Toolbar() {
   return (
     <nav class="toolbar">
       <Search />
+      <button
+        class="more"
+        aria-expanded={state.showsAllControls.value}
+        onClick={() => (state.showsAllControls.value = !state.showsAllControls.value)}
+      >
+        More
+      </button>
       <div class="group" role="group" aria-label="Tracks to show">
         <FilterButton name="surface" label="Surface" symbol={{}} />
         <FilterButton name="air" label="Air" symbol={{ domain: "air" }} />

@@ -1,9 +1,10 @@
 /** The panels of the selected track and of the ruler. */
 
+import { ownShip } from "../afloat";
 import type { Source, Track } from "../api";
 import { describeOutage } from "../diagnosis";
 import type { Frame } from "../feed/frame";
-import { getIdentityLabel, hasOneSensor, isSelfReported } from "../identity";
+import { getIdentityLabel, getUnitName, hasOneSensor, isSelfReported } from "../identity";
 import { marksByTrack } from "../marks/state";
 import { computeClosestApproach, findRulerProblem, getEndPosition } from "../ruler";
 import { selectRadar, selectTrack } from "../selection";
@@ -39,6 +40,15 @@ export function TrackPanel({
         {DOMAIN_NAMES[track.domain]},{" "}
         {absence ? `as it was at ${units.formatTime(time)}` : describeSupport(track, frame)}
       </p>
+      {track.unit !== undefined && (
+        <p class="notice is-friendly">
+          <bdi>{getUnitName(track)}</bdi>:{" "}
+          {track.unit === state.ownRadarId.value
+            ? "own ship"
+            : `friendly, carries radar ${track.unit}`}
+        </p>
+      )}
+      {!absence && <OwnShipReading {...{ track, time }} />}
       <MarkSection
         key={formerIds.at(0) ?? track.id}
         id={track.id}
@@ -87,10 +97,28 @@ export function TrackPanel({
   );
 }
 
+/** Without the track of own ship its motion is unknown, and so is the closest approach. */
+function OwnShipReading(target: state.FollowedTrack) {
+  const own = ownShip.value;
+  if (state.ownRadarId.value === undefined || target.track.unit === state.ownRadarId.value)
+    return null;
+  if (!own) return <p class="notice is-warning">The position of own ship is unknown.</p>;
+  const reading = describeReading(own, target);
+  const unknown = { CPA: "own motion unknown", TCPA: undefined };
+  return (
+    <div aria-label="From own ship" role="group">
+      <h3>From own ship</h3>
+      <ProblemNotice problem={findRulerProblem([own])} />
+      <Facts facts={"track" in own ? reading : { ...reading, ...unknown }} />
+    </div>
+  );
+}
+
 /** A radar that is not watching confirms nothing, and two sources of one radar count once. */
 function describeSupport(track: Track, frame?: Frame): string {
   if (isSelfReported(track)) return "by its transponder only";
   const ids = new Set(track.sources.map(([id]) => id));
+  if (ids.size === 1 && track.unit !== undefined) return "by its own navigation";
   const count = [...ids].filter((id) => frame?.watchingIds.has(id)).length;
   const text = ["no radar", "one radar only"].at(count) ?? `confirmed by ${count} radars`;
   return count < ids.size ? `${text}; ${ids.size - count} not watching` : text;

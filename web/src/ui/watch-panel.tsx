@@ -47,6 +47,7 @@ export function WatchPanel() {
           saved ones that this station knows.
         </p>
       )}
+      {frame?.areas && <p>Of the received area, and every distress alarm.</p>}
       {state.replay.value && (
         <p class={`notice ${liveCount > 0 ? "is-alarm" : ""}`}>
           Replay. Open alarms in the live picture: {liveCount}

@@ -52,10 +52,17 @@ export async function waitUntil<T>(
 
 export async function openPage(
   url: string,
-  { hasWebGl = true, isTablet = false, hasMockClock = false, initScript = "" } = {},
+  {
+    hasWebGl = true,
+    isTablet = false,
+    isPhone = false,
+    hasMockClock = false,
+    initScript = "",
+  } = {},
 ): Promise<Page> {
   const viewport = isTablet ? { width: 768, height: 1024 } : { width: 1280, height: 640 };
-  const page = await browser.newPage({ viewport, hasTouch: isTablet });
+  const phone = { viewport: { width: 390, height: 700 }, hasTouch: true, isMobile: true };
+  const page = await browser.newPage(isPhone ? phone : { viewport, hasTouch: isTablet });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("request", (request) => {

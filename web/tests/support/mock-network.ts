@@ -8,7 +8,15 @@ import { extname } from "node:path";
 import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
-import type { Picture, Timeline, TimeLookup, TimeRange, TrackHistory } from "../../src/api";
+import type {
+  Picture,
+  Position,
+  Timeline,
+  TimeLookup,
+  TimeRange,
+  TrackHistory,
+} from "../../src/api";
+import { type Box, containsPosition } from "../../src/feed/area";
 import { type Annotations, NO_ANNOTATIONS } from "../../src/marks/api";
 import { openPage, waitForHeadline, waitUntil } from "./browser";
 import { encodeFrame, HEARTBEAT_FRAME } from "./encoder";
@@ -55,6 +63,10 @@ export class MockNetwork {
   /** The `Change-Id` header of each copy of each change. */
   readonly changeIds: string[] = [];
   readonly openStreams = new Set<ServerResponse>();
+  /** Set if the nodes stand for this radar. */
+  radar?: Position & { id: number };
+  /** A stream of a box for which this is true gets no pictures. */
+  isBoxStarved: (box: Box) => boolean = () => false;
   private readonly changeRequests: ChangeRequest[] = [];
   private lastChange?: { text: string; replicas: Set<Replica>; status: Promise<number> };
 
@@ -145,11 +157,16 @@ export class MockNetwork {
   /** Returns the body, or the status of an error. */
   private answerQuery({ cutTime }: Replica, resource: string, parameter: number): object | number {
     const last = cutTime ?? this.getTime();
-    if (resource === "status") return { time: this.getTime(), heads: [], radars: [] };
+    const position = this.radar && { lat_deg: this.radar.lat, lon_deg: this.radar.lon };
+    if (resource === "status") return { time: this.getTime(), position, heads: [], radars: [] };
     if (resource === "tracks") return this.histories.get(parameter) ?? { points: [], ended: [] };
     if (resource === "console") {
       const feed_faults = { 5: "the tracker reports NOGO" };
-      return { replica_urls: this.replicas.map(({ url }) => url), feed_faults };
+      return {
+        replica_urls: this.replicas.map(({ url }) => url),
+        feed_faults,
+        radar: this.radar?.id,
+      };
     }
     if (resource === "timeline" && Number.isNaN(parameter)) {
       const spans = [{ last_cycle: last + this.cycleOffset }];
@@ -185,7 +202,9 @@ export class MockNetwork {
       const picture = this.buildPictureAt(this.getTime());
       if (replica.cutTime !== undefined) picture.scope = "partial";
       const isInScope = picture.scope === "global" || query.get("scope") === "any";
-      const isSelected = isInScope && picture.cycle > lastCycle;
+      const box = query.get("bbox")?.split(",").map(Number) as Box | undefined;
+      if (box) picture.tracks = picture.tracks.filter((track) => containsPosition(box, track));
+      const isSelected = isInScope && picture.cycle > lastCycle && !(box && this.isBoxStarved(box));
       if (isSelected) lastCycle = picture.cycle;
       response.write(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }, STREAM_INTERVAL_MS);
