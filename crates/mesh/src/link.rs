@@ -31,6 +31,10 @@ const LOSSLESS_BACKBONE_DELAY: Micros = 100 * MILLISECOND;
 const LOSS_MEMORY: Micros = 20 * SECOND;
 /// A smaller `excess_delay` is the decayed remainder of an earlier one, or scheduling noise.
 const MIN_QUEUEING_DELAY: Micros = 5 * MILLISECOND;
+const MAX_SHORT_BODY_BYTES: usize = 200;
+const SHORT_LOSS_SMOOTHING: f32 = 1.0 / 32.0;
+/// From this loss on, most pictures of several frames would need a second round trip.
+const MIN_RANDOM_LOSS_SHARE: f32 = 0.1;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
 /// One copy of a packet.
@@ -91,6 +95,10 @@ pub struct Link {
     failed_at: Micros,
     last_lost_stamp: Micros,
     lossy_until: Micros,
+    /// When a round trip last showed a queue.
+    queued_at: Micros,
+    /// The smoothed share of the short frames that have timed out.
+    short_loss_share: f32,
     pub probes: Probes,
     pub frame_limit: FrameLimit,
     pub segments: SegmentBuffer,
@@ -118,6 +126,8 @@ impl Default for Link {
             failed_at: LONG_AGO,
             last_lost_stamp: LONG_AGO,
             lossy_until: LONG_AGO,
+            queued_at: LONG_AGO,
+            short_loss_share: 0.0,
             probes: Probes::default(),
             frame_limit: FrameLimit::default(),
             segments: SegmentBuffer::default(),
@@ -243,6 +253,9 @@ impl Link {
             let queue_delay = medium.get_queue_delay(&self.peer_queue, *departed_at);
             medium.record_stall((excess - 3 * queue_delay).clamp(0, MAX_TIMEOUT));
             self.excess_delay = excess.max(self.excess_delay - self.excess_delay / 8);
+            if excess >= MIN_QUEUEING_DELAY {
+                self.queued_at = now;
+            }
             self.last_excess =
                 ((round_trip - medium.get_round_trip() * 5 / 4).clamp(0, MAX_TIMEOUT), now);
         }
@@ -254,11 +267,19 @@ impl Link {
             (self.failure_count, self.lost_frame_count) = (0, 0);
             self.probes.end_test();
             self.frame_limit.record_delivery(now, flight.body_bytes);
+            self.record_outcome(flight, false);
             if self.flights.front().is_some_and(|oldest| oldest.stamp < flight.stamp) {
                 self.lossy_until = now + LOSS_MEMORY;
             }
         }
         (flights, has_sample)
+    }
+
+    fn record_outcome(&mut self, flight: &Flight, is_lost: bool) {
+        if flight.body_bytes <= MAX_SHORT_BODY_BYTES {
+            self.short_loss_share +=
+                (f32::from(is_lost) - self.short_loss_share) * SHORT_LOSS_SMOOTHING;
+        }
     }
 
     fn remove_flight(&mut self, stamp: Micros) -> Option<Flight> {
@@ -324,6 +345,7 @@ impl Link {
                 }
             }
             self.frame_limit.record_loss(flight.body_bytes);
+            self.record_outcome(&flight, true);
             copies.extend(&flight.copies);
             if self.lost_flights.len() == MAX_LOST_FLIGHTS {
                 self.lost_flights.pop_front();
@@ -355,6 +377,12 @@ impl Link {
     /// Returns whether recent round trips have exceeded the idle timeout.
     pub fn has_queueing_delay(&self) -> bool {
         self.excess_delay >= MIN_QUEUEING_DELAY
+    }
+
+    /// Returns whether the link loses short frames, which a policer mostly passes, and has lately
+    /// shown no queue.
+    pub fn has_random_loss(&self, now: Micros) -> bool {
+        self.short_loss_share > MIN_RANDOM_LOSS_SHARE && now > self.queued_at + LOSS_MEMORY
     }
 
     pub fn get_failure_count(&self) -> u8 {

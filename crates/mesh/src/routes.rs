@@ -252,6 +252,10 @@ impl ReversePaths {
         self.paths.get(&origin).map(|path| path.previous_hop)
     }
 
+    pub fn get_hop_count(&self, origin: NodeId) -> Option<u8> {
+        self.paths.get(&origin).map(|path| path.hop_count + 1)
+    }
+
     pub fn remove_expired(&mut self, now: Micros) {
         self.paths.retain(|_, path| now - path.updated_at < Self::LIFETIME);
     }

@@ -9,7 +9,7 @@ use crate::{
     packet::{Heading, Packet},
     peer::{GOOD_LINK_COST, HOP_COST},
     peer_key::PeerKey,
-    records::{Cost, PacketHeader, Target},
+    records::{Cost, PacketHeader, PayloadKind, Target},
     redundancy::Attempt,
     time::{Micros, SECOND},
 };
@@ -23,6 +23,8 @@ const HEAD_WAIT_COST: Cost = GOOD_LINK_COST * 3 / 2;
 const COPY_OVERHEAD_BYTES: usize = 120;
 /// Better estimates of a link's loss are mostly noise.
 const MIN_LOSS: f32 = 0.1;
+/// A message is near its expiry if the rest of its lifetime is under this many times its route's delay.
+const EXPIRY_MARGIN: i64 = 3;
 
 /// The copies of one attempt that go to one next hop.
 pub struct Transmission {
@@ -31,6 +33,8 @@ pub struct Transmission {
     pub copy_count: u8,
     /// All copies but the first are sent only if the radio has nothing else to send.
     pub has_spare_copies: bool,
+    /// The packet may expire on its route unless each hop is fast.
+    pub is_near_expiry: bool,
 }
 
 impl Router<'_> {
@@ -46,18 +50,22 @@ impl Router<'_> {
         if (is_retry || header.detour_count > 0) && self.has_better_gateway(header, lowest_cost) {
             return plan;
         }
+        let is_near_expiry = self.is_near_expiry(packet, best);
         let is_urgent = match best.peer.interface {
             Interface::Radio => {
-                header.priority == Priority::Tracks
+                (header.priority == Priority::Tracks || is_near_expiry)
                     && !best.is_congested
                     && !self.radio.is_saturated
             }
             // A second copy helps against random loss, but adds to the loss at a full queue.
-            Interface::Backbone => is_retry && !self.peers[&best.peer].link.has_queueing_delay(),
+            Interface::Backbone => {
+                let link = &self.peers[&best.peer].link;
+                (is_retry || link.has_random_loss(self.now)) && !link.has_queueing_delay()
+            }
         };
         let copy_count = match best.peer.interface {
             _ if !is_urgent => 1,
-            Interface::Radio => self.count_copies(packet, best),
+            Interface::Radio => self.count_copies(packet, best, is_near_expiry),
             Interface::Backbone => 2,
         };
         // A node that two others fail to reach is probably dead, which its sender needs to know soon.
@@ -74,7 +82,8 @@ impl Router<'_> {
             peer: hop.peer,
             heading: hop.heading,
             copy_count,
-            has_spare_copies: !is_retry,
+            has_spare_copies: !is_retry && header.priority == Priority::Tracks,
+            is_near_expiry,
         };
         plan.push(make_transmission(best, copy_count));
         plan.extend(alternative.map(|other| make_transmission(other, copy_count.min(2))));
@@ -96,7 +105,22 @@ impl Router<'_> {
             })
     }
 
-    fn count_copies(&self, packet: &Packet, next_hop: &Candidate) -> u8 {
+    /// Returns whether the route takes much of a message's lifetime, as a long and lossy one does.
+    fn is_near_expiry(&self, packet: &Packet, next_hop: &Candidate) -> bool {
+        let PacketHeader { target, kind, .. } = packet.header;
+        // A reverse path has no cost, so each of its links is taken to be like the first.
+        let cost = match target {
+            Target::Node(node) if next_hop.remaining_cost == 0 && node != next_hop.peer.id => {
+                let hop_count = self.reverse_paths.get_hop_count(node).unwrap_or(1);
+                self.peers[&next_hop.peer].get_cost().saturating_mul(hop_count.into())
+            }
+            _ => next_hop.remaining_cost,
+        };
+        let lifetime = packet.expires_at - self.now;
+        kind == PayloadKind::Message && i64::from(cost) * EXPIRY_MARGIN > self.to_cost(lifetime)
+    }
+
+    fn count_copies(&self, packet: &Packet, next_hop: &Candidate, is_near_expiry: bool) -> u8 {
         let (radio, peer) = (self.radio, &self.peers[&next_hop.peer]);
         if radio.queue.has_rivals(self.now) && packet.tried_hops.is_empty() {
             return 1;
@@ -105,7 +129,7 @@ impl Router<'_> {
         // The load of a gateway is spread over twice the time of that of a relay.
         let is_gateway = is_for_sink && next_hop.remaining_cost == 0;
         let attempt = Attempt {
-            slack: self.estimate_slack(packet, next_hop.cost),
+            slack: if is_near_expiry { 0 } else { self.estimate_slack(packet, next_hop.cost) },
             relevance: if is_for_sink { 1.0 } else { RADAR_REPORT_RELEVANCE },
             timeout: radio.get_idle_timeout(),
             loss: (1.0 - peer.get_quality().sqrt()).max(MIN_LOSS),

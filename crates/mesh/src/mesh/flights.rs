@@ -56,7 +56,8 @@ impl Transmitter<'_> {
             return;
         }
         *self.link_test_at = NEVER;
-        if self.radio.is_saturated {
+        // All nodes test at once, so on a contended channel probes time out and prompt further ones.
+        if self.radio.is_saturated || self.radio.queue.is_contended() {
             return;
         }
         for (&key, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_usable(self.now)) {

@@ -300,6 +300,12 @@ impl Mesh {
                 Some(self.radio.get_longest_stall())
                     .filter(|&stall| stall > PARK_TIME && packet.park_count == 0)
             }
+            Destination::Node(_)
+                if packet.header.detour_count > 0
+                    && self.borrow_router().limits_detours(packet) =>
+            {
+                None
+            }
             Destination::Node(_) => has_parks_left.then_some(park_time),
         }
     }
@@ -323,6 +329,7 @@ impl Mesh {
             && matches!(packet.header.target, Target::Sink { .. })
             && packet.header.hop_count > 0
             && packet.tried_hops.is_empty()
+            && !transmission.is_near_expiry
             // An open cycle may be waiting for the rows that a head has deferred.
             && self.clock.get_phase(self.now) > TRACKS_PHASE;
         if is_batched && peer.link.get_queued_airtime() == 0 {

@@ -15,7 +15,7 @@ use crate::{
     packet::{Heading, Packet},
     peer::{GOOD_LINK_COST, HOP_COST, Peer},
     peer_key::PeerKey,
-    records::{Cost, MAX_PATH_LENGTH, Target},
+    records::{Cost, MAX_PATH_LENGTH, PayloadKind, Target},
     routes::{Peers, ReversePaths, RouteTable},
     time::{MILLISECOND, Micros},
 };
@@ -239,7 +239,7 @@ impl Router<'_> {
         let make_candidate = |(key, peer, remaining_cost): (PeerKey, &Peer, Cost)| {
             let heading = way.make_heading(packet.header.target, own_cost, remaining_cost);
             let is_allowed = !packet.has_visited(key.id)
-                && (packet.has_detours_left() || !heading.is_detour)
+                && (self.has_detours_left(packet) || !heading.is_detour)
                 && !self.is_exhausted(packet, key, peer);
             // After a failure, the members of a clique offer each other's stale routes. One that
             // hears a relay of the packet, and is not a link nearer than that relay, probably leads back.
@@ -255,9 +255,25 @@ impl Router<'_> {
         hops.iter().copied().filter_map(make_candidate).collect()
     }
 
+    /// Returns whether `packet` gets one detour at most. On a contended channel, the search for a
+    /// node that is down would take the airtime of all its neighbours.
+    pub(super) fn limits_detours(&self, packet: &Packet) -> bool {
+        self.radio.queue.is_contended()
+            && !matches!(packet.header.target, Target::Sink { .. })
+            && matches!(packet.header.kind, PayloadKind::Message | PayloadKind::TimeProbe)
+    }
+
+    fn has_detours_left(&self, packet: &Packet) -> bool {
+        match self.limits_detours(packet) {
+            // The next time probe follows within half a second.
+            true => packet.header.detour_count == 0 && packet.header.kind == PayloadKind::Message,
+            false => packet.has_detours_left(),
+        }
+    }
+
     fn is_exhausted(&self, packet: &Packet, key: PeerKey, peer: &Peer) -> bool {
         // After its last detour, the packet has failed at other nodes before this one.
-        let max_try_count = if packet.has_detours_left() { 4 } else { 2 };
+        let max_try_count = if self.has_detours_left(packet) { 4 } else { 2 };
         // Only a packet that has nowhere else to go tries a failed link before the peer is heard again.
         let probe_time =
             if packet.park_count > 0 { self.now - PROBE_INTERVAL } else { peer.heard_at };
