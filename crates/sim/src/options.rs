@@ -17,6 +17,8 @@ pub struct Options {
     /// overloaded root. It is 0 by default, because a small network computes for under 1 ms, and the
     /// standby merges cost processor time. Set it from 10,000 targets on (journal/simulator.md).
     pub compute_factor: f64,
+    /// The same for the grouping of a head, unless `compute_factor` is 0. `None` stands for 1.
+    pub head_compute_factor: Option<f64>,
 }
 
 /// A permanent change of the backbone's links. The nodes keep their configured rate, and the checker

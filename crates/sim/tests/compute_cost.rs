@@ -1,4 +1,4 @@
-//! Runs in which the heads and the root merge are charged for computing.
+//! Runs in which the root merge is charged for computing.
 
 use std::path::Path;
 
@@ -6,8 +6,7 @@ use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Options, simulate};
 use trackmesh_verify::{VerifyOptions, recording::REPORT_FILE, verify_run};
 
-/// With heads and a root that are 300 times slower, the start takes 13 cycles.
-const SCENARIO: &str = "duration_s = 20\nwarmup_s = 16\n[[roots]]\nposition_km = [0, 0]\n\
+const SCENARIO: &str = "duration_s = 14\n[[roots]]\nposition_km = [0, 0]\n\
     [[radars]]\nkind = 'boat'\ncount = 6\narea_km = [0, 0, 9, 9]\nspeed_mps = [5, 5]\n\
     [[targets]]\ndomain = 'surface'\ncount = 200\narea_km = [0, 0, 9, 9]\nspeed_mps = [1, 9]";
 

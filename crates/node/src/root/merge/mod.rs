@@ -84,6 +84,8 @@ pub struct Merge {
     /// A report can reach the root tier through two replicas.
     seen_reports: BTreeSet<MessageId>,
     closed_at: Instant,
+    /// The last close took so long that the work after it would delay its labels by a cycle.
+    was_close_slow: bool,
     /// When the last job that took any time has ended.
     busy_until: Instant,
     /// The newest arrival cycle of a report in a job. No earlier cycle can be closed.
@@ -153,6 +155,7 @@ impl Merge {
             hold_ended_at: None,
             completed_at: None,
             closed_at: context.now.monotonic,
+            was_close_slow: false,
             busy_until: Instant(0),
             intake_cycle: Cycle(0),
             maintenance_deadline: Instant::NEVER,

@@ -16,8 +16,11 @@ use super::job::Task;
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// A request that has waited this long is dropped if its radar has made a newer one.
 const MAX_REQUEST_WAIT: Duration = Duration::from_millis(900);
-/// Replies leave when their job ends, and a cycle closes only between two jobs.
-const MAX_BATCH_LENGTH: usize = 32;
+/// Replies leave when their job ends, and a cycle closes only between two jobs. But each job waits
+/// for the event loop, which under load takes as long as a batch of this size.
+const MAX_BATCH_ROW_COUNT: usize = 32_000;
+/// A task counts as at least this many rows.
+const MIN_TASK_ROW_COUNT: usize = 100;
 
 struct Entry {
     arrival_time: Instant,
@@ -62,10 +65,11 @@ impl TaskQueue {
     /// Returns the next tasks that have arrived by `latest_time`, the most urgent first. Successive
     /// reports of one cycle share a task.
     pub fn take_batch(&mut self, is_holding_requests: bool, latest_time: Instant) -> Vec<Task> {
-        let mut tasks = Vec::new();
-        for _ in 0..MAX_BATCH_LENGTH {
+        let (mut tasks, mut row_count) = (Vec::new(), 0);
+        while row_count < MAX_BATCH_ROW_COUNT {
             let request = if is_holding_requests { None } else { self.pop_request(latest_time) };
             let Some(task) = request.or_else(|| self.pop_other_task(latest_time)) else { break };
+            row_count += count_rows(&task).max(MIN_TASK_ROW_COUNT);
             append_task(&mut tasks, task);
         }
         tasks
@@ -122,6 +126,11 @@ impl TaskQueue {
         }
         Some(task)
     }
+}
+
+fn count_rows(task: &Task) -> usize {
+    let Task::Reports { messages, .. } = task else { return 0 };
+    messages.iter().map(|message| message.report.tracks.len()).sum()
 }
 
 fn append_task(tasks: &mut Vec<Task>, task: Task) {

@@ -25,6 +25,8 @@ const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(510);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// For this long after a picture, that work waits for the queued tasks.
 const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
+/// After a longer close, that work also waits for the requests that wait for the picture.
+const MAX_FAST_CLOSE_DURATION: Duration = Duration::from_millis(150);
 /// Radars ask for labels just after the latest closing time. If the picture is not saved by then,
 /// their requests wait up to this long for it, or its labels would leave a whole cycle later.
 const MAX_REQUEST_HOLD: Duration = Duration::from_millis(450);
@@ -56,7 +58,7 @@ impl Merge {
         let job_deadline = match self.fuser {
             None => Instant::NEVER,
             Some(_) => (self.get_closing_deadline(context))
-                .min(self.maintenance_deadline)
+                .min(self.get_maintenance_deadline())
                 .min(self.hold_deadline.unwrap_or(Instant::NEVER)),
         };
         job_deadline.min(self.detours.next_deadline())
@@ -116,6 +118,7 @@ impl Merge {
                     context.emit_stage(picture.cycle, Stage::RootFused);
                     self.budget.finish_cycle(self.backlog);
                     self.closed_at = job.start_time;
+                    self.was_close_slow = now - job.start_time > MAX_FAST_CLOSE_DURATION;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
                     self.maintenance_deadline =
@@ -150,8 +153,10 @@ impl Merge {
         if self.queue.is_empty() && tasks.iter().any(|task| matches!(task, Task::Reports { .. })) {
             tasks.push(Task::AssociateEarly);
         }
-        if (tasks.is_empty() || context.is_due(self.closed_at + MAX_MAINTENANCE_POSTPONEMENT))
-            && context.is_due(self.maintenance_deadline)
+        let reply_time = self.hold_ended_at.filter(|_| self.was_close_slow).unwrap_or_default();
+        if (tasks.is_empty()
+            || context.is_due(self.closed_at.max(reply_time) + MAX_MAINTENANCE_POSTPONEMENT))
+            && context.is_due(self.get_maintenance_deadline())
         {
             tasks.push(Task::Maintain(self.next_cycle - 1));
         }
@@ -177,6 +182,11 @@ impl Merge {
             tasks.push(Task::Close(cycle));
         }
         tasks
+    }
+
+    fn get_maintenance_deadline(&self) -> Instant {
+        let hold_deadline = self.hold_deadline.filter(|_| self.was_close_slow);
+        self.maintenance_deadline.max(hold_deadline.unwrap_or_default())
     }
 
     /// Returns the cycle of the next picture. It is the previous one if jobs have delayed its close.
