@@ -294,14 +294,14 @@ paths:
                         changes:
                           type: [object, "null"]
                           description: The fields of a mark, null where unchanged. Null for a removal.
-                        state: { enum: [pending, saved, refused] }
+                        state: { enum: [pending, saved, unmatched, refused] }
                         cycle: { type: [integer, "null"] }
                         error: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
   /v1/outbox/{id}:
     delete:
       operationId: dismissChange
-      summary: Removes a saved or refused change from the outbox. A pending one gives 409
+      summary: Removes a finished change from the outbox. A pending one gives 409
       security: [{ writeToken: [] }]
       parameters:
         - { name: id, in: path, required: true, schema: { type: integer } }

@@ -20,6 +20,7 @@ mod message;
 mod metrics;
 mod node_request;
 mod outbox;
+mod outbox_follower;
 mod outbox_store;
 mod partitions;
 mod position;

@@ -14,7 +14,7 @@ use axum::{
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use trackmesh_types::{
-    BoundingBox, CrewAnswer, CrewChange, CrewChangeId, MarkPatch, Picture, Scope, Sighting,
+    BoundingBox, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, MarkPatch, Picture, Scope,
     TrackId, TrackReference,
 };
 
@@ -28,14 +28,12 @@ use crate::{
 /// A request waits this long for its outcome, and for a picture to take its conditions from.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(4);
 const PICTURE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Bounds the size of a change on the radio.
-const MAX_SOURCE_COUNT: usize = 16;
 
 fn get_outbox(hub: &Hub) -> Result<Arc<Outbox>, ApiError> {
     hub.outbox.clone().ok_or_else(|| ApiError::from_not_found("only a radar has an outbox"))
 }
 
-async fn update_outbox<T: Send + 'static>(
+pub async fn update_outbox<T: Send + 'static>(
     hub: &Arc<Hub>,
     update: impl FnOnce(&mut Contents) -> T + Send + 'static,
 ) -> Result<T, ApiError> {
@@ -59,7 +57,9 @@ pub async fn submit_change(
     let mut change = CrewChange { id: 0, track, changes, expected, reference: None };
     change.to_edit(TrackId(1)).validate().map_err(describe_invalid_change)?;
     let picture = find_picture(hub, track).await;
-    change.reference = picture.as_ref().and_then(|picture| build_reference(picture, track));
+    change.reference = picture
+        .as_ref()
+        .and_then(|picture| Some(TrackReference::new(picture, picture.find_track(track)?)));
     let annotations = picture.map(|picture| picture.annotations.clone()).unwrap_or_default();
     let add_entry = move |contents: &mut Contents| {
         let mut entries = contents.entries.iter();
@@ -111,15 +111,6 @@ async fn find_picture(hub: &Hub, track: TrackId) -> Option<Arc<Picture>> {
     read.or(known).or_else(|| hub.get_newest()).map(|snapshot| snapshot.picture.clone())
 }
 
-fn build_reference(picture: &Picture, id: TrackId) -> Option<TrackReference> {
-    let track = picture.find_track(id)?;
-    Some(TrackReference {
-        cycle: picture.cycle,
-        sighting: Sighting::from_track(picture, track, track.age_cycles),
-        sources: track.sources.iter().copied().take(MAX_SOURCE_COUNT).collect(),
-    })
-}
-
 async fn wait_for_outcome(hub: &Hub, id: CrewChangeId) -> Result<Response, ApiError> {
     let find_outcome = |contents: &Result<Contents, String>| {
         contents.as_ref().ok()?.entries.iter().find(|entry| entry.change.id == id)?.outcome.clone()
@@ -129,12 +120,21 @@ async fn wait_for_outcome(hub: &Hub, id: CrewChangeId) -> Result<Response, ApiEr
         let _ = timeout(OUTCOME_TIMEOUT, contents.wait_for(|c| find_outcome(c).is_some())).await;
     }
     let outcome = find_outcome(&contents.borrow());
-    Ok(match outcome {
-        None => (StatusCode::ACCEPTED, Json(json!({ "id": id }))),
-        Some(Ok(cycle)) => (StatusCode::OK, Json(json!({ "id": id, "cycle": cycle }))),
-        Some(Err(error)) => (StatusCode::CONFLICT, Json(json!({ "id": id, "error": error }))),
-    }
-    .into_response())
+    let status = match outcome {
+        None => StatusCode::ACCEPTED,
+        Some(CrewOutcome::Refused(_)) => StatusCode::CONFLICT,
+        Some(_) => StatusCode::OK,
+    };
+    Ok((status, Json(describe_outcome(id, outcome.as_ref()))).into_response())
+}
+
+fn describe_outcome(id: CrewChangeId, outcome: Option<&CrewOutcome>) -> Value {
+    json!({
+        "id": id,
+        "state": outcome.map_or("pending", CrewOutcome::get_name),
+        "cycle": outcome.and_then(CrewOutcome::find_cycle),
+        "error": outcome.and_then(CrewOutcome::find_error),
+    })
 }
 
 pub async fn get_entries(
@@ -142,18 +142,11 @@ pub async fn get_entries(
     _: NoParameters,
 ) -> Result<Json<Value>, ApiError> {
     let describe_entry = |Entry { change, time, outcome, .. }| {
-        let state =
-            outcome.as_ref().map_or("pending", |o| if o.is_ok() { "saved" } else { "refused" });
-        let (cycle, error) = (outcome.clone().and_then(Result::ok), outcome.and_then(Result::err));
-        json!({
-            "id": change.id,
-            "time": time,
-            "track": change.track.to_string(),
-            "changes": change.changes,
-            "state": state,
-            "cycle": cycle,
-            "error": error,
-        })
+        let mut value = describe_outcome(change.id, Option::as_ref(&outcome));
+        value["time"] = json!(time);
+        value["track"] = json!(change.track.to_string());
+        value["changes"] = json!(change.changes);
+        value
     };
     let entries = get_outbox(&hub)?.get_contents()?.entries;
     Ok(Json(json!({ "changes": Vec::from_iter(entries.into_iter().map(describe_entry)) })))

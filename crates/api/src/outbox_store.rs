@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trackmesh_archive::replace_file;
 use trackmesh_types::{
-    Annotations, CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, Cycle, MarkFields,
+    Annotations, CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, MarkFields,
     MarkPatch, TrackId,
 };
 
 use crate::{NodeRequest, backlog::lock_mutex};
 
 pub const MAX_PENDING_COUNT: usize = 200;
-/// Of the saved changes, and of the refused ones that the crew has not dismissed.
+/// Of the saved changes, and of the others that the crew has not dismissed.
 const MAX_FINISHED_COUNTS: [usize; 2] = [50, 1000];
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Entry {
     /// Of the client's `Change-Id`.
     pub nonce: Option<u64>,
     /// `None` while the change is pending.
-    pub outcome: Option<Result<Cycle, String>>,
+    pub outcome: Option<CrewOutcome>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,10 +46,9 @@ impl Contents {
     /// Returns the mark of `track` that the crew knows: that of `annotations`, with its own later changes.
     pub fn compute_known_mark(&self, track: TrackId, annotations: &Annotations) -> MarkFields {
         let saved = annotations.marks.find_record(track.0).map(|mark| mark.fields.clone());
-        let is_later = |entry: &&Entry| match entry.outcome {
-            None => true,
-            Some(Ok(cycle)) => cycle > annotations.get_revision_cycle(),
-            Some(Err(_)) => false,
+        let is_later = |entry: &&Entry| {
+            let outcome = entry.outcome.as_ref();
+            outcome.is_none_or(|it| it.find_cycle() > Some(annotations.get_revision_cycle()))
         };
         let own_entries = self.entries.iter().filter(|entry| entry.change.track == track);
         own_entries.filter(is_later).fold(saved.unwrap_or_default(), |fields, entry| {
@@ -67,12 +66,14 @@ impl Contents {
         let mut counts = [0; 2];
         self.entries.reverse();
         self.entries.retain(|entry| {
-            entry.outcome.as_ref().map(|outcome| usize::from(outcome.is_err())).is_none_or(
-                |index| {
+            entry
+                .outcome
+                .as_ref()
+                .map(|outcome| usize::from(!matches!(outcome, CrewOutcome::Saved(_))))
+                .is_none_or(|index| {
                     counts[index] += 1;
                     counts[index] <= MAX_FINISHED_COUNTS[index]
-                },
-            )
+                })
         });
         self.entries.reverse();
     }

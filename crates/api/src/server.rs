@@ -72,9 +72,10 @@ impl ApiServer {
         };
         let tls_proxy = config.tls_proxy;
         let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
-        hub.outbox
-            .iter()
-            .for_each(|outbox| outbox.send_window(|request| hub.send_request(request)));
+        if let Some(outbox) = hub.outbox.clone() {
+            outbox.send_window(|request| hub.send_request(request));
+            handle.spawn(crate::outbox_follower::follow_tracks(hub.clone(), outbox));
+        }
         let router = routes::build_router(hub.clone());
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         handle.spawn(hub.clone().forward_wake_ups(hub.watch_pictures(Priority::High)));

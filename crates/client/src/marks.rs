@@ -12,6 +12,8 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MarkResult {
     Saved(Cycle),
+    /// The roots lack the track, and have saved the mark at its last position.
+    Unmatched(Cycle),
     /// The change waits on the disk of a radar, under this ID.
     Pending(u64),
 }
@@ -29,11 +31,16 @@ impl NodeClient {
             #[serde(default)]
             id: u64,
             cycle: Option<Cycle>,
+            state: Option<String>,
         }
         let method = if fields.is_some() { Method::PATCH } else { Method::DELETE };
         let body = self.send_change(method, &format!("/v1/marks/{track}"), fields)?;
-        let Answer { id, cycle } = serde_json::from_slice(&body)?;
-        Ok(cycle.map_or(MarkResult::Pending(id), MarkResult::Saved))
+        let Answer { id, cycle, state } = serde_json::from_slice(&body)?;
+        Ok(match (cycle, state.as_deref()) {
+            (None, _) => MarkResult::Pending(id),
+            (Some(cycle), Some("unmatched")) => MarkResult::Unmatched(cycle),
+            (Some(cycle), _) => MarkResult::Saved(cycle),
+        })
     }
 
     /// Returns the members of `changes` in `GET /v1/outbox`.

@@ -1,6 +1,6 @@
 //! The recording clients of `[[radar_clients]]`: their radars, and the boxes that follow them.
 
-use trackmesh_types::{BoundingBox, GeoPoint, LocalPlane, NodeId, Role};
+use trackmesh_types::{BoundingBox, GeoPoint, NodeId, Role};
 
 use crate::{
     Scenario,
@@ -44,14 +44,6 @@ impl RadarClient {
         self.center.take_if(|center| {
             center.to_ecef().distance_m(position.to_ecef()) >= BOX_MOVE_SHARE * side_m
         });
-        let plane = LocalPlane::new(*self.center.get_or_insert(position));
-        let [west, south, east, north] = [[-0.5, 0.0], [0.0, -0.5], [0.5, 0.0], [0.0, 0.5]]
-            .map(|offset| plane.unproject(offset.map(|share| share * side_m)).to_geo_point());
-        Some(BoundingBox {
-            west_deg: west.lon_deg,
-            south_deg: south.lat_deg,
-            east_deg: east.lon_deg,
-            north_deg: north.lat_deg,
-        })
+        Some(BoundingBox::from_center(*self.center.get_or_insert(position), side_m))
     }
 }

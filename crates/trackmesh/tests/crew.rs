@@ -262,7 +262,7 @@ fn a_mark_waits_through_a_partition_and_a_restart_and_overwrites_no_change_made_
 #[test]
 fn a_mark_of_a_target_that_only_the_partition_saw_reaches_its_track_or_its_last_position() {
     let sector = Sector::create(7410, "");
-    let (root, _boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
+    let (root, boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
     sector.wait_for_track(BOAT_ID, 10, true);
     root.send_signal(Signal::SIGSTOP);
     sector.numbers.lock().unwrap().extend([30, 40]);
@@ -275,6 +275,10 @@ fn a_mark_of_a_target_that_only_the_partition_saw_reaches_its_track_or_its_last_
     sector.numbers.lock().unwrap().pop();
     sector
         .wait_for_picture(BOAT_ID, "the track has ended", |p| (p.tracks.len() == 3).then_some(()));
+    // The restart ends every ID and every source of the partition.
+    drop(boat);
+    let _boat = sector.start_node(BOAT_ID);
+    sector.wait_for_track(BOAT_ID, 30, false);
     root.send_signal(Signal::SIGCONT);
     sector
         .wait_for_names(&[(sector.wait_for_track(ROOT_ID, 30, true), "Skiff"), (departed, "Raft")]);
@@ -282,6 +286,7 @@ fn a_mark_of_a_target_that_only_the_partition_saw_reaches_its_track_or_its_last_
         sector.wait_for_picture(ROOT_ID, "a picture comes", |p| p.annotations.marks[1].end);
     let position = GeoPoint::from(sighting.position).to_ecef();
     assert!(position.distance_m(locate_point([0.0, 4000.0]).to_ecef()) < 20.0);
+    assert_eq!(sector.wait_for_outcomes().matches("TRACK NOT FOUND").count(), 1);
     assert!(sector.run_command(ROOT_ID, &format!("mark {departed} --remove")).contains("Saved"));
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AnnotationEdit, Cycle, MarkFields, MarkPatch, Sighting, Source, TrackId};
+use crate::{AnnotationEdit, Cycle, MarkFields, MarkPatch, TrackId, TrackReference};
 
 /// A radar has at most this many changes in flight, and always its oldest.
 pub const CREW_CHANGE_WINDOW: usize = 8;
@@ -47,14 +47,6 @@ impl CrewChange {
     }
 }
 
-/// The track as the crew saw it. Its ID may be that of a partition, or may end before the change arrives.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrackReference {
-    pub cycle: Cycle,
-    pub sighting: Sighting,
-    pub sources: Vec<Source>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CrewRequest {
     pub changes: Vec<CrewChange>,
@@ -64,8 +56,39 @@ pub struct CrewRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CrewAnswer {
-    /// Each is saved on a majority: the cycle that holds the change, or why it was refused.
-    pub outcomes: Vec<(CrewChangeId, Result<Cycle, String>)>,
+    /// Each is saved on a majority.
+    pub outcomes: Vec<(CrewChangeId, CrewOutcome)>,
     /// Of all changes of this radar that the root tier has had.
     pub max_id: CrewChangeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CrewOutcome {
+    Saved(Cycle),
+    /// The picture lacked the track, so the mark is that of a lost track at its last sighting.
+    Unmatched(Cycle),
+    Refused(String),
+}
+
+impl CrewOutcome {
+    /// Returns the first cycle that holds the change.
+    pub fn find_cycle(&self) -> Option<Cycle> {
+        match *self {
+            Self::Saved(cycle) | Self::Unmatched(cycle) => Some(cycle),
+            Self::Refused(_) => None,
+        }
+    }
+
+    pub fn find_error(&self) -> Option<&str> {
+        if let Self::Refused(error) = self { Some(error) } else { None }
+    }
+
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Saved(_) => "saved",
+            Self::Unmatched(_) => "unmatched",
+            Self::Refused(_) => "refused",
+        }
+    }
 }

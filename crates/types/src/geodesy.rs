@@ -183,6 +183,19 @@ impl BoundingBox {
     /// The area of a reader that needs no track.
     pub const EMPTY: Self = Self { west_deg: 0.0, south_deg: 0.0, east_deg: 0.0, north_deg: 0.0 };
 
+    /// Returns the box through the middles of the sides of a square about `center`.
+    pub fn from_center(center: GeoPoint, side_m: f64) -> Self {
+        let plane = LocalPlane::new(center);
+        let [west, south, east, north] = [[-0.5, 0.0], [0.0, -0.5], [0.5, 0.0], [0.0, 0.5]]
+            .map(|offset| plane.unproject(offset.map(|share| share * side_m)).to_geo_point());
+        Self {
+            west_deg: west.lon_deg,
+            south_deg: south.lat_deg,
+            east_deg: east.lon_deg,
+            north_deg: north.lat_deg,
+        }
+    }
+
     pub fn contains(&self, point: GeoPoint) -> bool {
         let (after_west, before_east) =
             (point.lon_deg >= self.west_deg, point.lon_deg <= self.east_deg);

@@ -16,7 +16,7 @@ export interface OutboxEntry {
   track: string;
   /** `null` is a removal, or a field that is unchanged. */
   changes: { [Name in keyof MarkFields]: MarkFields[Name] | null } | null;
-  state: "pending" | "saved" | "refused";
+  state: "pending" | "saved" | "unmatched" | "refused";
   cycle: number | null;
   error: string | null;
 }

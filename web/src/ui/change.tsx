@@ -7,19 +7,24 @@ import { dismissEntry, tokenPrompt } from "../marks/write";
 import { formatTime } from "../units";
 import { TokenForm } from "./panel";
 
+const UNMATCHED_TEXT =
+  "The track was not found, so the mark is saved at its last position. Mark it again.";
+
 export function ChangeNotices() {
-  const refused = outbox.value?.filter(({ state }) => state === "refused") ?? [];
+  const failed =
+    outbox.value?.filter(({ state }) => state === "refused" || state === "unmatched") ?? [];
   const pendingCount = pendingEntries.value.length;
-  if (changeNotices.value.length + refused.length + pendingCount === 0) return null;
+  if (changeNotices.value.length + failed.length + pendingCount === 0) return null;
   return (
     <section class="panel change-notices" aria-label="Changes">
       {changeNotices.value.toReversed().map((notice) => (
         <NoticeRow key={notice} notice={notice} />
       ))}
-      {refused.map((entry) => (
+      {failed.map((entry) => (
         <p key={entry.id} class="notice is-alarm" role="alert">
           <span>
-            <EntryText entry={entry} />. Not saved: {entry.error}.
+            <EntryText entry={entry} />.{" "}
+            {entry.error ? `Not saved: ${entry.error}.` : UNMATCHED_TEXT}
           </span>
           <button aria-label="Dismiss" onClick={() => void dismissEntry(entry.id)}>
             ×

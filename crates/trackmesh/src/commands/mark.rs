@@ -11,6 +11,7 @@ use super::{Outcome, connection::ConnectionArguments, output::print_line};
 
 /// Longer than a node waits for the outcome of a change.
 const TIMEOUT: Duration = Duration::from_secs(20);
+const UNMATCHED_TEXT: &str = "TRACK NOT FOUND: the mark was saved at its last position";
 
 #[derive(clap::Args)]
 #[command(after_help = "--token-file must hold the write token.")]
@@ -50,6 +51,10 @@ pub fn run(Arguments { track, connection, change }: Arguments) -> anyhow::Result
     let fields = json!({ "name": name, "classification": class, "note": note, "watched": watched });
     match NodeClient::new(&config, TIMEOUT)?.change_mark(track, (!remove).then_some(fields))? {
         MarkResult::Saved(cycle) => print_line(format!("Saved on a majority in cycle {cycle}."))?,
+        MarkResult::Unmatched(cycle) => {
+            print_line(format!("{UNMATCHED_TEXT} in cycle {cycle}."))?;
+            return Ok(Outcome::CheckFailed);
+        }
         MarkResult::Pending(id) => print_line(format!(
             "Pending as change {id} on the radar's disk. `trackmesh outbox` shows its outcome."
         ))?,
@@ -61,7 +66,7 @@ pub fn run(Arguments { track, connection, change }: Arguments) -> anyhow::Result
 pub struct OutboxArguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// First remove this saved or refused change from the list; needs the write token
+    /// First remove this finished change from the list; needs the write token
     #[arg(long, value_name = "ID")]
     dismiss: Option<u64>,
 }
@@ -85,6 +90,7 @@ pub fn run_outbox(
         });
         let state = match get_text("state") {
             "saved" => format!("saved in cycle {}", entry["cycle"]),
+            "unmatched" => format!("{UNMATCHED_TEXT} in cycle {}", entry["cycle"]),
             "refused" => format!("REFUSED: {}", get_text("error")),
             state => state.to_owned(),
         };
@@ -92,6 +98,7 @@ pub fn run_outbox(
             (&entry["id"], get_text("track"), fields.unwrap_or("removal".into()));
         print_line(format!("{id}  track {track}  {fields}  {state}"))?;
     }
-    let has_refusal = entries.iter().any(|entry| entry["state"] == "refused");
-    Ok(if has_refusal { Outcome::CheckFailed } else { Outcome::Success })
+    let has_failure =
+        entries.iter().any(|entry| entry["state"] == "refused" || entry["state"] == "unmatched");
+    Ok(if has_failure { Outcome::CheckFailed } else { Outcome::Success })
 }

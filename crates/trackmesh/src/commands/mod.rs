@@ -49,7 +49,7 @@ pub enum Command {
     Status(status::Arguments),
     /// Name, classify or watch a track, on a root or through the outbox of a radar
     Mark(mark::Arguments),
-    /// List the changes of marks that a radar has taken; exits 1 if one was refused
+    /// List the changes of marks that a radar has taken; exits 1 if one is refused or unmatched
     Outbox(mark::OutboxArguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),

@@ -2,8 +2,9 @@
 
 use prost::{Message, Oneof};
 use trackmesh_types::{
-    CREW_CHANGE_WINDOW, Classification, CrewAnswer, CrewChange, CrewRequest, Cycle, FixedPoint,
-    GeoPoint, MAX_CREW_CHANGE_ID, MarkPatch, NodeId, Sighting, Source, TrackId, TrackReference,
+    CREW_CHANGE_WINDOW, Classification, CrewAnswer, CrewChange, CrewOutcome, CrewRequest, Cycle,
+    FixedPoint, GeoPoint, MAX_CREW_CHANGE_ID, MarkPatch, NodeId, Sighting, Source, TrackId,
+    TrackReference,
 };
 
 use crate::DecodeError;
@@ -111,6 +112,8 @@ struct OutcomeMessage {
     cycle: u64,
     #[prost(string, optional, tag = "3")]
     error: Option<String>,
+    #[prost(bool, tag = "4")]
+    is_unmatched: bool,
 }
 
 impl CrewMessage {
@@ -123,10 +126,11 @@ impl CrewMessage {
                 radar: radar.map(|id| id.0.into()),
             })
         };
-        let write_outcome = |(id, result): (u64, Result<Cycle, String>)| OutcomeMessage {
+        let write_outcome = |(id, outcome): (u64, CrewOutcome)| OutcomeMessage {
             id,
-            cycle: result.as_ref().map_or(0, |cycle| cycle.0),
-            error: result.err(),
+            cycle: outcome.find_cycle().map_or(0, |cycle| cycle.0),
+            error: outcome.find_error().map(str::to_owned),
+            is_unmatched: matches!(outcome, CrewOutcome::Unmatched(_)),
         };
         let body = match self {
             Self::Request(request) => write_request(None, request),
@@ -151,8 +155,11 @@ impl CrewMessage {
                 })
             }
             Body::Answer(AnswerMessage { outcomes, max_id }) => {
-                let read_outcome =
-                    |OutcomeMessage { id, cycle, error }| (id, error.map_or(Ok(Cycle(cycle)), Err));
+                let read_outcome = |OutcomeMessage { id, cycle, error, is_unmatched }| match error {
+                    Some(error) => (id, CrewOutcome::Refused(error)),
+                    None if is_unmatched => (id, CrewOutcome::Unmatched(Cycle(cycle))),
+                    None => (id, CrewOutcome::Saved(Cycle(cycle))),
+                };
                 let outcomes = outcomes.into_iter().map(read_outcome).collect();
                 (max_id <= MAX_CREW_CHANGE_ID)
                     .then_some(Self::Answer(CrewAnswer { outcomes, max_id }))
@@ -169,7 +176,7 @@ fn write_change(
         let code = CLASSIFICATIONS.iter().position(|&known| Some(known) == classification);
         PatchMessage { name, classification: code.map(|code| code as u32), note, watched }
     };
-    let write_reference = |TrackReference { cycle, sighting, sources }| ReferenceMessage {
+    let write_reference = |TrackReference { cycle, sighting, sources, .. }| ReferenceMessage {
         cycle: cycle.0,
         time: sighting.time,
         lat_e5: sighting.position.lat_e5,
@@ -226,6 +233,7 @@ fn read_reference(message: ReferenceMessage) -> Option<TrackReference> {
         cycle: Cycle(cycle),
         sighting: Sighting { time, position, speed_cm_s, course_deg: course_deg.try_into().ok()? },
         sources: sources.chunks(3).map(read_source).collect::<Option<_>>()?,
+        clearance_m: 0,
     })
 }
 
@@ -250,10 +258,15 @@ mod tests {
                 cycle: Cycle(7),
                 sighting: Sighting { time: 1, position, speed_cm_s: 8, course_deg: 90 },
                 sources: vec![Source { radar: NodeId(17), boot: 2, number: 40 }],
+                clearance_m: 0,
             }),
         };
         let removal = CrewChange { changes: None, reference: None, ..change.clone() };
-        let outcomes = vec![(5, Ok(Cycle(7))), (6, Err("no".to_owned()))];
+        let outcomes = vec![
+            (5, CrewOutcome::Saved(Cycle(7))),
+            (6, CrewOutcome::Refused("no".to_owned())),
+            (7, CrewOutcome::Unmatched(Cycle(8))),
+        ];
         vec![
             (
                 CrewMessage::Request(CrewRequest { changes: vec![change], is_settled: true }),
@@ -271,7 +284,10 @@ mod tests {
             ),
             (
                 CrewMessage::Answer(CrewAnswer { outcomes, max_id: 6 }),
-                vec![18, 16, 10, 4, 8, 5, 16, 7, 10, 6, 8, 6, 26, 2, 110, 111, 16, 6],
+                vec![
+                    18, 24, 10, 4, 8, 5, 16, 7, 10, 6, 8, 6, 26, 2, 110, 111, 10, 6, 8, 7, 16, 8,
+                    32, 1, 16, 6,
+                ],
             ),
         ]
     }

@@ -8,7 +8,10 @@ use trackmesh_types::{
     ZoneKind,
 };
 
-use super::{alarms::acknowledge_alarms, zones::MAX_ALARM_ZONE_COUNT};
+use super::{
+    alarms::{acknowledge_alarms, raise_alarm},
+    zones::MAX_ALARM_ZONE_COUNT,
+};
 
 pub const MAX_MARK_COUNT: usize = 1000;
 pub const MAX_ZONE_COUNT: usize = 200;
@@ -65,28 +68,36 @@ pub fn find_survivor(picture: &Picture, id: TrackId) -> TrackId {
     chain.take(merges.len() + 1).last().unwrap_or(id)
 }
 
-/// Saves a mark for `track`, which the picture lacks, as that of a track that was lost at `sighting`.
+/// Saves a new mark for `track`, which the picture lacks, as that of a track that was lost at
+/// `sighting`. A watched one raises its alarm.
 pub fn mark_absent_track(
     picture: &mut Picture,
     track: TrackId,
     changes: &MarkPatch,
-    expected: &MarkPatch,
     sighting: Sighting,
 ) -> Result<(), EditError> {
-    let mut annotations = picture.annotations.clone();
+    let (mut annotations, fields) =
+        (picture.annotations.clone(), changes.apply_to(&MarkFields::default()));
+    if fields == MarkFields::default() {
+        return Err(EditError::Conflict(format!("track {track} is not in the picture")));
+    }
     if annotations.marks.len() >= MAX_MARK_COUNT {
         evict_mark(&mut annotations)?;
     }
-    let (fields, end) = (MarkFields::default(), Some((EndReason::Lost, sighting)));
-    let is_empty = changes.apply_to(&fields) == fields;
-    let blank = Mark { track, fields, edit_time: 0, has_stale_alarm: false, end };
-    annotations.marks.insert_record(Arc::new(blank));
-    let original = std::mem::replace(&mut picture.annotations, annotations);
-    let result = edit_mark(picture, track, changes, expected);
-    if result.is_err() || is_empty {
-        picture.annotations = original;
+    annotations.advance_revision(picture.cycle);
+    if fields.watched {
+        raise_alarm(&mut annotations, picture, AlarmCause::Ended, track, sighting);
     }
-    result
+    let (edit_time, end) = (picture.time.to_seconds(), Some((EndReason::Lost, sighting)));
+    annotations.marks.insert_record(Arc::new(Mark {
+        track,
+        fields,
+        edit_time,
+        has_stale_alarm: false,
+        end,
+    }));
+    picture.annotations = annotations;
+    Ok(())
 }
 
 fn edit_mark(

@@ -1,7 +1,9 @@
 //! Finds the track of a crew's change in the saved picture, and applies the change.
 
 use trackmesh_fusion::find_birth_cycle;
-use trackmesh_types::{CrewChange, EditError, Picture, Source, Track, TrackId, TrackReference};
+use trackmesh_types::{
+    CrewChange, CrewOutcome, EditError, Picture, Source, Track, TrackId, TrackReference,
+};
 
 use crate::root::annotations::{apply_annotation_edit, find_survivor, mark_absent_track};
 
@@ -10,27 +12,30 @@ pub fn apply_change(
     picture: &mut Picture,
     change: &CrewChange,
     is_settled: bool,
-) -> Option<Result<(), EditError>> {
+) -> Option<CrewOutcome> {
+    let (saved, unmatched) =
+        (CrewOutcome::Saved(picture.cycle), CrewOutcome::Unmatched(picture.cycle));
+    let to_outcome = |result: Result<(), EditError>, success| {
+        Some(result.map_or_else(|error| CrewOutcome::Refused(error.to_string()), |()| success))
+    };
     if let Err(text) = change.to_edit(TrackId(1)).validate() {
-        return Some(Err(EditError::Invalid(text)));
+        return to_outcome(Err(EditError::Invalid(text)), saved);
     }
     let survivor = find_survivor(picture, change.track);
     let is_known = picture.find_track(survivor).is_some()
         || picture.annotations.marks.find_record(survivor.0).is_some();
-    let Some(reference) = change.reference.as_ref().filter(|_| !is_known) else {
-        return Some(apply_annotation_edit(picture, &change.to_edit(change.track)));
-    };
-    match (find_successor(picture, reference), &change.changes) {
-        (Some(track), _) => Some(apply_annotation_edit(picture, &change.to_edit(track))),
-        (None, _) if !is_settled => None,
-        (None, Some(changes)) => Some(mark_absent_track(
-            picture,
-            change.track,
-            changes,
-            &change.expected,
-            reference.sighting,
-        )),
-        (None, None) => Some(apply_annotation_edit(picture, &change.to_edit(change.track))),
+    let reference = change.reference.as_ref().filter(|_| !is_known);
+    let successor = reference.and_then(|reference| find_successor(picture, reference));
+    match (reference.filter(|_| successor.is_none()), &change.changes) {
+        (Some(_), _) if !is_settled => None,
+        (Some(reference), Some(changes)) => to_outcome(
+            mark_absent_track(picture, change.track, changes, reference.sighting),
+            unmatched,
+        ),
+        _ => {
+            let edit = change.to_edit(successor.unwrap_or(change.track));
+            to_outcome(apply_annotation_edit(picture, &edit), saved)
+        }
     }
 }
 

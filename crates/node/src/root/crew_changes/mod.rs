@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewRequest, Cycle, EditError,
+    CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, CrewRequest, Cycle,
     Instant, MAX_CREW_CHANGE_ID, NodeId, Picture, StateTableId,
 };
 use trackmesh_wire::messages::crew_changes::CrewMessage;
@@ -73,12 +73,12 @@ impl CrewChanges {
                 {
                     continue;
                 }
-                let Some(result) = apply_change(picture, change, request.is_settled) else {
+                let Some(outcome) = apply_change(picture, change, request.is_settled) else {
                     waiting_tracks.push(change.track);
                     continue;
                 };
                 applied_count += 1;
-                outcomes.insert_outcome(radar, change.id, result.map(|()| picture.cycle));
+                outcomes.insert_outcome(radar, change.id, outcome);
             }
         }
         let table = outcomes.0.into_iter().collect();
@@ -87,7 +87,7 @@ impl CrewChanges {
 }
 
 /// The key is the radar and the ID of the change. The first field is the cycle that holds the change,
-/// or 0 if it was refused. The further fields are then the characters of the reason.
+/// and a second of 1 means that it is unmatched. A refusal has 0, and the characters of its reason.
 struct Outcomes(BTreeMap<u64, Vec<i64>>);
 
 fn to_key(radar: NodeId, id: CrewChangeId) -> u64 {
@@ -106,14 +106,15 @@ impl Outcomes {
     }
 
     /// Returns `None` if the change has certainly had no outcome.
-    fn find_result(&self, radar: NodeId, id: CrewChangeId) -> Option<Result<Cycle, String>> {
+    fn find_result(&self, radar: NodeId, id: CrewChangeId) -> Option<CrewOutcome> {
         let ids = self.list_ids(radar);
         match self.0.get(&to_key(radar, id)).map(Vec::as_slice) {
             Some([0, codes @ ..]) => {
-                Some(Err(codes.iter().filter_map(|&code| char::from_u32(code as u32)).collect()))
+                Some(CrewOutcome::Refused(codes.iter().filter_map(|&code| char::from_u32(code as u32)).collect()))
             }
-            Some(&[cycle, ..]) => Some(Ok(Cycle(cycle as u64))),
-            _ if ids.len() >= RETAINED_COUNT && id < ids[0] => Some(Err(
+            Some(&[cycle, 1, ..]) => Some(CrewOutcome::Unmatched(Cycle(cycle as u64))),
+            Some(&[cycle, ..]) => Some(CrewOutcome::Saved(Cycle(cycle as u64))),
+            _ if ids.len() >= RETAINED_COUNT && id < ids[0] => Some(CrewOutcome::Refused(
                 "the roots have had later changes of this radar, whose disk or clock must have gone \
                  back. They may have saved this one earlier; check the mark"
                     .into(),
@@ -122,16 +123,12 @@ impl Outcomes {
         }
     }
 
-    fn insert_outcome(
-        &mut self,
-        radar: NodeId,
-        id: CrewChangeId,
-        result: Result<Cycle, EditError>,
-    ) {
-        let fields = match result {
-            Ok(cycle) => vec![cycle.0 as i64],
-            Err(error) => {
-                [0].into_iter().chain(error.to_string().chars().map(|c| c as i64)).collect()
+    fn insert_outcome(&mut self, radar: NodeId, id: CrewChangeId, outcome: CrewOutcome) {
+        let fields = match outcome {
+            CrewOutcome::Saved(cycle) => vec![cycle.0 as i64],
+            CrewOutcome::Unmatched(cycle) => vec![cycle.0 as i64, 1],
+            CrewOutcome::Refused(error) => {
+                [0].into_iter().chain(error.chars().map(|c| c as i64)).collect()
             }
         };
         self.0.insert(to_key(radar, id), fields);

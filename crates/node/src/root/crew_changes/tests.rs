@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use trackmesh_types::*;
+use trackmesh_types::{CrewOutcome::*, *};
 use trackmesh_wire::{decode_picture, encode_log_entry};
 
 use super::*;
@@ -67,7 +67,7 @@ fn list_names(picture: &Picture) -> Vec<(TrackId, &str)> {
     picture.annotations.marks.iter().map(|mark| (mark.track, &*mark.fields.name)).collect()
 }
 
-fn list_results(picture: &Picture, changes: &[CrewChange]) -> Vec<Result<Cycle, String>> {
+fn list_results(picture: &Picture, changes: &[CrewChange]) -> Vec<CrewOutcome> {
     let answer = Outcomes::read(picture).build_answer(RADAR, changes);
     answer.outcomes.into_iter().map(|(_, result)| result).collect()
 }
@@ -82,7 +82,7 @@ fn a_change_that_is_repeated_much_later_takes_effect_once() {
     picture.cycle = picture.cycle + 100_000;
     let picture = apply_request(&apply_request(&picture, &[], true), &changes, true);
     assert_eq!(list_names(&picture), []);
-    assert_eq!(list_results(&picture, &changes), [Ok(Cycle(2001))]);
+    assert_eq!(list_results(&picture, &changes), [Saved(Cycle(2001))]);
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn a_conflict_is_refused_for_good_and_keeps_its_reason() {
     rename_ashore(&mut picture, "");
     let picture = apply_request(&picture, &changes, true);
     let reason = "nothing was changed: another officer has changed the name of track 5";
-    assert_eq!(list_results(&picture, &changes), [Err(reason.to_owned()), Ok(Cycle(2001))]);
+    assert_eq!(list_results(&picture, &changes), [Refused(reason.to_owned()), Saved(Cycle(2001))]);
     assert_eq!(list_names(&picture), []);
 }
 
@@ -108,7 +108,7 @@ fn a_change_from_an_old_disk_is_not_applied_after_its_outcome_has_left() {
     }
     let picture = apply_request(&picture, &first, true);
     assert_eq!(list_names(&picture), []);
-    assert!(list_results(&picture, &first)[0].as_ref().unwrap_err().contains("check the mark"));
+    assert!(list_results(&picture, &first)[0].find_error().unwrap().contains("check the mark"));
     assert_eq!(Outcomes::read(&picture).build_answer(RADAR, &[]).max_id, 39);
     assert_eq!(Outcomes::read(&picture).0.len(), RETAINED_COUNT);
 }
@@ -117,9 +117,15 @@ fn a_change_from_an_old_disk_is_not_applied_after_its_outcome_has_left() {
 fn the_id_of_a_partition_leads_to_the_track_of_its_source_unless_the_number_was_reused() {
     let track = TrackId::first_partial(RADAR, Cycle(1_800_000_000));
     let build_change = |cycle| {
-        let reference =
-            TrackReference { cycle, sighting: Sighting::default(), sources: vec![SOURCE] };
-        [CrewChange { track, reference: Some(reference), ..build_renaming(1, "", "Skiff") }]
+        let reference = TrackReference {
+            cycle,
+            sighting: Sighting::default(),
+            sources: vec![SOURCE],
+            clearance_m: 0,
+        };
+        let (changes, reference) =
+            (Some(MarkPatch { watched: Some(true), ..build_name_patch("Skiff") }), Some(reference));
+        [CrewChange { track, changes, reference, ..build_renaming(1, "", "") }]
     };
     let picture = apply_request(&create_picture(), &build_change(BIRTH_CYCLE), false);
     assert_eq!(list_names(&picture), [(TRACK, "Skiff")]);
@@ -130,4 +136,9 @@ fn the_id_of_a_partition_leads_to_the_track_of_its_source_unless_the_number_was_
     let picture = apply_request(&picture, &changes, true);
     assert_eq!(list_names(&picture), [(track, "Skiff")]);
     assert_eq!(picture.annotations.marks[0].end, Some((EndReason::Lost, Sighting::default())));
+    assert_eq!(list_results(&picture, &changes), [Unmatched(picture.cycle)]);
+    assert_eq!(
+        Vec::from_iter(picture.annotations.alarms.iter().map(|a| (a.cause, a.track))),
+        [(AlarmCause::Ended, track)]
+    );
 }
