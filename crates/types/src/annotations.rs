@@ -126,16 +126,18 @@ pub struct ZoneFilter {
     pub domain: Option<Domain>,
     pub min_speed_cm_s: Option<u32>,
     pub max_speed_cm_s: Option<u32>,
-    /// Passes only tracks without a transponder that has been heard lately, and no own unit.
+    /// Passes only tracks without a transponder that has been heard lately.
     pub not_transmitting: bool,
 }
 
 impl ZoneFilter {
+    /// A unit passes `not_transmitting` without an alarm. It is then an occupant, and raises none
+    /// either while a restart of its radar leaves only its echo.
     pub fn is_match(&self, track: &Track, is_unit: bool) -> bool {
         let speeds = self.min_speed_cm_s.unwrap_or(0)..=self.max_speed_cm_s.unwrap_or(u32::MAX);
         self.domain.is_none_or(|domain| [domain, Domain::Unknown].contains(&track.domain))
             && speeds.contains(&convert_to_cm_s(track.speed_mps()))
-            && !(self.not_transmitting && (is_unit || track.is_transmitting()))
+            && !(self.not_transmitting && !is_unit && track.is_transmitting())
     }
 }
 

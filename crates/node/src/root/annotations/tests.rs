@@ -128,6 +128,25 @@ impl Log {
 }
 
 #[test]
+fn a_unit_is_no_dark_vessel_also_while_its_radar_restarts_inside_the_zone() {
+    let filter = ZoneFilter { not_transmitting: true, ..ZoneFilter::default() };
+    let mut log = Log::create_with_zone(Vec::new(), build_zone(1000.0, filter));
+    let radars = [(17, true), (18, false)].map(|(id, has_unit_track)| RadarCoverage {
+        has_unit_track,
+        ..RadarCoverage::create_unheard(NodeId(id))
+    });
+    let build_own_track = |id, radar| Track {
+        sources: [Source { radar: NodeId(radar), boot: 1, number: UNIT_TRACK_NUMBER }].into(),
+        ..build_track(id, 0.0)
+    };
+    log.append_tracks(Vec::new());
+    log.append_ends(vec![build_own_track(1, 17), build_own_track(2, 18)], &[]);
+    log.picture.radars = radars.into();
+    log.append_tracks(vec![build_track(1, 0.0), build_track(2, 0.0)]);
+    assert_eq!(log.list_open_alarms(), [(ENTRY, 2)]);
+}
+
+#[test]
 fn a_track_on_the_border_raises_one_alarm_and_another_after_it_has_left() {
     let tracks = vec![build_track(1, 0.0), build_track(2, -1200.0)];
     let mut log = Log::create_with_zone(tracks, build_zone(1000.0, ZoneFilter::default()));

@@ -119,7 +119,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
             state.zone_crossings.find_record(track.id.0).map(|crossing| crossing.value),
         ]
         .map(|bits| bits.unwrap_or(0) & !new_zone_bits);
-        let mut zone_bits = 0;
+        let (mut zone_bits, is_unit) = (0, picture.find_unit(track).is_some());
         for zone in &zones {
             let [was_occupied, is_crossed, is_edited] =
                 [old_bits, crossed_bits, edited_zone_bits].map(|bits| bits & zone.bit != 0);
@@ -130,8 +130,9 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
             // The filter applies only to an entry: a track that slows down inside has not left.
             let is_entering = !was_occupied
                 && (is_crossed || zone.polygon.contains_point(point))
-                && zone.filter.is_match(track, picture.find_unit(track).is_some());
-            if is_entering && (is_crossed || !is_edited) {
+                && zone.filter.is_match(track, is_unit);
+            let is_exempt = is_unit && zone.filter.not_transmitting;
+            if is_entering && !is_exempt && (is_crossed || !is_edited) {
                 let (cause, sighting) =
                     (AlarmCause::Entry { zone: zone.id }, Sighting::from_track(picture, track, 0));
                 raise_alarm(annotations, picture, cause, track.id, sighting);
