@@ -108,6 +108,18 @@ fn assert_stated_doubt(
         "share of the tracks beyond 3 accuracy_m"
     );
     assert_eq!(list_alarms(sector), expected_alarms);
+    let listed = Vec::from_iter(
+        picture
+            .tracks
+            .iter()
+            .filter(|it| !it.is_stale())
+            .flat_map(|track| track.sources.iter())
+            .filter_map(|source| sector.target_by_source.get(source).copied()),
+    );
+    let is_held = |index: &usize| {
+        sector.radars.iter().any(|it| !it.is_silent && !it.hidden_targets.contains(index))
+    };
+    assert!((0..sector.targets.len()).filter(is_held).all(|index| listed.contains(&index)));
     picture
 }
 

@@ -8,7 +8,11 @@ use std::borrow::Cow;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Alignment, GeoPoint, LocalPlane, NodeId, Picture, StateTableId, Track};
 
-use super::{store::Store, uncorrected_bias::CommonBias};
+use super::{
+    store::Store,
+    suspected_duplicates::{link_suspected_duplicates, move_position_m},
+    uncorrected_bias::CommonBias,
+};
 use crate::estimate::{split_vector, subtract};
 
 /// The root mean square of a displacement that is as likely as none, over that displacement.
@@ -26,10 +30,8 @@ struct FrameError {
 pub struct FrameErrors(FxHashMap<NodeId, FrameError>);
 
 /// Returns how far `correction` moves a track at `offset_m` from its radar.
-pub(super) fn compute_displacement_m(correction: Alignment, offset_m @ [x, y]: [f64; 2]) -> f64 {
-    let (sin, cos) = libm::sincos(f64::from(correction.heading_deg).to_radians());
-    let turn_m = subtract([x * cos - y * sin, x * sin + y * cos], offset_m);
-    split_vector(subtract(turn_m, correction.offset_m.map(f64::from))).0
+pub(super) fn compute_displacement_m(correction: Alignment, offset_m: [f64; 2]) -> f64 {
+    split_vector(subtract(move_position_m(correction, offset_m), offset_m)).0
 }
 
 /// Saves the errors of the radars in `picture`, and adds them to the accuracy of its tracks.
@@ -60,6 +62,13 @@ pub(super) fn add_frame_errors(store: &Store, picture: &mut Picture) {
     let errors = FrameErrors::from_picture(picture);
     if errors.0.is_empty() {
         return;
+    }
+    let mut suspects = Vec::from_iter(
+        errors.0.iter().filter(|(_, it)| it.suspected_error != Alignment::default()),
+    );
+    suspects.sort_unstable_by_key(|&(id, _)| id);
+    for (&id, error) in suspects {
+        link_suspected_duplicates(picture, id, &error.plane, error.suspected_error);
     }
     for track in &mut picture.tracks {
         let (common_m, suspected_m) = errors.compute_errors_m(track);

@@ -45,6 +45,7 @@ mod rows;
 mod saved_state;
 mod store;
 mod survey;
+mod suspected_duplicates;
 mod track;
 mod track_table;
 mod tracks;

@@ -1,6 +1,6 @@
 //! What no two references decide widens the errors, until other radars or an operator resolve it.
 
-use trackmesh_types::Alignment;
+use trackmesh_types::{Alignment, TrackId};
 
 use super::{attribution::create_group, persistence::run_failover, *};
 
@@ -126,4 +126,24 @@ fn a_bias_estimate_outlasts_a_reboot_after_a_long_outage() {
     let after = sector.radars[0].bias;
     assert!((after.mean.heading_deg - 1.0).abs() < 0.2, "{after:?}");
     assert!((1.5 * before.sigma.heading_deg..0.25).contains(&after.sigma.heading_deg), "{after:?}");
+}
+
+#[test]
+fn the_duplicates_of_two_radars_that_contradict_each_other_are_linked() {
+    for (error, faulty_index) in [(POSITION_ERROR, 0), (HEADING_ERROR, 1), (BOTH_ERRORS, 0)] {
+        let mut sector = Sector::new(1, 2, create_ships(1, 30));
+        sector.radars[faulty_index].true_bias = error;
+        let picture = sector.run_cycles(20);
+        let is_right = |(track, id): (&Track, &TrackId)| {
+            sector.list_targets(track) == sector.list_targets(picture.find_track(*id).unwrap())
+        };
+        let links = picture.tracks.iter().flat_map(|it| it.possibly.iter().map(move |id| (it, id)));
+        let (right, wrong): (Vec<_>, Vec<_>) = links.partition(|&link| is_right(link));
+        let counts = [right.len(), wrong.len(), picture.tracks.len() - 30];
+        // Displaced tracks also get ordinary hints at the targets that they fall on.
+        assert!(
+            counts[0] >= counts[2] * 9 / 10 && counts[1] <= counts[0] / 10 && counts[2] > 20,
+            "{error:?}: {counts:?}"
+        );
+    }
 }

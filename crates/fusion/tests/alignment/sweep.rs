@@ -245,7 +245,7 @@ fn a_random_heading_error_of_one_of_two_radars_widens_the_errors() {
         sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
         sector
     });
-    assert!(false_share <= 0.25, "false_share={false_share}");
+    assert!(false_share <= 0.15, "false_share={false_share}");
 }
 
 #[test]

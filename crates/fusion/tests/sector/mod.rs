@@ -169,7 +169,7 @@ pub struct Sector {
     pub plane: LocalPlane,
     pub cycle: Cycle,
     rng: Pcg64,
-    target_by_source: BTreeMap<Source, usize>,
+    pub target_by_source: BTreeMap<Source, usize>,
 }
 
 impl Sector {
