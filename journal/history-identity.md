@@ -70,4 +70,6 @@ A parent and its recovered child counted in one range. After a common loss of po
 |---|---|
 | Alternate blocks of IDs among 16 lanes | Every history would skip, and a cold start of 300,000 targets would outrun the time-based bound by 48 cycles |
 | Move apart once the epochs meet | They can save for days before that |
-| Each new epoch moves 1 to 64 ranges of 10¹⁴ ahead | Chosen. A parent never meets a child. IDs then have 15 or 16 digits, and two children share a range once in 64 cases |
+| Each new epoch moves 1 to 64 ranges of 10¹⁴ ahead | Built first. Two children shared a range once in 64 cases, but IDs passed 2⁵³ after 2 to 4 epochs, and the console showed odd IDs as their neighbours |
+| Wrap around below 2⁵³ | Merges and history queries need IDs that count up |
+| Each new epoch moves one range ahead, up to the last below 2⁵³ | Chosen. A parent never meets a child in 89 epochs. Two children share a range, and keep the distance of their offsets |

@@ -71,11 +71,14 @@ fn create_list(index: usize, time: UnixTime) -> TrackList {
     }
 }
 
-/// Asserts that counting from `next_id` reaches no ID of a history that has stopped at `other_id`.
+/// Asserts that counting from `next_id` reaches no ID of a history that has stopped at `other`.
 #[track_caller]
-fn assert_unused(next_id: TrackId, other_id: TrackId) {
+fn assert_unused(next_id: TrackId, other: &Picture) {
+    let other_id = other.next_track_id;
+    // The IDs from before the fork are below this.
+    let min_id = next_id.find_range_start(0).0 + TrackId::compute_time_based(other.cycle).0;
     let is_above = next_id.0 >= other_id.0 + MAX_IDS_PER_CYCLE;
-    let is_in_earlier_range = next_id < other_id.find_range_start(0);
+    let is_in_earlier_range = (min_id..other_id.find_range_start(0).0).contains(&next_id.0);
     assert!(
         is_above || is_in_earlier_range,
         "the next ID is {next_id}, and that of the other {other_id}"
@@ -269,7 +272,7 @@ impl Tier {
     fn expect_ids_after(&mut self, index: usize, lost: &Picture) {
         self.run_for_ms(3000);
         let next_id = self.wait_for_publication(index).picture.next_track_id;
-        assert_unused(next_id, lost.next_track_id);
+        assert_unused(next_id, lost);
     }
 }
 
@@ -331,11 +334,11 @@ fn an_outage_as_long_as_the_gap_of_a_discarded_recovery_issues_none_of_its_ids()
         tier.begin_epoch(0, 1);
         tier.stations[1..].iter_mut().for_each(|station| station.node = None);
         tier.run_for_ms(outage_ms);
-        let discarded_id = tier.get_last_picture(0).next_track_id;
+        let discarded = tier.get_last_picture(0);
         (tier.stations[0].disk, tier.isolated_index) = (Arc::default(), None);
         (0..STATION_COUNT).for_each(|index| tier.join_epoch(index, epoch));
         let next_id = tier.wait_for_publication(1).picture.next_track_id;
-        assert_unused(next_id, discarded_id);
+        assert_unused(next_id, &discarded);
     }
 }
 

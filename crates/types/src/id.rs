@@ -95,8 +95,10 @@ impl TrackId {
     pub const EPOCH: Cycle = Cycle(1_767_225_600);
     /// Lower IDs are from before the first gap of a history, after which they are time-based.
     pub const MIN_TIME_BASED: Self = Self(1_000_000_000_000);
-    /// Time-based IDs fill a range of this length in 31 years. Each new epoch moves to a later range.
+    /// Time-based IDs fill a range of this length in 31 years. Each new epoch moves to the next range.
     pub const RANGE_LENGTH: u64 = 100_000_000_000_000;
+    /// JSON parsers that use doubles round larger integers, so the ranges end below it.
+    const MAX_EXACT: u64 = 1 << 53;
     const PARTIAL_FLAG: u64 = 1 << 63;
     const SEQUENCE_BITS: u32 = 46;
     const SEQUENCE_MASK: u64 = (1 << Self::SEQUENCE_BITS) - 1;
@@ -108,7 +110,7 @@ impl TrackId {
 
     /// Returns the start of the range that follows that of this global ID by `range_count`.
     pub fn find_range_start(self, range_count: u64) -> Self {
-        let last_index = Self::PARTIAL_FLAG / Self::RANGE_LENGTH - 1;
+        let last_index = Self::MAX_EXACT / Self::RANGE_LENGTH - 1;
         Self((self.0 / Self::RANGE_LENGTH + range_count).min(last_index) * Self::RANGE_LENGTH)
     }
 
@@ -187,6 +189,12 @@ mod tests {
         for text in ["ab", "+0000000000000ab", "00000000000000ag", ""] {
             assert!(text.parse::<EpochId>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn the_last_range_of_ids_is_exact_in_a_double() {
+        let start = (0..200).fold(TrackId(1), |id, _| id.find_range_start(1));
+        assert!(((1 << 52)..(1 << 53)).contains(&(start.0 + TrackId::RANGE_LENGTH)));
     }
 
     #[test]

@@ -9,8 +9,6 @@ use crate::context::Context;
 
 /// A new leader takes over within this many cycles of the last saved picture.
 const MAX_FAILOVER_CYCLES: u64 = 2;
-/// A new epoch takes one of this many ranges of IDs after that of its parent.
-const RANGE_CHOICE_COUNT: u64 = 64;
 
 #[derive(Default)]
 pub struct Continuity {
@@ -153,11 +151,10 @@ fn count_offset_cycles(base: &Picture, cycle: Cycle, time: UnixTime) -> u64 {
 /// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
 ///
 /// The parent of a new epoch may still be saving, so that epoch leaves its range of IDs. Two children
-/// of one parent can draw one range and skip in one cycle, so each also has its own offset.
+/// of one parent share a range and can skip in one cycle, so each also has its own offset.
 fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle, replica: &Replica) {
     let epoch = replica.get_epoch();
-    let range_count =
-        if base.epoch == epoch { 0 } else { 1 + (epoch.0 >> 56) % RANGE_CHOICE_COUNT };
+    let range_count = u64::from(base.epoch != epoch);
     let range_start = base.next_track_id.find_range_start(range_count);
     let quarter = TrackId::RESERVED_PER_CYCLE / 4;
     let offset = if epoch == EpochId::RELEASED { 0 } else { quarter + epoch.0 % (2 * quarter) };
