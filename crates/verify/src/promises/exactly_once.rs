@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{Track, TrackId};
+use trackmesh_types::{Source, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity, ends::RESUME_CYCLES};
 use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
@@ -21,7 +21,8 @@ struct ExtraStreaks {
 #[derive(Default)]
 pub struct ExactlyOnceChecker {
     extra_streaks: FxHashMap<TargetId, ExtraStreaks>,
-    /// The first step without a source of each track that has neither a source nor a transponder.
+    /// The first step without a source of each track that has neither a source nor a transponder,
+    /// or 0 if it could have gone on listing one.
     sourceless_steps: FxHashMap<TrackId, Step>,
 }
 
@@ -53,7 +54,16 @@ impl ExactlyOnceChecker {
         let tracks = matched.picture.tracks.iter();
         let sourceless =
             tracks.filter(|track| track.sources.is_empty() && !track.is_self_reported());
-        let find_step = |id| self.sourceless_steps.get(&id).copied().unwrap_or(scene.step);
+        let is_reused = |&source: &Source| scene.truth.sources.find_replaced(source).is_some();
+        let find_step = |id| {
+            let old_track = matched.previous.as_ref().and_then(|picture| picture.find_track(id));
+            let is_excused = old_track.is_none_or(|track| track.sources.iter().all(is_reused));
+            self.sourceless_steps.get(&id).copied().unwrap_or(if is_excused {
+                scene.step
+            } else {
+                0
+            })
+        };
         self.sourceless_steps = sourceless.map(|track| (track.id, find_step(track.id))).collect();
         if !scene.is_overloaded() {
             check_ghosts(matched, &self.sourceless_steps, tally);

@@ -5,18 +5,29 @@ use trackmesh_verify::ViolationKind::*;
 
 use crate::ideal::*;
 
+/// The ships vanish at 20 s, and the aircraft that appear at 90 s reuse some of their numbers.
 #[test]
-fn a_track_without_sources_may_stay_only_stale_and_for_the_cycles_of_a_resumption() {
-    let ship =
-        "{ domain = 'surface', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0], end_s = 10 }";
-    for (is_stale, first_ghost_step) in [(true, 16), (false, 10)] {
-        let mut run = Run::new(&describe_still_sector(ship));
-        let track = Track { sources: [].into(), ..run.pictures[9].tracks[0].clone() };
-        for (age, picture) in (1..).zip(&mut run.pictures[10..]) {
-            let age_cycles = if is_stale { age } else { 0 };
-            picture.tracks = vec![Track { age_cycles, observation_age_s: age, ..track.clone() }];
-            picture.ended.clear();
-        }
+fn a_track_may_lack_sources_only_after_their_reuse_while_stale_and_for_a_resumption() {
+    let scenario = "
+        duration_s = 130
+        targets = [
+            { domain = 'surface', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], end_s = 20 },
+            { domain = 'air', count = 100, area_km = [2, 2, 8, 8], speed_mps = [0, 0], start_s = 90 },
+        ]
+        radars = [{ kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], track_break_rate = 0, false_track_rate = 0 }]";
+    for (is_reused, is_stale, first_ghost_step) in
+        [(true, true, 106), (true, false, 100), (false, true, 100)]
+    {
+        let mut run =
+            Run::with_partition(scenario, &Partition { nodes: vec![NodeId(4)], steps: 15..130 });
+        let aircraft = &run.partial_pictures[100].tracks;
+        let mut ships = run.pictures[99].tracks.iter();
+        let ship =
+            ships.find(|ship| aircraft.iter().any(|it| it.sources == ship.sources) == is_reused);
+        run.edit_track(ship.unwrap().id, 100..130, |track| {
+            track.sources = [].into();
+            track.age_cycles *= u32::from(is_stale);
+        });
         let kinds = run.verify().promises.exactly_once.kinds;
         assert_eq!(kinds[&Ghost].by_step.keys().next(), Some(&first_ghost_step));
     }
