@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use rcgen::{
-    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    BasicConstraints, Certificate, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
     GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
 use rustls_pki_types::{CertificateDer, pem::PemObject};
@@ -61,6 +61,11 @@ impl CertificateAuthority {
         read().with_context(|| format!("cannot read the CA key {}", path.display()))
     }
 
+    /// Returns an authority with a new key that no file holds.
+    pub fn create_ephemeral(permitted_names: &[PermittedName]) -> anyhow::Result<Self> {
+        Self::from_limited_key(&KeyPair::generate()?.serialize_pem(), permitted_names)
+    }
+
     /// The key alone defines the authority. Its name holds the key identifier, so that a client
     /// can trust the authorities of several fleets.
     pub fn from_key_pem(key_pem: &str) -> anyhow::Result<Self> {
@@ -107,10 +112,17 @@ impl CertificateAuthority {
 
     /// Writes a new key and a server certificate for the host names and addresses in `names`,
     /// replacing both `files`.
-    ///
-    /// The certificate is valid from 1975 to 4096, so a wrong clock cannot cut a client off.
     pub fn issue_certificate(&self, names: Vec<String>, files: &TlsConfig) -> anyhow::Result<()> {
-        let mut parameters = CertificateParams::new(&*names)?;
+        let (key, certificate) = self.sign_certificate(&names)?;
+        // If an old file cannot be removed, creating the new one reports the error.
+        let _ = fs::remove_file(&files.key_file);
+        create_private_file(&files.key_file, &key.serialize_pem())?;
+        write_file(&files.certificate_file, &certificate.pem())
+    }
+
+    /// The certificate is valid from 1975 to 4096, so a wrong clock cannot cut a client off.
+    pub fn sign_certificate(&self, names: &[String]) -> anyhow::Result<(KeyPair, Certificate)> {
+        let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, "Trackmesh node");
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -120,10 +132,7 @@ impl CertificateAuthority {
         let certificate = parameters.signed_by(&key, &self.issuer)?;
         self.verify_certificate(certificate.der())
             .with_context(|| format!("ca.crt does not permit all of {}", names.join(", ")))?;
-        // If an old file cannot be removed, creating the new one reports the error.
-        let _ = fs::remove_file(&files.key_file);
-        create_private_file(&files.key_file, &key.serialize_pem())?;
-        write_file(&files.certificate_file, &certificate.pem())
+        Ok((key, certificate))
     }
 
     fn verify_certificate(&self, certificate: &CertificateDer) -> anyhow::Result<()> {

@@ -64,7 +64,10 @@ fn a_limited_authority_verifies_only_the_permitted_names() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     write_config(path, 1, "node.key");
-    let limits = ["--permit", "127.0.0.0/8", "--permit", "localhost", "--permit", "coast.example"];
+    let limits = ["--permit", "coast.example"];
+    let error =
+        issue_certificates(path, &[&["1.toml", "--name", "bank.example"], &limits[..]].concat());
+    assert!(error.unwrap_err().contains("--permit bank.example") && !path.join("ca.crt").exists());
     assert_eq!(issue_certificates(path, &[&["1.toml"], &limits[..]].concat()), Ok(()));
     let issue = |name| issue_certificates(path, &["1.toml", "--overwrite", "--name", name]);
     assert_eq!(issue("north.coast.example"), Ok(()));

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use trackmesh_runtime::{
     certificate::{CertificateAuthority, PermittedName},
     config::{Config, resolve_path},
@@ -86,7 +86,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         "--permit limits only a new ca.crt; delete the present one, and give the clients the new one"
     );
     if !arguments.permitted_names.is_empty() {
-        open_authority(&directory, &arguments.permitted_names)?;
+        // A node that listens on all addresses is also reached by these.
+        let local_names =
+            ["localhost", "127.0.0.1", "::1"].into_iter().flat_map(parse_permitted_name);
+        let permitted_names =
+            Vec::from_iter(arguments.permitted_names.into_iter().chain(local_names));
+        let trial = CertificateAuthority::create_ephemeral(&permitted_names)?;
+        for name in requests.values().flat_map(|(_, names)| names) {
+            trial
+                .sign_certificate(std::slice::from_ref(name))
+                .with_context(|| format!("add --permit {name}"))?;
+        }
+        open_authority(&directory, &permitted_names)?;
     }
     for (files, mut names) in requests.into_values() {
         let path = &files.certificate_file;
