@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Description, Distress, Identity, NodeId, TransponderId, TransponderLoss};
+use crate::{Description, Distress, Identity, NodeId, TransponderId};
 
 /// The order of the variants is that of the picture encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,17 +43,6 @@ pub struct UnlocatedBeacon {
 impl UnlocatedBeacon {
     /// The most beacons that one node reports, and that one picture lists.
     pub const MAX_COUNT: usize = 100;
-
-    /// Returns each beacon of `losses` once, in the order of the MMSIs.
-    pub fn list_from_losses(losses: &[TransponderLoss]) -> Vec<Self> {
-        let mut beacons = Vec::from_iter(losses.iter().flat_map(|loss| {
-            loss.unlocated_mmsis.iter().map(|&mmsi| Self { mmsi, receiver: loss.node })
-        }));
-        beacons.sort_unstable();
-        beacons.dedup_by_key(|beacon| beacon.mmsi);
-        beacons.truncate(Self::MAX_COUNT);
-        beacons
-    }
 }
 
 impl Description {

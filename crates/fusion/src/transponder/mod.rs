@@ -10,6 +10,6 @@ mod rules;
 pub use trackmesh_types::{TransponderReply, TransponderReport};
 
 pub use self::{
-    outbox::TransponderOutbox,
+    outbox::{TransponderOutbox, UNLOCATED_HOLD_CYCLES},
     rules::{HEARTBEAT_CYCLES, compute_description_digest, compute_pause_cycles},
 };

@@ -21,7 +21,7 @@ const URGENT_REPEAT_CYCLES: u64 = 2;
 /// The count of dropped messages returns to 0 after this long without one.
 const LOSS_HOLD_CYCLES: u64 = 60;
 /// A beacon sends one burst a minute, and a receiver can miss one.
-const UNLOCATED_HOLD_CYCLES: u64 = 150;
+pub const UNLOCATED_HOLD_CYCLES: u64 = 150;
 /// A fix is sent again after this long, because its report may have been lost.
 const REPEAT_CYCLES: u64 = 15;
 /// The first repetition of a rare fix whose transmitter has no track ID yet.
@@ -64,6 +64,8 @@ pub struct TransponderOutbox {
     dropped_cycle: Cycle,
     /// As in `TransponderLoss`, each with the cycle of its last message.
     unlocated_cycles: BTreeMap<u32, Cycle>,
+    /// Those that have been heard since the last cycle in contact with the global root.
+    undelivered_mmsis: BTreeSet<u32>,
     is_active: bool,
 }
 
@@ -96,9 +98,22 @@ impl TransponderOutbox {
         if is_full && !self.unlocated_cycles.contains_key(&mmsi) {
             return self.record_dropped_messages(1, cycle);
         }
+        if self.undelivered_mmsis.len() < UnlocatedBeacon::MAX_COUNT {
+            self.undelivered_mmsis.insert(mmsi);
+        }
         self.unlocated_cycles.insert(mmsi, cycle);
         // The next heartbeat is due at once.
         (self.is_active, self.report_cycle) = (true, Cycle(0));
+    }
+
+    /// Call it in each `cycle` in contact with the global root. The beacons that were heard
+    /// without that contact are then stated for a whole hold.
+    pub fn record_global_contact(&mut self, cycle: Cycle) {
+        while self.unlocated_cycles.len() < UnlocatedBeacon::MAX_COUNT
+            && let Some(mmsi) = self.undelivered_mmsis.pop_first()
+        {
+            self.unlocated_cycles.insert(mmsi, cycle);
+        }
     }
 
     /// Counts messages that a limit has dropped in `cycle`.
@@ -124,6 +139,7 @@ impl TransponderOutbox {
         }
         if let (TransponderId::Mmsi(mmsi), Some(_)) = (report.id, report.fix) {
             self.unlocated_cycles.remove(&mmsi);
+            self.undelivered_mmsis.remove(&mmsi);
         }
         self.entries.entry(report.id).or_default().add_report(report, now);
     }

@@ -125,3 +125,37 @@ fn the_root_names_every_beacon_without_a_position_that_one_node_hears() {
     }
     assert_eq!(harbour.sector.registry.list_transponder_losses()[0].unlocated_mmsis, mmsis);
 }
+
+#[test]
+fn a_beacon_without_a_position_stays_listed_while_its_receiver_is_unheard() {
+    let mut harbour = create_harbour(100);
+    harbour.receivers[0]
+        .as_mut()
+        .unwrap()
+        .record_unlocated_distress(972_000_001, harbour.sector.cycle);
+    harbour.run_cycles(2);
+    let expected = harbour.picture.unlocated_beacons.clone();
+    assert_eq!(expected.len(), 1);
+    harbour.receivers[0] = None;
+    harbour.restart_root_merge();
+    harbour.run_cycles(60);
+    assert_eq!(harbour.picture.unlocated_beacons, expected);
+    harbour.run_cycles(100);
+    assert_eq!(harbour.picture.unlocated_beacons, []);
+}
+
+#[test]
+fn a_beacon_without_a_position_that_is_heard_in_a_cut_is_stated_after_it() {
+    let mut harbour = create_harbour(100);
+    harbour.receivers[0]
+        .as_mut()
+        .unwrap()
+        .record_unlocated_distress(972_000_001, harbour.sector.cycle);
+    for expected_count in [1, 0] {
+        harbour.run_cycles(200);
+        assert_eq!(harbour.picture.unlocated_beacons, []);
+        harbour.receivers[0].as_mut().unwrap().record_global_contact(harbour.sector.cycle);
+        harbour.run_cycles(10);
+        assert_eq!(harbour.picture.unlocated_beacons.len(), expected_count);
+    }
+}

@@ -22,7 +22,7 @@ use self::{
     reads::Reads, relay::Relay, selection::Selection, source::Source, subscriber::Subscriber,
 };
 use crate::{
-    Output,
+    Output, SpoolInput,
     context::Context,
     root::{annotations::AnnotationKeeper, roster::RosterKeeper},
 };
@@ -106,7 +106,9 @@ impl Pictures {
             self.change_log.record_silent_nodes(&picture, context.mesh.may_have_partition());
         }
         let publication = self.create_publication(picture.clone());
-        self.offer_publication(context, publication);
+        if self.offer_publication(context, publication) && picture.scope != Scope::Global {
+            context.outputs.push_back(Output::Spool(SpoolInput::Picture(picture.clone())));
+        }
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
         self.source.has_children = self.relay.has_children();
         self.source.add_picture(context.now.monotonic, picture);
@@ -244,17 +246,20 @@ impl Pictures {
     }
 
     /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
-    fn offer_publication(&mut self, context: &mut Context, mut publication: Publication) {
+    /// Returns whether the clients get `publication`.
+    fn offer_publication(&mut self, context: &mut Context, mut publication: Publication) -> bool {
         self.roster.record_picture(&publication.picture);
         self.annotations.update_picture(&mut publication.picture);
         let start_time = publication.picture.cycle.start_time();
         let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();
-        if !self.is_behind && self.selection.select_publication(context.now.monotonic, &publication)
-        {
+        let is_served = !self.is_behind
+            && self.selection.select_publication(context.now.monotonic, &publication);
+        if is_served {
             let Picture { cycle, scope, .. } = *publication.picture;
             tracing::debug!(%cycle, ?scope, "serving a picture");
             context.emit_publication(publication);
         }
+        is_served
     }
 }

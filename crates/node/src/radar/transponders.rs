@@ -2,7 +2,9 @@
 
 use trackmesh_fusion::{TransponderOutbox, TransponderReply};
 use trackmesh_mesh::{Destination, SinkPath};
-use trackmesh_types::{Boot, LoadLevel, NodeId, SelfReport, TrackDescription, TransponderLoss};
+use trackmesh_types::{
+    Boot, LoadLevel, NodeId, Scope, SelfReport, TrackDescription, TransponderLoss,
+};
 
 use crate::{context::Context, message::Message};
 
@@ -69,6 +71,9 @@ impl TransponderReceiver {
             ),
         };
         let budget_bytes = (rate_bit_s / 8.0).min(MAX_BUDGET_BYTES) as usize;
+        if context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global) {
+            self.outbox.record_global_contact(now.to_cycle());
+        }
         for report in self.outbox.take_reports(now, self.boot, budget_bytes, period_cycles) {
             context.send_message(Destination::Sink, &Message::TransponderReport(report));
         }

@@ -5,13 +5,13 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
-use trackmesh_types::{CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope, UnlocatedBeacon};
+use trackmesh_types::{CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
     CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
 };
 
 use crate::{
-    Output, SpoolInput, Stage,
+    Output, Stage,
     context::{Context, REPORT_LIFETIME},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
@@ -306,8 +306,6 @@ impl Sink {
         }
         let Some(mut picture) = results.picture else { return };
         context.stamp_picture(&mut picture);
-        Arc::make_mut(&mut picture).unlocated_beacons =
-            UnlocatedBeacon::list_from_losses(&merge.list_transponder_losses());
         let base = self.replica.as_ref().and_then(match picture.scope {
             Scope::Global => Replica::get_newest_proposed,
             Scope::Partial { .. } => Replica::get_newest_saved,
@@ -335,7 +333,6 @@ impl Sink {
                 Arc::make_mut(&mut picture).epoch = context.mesh.get_epoch().unwrap_or_default();
                 merge.release_picture(context.now.monotonic, picture.cycle);
                 if self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope) {
-                    context.outputs.push_back(Output::Spool(SpoolInput::Picture(picture.clone())));
                     pictures.add_local_picture(context, picture);
                 }
             }

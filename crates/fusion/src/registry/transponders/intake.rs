@@ -39,6 +39,7 @@ impl Transponders {
     ) -> Option<TransponderReply> {
         let (cycle, epoch) = (report.cycle, self.observe_receiver(node, report)?);
         let mut reply = TransponderReply { epoch, ..TransponderReply::default() };
+        self.unlocated.set_beacons(node, &report.unlocated_mmsis, cycle);
         for (id, description) in &report.descriptions {
             let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
             for &key in keys {

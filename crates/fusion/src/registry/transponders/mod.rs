@@ -20,13 +20,17 @@ mod saved_state;
 mod statements;
 mod trails;
 mod transmitter;
+mod unlocated;
 
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, NodeId, Picture, TransponderId, UnixTime};
 
-use self::{receiver::Receiver, statements::Statements, trails::Trails, transmitter::Transmitter};
+use self::{
+    receiver::Receiver, statements::Statements, trails::Trails, transmitter::Transmitter,
+    unlocated::UnlocatedBeacons,
+};
 use super::{pin::TransmitterKey, store::Store, survey::Survey};
 
 /// No node holds a fix for longer: six times the longest interval.
@@ -42,6 +46,7 @@ pub struct Transponders {
     receivers: FxHashMap<NodeId, Receiver>,
     statements: Statements,
     trails: Trails,
+    unlocated: UnlocatedBeacons,
     /// The track of a silent transmitter, and a receiver that is out of contact, stay for this long.
     stale_limit_cycles: u64,
     /// The cycle of the last picture, or an earlier one just after an absence of the root merge.
@@ -58,10 +63,14 @@ impl Transponders {
             receivers: FxHashMap::default(),
             statements: Statements::default(),
             trails: Trails::default(),
+            unlocated: UnlocatedBeacons::default(),
             stale_limit_cycles,
             listening_cycle: Cycle(0),
         };
-        saved.into_iter().for_each(|saved| transponders.restore_identities(store, saved));
+        if let Some(saved) = saved {
+            transponders.restore_identities(store, saved);
+            transponders.unlocated.restore_beacons(&saved.unlocated_beacons, saved.cycle);
+        }
         transponders
     }
 

@@ -43,6 +43,7 @@ impl Transponders {
     /// Adds the transmitters to `picture`, which holds the tracks that have radar data.
     pub fn describe_tracks(&mut self, store: &mut Store, picture: &mut Picture) {
         self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
+        picture.unlocated_beacons = self.unlocated.list_beacons(picture.cycle);
         self.follow_tracks(store);
         let find_pinned_track = |&key: &TransmitterKey| {
             let handle = store.tracks.find_pinned_track(key)?;
