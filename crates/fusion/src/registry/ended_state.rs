@@ -3,23 +3,10 @@
 //! If the sources of two such tracks turn out to be one target, one of the resumptions was wrong.
 //! That track becomes stale again, and its own target can still resume it.
 
-use std::sync::Arc;
+use trackmesh_types::Cycle;
 
-use trackmesh_types::{Cycle, Source};
-
-use super::track::{TrackData, TrackState};
+use super::track::{EndedState, TrackState};
 use crate::association::group::MAX_BREAK_CYCLES;
-
-/// A track between the end of its sources and its resumption in `resumed_cycle`.
-#[derive(Debug)]
-pub struct EndedState {
-    pub resumed_cycle: Cycle,
-    pub data: TrackData,
-    pub sources: Arc<[Source]>,
-    /// Those of `TrackState` with the same names.
-    pub fresh_since: Cycle,
-    pub absent_since: Cycle,
-}
 
 impl TrackState {
     /// Call it before the track resumes in `cycle`.

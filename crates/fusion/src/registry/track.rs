@@ -9,7 +9,6 @@ use trackmesh_types::{
 
 use super::{
     atlas::Atlas,
-    ended_state::EndedState,
     hints::{Hints, MixingError},
     pin::Pin,
 };
@@ -110,6 +109,17 @@ pub struct EndedSource {
     pub end_cycle: Cycle,
     /// Its boot still runs, and can give its number to another target.
     pub is_reusable: bool,
+}
+
+/// A track between the end of its sources and its resumption in `resumed_cycle`.
+#[derive(Debug)]
+pub struct EndedState {
+    pub resumed_cycle: Cycle,
+    pub data: TrackData,
+    pub sources: Arc<[Source]>,
+    /// Those of `TrackState` with the same names.
+    pub fresh_since: Cycle,
+    pub absent_since: Cycle,
 }
 
 #[derive(Debug, Default)]
