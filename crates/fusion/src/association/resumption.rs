@@ -22,6 +22,8 @@ const NEWCOMER_SHARE: f64 = 0.1;
 /// A radar that still holds the target of a stale track has seen its neighbours too, so a newcomer is
 /// less likely by these log odds. See journal/resumption-and-doubt.md for the calibration.
 const HELD_TARGET_ODDS: f64 = 1.5;
+/// A fit at a higher cost needs a manoeuvre in a short gap. Those odds then do not hold.
+const MAX_STRAIGHT_COST: f32 = 7.0;
 /// The same for a radar that held the target until a reboot, and now watches the same area again.
 const REBOOT_ODDS: f64 = 4.0;
 /// The detection weight of about two reliable radars.
@@ -74,7 +76,8 @@ pub fn score_resumptions(
     let to_resumption = |choice: &Choice| Resumption {
         index: choice.group,
         has_long_gap: predecessors[choice.group].has_long_gap(),
-        score: choice.score + compute_survival_odds(element, &predecessors[choice.group]),
+        score: choice.score
+            + compute_survival_odds(element, &predecessors[choice.group], choice.cost),
         can_merge: !choice.is_blocked
             && is_recognizable(element, &predecessors[choice.group])
             && !is_unconfirmed(element, &predecessors[choice.group]),
@@ -109,10 +112,12 @@ fn is_unconfirmed(element: &Element, predecessor: &Element) -> bool {
 }
 
 /// Returns by how much a newcomer is less likely than the density of all targets suggests.
-fn compute_survival_odds(element: &Element, predecessor: &Element) -> f64 {
+/// `cost` is that of the fit of the two.
+fn compute_survival_odds(element: &Element, predecessor: &Element, cost: f32) -> f64 {
     let mut reboots = predecessor.vacancies.iter().filter(|vacancy| vacancy.is_reboot);
     if !predecessor.has_ended {
-        HELD_TARGET_ODDS
+        let has_manoeuvred = cost > MAX_STRAIGHT_COST && !predecessor.has_long_gap();
+        if has_manoeuvred { 0.0 } else { HELD_TARGET_ODDS }
     } else if reboots.any(|vacancy| element.radars.contains(&vacancy.radar)) {
         REBOOT_ODDS
     } else {
