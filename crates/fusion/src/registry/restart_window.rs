@@ -3,7 +3,7 @@
 //! A radar that is cut off just after an end looks the same whether or not its local track restarts.
 //! So the track stays stale until the source log has passed the cycles in which that can happen.
 
-use trackmesh_types::{Cycle, Source, SourceState};
+use trackmesh_types::{Cycle, LiveSource, Source, SourceState};
 
 use super::{radar::RadarState, store::Store, track::TrackState};
 use crate::{
@@ -51,6 +51,7 @@ pub fn compute_end_cycle(
     // An outage of the root merge has taken the whole time in which the track could resume.
     if previous_cycle.is_some_and(|cycle| cycle <= window_end)
         && track.end_cycle + MAX_RESUMPTION_CYCLES < store.open_cycle
+        && track.sources.iter().any(|&source| may_have_restarted(store, source, track.end_cycle))
     {
         return store.open_cycle;
     }
@@ -60,6 +61,22 @@ pub fn compute_end_cycle(
     let is_postponed =
         window_end + 1 < store.open_cycle && list_awaited_sources(store, track).any(is_unreachable);
     if is_postponed { store.open_cycle - MIN_RESTART_CYCLES } else { track.end_cycle }
+}
+
+/// Returns whether the radar of `source` has rebooted, has not stated the cycles after `end_cycle`, or
+/// has begun a source in them that no picture lists.
+fn may_have_restarted(store: &Store, source: Source, end_cycle: Cycle) -> bool {
+    let window = end_cycle - 1..=end_cycle + RESTART_WINDOW_CYCLES;
+    store.radars.get(&source.radar).is_some_and(|radar| {
+        let is_restart = |live: &LiveSource| {
+            let binding = radar.bindings.get(&live.number);
+            window.contains(&radar.log.newest_time.move_to(live.birth).cycle)
+                && binding.is_none_or(|binding| !store.tracks[binding.track].is_published)
+        };
+        radar.boot != source.boot
+            || radar.get_logged_cycle() < *window.end()
+            || radar.log.sources.iter().any(is_restart)
+    })
 }
 
 fn list_awaited_sources<'a>(

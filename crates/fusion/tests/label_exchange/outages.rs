@@ -121,6 +121,18 @@ fn a_track_that_one_rebooted_radar_lacks_does_not_wait_for_another() {
     assert_eq!(list_ids(&network.run_cycles(9)), saved_ids[..2]);
 }
 
+#[test]
+fn a_track_that_has_not_restarted_is_lost_in_the_first_picture_after_an_outage() {
+    let mut network = Network::new(1, 3);
+    network.run_cycles(15);
+    network.radars[0].number_by_target.remove(&2);
+    let saved = network.run_cycles(3);
+    run_outage(&mut network, 8);
+    network.registry = Registry::new(Scope::Global, Some(&saved), 600);
+    network.exchange_labels();
+    assert_eq!(list_ids(&network.run_cycle()), list_ids(&saved)[..2]);
+}
+
 /// Ends target 2 in a gap of 180 cycles in the global history, and starts another 1 km away after
 /// `break_cycle_count` cycles. Returns whether that one gets the ID. With `is_restore`, a root merge
 /// whose pictures are lost has confirmed the end. After a short break, it asserts a hint.
@@ -153,6 +165,25 @@ fn a_target_that_ended_in_an_outage_passes_no_id_to_a_later_one() {
 #[test]
 fn a_target_that_ended_after_a_backup_passes_no_id_to_a_later_one() {
     assert_eq!([1, 2].map(|radar_count| is_id_passed_on(radar_count, 145, true)), [false; 2]);
+}
+
+/// Only its label links the renumbered track, which is 1 km from its saved position, to the ID.
+#[test]
+fn a_track_that_was_renumbered_after_a_backup_keeps_its_id_in_a_restore() {
+    for radar_count in [1, 2] {
+        let mut network = Network::new(radar_count, 3);
+        let saved = network.run_cycles(15);
+        network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(2, 70));
+        network.run_cycles(30);
+        for radar in &mut network.radars {
+            radar.number_by_target = [(0, 0), (1, 1), (3, 70)].into();
+        }
+        assert_eq!(list_ids(&network.run_cycles(30)), list_ids(&saved));
+        network.registry = Registry::new(Scope::Global, Some(&saved), 600);
+        let picture = network.run_cycles(12);
+        assert_eq!(list_ids(&picture), list_ids(&saved), "{radar_count} radars");
+        network.assert_consistent(&picture);
+    }
 }
 
 /// The same reports come from one target that has moved, and from a second that follows the first.
