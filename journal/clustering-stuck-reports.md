@@ -115,6 +115,24 @@ the heads ashore that served the flotilla lose their load at once. The first 47 
 | Two sides of a weak link keep their tables | 6 of 80 |
 | Far heads move towards their ranges. The load of an ending zone is not doubted | 3 of 80, half of them before the second change |
 
+## A head that returns
+
+Half of the fault search's failures of `balance` had one shape: a lone head is cut off for 1 to 6 s, the root merge names a fallback head, and the link is back
+at the start of a cycle. The old head then takes in its own tracks, about a fifth of all, and the ratio is 1.7. `returning_head` has eight such cuts in one run.
+
+The first guess was the needless election that the head starts, since only hellos renew a candidacy. But the same happens when the election is needed, and in a cut of 1.5 s
+when there is none. The wrong assumption was that a table makes a head whether or not the root merge has heard it.
+
+| change | `returning_head` | `returning_head_one_way` | `one_way_split` |
+|---|---|---|---|
+| before: seeds that break `balance`, of 20 | 19 | 20 | 17 of 120 |
+| A radar without a sink and a two-way link at the start of a cycle is no head in it. A new partition root takes no old detours | 0 | 1 | 0 |
+| It also refuses tracks, and is no fallback head for its own tracks alone | 2 | 0 | 0 |
+| It forgets its zones when alone, and listens before it founds one | 1 | 1 | |
+
+The last two rows are for cuts of a partition root, where nearly every seed broke `balance` before them, and 2 of the last 8 after. Refusing *all* detours
+in the cycle of the return left a whole partition without data for that cycle, and was narrowed to the radar's own.
+
 ## Still open
 
 The [third round of the fault search](fault-search.md#the-third-round) added the fallback head, a second

@@ -93,10 +93,9 @@ pub(crate) fn is_own_sink(network: &dyn Network) -> bool {
     network.get_sink_hop_count() == Some(0)
 }
 
-/// Returns whether this node is its own partition root, and has missed two beacons of every neighbour.
+/// Returns whether this node is its own partition root, and no link works both ways.
 pub(crate) fn is_isolated(network: &dyn Network) -> bool {
-    is_own_sink(network)
-        && network.get_neighbours().iter().all(|neighbour| neighbour.age > 2 * BEACON_INTERVAL)
+    is_own_sink(network) && network.is_out_of_contact()
 }
 
 pub(crate) fn compute_score(track_count: u32, peers: &[Peer]) -> u32 {

@@ -74,6 +74,8 @@ pub struct Clusterer {
     reported_cycle: Cycle,
     /// The reports that this radar has redirected in this cycle.
     redirect_count: u32,
+    /// This cycle, if the radar was out of contact at its start.
+    absent_cycle: Option<Cycle>,
     /// The cycles in which this node was a head.
     head_cycles: Vec<Cycle>,
     /// The local tracks that arrived since the last `handle_cycle`.
@@ -114,6 +116,7 @@ impl Clusterer {
             position_cycle: Cycle::default(),
             reported_cycle: Cycle::default(),
             redirect_count: 0,
+            absent_cycle: None,
             head_cycles: Vec::new(),
             arrivals: Vec::new(),
             detoured_count: 0,
@@ -121,12 +124,15 @@ impl Clusterer {
         }
     }
 
-    /// Returns how long to wait before this cycle's `assign_heads`, if this radar is isolated.
+    /// Returns how long to wait before the `assign_heads` of `cycle`, if this radar is out of contact.
     ///
     /// A link may have returned since the last beacons. The radar would then be a nearly idle head
-    /// in a network that it does not know of, and its tracks would miss that network's picture.
-    pub fn compute_report_delay(&self, network: &dyn Network) -> Option<Duration> {
-        self.was_recently_isolated(network).then_some(REJOINING_DELAY)
+    /// in a network that it does not know of, and its tracks would miss that network's picture. The
+    /// root merge may have given its range to another head, so it is none in this cycle in any case.
+    pub fn begin_cycle(&mut self, network: &dyn Network, cycle: Cycle) -> Option<Duration> {
+        let is_absent = self.local.beacon.is_established && network.is_out_of_contact();
+        self.absent_cycle = is_absent.then_some(cycle);
+        (is_absent || self.was_recently_isolated(network)).then_some(REJOINING_DELAY)
     }
 
     /// Returns whether this radar is isolated, or was in the last cycle and is still its own sink.
@@ -265,6 +271,12 @@ impl Clusterer {
         self.local.is_suspect(head) || !self.policy.has_route(head)
     }
 
+    /// Returns whether this radar was out of contact at the start of `cycle`, and no longer is. The
+    /// other radars may then have sent their tracks to another head.
+    pub fn has_returned(&self, network: &dyn Network, cycle: Cycle) -> bool {
+        self.absent_cycle == Some(cycle) && !network.is_out_of_contact()
+    }
+
     /// Makes this radar a head in `cycle`, because the root merge has found no other.
     pub fn become_fallback_head(&mut self, cycle: Cycle) {
         let is_recent = cycle.0.abs_diff(self.local.cycle.0) <= HISTORY_CYCLES;
@@ -275,8 +287,7 @@ impl Clusterer {
 
     pub fn is_head(&self, cycle: Cycle) -> bool {
         // The reports of other radars can arrive before this radar's own track list.
-        self.head_cycles.contains(&cycle)
-            || (cycle > self.local.cycle && self.policy.is_head(&self.local, cycle))
+        self.head_cycles.contains(&cycle) || (cycle > self.local.cycle && self.is_elected(cycle))
     }
 
     /// Returns the heads that this node knows, itself included.
@@ -325,9 +336,13 @@ impl Clusterer {
         }
     }
 
+    fn is_elected(&self, cycle: Cycle) -> bool {
+        self.absent_cycle != Some(cycle) && self.policy.is_head(&self.local, cycle)
+    }
+
     fn record_role(&mut self) {
         let cycle = self.local.cycle;
-        if self.policy.is_head(&self.local, cycle) && !self.head_cycles.contains(&cycle) {
+        if self.is_elected(cycle) && !self.head_cycles.contains(&cycle) {
             self.head_cycles.push(cycle);
         }
     }

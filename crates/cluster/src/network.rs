@@ -20,6 +20,10 @@ pub trait Network {
     fn is_jammed(&self) -> bool {
         false
     }
+    /// Returns whether this node has lost its sink, or is the sink, and no link works both ways.
+    fn is_out_of_contact(&self) -> bool {
+        false
+    }
     /// Returns whether the radios around this node are so busy that routes cost more for it.
     fn is_congested(&self) -> bool {
         false

@@ -297,6 +297,12 @@ impl Peer {
             <= BEACON_INTERVAL + 32 * MILLISECOND + self.hello_delay
     }
 
+    /// Returns whether two beacons in a row, and all other frames, were lost in either direction.
+    pub fn is_out_of_contact(&self, now: Micros) -> bool {
+        now - self.heard_at.min(self.reached_at)
+            > 2 * BEACON_INTERVAL + 20 * MILLISECOND + self.hello_delay
+    }
+
     pub fn is_usable(&self, now: Micros) -> bool {
         now - self.get_two_way_time() < LINK_TIMEOUT + self.hello_delay
             && self.foreign_interface != Some(Interface::Radio)

@@ -55,8 +55,8 @@ impl Clustering {
         self.clusterer.next_deadline()
     }
 
-    pub fn compute_report_delay(&self, now: Now, mesh: &mut Mesh) -> Option<Duration> {
-        self.clusterer.compute_report_delay(&MeshNetwork { now, mesh })
+    pub fn begin_cycle(&mut self, now: Now, mesh: &mut Mesh, cycle: Cycle) -> Option<Duration> {
+        self.clusterer.begin_cycle(&MeshNetwork { now, mesh }, cycle)
     }
 
     pub fn was_recently_isolated(&self, now: Now, mesh: &mut Mesh) -> bool {
@@ -95,6 +95,10 @@ impl Clustering {
 
     pub fn needs_detour(&self, cycle: Cycle, head: NodeId) -> bool {
         self.clusterer.needs_detour(cycle, head)
+    }
+
+    pub fn has_returned(&self, now: Now, mesh: &mut Mesh, cycle: Cycle) -> bool {
+        self.clusterer.has_returned(&MeshNetwork { now, mesh }, cycle)
     }
 
     pub fn become_fallback_head(&mut self, cycle: Cycle) {
@@ -170,6 +174,10 @@ impl Network for MeshNetwork<'_> {
 
     fn is_jammed(&self) -> bool {
         self.mesh.is_jamming_sustained()
+    }
+
+    fn is_out_of_contact(&self) -> bool {
+        self.mesh.is_out_of_contact()
     }
 
     fn is_congested(&self) -> bool {

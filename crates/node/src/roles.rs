@@ -93,7 +93,7 @@ impl Roles {
         );
         let Some(list) = action(&mut radar.feed, network_time) else { return };
         self.pictures.record_track_list(context.now.monotonic, &list.list);
-        match self.clustering.compute_report_delay(context.now, context.mesh) {
+        match self.clustering.begin_cycle(context.now, context.mesh, list.cycle) {
             Some(delay) => self.deferred_list = Some((context.now.monotonic + delay, list)),
             None => self.handle_list(context, list),
         }

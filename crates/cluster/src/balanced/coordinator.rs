@@ -159,6 +159,8 @@ impl Coordinator {
             end_zone(&mut record, cycle);
         } else if self.check_reports(context) {
             self.revise_table(context, &mut record);
+        } else if self.has_failed_to_start(context) {
+            record.end(cycle + 1);
         }
         // A head that has left may be unable to repeat its resignation.
         self.resigned.retain(|&id| {
@@ -224,6 +226,14 @@ impl Coordinator {
     fn is_unlisted(&self, context: &Context) -> bool {
         self.listless_count > MAX_LISTLESS_COUNT
             || context.local.cycle <= context.zone.record.start_cycle + 1
+    }
+
+    /// Returns whether the first table has reached none of its heads, as when the founder is behind
+    /// a link that works one way. The zone would own an area that nobody serves.
+    fn has_failed_to_start(&self, context: &Context) -> bool {
+        let record = &context.zone.record;
+        context.local.cycle == record.start_cycle
+            && record.table.get_heads().all(|head| self.missed_cycles.contains_key(&head))
     }
 
     fn is_dead(&self, head: NodeId) -> bool {

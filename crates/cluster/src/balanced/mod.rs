@@ -164,7 +164,8 @@ impl BalancedPolicy {
 
     /// Becomes the coordinator of a zone that names this node, has fallen silent, or is missing.
     fn assume_coordination(&mut self, local: &LocalState) {
-        let needs_zone = founding::has_listened(local) && founding::needs_zone(local, &self.view);
+        let has_listened = founding::has_listened(local) && local.cycle + 1 >= self.rejoined_cycle;
+        let needs_zone = has_listened && founding::needs_zone(local, &self.view);
         self.founding_time = needs_zone.then(|| {
             self.founding_time
                 .unwrap_or_else(|| local.now + founding::compute_founding_delay(local))
@@ -387,7 +388,7 @@ impl Policy for BalancedPolicy {
     ) -> Vec<Option<NodeId>> {
         self.synchronize(local, network);
         if local.is_isolated {
-            self.rejoined_cycle = local.cycle + REJOINING_CYCLES;
+            (self.view, self.rejoined_cycle) = (View::default(), local.cycle + REJOINING_CYCLES);
             return vec![None; positions.len()];
         }
         let zones = self.get_owning_zones(local);

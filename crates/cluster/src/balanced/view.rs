@@ -213,8 +213,8 @@ impl View {
                 && self.is_advertiser(record.coordinator, record.site);
             let rank = (
                 !is_superseded,
-                !record.is_ending(),
                 !candidacy.is_route_weak(),
+                !record.is_ending(),
                 record.phase,
                 record.load,
                 record.coordinator,

@@ -101,6 +101,10 @@ impl Network for StationNetwork<'_> {
         Some(u8::from(!self.stations[self.index].neighbours.is_empty()))
     }
 
+    fn is_out_of_contact(&self) -> bool {
+        self.stations[self.index].neighbours.is_empty()
+    }
+
     fn set_beacon_payload(&mut self, payload: Vec<u8>) {
         self.stations[self.index].pending_beacon = payload;
     }

@@ -211,6 +211,7 @@ impl Mesh {
             if !arrival.is_broadcast
                 && arrival.lateness <= MAX_LATENESS
                 && self.accepts_packet(arrival, header.priority == Priority::Control)
+                && !(header.priority == Priority::Tracks && self.refuses_tracks(arrival.peer))
             {
                 priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
                 self.receive_packet(arrival, header, payload);

@@ -5,7 +5,8 @@ use trackmesh_types::{Cycle, NodeId, Scope};
 use super::{Mesh, sink_locator::Gateway};
 use crate::{
     SinkOffer, SinkPath,
-    records::{Candidacy, RouteRole},
+    peer_key::PeerKey,
+    records::{Candidacy, HelloKind, RouteRole},
     time::{MILLISECOND, Micros, NEVER, SECOND, encode_age},
 };
 
@@ -55,6 +56,25 @@ impl Mesh {
             }
             _ => SinkPath::Radio,
         }
+    }
+
+    /// Returns whether no other node's candidacy is fresh, and no link has worked both ways for two
+    /// beacon intervals. Such a node may still hear others.
+    pub fn is_out_of_contact(&self) -> bool {
+        let fresh_candidacy = self.election.get_fresh_candidacy(self.now);
+        (fresh_candidacy.is_none() || fresh_candidacy == self.election.get_own_candidacy())
+            && self.peers.values().all(|peer| peer.is_out_of_contact(self.now))
+    }
+
+    /// Returns whether to drop tracks from `key`. Their sender gets no acknowledgement, and would
+    /// also send them elsewhere. If the link has just returned, the greeting shows that at once.
+    pub(super) fn refuses_tracks(&mut self, key: PeerKey) -> bool {
+        let is_refused = self.peers.get(&key).is_some_and(|peer| peer.is_out_of_contact(self.now))
+            && self.is_out_of_contact();
+        if is_refused {
+            self.offer_greeting(key, HelloKind::Request);
+        }
+        is_refused
     }
 
     /// Advances the election, and tells the neighbours what has changed.

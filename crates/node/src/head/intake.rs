@@ -34,6 +34,9 @@ impl Intake {
     ) {
         let Ok(id) = read_message_id(bytes) else { return };
         let is_own = origin == context.id;
+        if is_own && would_be_stray_head(context, clustering, id) {
+            return;
+        }
         if is_own {
             // The root merge sends its own node the reports for which it has found no head.
             clustering.become_fallback_head(id.cycle);
@@ -59,7 +62,7 @@ impl Intake {
             _ => (bytes, false),
         };
         let Ok(id) = read_message_id(bytes) else { return };
-        if is_fallback {
+        if is_fallback && !would_be_stray_head(context, clustering, id) {
             clustering.become_fallback_head(id.cycle);
         }
         let is_head = clustering.is_head(id.cycle);
@@ -93,6 +96,13 @@ impl Intake {
         self.log.delivered_ids.retain(|id| valid_cycles.contains(&id.cycle));
         self.log.replaced_ids.retain(|id| valid_cycles.contains(&id.cycle));
     }
+}
+
+/// Returns whether the report `id` would make this radar a second head, with its own tracks alone.
+fn would_be_stray_head(context: &mut Context, clustering: &Clustering, id: MessageId) -> bool {
+    id.sender == context.id
+        && !clustering.is_head(id.cycle)
+        && clustering.has_returned(context.now, context.mesh, id.cycle)
 }
 
 #[derive(Default)]

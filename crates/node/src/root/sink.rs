@@ -480,7 +480,10 @@ fn merge_payload(
         Payload::Detoured { head, attempt, payload } => {
             let Ok(id) = read_message_id(payload) else { return };
             tracing::debug!(?id, %head, ?attempt, "a report takes a detour");
-            merge.detours.add_report(context.now.monotonic, id, head, attempt, payload);
+            let is_own = id.sender == context.id && head == context.id;
+            if is_own || merge.admits_detour(context, id.cycle) {
+                merge.detours.add_report(context.now.monotonic, id, head, attempt, payload);
+            }
         }
         Payload::Message(Message::DetourReceipt { radar, message, is_head }) => {
             let id = MessageId { cycle: message.cycle, sender: radar, sequence: message.sequence };

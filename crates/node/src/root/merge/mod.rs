@@ -50,6 +50,8 @@ const MIN_PROGRESS_SHARE: f64 = 0.03;
 const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
 /// The tracks of an older saved picture are not shown without new data.
 const MAX_URGENT_GAP_CYCLES: u64 = 4;
+/// A new partition root takes no detours of a cycle that began longer before its start.
+const MAX_DETOUR_AGE: Duration = Duration::from_millis(300);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub struct Merge {
@@ -198,6 +200,13 @@ impl Merge {
         context.get_valid_cycles().contains(&id.cycle)
             && id.cycle <= context.get_cycle().max(self.next_cycle)
             && self.seen_reports.insert(id)
+    }
+
+    /// Returns whether a radar's report of `cycle` cannot have reached a head of an earlier sink. A
+    /// node that is cut off one way takes in reports until shortly before a partition root is elected.
+    pub fn admits_detour(&self, context: &Context, cycle: Cycle) -> bool {
+        self.scope == Scope::Global
+            || self.started - context.get_cycle_start(cycle) <= MAX_DETOUR_AGE
     }
 
     /// Returns whether a resend of tracks of `cycle` can reach its picture, and if so waits for it.
