@@ -140,12 +140,12 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let is_new_target =
                 track.as_ref().is_none_or(is_new) && (is_forming || summary.source_count > 1);
             let first_cycle = element.clutter.first_cycle.max(summary.clutter.first_cycle);
-            // A source that arrives late may precede the one of its radar that fits the group better.
-            let arrival_cycle = Some(element.known_since).filter(|_| fit.cost >= MAX_FRAGMENT_COST);
-            let first_cycle = first_cycle.max(arrival_cycle.unwrap_or_default());
-            let is_early = score < EARLY_MERGE_SCORE
-                && self.cycle < first_cycle + MAX_DOUBT_CYCLES
-                && !is_new_target;
+            let is_young = self.cycle < first_cycle + MAX_DOUBT_CYCLES && !is_new_target;
+            // A source that was withheld may precede those that fit it or the group better.
+            let awaits_rivals = fit.cost >= MAX_FRAGMENT_COST
+                && element.first_cycle < element.known_since
+                && self.cycle < element.known_since + MAX_DOUBT_CYCLES;
+            let is_early = score < EARLY_MERGE_SCORE && (is_young || awaits_rivals);
             // A radar that restarts a track sees the same end of the hull as before.
             let overlapped = track.as_ref().filter(|track| track.has_overlapped(element));
             let is_other_echo = overlapped.is_some() && fit.long_hull_probability > 0.5;
