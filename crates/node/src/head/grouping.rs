@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use trackmesh_fusion::{Combiner, Grouping};
 use trackmesh_types::{ClusterReport, Cycle, EpochId, Instant};
 
-use crate::{Output, Work, WorkUnit, context::Context};
+use crate::{Work, WorkUnit};
 
 /// Fewer new sources and labels take under 5 ms, and leave in one report with the labelled rows.
 const MIN_JOB_ITEM_COUNT: usize = 400;
@@ -61,32 +61,33 @@ impl Grouper {
         self.start_time.is_some()
     }
 
-    /// Starts a job if `cycle` has a burst of new sources, and no job is running.
-    pub fn start_job(&mut self, context: &mut Context, combiner: &mut Combiner, cycle: Cycle) {
-        if !self.is_running()
-            && let Some(grouping) = combiner.take_grouping(cycle, MIN_JOB_ITEM_COUNT)
-        {
-            let job = GroupingJob {
-                epoch: context.mesh.get_epoch(),
-                grouping: Box::new(grouping),
-                sends_singly: !context.is_due(self.sends_singly_until),
-            };
-            context.outputs.push_back(Output::GroupingJob(job));
-            self.start_time = Some(context.now.monotonic);
+    /// Returns a job if `cycle` has a burst of new sources, and no job is running.
+    pub fn start_job(
+        &mut self,
+        now: Instant,
+        epoch: Option<EpochId>,
+        combiner: &mut Combiner,
+        cycle: Cycle,
+    ) -> Option<GroupingJob> {
+        if self.is_running() {
+            return None;
         }
+        let grouping = Box::new(combiner.take_grouping(cycle, MIN_JOB_ITEM_COUNT)?);
+        self.start_time = Some(now);
+        Some(GroupingJob { epoch, grouping, sends_singly: now < self.sends_singly_until })
     }
 
-    /// Returns the report of `job`, unless the node has changed its epoch since.
+    /// Returns the report of `job`, unless that is of another `epoch`.
     pub fn finish_job(
         &mut self,
-        context: &Context,
+        now: Instant,
+        epoch: Option<EpochId>,
         combiner: &mut Combiner,
         job: GroupingJob,
     ) -> Option<ClusterReport> {
-        if context.is_due(self.start_time.take()? + MAX_JOB_DURATION) {
-            self.sends_singly_until = context.now.monotonic + SINGLES_DURATION;
+        if now - self.start_time.take()? > MAX_JOB_DURATION {
+            self.sends_singly_until = now + SINGLES_DURATION;
         }
-        let is_current = job.epoch.is_none_or(|epoch| Some(epoch) == context.mesh.get_epoch());
-        is_current.then(|| combiner.finish_grouping(*job.grouping))
+        (job.epoch.is_none() || job.epoch == epoch).then(|| combiner.finish_grouping(*job.grouping))
     }
 }

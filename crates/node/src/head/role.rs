@@ -12,7 +12,7 @@ use trackmesh_types::{
 use trackmesh_wire::{ClusterMessage, DecodeError, RadarMessage, ReportDecoder, read_message_id};
 
 use crate::{
-    Event, Stage,
+    Event, Output, Stage,
     arrivals::ArrivalTimes,
     clustering::Clustering,
     context::Context,
@@ -255,7 +255,9 @@ impl Head {
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
                 if has_worker {
-                    self.grouper.start_job(context, &mut self.combiner, cycle);
+                    let (now, epoch) = (context.now.monotonic, context.mesh.get_epoch());
+                    let job = self.grouper.start_job(now, epoch, &mut self.combiner, cycle);
+                    context.outputs.extend(job.map(Output::GroupingJob));
                 }
                 state.awaits_job = self.grouper.is_running();
                 let flush =
@@ -284,12 +286,13 @@ impl Head {
 
     /// Sends the rows of `job`, and makes the flushes due that have waited for it.
     pub fn finish_grouping(&mut self, context: &mut Context, job: GroupingJob) {
-        if let Some(report) = self.grouper.finish_job(context, &mut self.combiner, job) {
+        let (now, epoch) = (context.now.monotonic, context.mesh.get_epoch());
+        if let Some(report) = self.grouper.finish_job(now, epoch, &mut self.combiner, job) {
             let message = ClusterMessage { report, absences: Vec::new() };
             self.uplink.send_report(context, message, self.is_rate_limited);
         }
         for state in self.cycles.values_mut().filter(|state| state.awaits_job) {
-            state.flush_deadline = state.flush_deadline.min(context.now.monotonic);
+            state.flush_deadline = state.flush_deadline.min(now);
         }
     }
 
