@@ -101,6 +101,15 @@ pub struct Neighbour<'a> {
     pub payload: &'a [u8],
 }
 
+/// A radio neighbour that has a route to a gateway. One good hop costs about 1.5.
+#[derive(Clone, Copy, Debug)]
+pub struct UpstreamNeighbour {
+    pub id: NodeId,
+    pub link_cost: f32,
+    /// From the neighbour to its nearest gateway.
+    pub route_cost: f32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Disc {
     pub centre: GeoPoint,

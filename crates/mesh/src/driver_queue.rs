@@ -21,6 +21,8 @@ pub struct QueuedFrame {
     /// Set if the frame awaits an acknowledgement.
     pub peer: Option<PeerKey>,
     pub is_broadcast_hello: bool,
+    /// A datagram takes only airtime that is left over, so it is no load.
+    pub is_datagram: bool,
 }
 
 /// A frame waited for `duration`, until `end` at least.
@@ -36,6 +38,8 @@ pub struct DriverQueue {
     polled_at: Micros,
     /// The airtime of the frames that arrived since `polled_at`.
     received_airtime: Micros,
+    /// The part of `received_airtime` that datagrams took.
+    pub datagram_airtime: Micros,
     /// The time in this cycle for which frames waited although this radio was idle.
     contention_time: Micros,
     contended_until: Micros,
@@ -52,6 +56,7 @@ impl DriverQueue {
             full_airtime,
             polled_at: now,
             received_airtime: 0,
+            datagram_airtime: 0,
             contention_time: 0,
             contended_until: LONG_AGO,
             hello_wait: 0,
@@ -62,7 +67,9 @@ impl DriverQueue {
 
     pub fn push_frame(&mut self, frame: QueuedFrame) {
         self.contention_time -= frame.airtime;
-        self.meter.record_occupation(frame.stamp, frame.stamp + frame.airtime);
+        if !frame.is_datagram {
+            self.meter.record_occupation(frame.stamp, frame.stamp + frame.airtime);
+        }
         if self.frames.len() == MAX_TRACKED_FRAMES {
             self.frames.pop_front();
         }
@@ -85,7 +92,9 @@ impl DriverQueue {
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if let Some(oldest) = self.frames.front() {
             let end = if depth > 0 { now } else { last_departure };
-            self.meter.record_occupation(oldest.stamp, end);
+            if !oldest.is_datagram {
+                self.meter.record_occupation(oldest.stamp, end);
+            }
             // A stall of this process also looks like a wait, so one long wait proves nothing.
             let max_wait = self.full_airtime * 3 / 2 + MILLISECOND;
             self.contention_time += ((end - polled_at).max(0) - received_airtime).min(max_wait);
@@ -96,14 +105,17 @@ impl DriverQueue {
                 self.contended_until = now + CONTENTION_MEMORY;
             }
         }
-        self.meter.record_occupation(now - received_airtime, now);
+        let load_airtime = (received_airtime - std::mem::take(&mut self.datagram_airtime)).max(0);
+        self.meter.record_occupation(now - load_airtime, now);
         self.frames.drain(..self.frames.len().saturating_sub(depth)).next_back()
     }
 
     /// Records that `frame` waited until `end` at least, and returns for how long.
     pub fn record_wait(&mut self, frame: QueuedFrame, end: Micros) -> Micros {
         let duration = (end - frame.stamp).max(0);
-        self.meter.record_frame_wait(duration);
+        if !frame.is_datagram {
+            self.meter.record_frame_wait(duration);
+        }
         self.last_wait = Wait { duration, end };
         if frame.is_broadcast_hello {
             self.hello_wait = self.hello_wait.max(duration);
@@ -159,6 +171,7 @@ mod tests {
                 airtime: 100,
                 peer: None,
                 is_broadcast_hello: false,
+                is_datagram: false,
             });
             queue.record_reception(received_airtime);
             queue.remove_departed_frames(stamp + 100 * MILLISECOND, 0, stamp + 20 * MILLISECOND);

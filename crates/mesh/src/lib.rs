@@ -34,4 +34,4 @@ mod transfer;
 mod wall_votes;
 
 pub use api::*;
-pub use mesh::{Mesh, UpstreamNeighbour};
+pub use mesh::Mesh;

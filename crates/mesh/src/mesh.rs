@@ -36,9 +36,7 @@ use trackmesh_types::{
     ChannelLoad, Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, SendQueue, UnixTime,
 };
 
-pub use self::datagrams::UpstreamNeighbour;
 use self::{
-    datagrams::Datagrams,
     hello_schedule::HelloSchedule,
     link_scheduler::LinkScheduler,
     next_hop::Router,
@@ -73,6 +71,13 @@ const MAX_ADVERTISEMENT_OVERHEAD_BYTES: usize = 32 + 9 * MAX_SCOPE_DISCS;
 /// The load of a neighbour counts for this long after it was last heard.
 const LOAD_LIFETIME: Micros = 1500 * MILLISECOND;
 const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
+
+#[derive(Default)]
+struct Datagrams {
+    /// Each with its receiver, or `None` for a broadcast.
+    outgoing: VecDeque<(Option<NodeId>, Vec<u8>)>,
+    incoming: VecDeque<(NodeId, Vec<u8>)>,
+}
 
 /// One node's part of the mesh.
 ///

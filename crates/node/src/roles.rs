@@ -32,7 +32,7 @@ const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const LATE_OWN_PICTURE_TIME: Duration = Duration::from_millis(900);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
 /// A radar with clients outranks the others as a partition root. Their pictures then cross no radio,
-/// and hold every radar that good links join to them.
+/// and hold every radar that good links join to them. A large area gains most from that.
 const CLIENT_RANK: u32 = 1 << 20;
 
 pub(crate) struct Roles {
@@ -145,8 +145,8 @@ impl Roles {
         }
         if let Some(radar) = &mut self.radar {
             radar.handle_timeout(context);
-            let has_clients = self.pictures.has_clients(context.now.monotonic);
-            let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
+            let rank =
+                radar.count_tracks() | (self.pictures.get_client_rank(context) * CLIENT_RANK);
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });
         }
         self.crew_link.advance(context);

@@ -1,6 +1,6 @@
 //! Unacknowledged frames to radio neighbours, which leave only when no packet is ready.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use trackmesh_types::{Frame, FrameKind, Interface, NodeId};
 
@@ -10,6 +10,7 @@ use super::{
     sink_locator::Uplink,
 };
 use crate::{
+    UpstreamNeighbour,
     offers::RouteKind,
     peer::HOP_COST,
     records::{Record, encode_into},
@@ -21,22 +22,6 @@ use crate::{
 const MAX_QUEUED_COUNT: usize = 64;
 /// The tag of the record and the length of its payload.
 const RECORD_OVERHEAD_BYTES: usize = 4;
-
-#[derive(Default)]
-pub struct Datagrams {
-    /// Each with its receiver, or `None` for a broadcast.
-    outgoing: VecDeque<(Option<NodeId>, Vec<u8>)>,
-    incoming: VecDeque<(NodeId, Vec<u8>)>,
-}
-
-/// A radio neighbour that has a route to a gateway. One good hop costs about 1.5.
-#[derive(Clone, Copy, Debug)]
-pub struct UpstreamNeighbour {
-    pub id: NodeId,
-    pub link_cost: f32,
-    /// From the neighbour to its nearest gateway.
-    pub route_cost: f32,
-}
 
 impl Mesh {
     /// Sends `payload` once to `receiver`, or to all neighbours. It is dropped if it exceeds
@@ -98,6 +83,7 @@ impl Mesh {
     }
 
     pub(super) fn receive_datagram(&mut self, arrival: Arrival, payload: &[u8]) {
+        self.radio.queue.datagram_airtime += self.radio.get_airtime(payload.len());
         if arrival.lateness <= MAX_LATENESS
             && self.accepts_packet(arrival, false)
             && self.datagrams.incoming.len() < MAX_QUEUED_COUNT

@@ -91,8 +91,9 @@ impl Pictures {
         self.supply_time = now;
     }
 
-    pub fn has_clients(&self, now: Instant) -> bool {
-        self.subscriber.get_subscription_age(now).is_some()
+    /// Returns 0 without clients, 1 if they take only near areas, and otherwise 2.
+    pub fn get_client_rank(&self, context: &Context) -> u32 {
+        self.subscriber.find_least_urgency(context).map_or(0, |urgency| urgency as u32 + 1)
     }
 
     pub fn begin_read(&mut self, context: &Context, request_id: u64, area: Area) {
@@ -111,7 +112,7 @@ impl Pictures {
         }
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
         self.source.has_children = self.relay.has_children();
-        self.source.add_picture(context.now.monotonic, picture);
+        self.source.add_picture(context, picture);
         if self.relay.has_children() {
             self.supply_time = context.now.monotonic + SUPPLY_DELAY;
         }

@@ -43,6 +43,14 @@ impl Planner<'_> {
                 return vec![create_link(part, cycle, Some(start))];
             }
             Some(start) => start,
+            // Every subscriber gets these unasked.
+            None if let Some(&first) = kept_cycles.first()
+                && self.directory.starts_with_keyframes
+                && cycle < first + KEYFRAME_PERIOD_CYCLES =>
+            {
+                links.push(Link { name: ObjectName::from_step(first, part), base_cycle: None });
+                first
+            }
             None => {
                 // The sink keeps the picture of a keyframe that is slow to arrive.
                 let base_cycle = held

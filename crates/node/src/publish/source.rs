@@ -25,12 +25,19 @@ const RECENT_PICTURE_COUNT: usize = 16;
 const MAX_USED_PICTURE_COUNT: usize = 4;
 pub const USE_LIFETIME: Duration = Duration::from_secs(10);
 
+const MAX_FORMING_CYCLES: u64 = 3;
+/// About what one source adds to a keyframe, with its share of the track.
+const SOURCE_BITS: usize = 32;
+const NEGLIGIBLE_AIRTIME_S: f64 = 0.01;
+
 struct SourcePicture {
     picture: Arc<Picture>,
     tiles: OnceLock<BTreeMap<TileId, Vec<u32>>>,
     records: Arc<OnceLock<Records>>,
     /// When a child last needed an object of it, other than a delta against its predecessor.
     used_at: Option<Instant>,
+    /// No sink has announced its predecessor.
+    is_first: bool,
 }
 
 struct Records {
@@ -68,14 +75,23 @@ impl SourcePicture {
 #[derive(Default)]
 pub struct Source {
     pub has_children: bool,
+    /// Those that are announced.
     recent: VecDeque<SourcePicture>,
+    newest: Option<Arc<Picture>>,
     /// The archive lacks some changes after this cycle, so it is not read again for an older one.
     unarchived_after: Cycle,
 }
 
 impl Source {
-    pub fn add_picture(&mut self, now: Instant, picture: Arc<Picture>) {
-        self.remove_old_pictures(now);
+    pub fn add_picture(&mut self, context: &Context, picture: Arc<Picture>) {
+        self.remove_old_pictures(context.now.monotonic);
+        let last = self.newest.replace(picture.clone()).filter(|last| last.scope == picture.scope);
+        let is_first = picture.previous_cycle.is_none()
+            || (picture.scope != Scope::Global
+                && self.recent.back().is_none_or(|last| last.picture.scope != picture.scope));
+        if is_first && is_forming(context, &picture, last.as_deref()) {
+            return;
+        }
         self.recent.retain(|old| old.picture.epoch == picture.epoch);
         let has_same_records = |last: &&SourcePicture| {
             let (old, new) = (&last.picture.annotations, &picture.annotations);
@@ -83,7 +99,7 @@ impl Source {
         };
         let records = self.recent.back().filter(has_same_records).map(|last| last.records.clone());
         let (records, tiles) = (records.unwrap_or_default(), OnceLock::new());
-        self.recent.push_back(SourcePicture { picture, tiles, records, used_at: None });
+        self.recent.push_back(SourcePicture { picture, tiles, records, used_at: None, is_first });
     }
 
     /// Leaves room for one picture. Freeing one takes about 30 ns for each track.
@@ -102,7 +118,7 @@ impl Source {
     }
 
     pub fn get_newest_picture(&self) -> Option<&Arc<Picture>> {
-        self.recent.back().map(|newest| &newest.picture)
+        self.newest.as_ref()
     }
 
     /// `change_log` now holds what the archive has after cycle `after`.
@@ -124,7 +140,7 @@ impl Source {
 
     /// Announces the newest picture to the children of `relay`, and encodes what they need.
     pub fn supply_relay(&self, context: &mut Context, relay: &mut Relay, change_log: &ChangeLog) {
-        let Some(newest) = self.get_newest_picture() else { return };
+        let Some(SourcePicture { picture: newest, .. }) = self.recent.back() else { return };
         let announce = |context: &mut Context, relay: &mut Relay, name| {
             if let Some(bytes) = self.encode_object(context, relay.scope, name, change_log) {
                 relay.insert_object(context, name, bytes);
@@ -165,14 +181,17 @@ impl Source {
                 };
                 let indexes = std::iter::successors(self.find_index(scope, cycle), find_previous);
                 // The oldest ones would be gone before a request arrives.
-                let indexes = indexes.take(RECENT_PICTURE_COUNT - 3);
-                let mut kept_cycles =
-                    Vec::from_iter(indexes.map(|it| self.recent[it].picture.cycle));
-                kept_cycles.reverse();
-                Some(
-                    Directory { cycle, previous_cycle, kept_cycles, tiles, ambiguous_cycles }
-                        .encode(),
-                )
+                let indexes = Vec::from_iter(indexes.take(RECENT_PICTURE_COUNT - 3));
+                let kept = indexes.iter().rev().map(|&index| &self.recent[index]);
+                let directory = Directory {
+                    cycle,
+                    previous_cycle,
+                    kept_cycles: kept.clone().map(|it| it.picture.cycle).collect(),
+                    starts_with_keyframes: kept.take(1).any(|it| it.is_first),
+                    tiles,
+                    ambiguous_cycles,
+                };
+                Some(directory.encode())
             }
             Part::Summary => {
                 Some(source.build_summary().encode(base.map(SourcePicture::build_summary).as_ref()))
@@ -180,7 +199,12 @@ impl Source {
             Part::Tile(tile) => {
                 let base_tracks = base.map(|base| base.list_tracks(tile)).unwrap_or_default();
                 let elapsed_cycles = base.map_or(0, |base| cycle.cycles_since(base.picture.cycle));
-                Some(encode_tile(&source.list_tracks(tile), &base_tracks, elapsed_cycles as u32))
+                Some(encode_tile(
+                    tile,
+                    &source.list_tracks(tile),
+                    &base_tracks,
+                    elapsed_cycles as u32,
+                ))
             }
             Part::Changes => {
                 let (after, picture) = (base_cycle?, source.picture.clone());
@@ -194,6 +218,19 @@ impl Source {
             Part::Record(_) => None,
         }
     }
+}
+
+/// Returns whether `picture` is of a partition that still collects the labels of its radars. It would
+/// soon be obsolete, and its airtime would delay them.
+fn is_forming(context: &Context, picture: &Picture, last: Option<&Picture>) -> bool {
+    let Scope::Partial { since, .. } = picture.scope else { return false };
+    let count_sources = |it: &Picture| it.tracks.iter().map(|track| track.sources.len()).sum();
+    let [count, last_count]: [usize; 2] =
+        [Some(picture), last].map(|it| it.map_or(0, count_sources));
+    let airtime_s = (count * SOURCE_BITS) as f64 / context.mesh.get_radio_rate_bit_s();
+    picture.cycle < since + MAX_FORMING_CYCLES
+        && airtime_s > NEGLIGIBLE_AIRTIME_S
+        && count > last_count + last_count / 10
 }
 
 /// Returns whether `change_log` lacks saved changes from cycle `after` to `newest`.

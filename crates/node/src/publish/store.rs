@@ -72,7 +72,7 @@ impl Store {
             }
             Part::Tile(tile) => {
                 let base = base_cycle.map(|cycle| self.get_tracks(scope, tile, cycle));
-                Contents::Tracks(decode_tile(bytes, base.unwrap_or_default())?)
+                Contents::Tracks(decode_tile(tile, bytes, base.unwrap_or_default())?)
             }
             _ => {
                 let base = base_cycle.and_then(|cycle| self.find_summary(scope, cycle));

@@ -46,6 +46,11 @@ impl Subscriber {
         self.views.iter().any(|view| now < view.expiry).then(|| now - self.subscribed_at)
     }
 
+    pub fn find_least_urgency(&self, context: &Context) -> Option<Urgency> {
+        let views = self.views.iter().filter(|view| context.now.monotonic < view.expiry);
+        views.map(|view| view.urgency).max()
+    }
+
     pub fn subscribe(&mut self, now: Instant, area: Area) {
         if self.get_subscription_age(now).is_none() {
             self.subscribed_at = now;
@@ -95,6 +100,7 @@ impl Subscriber {
         if is_renewal_due {
             self.renewal_time = now + RENEWAL_PERIOD;
             self.views.retain(|view| now < view.expiry);
+            self.views.iter_mut().for_each(|view| view.update_urgency(context.mesh.get_position()));
         }
         if !(std::mem::take(&mut relay.has_new_objects) || is_renewal_due) {
             return publications;
@@ -111,8 +117,7 @@ impl Subscriber {
         if is_renewal_due || !publications.is_empty() {
             let mut subscription = Subscription::default();
             for view in &self.views {
-                let urgency = view.get_urgency(context.mesh.get_position());
-                view.extend_subscription(&mut subscription, urgency, relay);
+                view.extend_subscription(&mut subscription, relay);
             }
             relay.set_own_subscription(now, (!self.views.is_empty()).then_some(subscription));
             self.store.remove_old_versions(now, relay.scope, &self.list_pinned_cycles(relay.scope));
@@ -134,7 +139,7 @@ impl Subscriber {
     /// Repeats the needs of a view, or gives up its fetch.
     fn renew_fetch(&mut self, context: &Context, relay: &mut Relay, index: usize) {
         let (now, view) = (context.now.monotonic, &mut self.views[index]);
-        let need = create_whole_need(view.get_urgency(context.mesh.get_position()));
+        let need = create_whole_need(view.urgency);
         let last_cycle = view.get_last_cycle(relay.scope);
         if let Some(summary) = last_cycle.and_then(|it| self.store.find_summary(relay.scope, it)) {
             // A partition has no other source for the marks of other areas.
@@ -170,7 +175,7 @@ impl Subscriber {
         index: usize,
     ) -> Option<Publication> {
         let (now, scope, view) = (context.now.monotonic, relay.scope, &mut self.views[index]);
-        let need = create_whole_need(view.get_urgency(context.mesh.get_position()));
+        let need = create_whole_need(view.urgency);
         let mut is_changed = view.fetch.is_none();
         if is_changed {
             let last_cycle = view.get_last_cycle(scope);
@@ -219,7 +224,7 @@ impl Subscriber {
                 && !self.changes.is_due_soon(now, fetch.directory.cycle)
         })?;
         let cycle = fetch.directory.cycle;
-        view.adapt_period(now, need.urgency, now - context.get_cycle_start(cycle));
+        view.adapt_period(now, now - context.get_cycle_start(cycle));
         let picture =
             self.store.assemble_picture(self.store.find_summary(scope, cycle)?, &fetch.tiles);
         let picture = view.last.insert(Arc::new(picture)).clone();

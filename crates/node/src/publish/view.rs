@@ -42,6 +42,7 @@ pub struct Fetch {
 pub struct View {
     pub area: Area,
     pub expiry: Instant,
+    pub urgency: Urgency,
     pub fetch: Option<Fetch>,
     /// The last picture that was complete, of any scope.
     pub last: Option<Arc<Picture>>,
@@ -54,7 +55,16 @@ pub struct View {
 impl View {
     pub fn new(area: Area, expiry: Instant) -> Self {
         let range = area.as_ref().map(TileRange::from_area);
-        Self { area, expiry, fetch: None, last: None, is_slow: false, late_since: None, range }
+        Self {
+            area,
+            expiry,
+            urgency: Urgency::Near,
+            fetch: None,
+            last: None,
+            is_slow: false,
+            late_since: None,
+            range,
+        }
     }
 
     pub fn reset_transfer(&mut self) {
@@ -65,7 +75,7 @@ impl View {
         self.last.as_ref().filter(|last| last.scope == scope).map(|last| last.cycle)
     }
 
-    pub fn get_urgency(&self, position: Option<GeoPoint>) -> Urgency {
+    pub fn update_urgency(&mut self, position: Option<GeoPoint>) {
         let is_small =
             self.range.as_ref().is_some_and(|it| it.count_tiles() <= MAX_NEAR_TILE_COUNT);
         let is_close = self.area.zip(position).is_none_or(|(area, position)| {
@@ -74,7 +84,7 @@ impl View {
                 || area.contains(position)
                 || corner.to_ecef().distance_m(position.to_ecef()) < MAX_NEAR_DISTANCE_M
         });
-        if is_small && is_close { Urgency::Near } else { Urgency::Distant }
+        self.urgency = if is_small && is_close { Urgency::Near } else { Urgency::Distant };
     }
 
     fn list_tiles(&self, directory: &Directory) -> Vec<TileId> {
@@ -83,17 +93,12 @@ impl View {
         directory.tiles.iter().copied().filter(is_inside).collect()
     }
 
-    pub fn extend_subscription(
-        &self,
-        subscription: &mut Subscription,
-        urgency: Urgency,
-        relay: &Relay,
-    ) {
+    pub fn extend_subscription(&self, subscription: &mut Subscription, relay: &Relay) {
         if self.is_slow {
             return;
         }
         subscription.has_summary = true;
-        let tiles = match urgency {
+        let tiles = match self.urgency {
             Urgency::Near => &mut subscription.near_tiles,
             Urgency::Distant => &mut subscription.distant_tiles,
         };
@@ -131,10 +136,10 @@ impl View {
     }
 
     /// Takes the `delay` of a complete picture since the start of its cycle.
-    pub fn adapt_period(&mut self, now: Instant, urgency: Urgency, delay: Duration) {
+    pub fn adapt_period(&mut self, now: Instant, delay: Duration) {
         self.late_since = (delay > MAX_DELAY).then(|| self.late_since.unwrap_or(now));
         self.is_slow = match self.late_since {
-            Some(time) if now - time > MAX_LATE_DURATIONS[urgency as usize] => true,
+            Some(time) if now - time > MAX_LATE_DURATIONS[self.urgency as usize] => true,
             _ => self.is_slow && delay > MAX_RECOVERED_DELAY,
         };
     }

@@ -4,7 +4,7 @@
 
 use std::{hint::black_box, sync::Arc};
 
-use trackmesh_types::{Domain, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin};
+use trackmesh_types::{Domain, FixedPoint, Source, Track, TrackId, TrackOrigin};
 
 use super::{
     alignment::{
@@ -14,6 +14,7 @@ use super::{
     column::{decode_residual, encode_residual, read_column, write_column},
     identity::IdentityEdit,
     sections::Version,
+    source_list::SourceCoding,
 };
 use crate::{
     DecodeError,
@@ -44,8 +45,6 @@ const REPLACES: u64 = 8;
 const IDENTITY_CHANGED: u64 = 16;
 const UNKNOWN_DOMAIN_CHANGED: u64 = 32;
 const POSSIBLY_CHANGED: u64 = 64;
-
-const TRACK_NUMBER_WIDTH: u32 = 16;
 
 /// Returns the base of a track that the base picture lacks.
 pub fn create_blank_track(id: TrackId) -> Track {
@@ -109,6 +108,7 @@ fn get_domain_flags(domain: Domain) -> u64 {
 
 #[derive(Debug, Default)]
 pub struct Block {
+    source_coding: SourceCoding,
     /// One value for each track.
     columns: [Vec<u64>; COLUMN_COUNT],
     /// The edits of all tracks in order, as gaps.
@@ -134,6 +134,10 @@ struct Cursor {
 }
 
 impl Block {
+    pub fn new(source_coding: SourceCoding) -> Self {
+        Self { source_coding, ..Self::default() }
+    }
+
     #[inline]
     pub fn push_track(&mut self, track: &Track, base: &Track, elapsed_cycles: u32) {
         let [latitude, longitude] = predict_position(base, track.velocity_dm_s, elapsed_cycles);
@@ -197,21 +201,14 @@ impl Block {
 
     /// Writes the pushed tracks, and empties the block.
     pub fn flush(&mut self, writer: &mut BitWriter) {
-        let mut previous_boot = 0;
-        let encode_boot = |source: &Source| {
-            encode_residual(source.boot, std::mem::replace(&mut previous_boot, source.boot.into()))
-        };
-        let mut boots = self.inserted_sources.iter().map(encode_boot).collect();
-        let mut radars = self.inserted_sources.iter().map(|source| source.radar.0.into()).collect();
         let Alignment { removed, inserted } = &mut self.source_edits;
-        let lists = [&mut self.origin_ids, removed, inserted, &mut radars, &mut boots];
+        let lists = [&mut self.origin_ids, removed, inserted];
         for column in self.columns.iter_mut().chain(lists) {
             write_column(writer, column);
             column.clear();
         }
-        for source in self.inserted_sources.drain(..) {
-            writer.write_bits(source.number.into(), TRACK_NUMBER_WIDTH);
-        }
+        self.source_coding.write_sources(writer, &self.inserted_sources);
+        self.inserted_sources.clear();
         self.identity_edits.drain(..).for_each(|edit| edit.write(writer));
         for ids in self.possibly_lists.drain(..) {
             writer.write_exp_golomb(ids.len() as u64);
@@ -236,23 +233,19 @@ impl Block {
         }
         let [removed_count, inserted_count] = [REMOVED_SOURCE_COUNT, INSERTED_SOURCE_COUNT]
             .map(|column| self.columns[column].iter().fold(0u64, |a, &b| a.saturating_add(b)));
-        if removed_count > MAX_LIST_LENGTH as u64 || inserted_count > bytes.len() as u64 / 2 {
+        if removed_count > MAX_LIST_LENGTH as u64 || inserted_count > bytes.len() as u64 * 8 {
             return Err(DecodeError::InvalidField("source count"));
         }
         let origin_count = self.columns[FLAGS].iter().filter(|&&flags| has_origin(flags)).count();
         read_column(reader, origin_count, &mut self.origin_ids)?;
         read_column(reader, removed_count as usize, &mut self.source_edits.removed)?;
         read_column(reader, inserted_count as usize, &mut self.source_edits.inserted)?;
-        let (mut radars, mut boots) = (Vec::new(), Vec::new());
-        read_column(reader, inserted_count as usize, &mut radars)?;
-        read_column(reader, inserted_count as usize, &mut boots)?;
         self.inserted_sources.clear();
-        let mut boot = 0u32;
-        for (radar, boot_residual) in radars.into_iter().zip(boots) {
-            boot = decode_residual(boot_residual, boot.into()) as u32;
-            let number = reader.read_bits(TRACK_NUMBER_WIDTH)? as u16;
-            self.inserted_sources.push(Source { radar: NodeId(radar as u16), boot, number });
-        }
+        self.source_coding.read_sources(
+            reader,
+            inserted_count as usize,
+            &mut self.inserted_sources,
+        )?;
         self.identity_edits.clear();
         for _ in self.columns[FLAGS].iter().filter(|&flags| flags & IDENTITY_CHANGED != 0) {
             self.identity_edits.push(IdentityEdit::read(reader, version)?);

@@ -151,6 +151,11 @@ impl Outline {
     }
 }
 
+pub fn read_picture_header(bytes: &[u8]) -> Result<PictureHeader, DecodeError> {
+    let mut sections = super::sections::Sections::new(bytes)?;
+    PictureHeader::read(&mut BitReader::new(sections.take_section()?), sections.version)
+}
+
 fn write_earlier_cycle(writer: &mut BitWriter, cycle: Cycle, earlier: Option<Cycle>) {
     writer.write_bool(earlier.is_some());
     if let Some(earlier) = earlier {

@@ -23,28 +23,22 @@ mod sample;
 #[cfg(any(test, feature = "samples"))]
 mod sample_annotations;
 mod sections;
+mod source_list;
 mod subset;
 mod summary;
 #[cfg(test)]
 mod tests;
 mod tile;
 
-use self::sections::Sections;
 pub use self::{
     checksum::compute_picture_checksum,
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
     encoder::{MIN_PARALLEL_TRACK_COUNT, encode_log_entry, encode_picture, to_client_bytes},
-    header::PictureHeader,
+    header::{PictureHeader, read_picture_header},
     subset::SubsetEncoder,
     summary::{AnnotationRecord, RecordReference, Summary},
     tile::{TileId, TileRange, decode_tile, encode_tile, index_tiles},
 };
 #[cfg(any(test, feature = "samples"))]
 pub use self::{sample::generate_sample_picture, sample_annotations::generate_sample_annotations};
-use crate::{DecodeError, bits::BitReader};
-
-pub fn read_picture_header(bytes: &[u8]) -> Result<PictureHeader, DecodeError> {
-    let mut sections = Sections::new(bytes)?;
-    PictureHeader::read(&mut BitReader::new(sections.take_section()?), sections.version)
-}

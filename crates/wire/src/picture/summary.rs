@@ -8,7 +8,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     annotations::{apply_delta, compute_delta},
-    compute_picture_checksum, decode_picture, encode_picture, read_picture_header,
+    checksum::compute_picture_checksum,
+    decoder::decode_picture,
+    encoder::encode_picture,
+    header::read_picture_header,
 };
 use crate::DecodeError;
 

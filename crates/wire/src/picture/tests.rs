@@ -255,7 +255,10 @@ fn a_delta_is_refused_without_its_base() {
     let bytes = encode_picture(&pictures[2], Some(&pictures[1]));
     assert_eq!(read_picture_header(&bytes).unwrap().base_cycle, Some(pictures[1].cycle));
     for base in [None, Some(&pictures[0])] {
-        assert_eq!(decode_picture(&bytes, base), Err(DecodeError::InvalidField("base cycle")));
+        assert_eq!(
+            decode_picture(&bytes, base),
+            Err(crate::DecodeError::InvalidField("base cycle"))
+        );
     }
 }
 

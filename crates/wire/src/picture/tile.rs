@@ -9,6 +9,7 @@ use super::{
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     checksum::compute_track_checksum,
     sections::Version,
+    source_list::SourceCoding,
 };
 use crate::{
     DecodeError,
@@ -37,6 +38,16 @@ fn to_column(lon_e5: i32) -> u32 {
 impl TileId {
     pub fn from_position(position: FixedPoint) -> Self {
         Self(to_row(position.lat_e5) * COLUMN_COUNT + to_column(position.lon_e5))
+    }
+
+    /// Returns the base of a track that has entered this tile, which lies at its centre.
+    fn create_base_track(self, id: u64) -> Track {
+        let to_centre = |index: u32, shift: u32| ((2 * index + 1) << (shift - 1)) as i32;
+        let position = FixedPoint {
+            lat_e5: to_centre(self.0 / COLUMN_COUNT, ROW_SHIFT).wrapping_sub(MAX_LATITUDE_E5),
+            lon_e5: to_centre(self.0 % COLUMN_COUNT, COLUMN_SHIFT) - MAX_LONGITUDE_E5,
+        };
+        Track { position, ..create_blank_track(TrackId(id)) }
     }
 }
 
@@ -96,14 +107,20 @@ pub fn index_tiles(tracks: &[Track]) -> BTreeMap<TileId, Vec<u32>> {
 
 /// Encodes `tracks` against those that the tile had `elapsed_cycles` earlier. Without any
 /// `base_tracks`, the result is a keyframe.
-pub fn encode_tile(tracks: &[&Track], base_tracks: &[&Track], elapsed_cycles: u32) -> Vec<u8> {
+pub fn encode_tile(
+    tile: TileId,
+    tracks: &[&Track],
+    base_tracks: &[&Track],
+    elapsed_cycles: u32,
+) -> Vec<u8> {
     let edit = IdEdit::compute(base_tracks, tracks, |track| track.id.0);
     let mut writer = BitWriter::new(Vec::new());
     writer.write_bits(compute_track_checksum(tracks.iter().copied()).into(), u32::BITS);
     writer.write_exp_golomb(elapsed_cycles.into());
     edit.write(&mut writer);
     let mut sections = vec![writer.finish()];
-    let (blank_track, mut block) = (create_blank_track(TrackId(0)), Block::default());
+    let (blank_track, mut block) =
+        (tile.create_base_track(0), Block::new(SourceCoding::Dictionary));
     let mut provenances = edit.trace_items();
     for tracks in tracks.chunks(TRACKS_PER_BLOCK) {
         for (track, provenance) in tracks.iter().zip(&mut provenances) {
@@ -121,7 +138,11 @@ pub fn encode_tile(tracks: &[&Track], base_tracks: &[&Track], elapsed_cycles: u3
 }
 
 /// Inverts `encode_tile`. A keyframe ignores `base_tracks`, and a delta fails on other ones than its own.
-pub fn decode_tile(bytes: &[u8], base_tracks: &[Track]) -> Result<Vec<Track>, DecodeError> {
+pub fn decode_tile(
+    tile: TileId,
+    bytes: &[u8],
+    base_tracks: &[Track],
+) -> Result<Vec<Track>, DecodeError> {
     let sections: Vec<&[u8]> = postcard::from_bytes(bytes).map_err(|_| DecodeError::Truncated)?;
     let mut sections = sections.into_iter();
     let reader = &mut BitReader::new(sections.next().ok_or(DecodeError::Truncated)?);
@@ -134,10 +155,10 @@ pub fn decode_tile(bytes: &[u8], base_tracks: &[Track]) -> Result<Vec<Track>, De
     let mut tracks: Vec<Track> = (edit.trace_items())
         .map(|provenance| match provenance {
             Provenance::Kept(index) => base_tracks[index].clone(),
-            Provenance::Inserted(index) => create_blank_track(TrackId(edit.inserted_ids[index])),
+            Provenance::Inserted(index) => tile.create_base_track(edit.inserted_ids[index]),
         })
         .collect();
-    let mut block = Block::default();
+    let mut block = Block::new(SourceCoding::Dictionary);
     for tracks in tracks.chunks_mut(TRACKS_PER_BLOCK) {
         let section = sections.next().ok_or(DecodeError::Truncated)?;
         block.parse(section, tracks.len(), Version::CURRENT)?;
@@ -155,11 +176,13 @@ mod tests {
     use super::*;
     use crate::generate_sample_picture;
 
+    const TILE: TileId = TileId(1_026_000);
+
     fn encode_sample(track_count: usize, seed: u64) -> (Vec<u8>, [Vec<Track>; 2]) {
         let base = generate_sample_picture(None, Cycle(100), track_count, seed);
         let picture = generate_sample_picture(Some(&base), Cycle(103), track_count, seed);
         let [tracks, base_tracks] = [&picture, &base].map(|it| Vec::from_iter(&it.tracks));
-        (encode_tile(&tracks, &base_tracks, 3), [base.tracks, picture.tracks])
+        (encode_tile(TILE, &tracks, &base_tracks, 3), [base.tracks, picture.tracks])
     }
 
     proptest! {
@@ -168,18 +191,18 @@ mod tests {
         #[test]
         fn a_tile_round_trips_only_on_its_own_base(track_count in 20..600usize, seed: u64) {
             let (bytes, [mut base, tracks]) = encode_sample(track_count, seed);
-            prop_assert_eq!(&decode_tile(&bytes, &base).unwrap(), &tracks);
+            prop_assert_eq!(&decode_tile(TILE, &bytes, &base).unwrap(), &tracks);
             base.iter_mut().for_each(|track| track.position.lat_e5 += 1);
-            prop_assert!(decode_tile(&bytes, &base).is_err());
-            let keyframe = encode_tile(&Vec::from_iter(&tracks), &[], 0);
-            prop_assert_eq!(decode_tile(&keyframe, &base), Ok(tracks));
+            prop_assert!(decode_tile(TILE, &bytes, &base).is_err());
+            let keyframe = encode_tile(TILE, &Vec::from_iter(&tracks), &[], 0);
+            prop_assert_eq!(decode_tile(TILE, &keyframe, &base), Ok(tracks));
         }
 
         #[test]
         fn a_corrupt_tile_gives_no_other_tracks(index: prop::sample::Index, byte: u8) {
             let (mut bytes, [base, tracks]) = encode_sample(30, 1);
             *index.get_mut(&mut bytes) = byte;
-            prop_assert!(decode_tile(&bytes, &base).ok().is_none_or(|decoded| decoded == tracks));
+            prop_assert!(decode_tile(TILE, &bytes, &base).ok().is_none_or(|decoded| decoded == tracks));
         }
 
         #[test]

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use trackmesh_types::{Cycle, Instant};
-use trackmesh_wire::messages::pictures::Urgency;
 
 use crate::context::Context;
 
@@ -13,11 +12,9 @@ const TRACKS_GUARD: Duration = Duration::from_millis(15);
 const MAX_PAUSE: Duration = Duration::from_millis(600);
 /// A picture is late this long after the latest of the last few.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(50);
-/// The shares of its radio that a relay may use even on a full channel, by urgency.
-const MIN_SHARES: [f64; 2] = [0.1, 0.03];
-/// Several relays see the same spare share, so each takes only this part of it.
-const SPARE_GAIN: f64 = 0.5;
-const DECREASE_FACTOR: f64 = 0.8;
+/// The share of its radio that a relay may use even where the tracks leave none. It keeps small
+/// areas within their 3 s.
+const MIN_SHARE: f64 = 0.12;
 
 #[derive(Default)]
 pub struct Airtime {
@@ -26,7 +23,6 @@ pub struct Airtime {
     /// The times in their cycles at which the last pictures were out.
     arrival_phases: [Duration; 4],
     budget_cycle: Cycle,
-    allowed_share: f64,
     used_share: f64,
 }
 
@@ -59,19 +55,13 @@ impl Airtime {
         }
     }
 
-    /// Returns the least urgent objects that the budget of this cycle still allows.
-    pub fn find_allowed_urgency(&mut self, context: &Context) -> Option<Urgency> {
+    /// Returns whether this relay may send more in this cycle. Relays within reach of each other
+    /// divide the spare airtime by their carrier sense.
+    pub fn has_budget(&mut self, context: &Context) -> bool {
         if std::mem::replace(&mut self.budget_cycle, context.get_cycle()) != self.budget_cycle {
-            let used_share = std::mem::take(&mut self.used_share);
-            self.allowed_share =
-                match (0.8 - f64::from(context.mesh.get_channel_load().busy_share)).max(0.0) {
-                    0.0 => used_share * DECREASE_FACTOR,
-                    spare_share => used_share + spare_share * SPARE_GAIN,
-                };
+            self.used_share = 0.0;
         }
-        [Urgency::Distant, Urgency::Near]
-            .into_iter()
-            .find(|&urgency| self.used_share < self.allowed_share.max(MIN_SHARES[urgency as usize]))
+        self.used_share < MIN_SHARE.max(0.8 - f64::from(context.mesh.get_channel_load().busy_share))
     }
 
     /// Returns the airtime of `byte_count`.

@@ -4,23 +4,21 @@ use std::{collections::BTreeMap, time::Duration};
 
 use trackmesh_types::{Cycle, Instant, NodeId};
 use trackmesh_wire::messages::pictures::{
-    MAX_HEADER_BYTES, Need, ObjectName, Part, PictureBody, Request, Subscription, Urgency,
+    MAX_HEADER_BYTES, Need, ObjectName, Part, PictureBody, Request, Urgency,
 };
 
-use super::{Relay, airtime::compute_airtime, create_whole_need, outbox::MAX_NEED_COUNT};
+use super::{
+    Child, Relay,
+    airtime::compute_airtime,
+    create_whole_need,
+    outbox::{MAX_NEED_COUNT, Outbox},
+};
 use crate::context::Context;
 
 /// Outlasts two lost refreshes.
 const CHILD_LIFETIME: Duration = Duration::from_millis(3500);
 /// Chunks are chosen late, so that an urgent one need not wait behind others.
 const MAX_QUEUED_DATAGRAM_COUNT: usize = 2;
-
-pub struct Child {
-    pub subscription: Subscription,
-    /// The key of its outbox.
-    receiver: Option<NodeId>,
-    expiry: Instant,
-}
 
 impl Relay {
     /// `child_cycle` is that of the newest directory that `sender` has.
@@ -37,8 +35,10 @@ impl Relay {
         };
         let receiver = request.is_routed.then_some(sender);
         let is_changed = self.children.get(&sender).is_none_or(|c| c.subscription != subscription);
-        self.children
-            .insert(sender, Child { subscription, receiver, expiry: now + CHILD_LIFETIME });
+        self.children.insert(
+            sender,
+            Child { subscription, receiver, cycle: child_cycle, expiry: now + CHILD_LIFETIME },
+        );
         if is_changed {
             self.handle_subscription_change(now);
         }
@@ -74,7 +74,7 @@ impl Relay {
             return;
         }
         let mut subscribers = BTreeMap::new();
-        for child in self.children.values() {
+        for child in self.children.values().filter(|child| child.cycle < name.cycle) {
             if let Some(urgency) = child.subscription.find_urgency(name.part) {
                 let (known, count) = subscribers.entry(child.receiver).or_insert((urgency, 0u8));
                 (*known, *count) = (urgency.min(*known), count.saturating_add(1));
@@ -106,31 +106,25 @@ impl Relay {
 
     fn send_queued_chunks(&mut self, context: &mut Context) -> Instant {
         let now = context.now.monotonic;
-        while self.outboxes.values().any(|outbox| outbox.has_queued_objects(Urgency::Distant)) {
+        while self.outboxes.values().any(Outbox::has_queued_objects) {
             let start_time = self.airtime.postpone_time(context, self.send_time);
             if now < start_time {
                 return start_time;
             }
-            let next_cycle_start = context.get_cycle_start(context.get_cycle() + 1);
-            let Some(urgency) = self.airtime.find_allowed_urgency(context) else {
-                return next_cycle_start;
-            };
-            let receivers: Vec<_> = (self.outboxes.iter())
-                .filter(|(_, outbox)| outbox.has_queued_objects(urgency))
-                .map(|(&receiver, _)| receiver)
-                .collect();
-            if receivers.is_empty() {
-                return next_cycle_start;
+            if !self.airtime.has_budget(context) {
+                return context.get_cycle_start(context.get_cycle() + 1);
             }
             if context.mesh.count_queued_datagrams() >= MAX_QUEUED_DATAGRAM_COUNT {
                 return now + compute_airtime(context, context.mesh.get_max_datagram_bytes());
             }
-            receivers.into_iter().for_each(|receiver| self.send_frame(context, receiver, urgency));
+            for receiver in Vec::from_iter(self.outboxes.keys().copied()) {
+                self.send_frame(context, receiver);
+            }
         }
         Instant::NEVER
     }
 
-    fn send_frame(&mut self, context: &mut Context, receiver: Option<NodeId>, urgency: Urgency) {
+    fn send_frame(&mut self, context: &mut Context, receiver: Option<NodeId>) {
         let (now, cycle) = (context.now.monotonic, self.get_newest_cycle());
         let Some(outbox) = self.outboxes.get_mut(&receiver) else { return };
         let capacity = match receiver {
@@ -139,7 +133,7 @@ impl Relay {
         };
         let flight = now..now + context.mesh.get_answer_timeout();
         let room = capacity.saturating_sub(MAX_HEADER_BYTES);
-        let chunks = outbox.take_chunks(&self.cache, urgency, (cycle, room), flight);
+        let chunks = outbox.take_chunks(&self.cache, (cycle, room), flight);
         if chunks.is_empty() {
             return;
         }

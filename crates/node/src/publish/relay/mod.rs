@@ -29,7 +29,6 @@ use trackmesh_wire::messages::pictures::{
 pub use self::cache::Cache;
 use self::{
     airtime::Airtime,
-    downstream::Child,
     outbox::{MAX_NEED_COUNT, MergedNeed, Outbox},
     tree::Tree,
     uplink::Uplink,
@@ -45,6 +44,15 @@ struct Demand {
     need: MergedNeed,
     /// The parent has been asked, or sends it to its subscribers.
     is_expected: bool,
+}
+
+struct Child {
+    subscription: Subscription,
+    /// The key of its outbox.
+    receiver: Option<NodeId>,
+    /// That of its newest directory. It requests the parts up to this cycle itself.
+    cycle: Cycle,
+    expiry: Instant,
 }
 
 pub struct Relay {
@@ -172,7 +180,7 @@ impl Relay {
         }
         for chunk in chunks {
             if chunk.subscriber_count > 0 {
-                self.tree.record_chunk(now, sender, chunk);
+                self.tree.record_chunk(sender, chunk);
                 self.airtime.record_announcement(context, chunk.name.cycle);
             }
             self.insert_chunk(context, chunk, is_from_parent);

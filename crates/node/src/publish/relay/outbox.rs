@@ -86,8 +86,8 @@ impl Outbox {
         }
     }
 
-    pub fn has_queued_objects(&self, max_urgency: Urgency) -> bool {
-        self.queues[..=max_urgency as usize].iter().flatten().any(|queue| !queue.is_empty())
+    pub fn has_queued_objects(&self) -> bool {
+        self.queues.iter().flatten().any(|queue| !queue.is_empty())
     }
 
     pub fn remove_expired_needs(&mut self, now: Instant) {
@@ -101,14 +101,13 @@ impl Outbox {
     pub fn take_chunks(
         &mut self,
         cache: &Cache,
-        max_urgency: Urgency,
         (cycle, mut room): (Cycle, usize),
         flight: Range<Instant>,
     ) -> Vec<Chunk> {
         while self.in_flight.pop_front_if(|(time, ..)| *time <= flight.start).is_some() {}
         self.turn ^= 1;
         let mut chunks = Vec::new();
-        for queues in &mut self.queues[..=max_urgency as usize] {
+        for queues in &mut self.queues {
             for index in [self.turn, self.turn ^ 1] {
                 while room >= MAX_CHUNK_OVERHEAD_BYTES + MIN_CHUNK_BYTES
                     && let Some(&name) = queues[index].first()

@@ -4,14 +4,17 @@
 //! So each node minimizes its share of the bytes that its parent broadcasts. This is a fair
 //! cost-sharing game, whose moves gather the nodes around few relays and come to rest.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use trackmesh_mesh::UpstreamNeighbour;
-use trackmesh_types::{Instant, NodeId};
+use trackmesh_types::{Cycle, Instant, NodeId};
 use trackmesh_wire::messages::pictures::{Chunk, Part, Subscription};
 
-/// What the neighbours have broadcast counts for this long before the newest such chunk.
-const HEARING_LIFETIME: Duration = Duration::from_millis(2500);
+/// What a neighbour has broadcast counts for this many cycles, unless it has stopped altogether.
+const HEARD_CYCLE_COUNT: u64 = 2;
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(2);
 const MAX_HEARD_COUNT: usize = 8192;
 // The terms of the cost of a parent, in which one good link is 1.5.
@@ -22,6 +25,7 @@ const BYTE_WEIGHT: f32 = 8.0;
 /// All nodes rank the neighbours alike, which starts the first shared relays.
 const MAX_TIE_BREAK: f32 = 1.0;
 const HYSTERESIS: f32 = 0.5;
+const SETTLED_HYSTERESIS: f32 = 10.0;
 /// For a neighbour that is no nearer to the sink, and so may close a loop.
 const DETOUR_COST: f32 = 20.0;
 const SUSPECT_COST: f32 = 1000.0;
@@ -29,7 +33,7 @@ const SUSPECT_COST: f32 = 1000.0;
 struct Broadcast {
     byte_count: u32,
     subscriber_count: u8,
-    heard_at: Instant,
+    cycle: Cycle,
 }
 
 #[derive(Default)]
@@ -43,17 +47,19 @@ pub struct Tree {
 /// What the choice of a parent depends on, besides the neighbours.
 pub struct Position<'a> {
     pub parent: Option<NodeId>,
+    /// The node changes its parent only for a much better one.
+    pub is_settled: bool,
     pub children: &'a [NodeId],
     /// Of this node and its descendants.
     pub subscription: &'a Subscription,
 }
 
 impl Tree {
-    pub fn record_chunk(&mut self, now: Instant, sender: NodeId, chunk: &Chunk) {
+    pub fn record_chunk(&mut self, sender: NodeId, chunk: &Chunk) {
         let Chunk { name, version, subscriber_count, .. } = *chunk;
         if self.broadcasts.len() < MAX_HEARD_COUNT {
             let broadcast =
-                Broadcast { byte_count: version.length, subscriber_count, heard_at: now };
+                Broadcast { byte_count: version.length, subscriber_count, cycle: name.cycle };
             self.broadcasts.insert((name.part, sender), broadcast);
         }
     }
@@ -64,6 +70,15 @@ impl Tree {
 
     pub fn is_suspect(&self, id: NodeId) -> bool {
         self.suspects.contains_key(&id)
+    }
+
+    fn remove_old_broadcasts(&mut self) {
+        let newest_cycle = self.broadcasts.values().map(|it| it.cycle).max().unwrap_or_default();
+        let current = self.broadcasts.iter().filter(|(_, it)| it.cycle == newest_cycle);
+        let relays = BTreeSet::from_iter(current.map(|(&(_, sender), _)| sender));
+        self.broadcasts.retain(|(_, sender), broadcast| {
+            relays.contains(sender) && newest_cycle < broadcast.cycle + HEARD_CYCLE_COUNT
+        });
     }
 
     /// Returns the share of the bytes of `position` that the other children of each neighbour bear.
@@ -89,9 +104,9 @@ impl Tree {
         position: &Position,
     ) -> Option<NodeId> {
         self.suspects.retain(|_, expiry| now < *expiry);
-        let newest_time = self.broadcasts.values().map(|it| it.heard_at).max().unwrap_or(now);
-        self.broadcasts.retain(|_, it| newest_time < it.heard_at + HEARING_LIFETIME);
+        self.remove_old_broadcasts();
         let savings = self.compute_savings(position);
+        let hysteresis = if position.is_settled { SETTLED_HYSTERESIS } else { HYSTERESIS };
         let get_path_cost = |next: &UpstreamNeighbour| next.link_cost + next.route_cost;
         let own_cost = neighbours.iter().map(get_path_cost).min_by(f32::total_cmp)?;
         let compute_cost = |next: &UpstreamNeighbour| {
@@ -101,7 +116,7 @@ impl Tree {
             next.link_cost + ROUTE_WEIGHT * next.route_cost
                 - BYTE_WEIGHT * savings.get(&next.id).unwrap_or(&0.0)
                 + if next.route_cost == 0.0 { 0.0 } else { MAX_TIE_BREAK * tie_break }
-                - if position.parent == Some(next.id) { HYSTERESIS } else { 0.0 }
+                - if position.parent == Some(next.id) { hysteresis } else { 0.0 }
                 + if is_detour { DETOUR_COST } else { 0.0 }
                 + if is_detour && position.children.contains(&next.id) {
                     2.0 * SUSPECT_COST

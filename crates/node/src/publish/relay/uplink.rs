@@ -82,6 +82,16 @@ impl Uplink {
         self.unanswered_count > 0
     }
 
+    /// Before its first directory, a node whose parent has answered may wait for cycles.
+    pub fn get_first_poll_time(&self) -> Instant {
+        let is_idle = self.fruitless_count > 0 && self.unanswered_count == 0;
+        self.polled_at + if is_idle { REFRESH_PERIOD } else { Duration::ZERO }
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.fruitless_count == 0
+    }
+
     pub fn has_failed(&self) -> bool {
         self.unanswered_count >= MAX_UNANSWERED_COUNT
     }

@@ -1,7 +1,8 @@
 //! Keeps a parent, and tells it what this node and its descendants need.
 
-use std::time::Duration;
+use std::{hash::BuildHasher, time::Duration};
 
+use rustc_hash::FxBuildHasher;
 use trackmesh_types::{Instant, NodeId};
 use trackmesh_wire::messages::pictures::{Need, PictureBody, Request, Subscription};
 
@@ -51,6 +52,11 @@ impl Relay {
             self.selection_time = now;
             return Instant::NEVER;
         }
+        // Without a sink, each request would only take airtime from the election.
+        if context.mesh.is_sink_in_doubt() {
+            self.uplink.iter_mut().for_each(|uplink| uplink.restart_timer(now));
+            return now + SELECTION_RETRY_PERIOD;
+        }
         if context.is_due(self.selection_time) {
             self.select_parent(context);
         }
@@ -76,6 +82,9 @@ impl Relay {
     fn get_poll_time(&self, context: &Context) -> Instant {
         let Some(uplink) = &self.uplink else { return Instant::NEVER };
         let mut time = uplink.get_poll_time(context);
+        if self.directories.is_empty() {
+            time = time.max(uplink.get_first_poll_time());
+        }
         if self.demands.is_empty() {
             let next_cycle = (self.get_newest_cycle() + 1).min(context.get_cycle() + 1);
             time = time.max(self.airtime.get_overdue_time(context, next_cycle));
@@ -88,7 +97,13 @@ impl Relay {
         let subscription = self.merge_subscriptions();
         let children: Vec<NodeId> = self.children.keys().copied().collect();
         let parent = self.uplink.as_ref().map(|uplink| uplink.parent);
-        let position = Position { parent, children: &children, subscription: &subscription };
+        // A new parent would have to fetch a backlog again. And two nodes that moved in the same
+        // cycle could just exchange their parents.
+        let has_backlog = self.demands.keys().any(|name| name.cycle < context.get_cycle());
+        let is_settled =
+            has_backlog || FxBuildHasher.hash_one((context.id, context.get_cycle())) & 1 == 0;
+        let position =
+            Position { parent, is_settled, children: &children, subscription: &subscription };
         let neighbours = context.mesh.list_upstream_neighbours();
         let neighbour = self.tree.select_parent(now, &neighbours, &position);
         if neighbour.is_some_and(|id| self.tree.is_suspect(id)) && neighbour != parent {
@@ -150,7 +165,9 @@ impl Relay {
         (uplink.requested_at, uplink.update_time) = (now, Instant::NEVER);
         uplink.subscription = Some(subscription.clone());
         // The answer to a mere refresh would be for nothing.
-        let needs_answer = is_poll || (!needs.is_empty() && !uplink.is_waiting_for_answer());
+        let is_first = self.directories.is_empty() && uplink.is_new();
+        let needs_answer =
+            is_poll || is_first || (!needs.is_empty() && !uplink.is_waiting_for_answer());
         if needs_answer {
             uplink.record_poll(now);
         }

@@ -15,6 +15,8 @@ pub struct Directory {
     pub previous_cycle: Option<Cycle>,
     /// The successive pictures up to `cycle` that the sink keeps, ascending. At most 64 cycles.
     pub kept_cycles: Vec<Cycle>,
+    /// The first of `kept_cycles` is the first that the sink has announced, so its deltas are keyframes.
+    pub starts_with_keyframes: bool,
     /// Those that have tracks.
     pub tiles: BTreeSet<TileId>,
     pub ambiguous_cycles: AmbiguousCycles,
@@ -35,6 +37,8 @@ struct DirectoryMessage {
     /// Bit N stands for the picture of N cycles earlier.
     #[prost(uint64, tag = "6")]
     kept_bits: u64,
+    #[prost(bool, tag = "7")]
+    starts_with_keyframes: bool,
 }
 
 impl Directory {
@@ -46,6 +50,7 @@ impl Directory {
             kept_bits: (self.kept_cycles.iter().map(|&kept| self.cycle.cycles_since(kept)))
                 .filter(|&age| age < 64)
                 .fold(0, |bits, age| bits | 1 << age),
+            starts_with_keyframes: self.starts_with_keyframes,
             tiles: encode_tiles(&self.tiles),
             last_partial_cycle: to_number(self.ambiguous_cycles.last_partial),
             last_foreign_cycle: to_number(self.ambiguous_cycles.last_foreign),
@@ -64,6 +69,7 @@ impl Directory {
                 .filter(|age| message.kept_bits >> age & 1 == 1)
                 .map(|age| Cycle(message.cycle - age))
                 .collect(),
+            starts_with_keyframes: message.starts_with_keyframes,
             tiles: decode_tiles(&message.tiles)?,
             ambiguous_cycles: AmbiguousCycles {
                 last_partial: message.last_partial_cycle.map(Cycle),

@@ -306,7 +306,7 @@ pub fn decode_tiles(bytes: &[u8]) -> Result<BTreeSet<TileId>, DecodeError> {
     let read_tile = |_| {
         let index = next_index.saturating_add(reader.read_exp_golomb()?);
         next_index = index.saturating_add(1);
-        let index = u32::try_from(index).ok().filter(|&index| index < u32::MAX - FIRST_TILE_CODE);
+        let index = u32::try_from(index).ok().filter(|&index| index <= u32::MAX - FIRST_TILE_CODE);
         index.map(TileId).ok_or(DecodeError::InvalidField("tile"))
     };
     (0..tile_count).map(read_tile).collect()

@@ -1,8 +1,10 @@
+use std::collections::BTreeSet;
+
 use proptest::{prelude::*, test_runner::RngSeed};
-use trackmesh_types::{AmbiguousCycles, ChangeLog};
+use trackmesh_types::{AmbiguousCycles, ChangeLog, Cycle};
 
 use super::*;
-use crate::generate_sample_picture;
+use crate::{TileId, generate_sample_picture};
 
 fn any_tiles() -> impl Strategy<Value = BTreeSet<TileId>> {
     prop::collection::btree_set((0..1_300_000u32).prop_map(TileId), 0..8)
@@ -147,6 +149,7 @@ fn a_directory_and_the_changes_round_trip() {
         cycle: Cycle(100),
         previous_cycle: Some(Cycle(98)),
         kept_cycles: [37, 97, 98, 100].map(Cycle).into(),
+        starts_with_keyframes: true,
         tiles: [0, 1, 2, 1_200_000].map(TileId).into(),
         ambiguous_cycles: AmbiguousCycles { last_partial: Some(Cycle(0)), last_foreign: None },
     };
