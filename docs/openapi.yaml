@@ -733,7 +733,7 @@ components:
         shedding:
           type: object
           description: What a radar left out of its last cycle to save airtime.
-          required: [redundant_count, waiting_count, clutter_count, omitted_request_count]
+          required: [redundant_count, skipped_count, waiting_count, clutter_count, omitted_request_count]
         key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
         has_secondary_key: { type: boolean, description: The node also opens frames with a second key. }
         frame_limits:

@@ -2,14 +2,15 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, LoadLevel, LogSequence, Picture, RadarReport, ReportedTrack, Scope, SensorProfile,
-    SourceEnd, SourceState, Track, TrackId, TrackKey, TrackNumber,
+    Boot, Cycle, Domain, LoadLevel, LogSequence, Picture, RadarReport, ReportedTrack, Scope,
+    SensorProfile, SourceEnd, SourceState, Track, TrackId, TrackKey, TrackNumber,
 };
 
+use crate::claims::PendingClaims;
 use crate::source_log::{ListedSource, SourceLog};
 use crate::sync::{
-    Assignment, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState, SyncRequest,
-    UploadedLabel, compute_label_digest,
+    Assignment, LabelClaim, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState,
+    SyncRequest, UploadedLabel, compute_dither, compute_label_digest,
 };
 
 /// The label of an ended source is kept for this many lists, for the replies that are under way.
@@ -23,6 +24,10 @@ const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
 /// A radar with more tracks spreads the reports of its redundant sources over the audit period.
 const MAX_AUDIT_BATCH_LENGTH: usize = 500;
+/// On a saturated channel a request claims labels for at most this share of the tracks, or for so many,
+/// which leaves room for the first labelled rows of the same targets.
+const MAX_CLAIM_SHARE: f64 = 0.25;
+const MIN_CLAIM_COUNT: usize = 100;
 
 #[derive(Debug, Default)]
 struct Entry {
@@ -34,6 +39,8 @@ struct Entry {
     is_tentative: bool,
     /// Other radars are responsible for its target.
     is_redundant: bool,
+    /// The last cycle in which it was reported as a responsible source.
+    reported_cycle: Cycle,
     /// The cycle in which the track bypasses the heads.
     direct_cycle: Cycle,
     /// No later cycle is left for the data of the track.
@@ -64,6 +71,8 @@ pub struct WithheldTracks {
     pub coasting: Vec<(TrackId, [f64; 2])>,
     /// The number of tracks whose targets other radars report.
     pub redundant_count: u32,
+    /// The number of tracks that skip this cycle at half their update rate.
+    pub skipped_count: u32,
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +82,7 @@ pub struct LabelTable {
     /// Of the root merge that gets the next report.
     pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
+    claims: PendingClaims,
     log: SourceLog,
     /// Of the first list since which the profile has had barometric altitudes.
     barometric_sequence: Option<LogSequence>,
@@ -89,6 +99,7 @@ pub struct LabelTable {
     global_cursor: Option<LabelCursor>,
     version: Cycle,
     assignment_cycle: Cycle,
+    urgent_numbers: Vec<TrackNumber>,
     next_sequence: u32,
     /// Replies to earlier requests are obsolete, because those requests carried an older cursor.
     min_sequence: u32,
@@ -114,6 +125,7 @@ impl LabelTable {
         let sources: Vec<ListedSource> = sources.map(Into::into).collect();
         let ends = self.log.record_list(cycle, &sources);
         for &end in &ends {
+            self.claims.remove_claim(end.number);
             let entry = self.entries.remove(&end.number);
             let ended = entry.map(|Entry { birth, label, .. }| EndedLabel { end, birth, label });
             self.ended_labels.extend(ended);
@@ -170,6 +182,36 @@ impl LabelTable {
 
     pub fn get_label(&self, number: TrackNumber) -> Option<TrackId> {
         self.entries.get(&number)?.label
+    }
+
+    /// Gives each track of `report` its label or its claimed one as the key, and the others their age.
+    pub fn add_keys(&self, report: &mut RadarReport) {
+        for track in &mut report.tracks {
+            let Some(number) = track.key.get_number() else { continue };
+            let Some(entry) = self.entries.get(&number) else { continue };
+            match entry.label.or(self.claims.get_claim(number).map(|claim| claim.label)) {
+                Some(label) => track.key = TrackKey::Labelled(label),
+                None => track.ages.held_cycles = self.log.get_time().sequence - entry.birth,
+            }
+        }
+    }
+
+    /// Takes `claims` for the tracks of the last list. They go with the next requests.
+    pub fn add_claims(&mut self, claims: Vec<LabelClaim>) {
+        for claim in claims {
+            if self.entries.get(&claim.number).is_some_and(|entry| entry.label.is_none()) {
+                self.claims.add_claim(claim);
+            }
+        }
+    }
+
+    /// Returns the numbers of the tracks whose claims are pending, sorted.
+    pub fn list_claimed_numbers(&self) -> Vec<TrackNumber> {
+        self.claims.list_numbers()
+    }
+
+    pub fn has_claims(&self) -> bool {
+        !self.claims.is_empty()
     }
 
     pub fn get_state(&self, number: TrackNumber) -> Option<SourceState> {
@@ -243,6 +285,18 @@ impl LabelTable {
                 withheld.redundant_count += u32::from(!is_audited);
                 return is_audited && !is_coasting;
             }
+            if let TrackKey::Labelled(label) = track.key
+                && !is_coasting
+            {
+                if entry.reported_cycle + 1 == report.cycle
+                    && may_skip_cycle(self.level, label, track, report.cycle)
+                    && self.urgent_numbers.binary_search(&number).is_err()
+                {
+                    withheld.skipped_count += 1;
+                    return false;
+                }
+                entry.reported_cycle = report.cycle;
+            }
             // The root needs even a coasting track once, to list it.
             let Some(label) = entry.label.filter(|_| is_coasting && !needs_report) else {
                 return true;
@@ -275,6 +329,7 @@ impl LabelTable {
             self.log.restart_pages();
             self.last_uploaded_number = None;
             self.page_size = PageSize::default();
+            self.claims = PendingClaims::default();
         } else if self.min_sequence != self.next_sequence {
             self.page_size.record_loss();
         }
@@ -307,6 +362,11 @@ impl LabelTable {
         }
         let is_joining = sink_scope != Scope::Global
             && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
+        let claim_share = if self.level.is_saturated() { MAX_CLAIM_SHARE } else { 1.0 };
+        let max_claim_count = ((claim_share * self.entries.len() as f64) as usize)
+            .max(MIN_CLAIM_COUNT)
+            .min(if has_next_page { 0 } else { self.page_size.get_max_change_count() });
+        let claims = self.claims.select_claims(self.next_sequence, max_claim_count);
         self.next_sequence += 1;
         SyncRequest {
             sequence: self.next_sequence - 1,
@@ -324,6 +384,7 @@ impl LabelTable {
                 e.label.is_none() && e.first_cycle + MAX_UNBOUND_CYCLES == self.list_cycle
             }),
             upload,
+            claims,
             last_states: if is_joining { self.last_states.clone() } else { Vec::new() },
         }
     }
@@ -355,8 +416,15 @@ impl LabelTable {
         if self.scope.replace(update.scope) != Some(update.scope) {
             self.scope_cycle = self.list_cycle;
         }
+        let rejected_numbers = update.rejected_numbers.as_ref();
+        let accepted =
+            rejected_numbers.map(|numbers| self.claims.resolve_claims(update.sequence, numbers));
+        for LabelClaim { number, label, .. } in accepted.into_iter().flatten() {
+            self.set_label(number, label, update.scope, sequence, update.are_claims_redundant);
+        }
         for &(number, label) in &update.changes {
-            self.set_label(number, label, update.scope, sequence);
+            self.claims.remove_claim(number);
+            self.set_label(number, label, update.scope, sequence, false);
         }
         for (number, entry) in &mut self.entries {
             entry.is_tentative = update.tentative_numbers.binary_search(number).is_ok();
@@ -375,7 +443,9 @@ impl LabelTable {
         }
         let digest = compute_label_digest(self.iterate_labels(sequence));
         let had_mismatch = self.has_mismatch;
-        self.has_mismatch = update.digest.is_some_and(|expected| expected != digest);
+        // The root merge can have accepted a pending claim in a request whose reply was lost.
+        self.has_mismatch =
+            self.claims.is_empty() && update.digest.is_some_and(|expected| expected != digest);
         if self.has_mismatch {
             self.last_uploaded_number = None;
         }
@@ -394,6 +464,7 @@ impl LabelTable {
 
     fn apply_assignment(&mut self, update: &Assignment) {
         self.assignment_cycle = update.cycle;
+        self.urgent_numbers.clone_from(&update.urgent_numbers);
         if update.is_complete {
             self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
         }
@@ -450,15 +521,25 @@ impl LabelTable {
         label: TrackId,
         scope: Scope,
         sequence: LogSequence,
+        is_redundant: bool,
     ) {
         let label = (label != REVOKED_LABEL).then_some(label);
         if let Some(entry) = self.entries.get_mut(&number).filter(|entry| entry.birth <= sequence) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
-            entry.is_redundant = false;
+            entry.is_redundant = is_redundant;
         } else if let Some(ended) = (self.ended_labels.iter_mut())
             .find(|ended| ended.end.number == number && ended.was_live_at(sequence))
         {
             ended.label = label;
         }
     }
+}
+
+/// Returns whether `level` halves the update rate of `track`, and `cycle` is one that it skips. All
+/// radars of a target skip the same cycles.
+fn may_skip_cycle(level: LoadLevel, label: TrackId, track: &ReportedTrack, cycle: Cycle) -> bool {
+    let is_predictable = track.domain == Domain::Surface && track.acceleration_mps2 == 0.0;
+    is_predictable
+        && label.0.wrapping_add(cycle.0).is_multiple_of(2)
+        && compute_dither(label) < level.get_half_rate_share()
 }

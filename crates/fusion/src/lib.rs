@@ -5,6 +5,7 @@
 
 mod association;
 mod bias;
+mod claims;
 mod combiner;
 mod estimate;
 mod labels;
@@ -24,16 +25,18 @@ pub use bias::{
     BiasSolver, BiasStatistics, REALIGNMENT_CYCLES, correct_alignment, get_bias_prior,
     reset_alignment_bias, widen_ranges,
 };
-pub use combiner::{Combiner, Grouping};
+pub use combiner::{Combiner, Grouping, correlate_tracks};
 pub use estimate::CovarianceExt;
 pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
-    PRIMARY_SOURCE_COUNT, Progress, Registry, find_birth_cycle, frame_errors::FrameErrors,
+    Backlog, PRIMARY_SOURCE_COUNT, Progress, Registry, find_birth_cycle, frame_errors::FrameErrors,
     has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
-pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
+pub use sync::{
+    ErrorProfile, LabelClaim, LabelUpdate, ReportingState, SensorState, SinkLoad, SyncRequest,
+};
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

@@ -17,6 +17,9 @@ use crate::estimate::{CovarianceExt, split_vector};
 /// In `LabelUpdate::changes`, this makes the radar report a track as new. No track has this ID.
 pub(crate) const REVOKED_LABEL: TrackId = TrackId(0);
 
+/// With a lower limit, most sources that follow the three primary ones of a target are redundant.
+const MAX_SHEDDING_SOURCE_LIMIT: f64 = 6.0;
+
 /// A position in the sequence of one radar's bindings, ordered by their last change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LabelCursor {
@@ -86,6 +89,15 @@ pub struct UploadedLabel {
     pub label: TrackId,
 }
 
+/// A label that a radar has found for an unlabelled track, among those that its neighbours announce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LabelClaim {
+    pub number: TrackNumber,
+    pub label: TrackId,
+    /// Another label fits almost as well, so the source starts as a tentative one.
+    pub is_doubtful: bool,
+}
+
 /// What a radar reports about its sensor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SensorState {
@@ -112,10 +124,8 @@ pub struct SensorState {
 /// What the root merge needs to divide the reporting among the radars.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReportingState {
-    /// Of its own radio.
+    /// Of the busiest channel between it and the sink.
     pub level: LoadLevel,
-    /// Of the busiest radio among itself and its neighbours.
-    pub channel_level: LoadLevel,
     pub errors: ErrorProfile,
     pub has_altitude: bool,
     /// The tracks that it sends in a cycle, once all have a label.
@@ -155,6 +165,23 @@ impl ErrorProfile {
     }
 }
 
+/// What the root merge tells one radar about the sources that are not bound yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinkLoad {
+    /// An estimate of the cycles that those around this radar need to reach the root merge. It is 0
+    /// unless some radar has more than 1, in which case each picture closes late.
+    pub backlog_cycles: u8,
+    /// The cycles that the root merge needs to associate those of all radars.
+    pub merge_cycles: u8,
+}
+
+impl SinkLoad {
+    /// Returns whether the radios are the limit by far, so that spare sources are shed at once.
+    pub fn is_limited_by_airtime(self) -> bool {
+        self.backlog_cycles.saturating_sub(self.merge_cycles) >= 2
+    }
+}
+
 /// The changes of reporting responsibility since `SyncRequest::assignment_cycle`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Assignment {
@@ -164,6 +191,8 @@ pub struct Assignment {
     /// Sorted. The sender packs these separately.
     #[serde(skip)]
     pub redundant_numbers: Vec<TrackNumber>,
+    /// All of its sources of watched tracks and of those in distress, while its level sheds updates. Sorted.
+    pub urgent_numbers: Vec<TrackNumber>,
     /// The sources that are responsible again. Sorted and packed likewise.
     #[serde(skip)]
     pub recalled_numbers: Vec<TrackNumber>,
@@ -194,9 +223,20 @@ pub struct SyncRequest {
     /// Without a `cursor`, every label of the radar. With one, which is then that of the global
     /// scope, only the labels that partitions have changed. Sorted by number, and paged.
     pub upload: Option<Vec<UploadedLabel>>,
+    /// The sender packs them separately.
+    #[serde(skip)]
+    pub claims: Vec<LabelClaim>,
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
     pub last_states: Vec<(Cycle, Track)>,
+}
+
+impl SyncRequest {
+    /// Returns whether the level of the radar lets few sources of a target report in every cycle.
+    pub(crate) fn sheds_spare_sources(&self) -> bool {
+        let reporting = self.sensor.and_then(|sensor| sensor.reporting);
+        reporting.is_some_and(|state| state.level.get_source_limit() < MAX_SHEDDING_SOURCE_LIMIT)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -216,6 +256,11 @@ pub struct LabelUpdate {
     #[serde(skip)]
     pub tentative_numbers: Vec<TrackNumber>,
     pub assignment: Option<Assignment>,
+    /// The claims of the request that have not become bindings, sorted. `changes` omits the labels of
+    /// the others. `None` if the request's claims were not examined.
+    pub rejected_numbers: Option<Vec<TrackNumber>>,
+    /// The accepted claims are of redundant sources, unless `assignment` states otherwise.
+    pub are_claims_redundant: bool,
     /// No other radar confirms very many of its sources.
     pub is_uncorroborated: bool,
     /// Set if the request had `has_next_page`, or its log page left a gap. The reply then changes no label.
@@ -233,6 +278,11 @@ pub struct LabelUpdate {
     pub alignment: Option<Alignment>,
     /// The range error that the radar is to add to that of each track.
     pub range_sigma_m: u16,
+}
+
+/// Returns a number in `0.0..1.0` that is uniform over the IDs, and decides which tracks are shed first.
+pub(crate) fn compute_dither(id: TrackId) -> f64 {
+    (id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as f64 / 256.0
 }
 
 /// Returns a digest that does not depend on the order of `labels`.

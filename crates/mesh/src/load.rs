@@ -13,6 +13,8 @@ use crate::time::{LONG_AGO, MILLISECOND, Micros, SECOND, encode_age};
 pub struct LoadReport {
     /// The time for which the radio was occupied, in 255ths.
     pub busy_share: u8,
+    /// The largest `busy_share` around this node and around each relay on its route to the sink.
+    pub path_busy_share: u8,
     /// The longest wait of a packet in the mesh, plus that of a frame in the driver.
     pub queue_delay_ms: u16,
 }
@@ -68,6 +70,7 @@ impl LoadMeter {
         self.report = LoadReport {
             busy_share: ((new.busy_time + old.busy_time) * 255 / duration).min(255) as u8,
             queue_delay_ms: encode_age(delay),
+            ..self.report
         };
     }
 }
@@ -84,7 +87,10 @@ mod tests {
         meter.record_packet_wait(30 * MILLISECOND);
         meter.record_frame_wait(10 * MILLISECOND);
         [1, 2].into_iter().for_each(|index| meter.finish_interval(index * SECOND / 2));
-        assert_eq!(meter.report, LoadReport { busy_share: 51, queue_delay_ms: 40 });
+        assert_eq!(
+            meter.report,
+            LoadReport { busy_share: 51, path_busy_share: 0, queue_delay_ms: 40 }
+        );
         meter.finish_interval(3 * SECOND / 2);
         assert_eq!(meter.report, LoadReport::default());
     }

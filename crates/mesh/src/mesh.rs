@@ -68,6 +68,8 @@ use crate::{
 
 /// The longest encoding of an advertisement record without its payload.
 const MAX_ADVERTISEMENT_OVERHEAD_BYTES: usize = 32 + 9 * MAX_SCOPE_DISCS;
+/// Above this busy share, queues last into the next cycle.
+const MAX_PLANNED_SHARE: f64 = 0.8;
 /// The load of a neighbour counts for this long after it was last heard.
 const LOAD_LIFETIME: Micros = 1500 * MILLISECOND;
 const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
@@ -334,9 +336,19 @@ impl Mesh {
         })
     }
 
-    /// Returns the share of the last second in which the radio of this node was occupied.
-    pub fn get_own_busy_share(&self) -> f64 {
-        f64::from(self.radio.queue.meter.report.busy_share) / 255.0
+    /// Returns the largest busy share of the channel around this node and along its route to the sink.
+    pub fn get_path_busy_share(&self) -> f64 {
+        let next_hop = self.get_sink().and_then(|sink| sink.next_hop);
+        let relay = next_hop.and_then(|id| self.peers.get(&PeerKey::on_radio(id)));
+        // The decrement lets a value expire in a routing loop.
+        let upstream_share = relay.map_or(0, |peer| peer.load.path_busy_share.saturating_sub(1));
+        f64::from(self.get_channel_load().busy_share).max(f64::from(upstream_share) / 255.0)
+    }
+
+    /// Returns the share of the airtime between this node and the sink that further traffic may take
+    /// before tracks lose their second source. It is 0 while new sources fill the channel.
+    pub fn get_spare_share(&self) -> f64 {
+        (MAX_PLANNED_SHARE - self.get_path_busy_share()).max(0.0)
     }
 
     pub fn get_radio_rate_bit_s(&self) -> f64 {

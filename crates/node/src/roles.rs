@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trackmesh_mesh::SinkOffer;
 use trackmesh_types::{EpochId, Instant, Scope, UnixTime};
-use trackmesh_wire::RadarMessage;
+use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage};
 
 use crate::{
     Event, Output, SpoolInput,
@@ -151,6 +151,9 @@ impl Roles {
         }
         self.crew_link.advance(context);
         self.sink.advance(context, &mut self.pictures);
+        while let Some(bytes) = context.mesh.poll_tagged_datagram(RADAR_REPORT_TAG) {
+            self.radar.iter_mut().for_each(|radar| radar.correlator.handle_announcement(&bytes));
+        }
         self.pictures.advance(context);
         let scope = context.mesh.get_sink().map(|sink| sink.scope);
         if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
@@ -196,7 +199,7 @@ impl Roles {
             radar.handle_cycle(context);
             self.head.set_limits(&radar.rate_control);
         }
-        let level = self.radar.as_ref().map(|radar| radar.rate_control.get_sink_level());
+        let level = self.radar.as_ref().map(|radar| radar.rate_control.get_level());
         let merge_node = self.sink.find_merge_node(context);
         self.transponders.send_reports(context, merge_node, level.unwrap_or_default());
         let contact = spool_link::describe_contact(context, self.sink.get_replica());

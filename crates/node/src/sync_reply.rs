@@ -1,15 +1,13 @@
 //! The reply of the root merge to a radar's request, with its lists packed for the radio.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_fusion::LabelUpdate;
+use trackmesh_fusion::{LabelUpdate, SinkLoad};
 use trackmesh_types::{BiasEstimate, NetworkTotals};
 use trackmesh_wire::{
     DecodeError, decode_label_changes, decode_track_numbers, encode_label_changes,
     encode_track_numbers,
     messages::source_log::{decode_log_receipt, encode_log_receipt},
 };
-
-use crate::radar::rate_control::SinkLoad;
 
 const BULK_LABEL_BYTES: usize = 40;
 const MIN_BATCH_RADAR_COUNT: u32 = 50;

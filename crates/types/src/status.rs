@@ -124,6 +124,9 @@ impl TransponderLoss {
 pub struct Shedding {
     /// Tracks whose targets other radars report.
     pub redundant_count: u32,
+    /// Surface tracks that skip the cycle, at half their update rate.
+    #[serde(default)]
+    pub skipped_count: u32,
     /// New tracks that wait for their turn or for their label.
     pub waiting_count: u32,
     /// Young tracks in a flood of clutter.

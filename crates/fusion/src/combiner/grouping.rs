@@ -36,8 +36,8 @@ pub struct Proposal {
     pub sources: SmallVec<[usize; 12]>,
 }
 
-/// Returns disjoint groups of `sources`. A source whose assignment is doubtful is in none.
-pub fn propose_groups(sources: &[Item], tracks: &[Item], cycle: Cycle) -> Vec<Proposal> {
+/// Returns the solved problem. Its rows are `sources`, and its first groups are `tracks`.
+pub fn assign_sources(sources: &[Item], tracks: &[Item], cycle: Cycle) -> Associator<()> {
     let mut associator = Associator::<()>::new(cycle, Shares::PRIOR);
     let densities = compute_densities(sources);
     for source in sources {
@@ -57,6 +57,12 @@ pub fn propose_groups(sources: &[Item], tracks: &[Item], cycle: Cycle) -> Vec<Pr
         associator.add_element(create_element(track, cycle), Some(group), None);
     }
     associator.assign_rows();
+    associator
+}
+
+/// Returns disjoint groups of `sources`. A source whose assignment is doubtful is in none.
+pub fn propose_groups(sources: &[Item], tracks: &[Item], cycle: Cycle) -> Vec<Proposal> {
+    let associator = assign_sources(sources, tracks, cycle);
     let is_certain = |&source: &usize| {
         let row = &associator.rows[source];
         row.lasting_margin >= CONFIRMATION_MARGIN && !row.is_misfit()

@@ -5,6 +5,7 @@
 //! go there as one proposal, and singly if their assignment is doubtful.
 
 mod batch;
+mod correlation;
 mod entries;
 mod grouping;
 mod headings;
@@ -16,7 +17,7 @@ use std::collections::BTreeMap;
 use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, GeoPoint, RadarReport};
 
 use self::batch::Batch;
-pub use self::job::Grouping;
+pub use self::{correlation::correlate_tracks, job::Grouping};
 use crate::BiasStatistics;
 
 /// The number of cycles that can be open at once.
@@ -28,8 +29,8 @@ const MAX_ORIGIN_DISTANCE_M: f64 = 500e3;
 /// Merges radar reports into cluster reports.
 #[derive(Default)]
 pub struct Combiner {
-    /// New sources may be proposed for a label. A saturated channel loses the labelled alternatives of such
-    /// a proposal, so this is set only in a staged start, which needs it (journal/grouping-at-heads.md).
+    /// New sources may be proposed for a label, which spares the root a row for each. It is set only while
+    /// new tracks are paced, since the root judges a single source better (journal/grouping-at-heads.md).
     pub proposes_labels: bool,
     batches: BTreeMap<Cycle, Vec<Batch>>,
     batch_count: u64,

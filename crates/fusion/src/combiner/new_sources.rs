@@ -102,7 +102,7 @@ pub fn write_single_source(entries: &Entries, index: u32) -> (ClusterTrack, Inde
 }
 
 /// Fuses the entries of one target.
-fn create_item(entries: &Entries, indexes: &[u32]) -> Item {
+pub fn create_item(entries: &Entries, indexes: &[u32]) -> Item {
     let radars = indexes.iter().map(|&index| entries.to_member(index).reporter.radar);
     let measurement = match &entries.list_measurements(indexes)[..] {
         [measurement] => *measurement,

@@ -4,12 +4,21 @@
 //! that has been issued by then moves to another target, or stays as a duplicate. So such a track
 //! waits for its first picture, and its sources are tested first. See journal/source-budget.md.
 
-use trackmesh_types::Cycle;
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Cycle, NodeId, Source};
 
-use super::{radar::RadarState, store::Store, track::TrackState};
-use crate::sensor::CoverageMap;
+use super::{
+    radar::RadarState,
+    store::Store,
+    track::{Handle, TrackState},
+};
+use crate::{
+    estimate::{split_vector, subtract},
+    sensor::CoverageMap,
+    sync::SinkLoad,
+};
 
-/// The nearest radars that introduce a target in a staged start. The root confirms a proposal of so many.
+/// The nearest radars that introduce a target ahead of the others. The root confirms a proposal of so many.
 pub const PRIMARY_SOURCE_COUNT: usize = 3;
 /// A track waits for data that is this much newer than its first. Its radars repeat it then, together
 /// with the sources that were lost.
@@ -21,14 +30,104 @@ const CROWD_SHARE: f64 = 0.05;
 /// A source whose track lacks all other radars goes before one with a margin this many nats lower.
 const DUPLICATE_WEIGHT: f32 = 30.0;
 
+/// So do the rivals for one track, by this much over the source count of the loser's track, and for this long.
+const CONFLICT_WEIGHT: f32 = 400.0;
+const CONFLICT_CYCLES: u64 = 4;
+/// The new sources that a cycle takes for each bit/s of the root radios, and for each bit/s of the
+/// radios that share targets. A source and its label take about 20 bytes on the air of either.
+const SINK_SOURCES_PER_BIT_S: f64 = 0.0058;
+const LOCAL_SOURCES_PER_BIT_S: f64 = 0.005;
+/// The new sources that a root merge associates in a cycle.
+const MERGE_SOURCE_COUNT: f64 = 200_000.0;
+/// An overloaded merge hears few radars, which is not the end of their backlog.
+const BACKLOG_MEMORY_CYCLES: u64 = 2;
+
+/// How long the unbound sources need to reach the root merge.
+#[derive(Debug, Default)]
+pub struct Backlog {
+    /// For a radar that is not in `local_cycles`.
+    network_load: SinkLoad,
+    local_cycles: FxHashMap<NodeId, u8>,
+}
+
+impl Backlog {
+    /// `sink_rate_bit_s` is that of all root radios together.
+    pub(super) fn estimate(
+        store: &Store,
+        cycle: Cycle,
+        radio_rate_bit_s: f64,
+        sink_rate_bit_s: f64,
+    ) -> Self {
+        let is_recent =
+            |(_, radar): &(_, &RadarState)| radar.is_active(cycle - BACKLOG_MEMORY_CYCLES);
+        let to_demand = |(&id, radar): (&NodeId, &RadarState)| {
+            let range_m = f64::from(radar.sensor?.range_m);
+            Some((id, radar.position_m?, range_m, radar.count_unbound() as f64))
+        };
+        let radars = store.radars.iter().filter(is_recent).filter_map(to_demand);
+        let demands: Vec<_> = radars.filter(|demand| demand.3 > 0.0).collect();
+        let total_count: f64 = demands.iter().map(|demand| demand.3).sum();
+        let local_capacity = LOCAL_SOURCES_PER_BIT_S * radio_rate_bit_s;
+        let compute_local_cycles =
+            |&(id, position_m, range_m, _): &(NodeId, [f64; 2], f64, f64)| {
+                let overlapping = demands.iter().filter(|other| {
+                    split_vector(subtract(other.1, position_m)).0 < range_m + other.2
+                });
+                // Up to twice the capacity arrives within the lifetime of its messages.
+                let cycle_count =
+                    (overlapping.map(|other| other.3).sum::<f64>() / local_capacity) as u8;
+                (cycle_count > 1).then_some((id, cycle_count))
+            };
+        let local_cycles: FxHashMap<_, _> =
+            (demands.iter().take_while(|_| total_count > local_capacity))
+                .filter_map(compute_local_cycles)
+                .collect();
+        let merge_cycles = (total_count / MERGE_SOURCE_COUNT).ceil() as u8;
+        let sink_cycles = (total_count / (SINK_SOURCES_PER_BIT_S * sink_rate_bit_s)).ceil() as u8;
+        let backlog_cycles = match sink_cycles.max(merge_cycles) {
+            0 | 1 => u8::from(!local_cycles.is_empty()),
+            cycle_count => cycle_count,
+        };
+        Self { network_load: SinkLoad { backlog_cycles, merge_cycles }, local_cycles }
+    }
+
+    /// Returns how many tracks `radar` sends in a cycle. One that has yet to learn of the backlog
+    /// states all of them, but will share each target with one of the radars around it.
+    pub(super) fn predict_reported_count(
+        &self,
+        store: &Store,
+        id: NodeId,
+        radar: &RadarState,
+    ) -> u32 {
+        let count = radar.count_reported_tracks() as u32;
+        let is_unaware = self.get_load(id).is_limited_by_airtime()
+            && radar.get_reporting().is_some_and(|state| !state.level.is_saturated());
+        let Some(position_m) = radar.position_m.filter(|_| is_unaware && radar.bindings.is_empty())
+        else {
+            return count;
+        };
+        let covers = |other: &&RadarState| {
+            (other.position_m.zip(other.sensor)).is_some_and(|(other_m, sensor)| {
+                split_vector(subtract(other_m, position_m)).0 < f64::from(sensor.range_m)
+            })
+        };
+        count.saturating_mul(2) / (store.radars.values().filter(covers).count() as u32).max(2)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.network_load.backlog_cycles == 0
+    }
+
+    pub fn get_load(&self, radar: NodeId) -> SinkLoad {
+        let local_cycles = self.local_cycles.get(&radar).copied().unwrap_or(0);
+        let backlog_cycles = self.network_load.backlog_cycles.max(local_cycles);
+        SinkLoad { backlog_cycles, ..self.network_load }
+    }
+}
+
 /// Sets `is_incomplete` of each unpublished track. No track is incomplete without `has_backlog`, nor
-/// with its primary sources if the start `is_staged`.
-pub fn mark_incomplete_tracks(
-    store: &mut Store,
-    coverage: &CoverageMap,
-    has_backlog: bool,
-    is_staged: bool,
-) {
+/// with as many sources as introduce a target.
+pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_backlog: bool) {
     for index in 0..store.tracks.unpublished.len() {
         let handle = store.tracks.unpublished[index];
         let Some(track) = store.tracks.states.get(handle) else { continue };
@@ -36,8 +135,23 @@ pub fn mark_incomplete_tracks(
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         store.tracks[handle].is_incomplete = has_backlog
             && !has_been_repeated
-            && !(is_staged && track.sources.len() >= PRIMARY_SOURCE_COUNT)
+            && track.sources.len() < PRIMARY_SOURCE_COUNT
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
+    }
+}
+
+/// Records that `sources` compete for one track, so that one of them is in `loser_track` instead.
+pub fn mark_conflict<'a>(
+    store: &mut Store,
+    sources: impl Iterator<Item = &'a Source>,
+    loser_track: Handle,
+) {
+    let conflict = Some((store.open_cycle, loser_track));
+    for &source in sources {
+        store
+            .find_tentative(source)
+            .into_iter()
+            .for_each(|tentative| tentative.conflict = conflict);
     }
 }
 
@@ -58,8 +172,16 @@ pub fn request_tentative_sources(
             let track = radar.bindings.get(number).map(|binding| &store.tracks[binding.track]);
             let missing_share =
                 track.filter(|_| is_limited).map_or(0.0, |t| compute_missing_share(coverage, t));
+            // Only a test of both rivals in one cycle removes the duplicate that the loser forms.
+            let conflict = source.conflict.filter(|&(last, _)| cycle <= last + CONFLICT_CYCLES);
+            let loser_track = conflict.and_then(|(_, handle)| store.tracks.states.get(handle));
+            let conflict_weight = loser_track
+                .map_or(0.0, |track| CONFLICT_WEIGHT / track.sources.len().max(1) as f32);
             let idle_cycles = source.history.count_idle_cycles(cycle);
-            let rank = source.margin - idle_cycles as f32 - DUPLICATE_WEIGHT * missing_share;
+            let rank = source.margin
+                - idle_cycles as f32
+                - DUPLICATE_WEIGHT * missing_share
+                - conflict_weight;
             sources.push((rank, source));
         }
     }

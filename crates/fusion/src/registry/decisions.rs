@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
+    backlog::mark_conflict,
     identity::assign_identities,
     possibly::{create_split_hint, record_duplicate_hints, record_mixing_errors},
     prefetch::{prefetch_bindings, prefetch_tracks},
@@ -238,8 +239,9 @@ fn record_evidence(
         let others = associator.groups[group].elements.iter().map(|&e| &problem.origins[e]);
         let blockers = others.flat_map(|other| &other.sources);
         let blockers = blockers.filter(|source| radars.contains(&source.radar));
-        blockers.for_each(|&source| store.reopen_confirmed(source));
+        blockers.clone().for_each(|&source| store.reopen_confirmed(source));
         origin.sources.iter().for_each(|&source| store.reopen_source(source));
+        mark_conflict(store, blockers.chain(&origin.sources), track);
     }
 }
 

@@ -219,6 +219,8 @@ pub fn create_update(
         changes: Vec::new(),
         tentative_numbers: Vec::new(),
         assignment: None,
+        rejected_numbers: None,
+        are_claims_redundant: request.sheds_spare_sources(),
         is_uncorroborated: state.unconfirmed_count > MAX_UNCONFIRMED_COUNT,
         page_receipt: None,
         continuation: None,

@@ -11,6 +11,7 @@ mod atlas_updates;
 mod backlog;
 mod bias_reply;
 mod binding;
+mod claims;
 mod common_bias;
 mod corrections;
 mod decisions;
@@ -61,7 +62,7 @@ use trackmesh_types::{
 };
 
 pub use self::{
-    backlog::PRIMARY_SOURCE_COUNT,
+    backlog::{Backlog, PRIMARY_SOURCE_COUNT},
     rows::{has_new_sources, is_bulk},
     saved_state::find_birth_cycle,
     tracks::Progress,
@@ -92,8 +93,6 @@ const LABEL_DELAY_CYCLES: u64 = 2;
 
 #[derive(Debug)]
 pub struct Registry {
-    /// Most sources of a new target wait for its label, so its track must not wait for them.
-    pub is_staged: bool,
     store: Store,
     survey: Survey,
     early_passes: EarlyPasses,
@@ -133,7 +132,6 @@ impl Registry {
         }
         let transponders = Transponders::new(&mut store, saved, stale_limit_cycles);
         let mut registry = Self {
-            is_staged: false,
             expected_count: store.tracks.count_awaited(),
             store,
             survey: Survey::default(),
@@ -243,12 +241,7 @@ impl Registry {
             tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
         let has_backlog = self.has_backlog(cycle);
-        backlog::mark_incomplete_tracks(
-            &mut self.store,
-            &self.survey.coverage,
-            has_backlog,
-            self.is_staged,
-        );
+        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
         self.expiry_clock.record_picture(cycle);
         let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
         self.transponders.update_tracks(&mut self.store, &mut self.survey, expiry_cycle);
@@ -300,17 +293,22 @@ impl Registry {
         // After a late picture the requests come before `reassociate`.
         if let Some(cycle) = self.last_picture_cycle.filter(|&cycle| cycle > self.requested_cycle) {
             self.request_tentative_sources(cycle);
+            self.responsibility.assign_sources(&mut self.store, cycle);
         }
         let is_log_current = exchange::record_request(&mut self.store, radar, request)?;
+        let may_claim = is_log_current && !request.has_next_page && !request.claims.is_empty();
+        let rejected_numbers =
+            may_claim.then(|| claims::apply_claims(&mut self.store, radar, request));
         let state = self.store.radars.get_mut(&radar)?;
         let mut update =
             exchange::create_update(state, request, is_log_current, self.store.scope, version);
         if update.page_receipt.is_some() {
             return Some(update);
         }
+        update.rejected_numbers = rejected_numbers;
         let relabelled: FxHashSet<_> = update.changes.iter().map(|&(number, _)| number).collect();
         update.assignment =
-            self.responsibility.create_update(state, request.assignment_cycle, |number| {
+            self.responsibility.create_update(radar, state, request.assignment_cycle, |number| {
                 relabelled.contains(&number)
             });
         if request.scope != Some(self.store.scope) || request.cycle == state.synced_since {
@@ -340,9 +338,12 @@ impl Registry {
     }
 
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.
-    pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
-        let radars = self.list_active_radars(cycle).filter(|radar| radar.count_tracks() > 0);
-        let counts = radars.map(|radar| radar.count_reported_tracks() as u32);
+    pub fn compute_totals(&self, cycle: Cycle, backlog: &Backlog) -> NetworkTotals {
+        let is_counted =
+            |(_, radar): &(_, &RadarState)| radar.is_active(cycle) && radar.count_tracks() > 0;
+        let radars = self.store.radars.iter().filter(is_counted);
+        let counts =
+            radars.map(|(&id, radar)| backlog.predict_reported_count(&self.store, id, radar));
         NetworkTotals {
             radar_count: counts.clone().count() as u32,
             track_count: counts.fold(0, u32::saturating_add),
@@ -351,9 +352,9 @@ impl Registry {
     }
 
     /// Returns the level that the busiest `BUSIEST_RADAR_SHARE` of the radars reach.
-    pub fn compute_network_level(&self, cycle: Cycle) -> LoadLevel {
+    fn compute_network_level(&self, cycle: Cycle) -> LoadLevel {
         let states = self.list_active_radars(cycle).filter_map(RadarState::get_reporting);
-        let mut levels: Vec<_> = states.map(|state| state.channel_level).collect();
+        let mut levels: Vec<_> = states.map(|state| state.level).collect();
         levels.sort_unstable_by(|a, b| b.cmp(a));
         levels
             .get((BUSIEST_RADAR_SHARE * levels.len() as f64) as usize)
@@ -366,12 +367,19 @@ impl Registry {
         self.list_active_radars(cycle).map(RadarState::count_unbound).sum()
     }
 
-    /// Like `count_unbound_sources`, for the radars whose channel is saturated.
-    pub fn count_saturated_sources(&self, cycle: Cycle) -> usize {
-        let is_saturated = |radar: &&RadarState| {
-            radar.get_reporting().is_some_and(|state| state.channel_level.is_saturated())
-        };
-        self.list_active_radars(cycle).filter(is_saturated).map(RadarState::count_unbound).sum()
+    /// `sink_rate_bit_s` is that of all root radios together.
+    pub fn estimate_backlog(
+        &self,
+        cycle: Cycle,
+        radio_rate_bit_s: f64,
+        sink_rate_bit_s: f64,
+    ) -> Backlog {
+        Backlog::estimate(&self.store, cycle, radio_rate_bit_s, sink_rate_bit_s)
+    }
+
+    /// Names the tracks that keep their second source and their update rate on a saturated channel.
+    pub fn set_urgent_tracks(&mut self, ids: Vec<TrackId>) {
+        self.responsibility.urgent_ids = ids;
     }
 
     /// Returns the status of each radar. The caller adds the bias and the residual.

@@ -44,6 +44,8 @@ impl OverdueTracks {
         let (state, cycle) = (store.radars.get(&radar)?, request.cycle);
         if request.sensor.is_some_and(|sensor| !sensor.health.feed_ok)
             || state.alignment.is_suspended()
+            // Late data is then no sign of a dead head, and direct tracks would add to the load.
+            || state.get_reporting().is_some_and(|reporting| reporting.level.is_overloaded())
         {
             return None;
         }

@@ -89,6 +89,8 @@ pub struct Tentative {
     pub margin: f32,
     /// Its radar is asked to send it with its own estimate.
     pub is_requested: bool,
+    /// When it last competed with another source of its radar for one track, and the track of the loser.
+    pub conflict: Option<(Cycle, Handle)>,
 }
 
 #[derive(Debug, Default)]

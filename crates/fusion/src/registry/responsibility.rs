@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Covariance, Cycle, Domain, Source, TrackId};
+use trackmesh_types::{Covariance, Cycle, Domain, NodeId, Source, TrackId, TrackNumber};
 
 use super::{
     prefetch::{iterate_in_batches, prefetch_bindings},
@@ -18,7 +19,7 @@ use super::{
 };
 use crate::{
     estimate::{CovarianceExt, split_vector, subtract},
-    sync::Assignment,
+    sync::{Assignment, compute_dither},
 };
 
 /// A track whose sources are unchanged is reassessed once in this many cycles.
@@ -41,6 +42,9 @@ pub struct Responsibility {
     cycles: Option<(Cycle, Cycle)>,
     /// The sources of each track at its last assessment.
     assessed_sources: SecondaryMap<Handle, Arc<[Source]>>,
+    /// The watched tracks and those in distress, and their sources as of the last assignment.
+    pub urgent_ids: Vec<TrackId>,
+    urgent_numbers: FxHashMap<NodeId, Vec<TrackNumber>>,
 }
 
 struct Candidate {
@@ -50,9 +54,15 @@ struct Candidate {
 }
 
 impl Responsibility {
-    /// Call it after the picture of `cycle`.
+    /// Call it after the picture of `cycle`. A second call has no effect.
     pub fn assign_sources(&mut self, store: &mut Store, cycle: Cycle) {
+        if self.cycles.is_some_and(|(_, last)| last == cycle) {
+            return;
+        }
         self.cycles = Some((self.cycles.map_or(cycle, |(first, _)| first), cycle));
+        let urgent_tracks = self.find_urgent_tracks(store);
+        let count_missed_cycles =
+            |track: &TrackState, cycle| count_missed_cycles(store, track, cycle);
         let tracks = store.tracks.states.values().filter(|track| !track.is_coasting(cycle));
         let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
         let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
@@ -70,9 +80,13 @@ impl Responsibility {
             assessments.push((id, track, missed_count));
         }
         let list_changes = |&(id, track, missed_count): &(TrackId, &TrackState, u64)| {
-            let (mut candidates, source_limit) = list_candidates(store, track, cycle);
+            let (mut candidates, mut source_limit, single_share) =
+                list_candidates(store, track, cycle);
+            if is_on_surface(track) && !urgent_tracks.contains(&id) {
+                source_limit -= single_share;
+            }
             // The fraction of the limit applies to that share of the tracks.
-            let dither = (id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as f64 / 256.0;
+            let dither = compute_dither(id);
             let recalled_count = if may_recall { missed_count as usize } else { 0 };
             let count = ((source_limit + dither) as usize).saturating_add(recalled_count);
             move_best_to_front(&mut candidates, count);
@@ -98,10 +112,23 @@ impl Responsibility {
         }
     }
 
+    /// Updates `urgent_numbers`, and returns the present IDs of the urgent tracks.
+    fn find_urgent_tracks(&mut self, store: &Store) -> FxHashSet<TrackId> {
+        let handles = self.urgent_ids.iter().filter_map(|&id| store.tracks.resolve_label(id));
+        let tracks = handles.map(|handle| &store.tracks[handle]);
+        self.urgent_numbers.clear();
+        for source in tracks.clone().flat_map(TrackState::get_live_sources) {
+            self.urgent_numbers.entry(source.radar).or_default().push(source.number);
+        }
+        self.urgent_numbers.values_mut().for_each(|numbers| numbers.sort_unstable());
+        tracks.filter_map(|track| track.id).collect()
+    }
+
     /// Returns what a radar lacks that has the assignment of `known_cycle`. `is_relabelled` tells
     /// whether the same reply gives a number its label, which also makes it responsible.
     pub fn create_update(
         &self,
+        radar: NodeId,
         state: &RadarState,
         known_cycle: Cycle,
         is_relabelled: impl Fn(u16) -> bool,
@@ -120,22 +147,36 @@ impl Responsibility {
         }
         update.redundant_numbers.sort_unstable();
         update.recalled_numbers.sort_unstable();
+        if state.get_reporting().is_some_and(|reporting| reporting.level.is_saturated()) {
+            update.urgent_numbers = self.urgent_numbers.get(&radar).cloned().unwrap_or_default();
+        }
         Some(update)
     }
 }
 
-fn count_missed_cycles(track: &TrackState, cycle: Cycle) -> u64 {
-    track.data.map_or(0, |data| cycle.cycles_since(data.cycle))
+fn is_on_surface(track: &TrackState) -> bool {
+    track.data.as_ref().is_some_and(|data| data.fused.estimate.domain == Domain::Surface)
 }
 
-/// Returns the sources of `track` that can be relied on to report, and the mean of their radars'
-/// limits. The other sources keep their state, since their radars may not learn of a change.
+/// Returns the age of the data of `track`, less the cycle that a radar of it may have skipped.
+fn count_missed_cycles(store: &Store, track: &TrackState, cycle: Cycle) -> u64 {
+    let age_cycles = track.data.map_or(0, |data| cycle.cycles_since(data.cycle));
+    let may_skip = |source: &Source| {
+        let reporting = store.radars.get(&source.radar).and_then(RadarState::get_reporting);
+        reporting.is_some_and(|reporting| reporting.level.get_half_rate_share() > 0.0)
+    };
+    let has_skipped = age_cycles > 0 && is_on_surface(track) && track.sources.iter().any(may_skip);
+    age_cycles - u64::from(has_skipped)
+}
+
+/// Returns the sources of `track` that can be relied on to report, and the means of their radars'
+/// source limits and single-source shares. The other sources keep their state, since their radars may not learn of a change.
 fn list_candidates(
     store: &Store,
     track: &TrackState,
     cycle: Cycle,
-) -> (SmallVec<[Candidate; 16]>, f64) {
-    let mut limit_sum = 0.0;
+) -> (SmallVec<[Candidate; 16]>, f64, f64) {
+    let (mut limit_sum, mut share_sum) = (0.0, 0.0);
     let to_candidate = |&source: &Source| {
         let (data, radar) = (track.data.as_ref()?, store.radars.get(&source.radar)?);
         let sensor = radar.sensor.as_ref().filter(|sensor| sensor.health.feed_ok)?;
@@ -151,12 +192,13 @@ fn list_candidates(
             * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
             * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
         limit_sum += reporting.level.get_source_limit();
+        share_sum += reporting.level.get_single_source_share();
         let covariance = reporting.errors.compute_covariance(range_m, direction);
         Some(Candidate { source, information: covariance.invert().scale(weight), is_redundant })
     };
     let candidates: SmallVec<_> = track.sources.iter().filter_map(to_candidate).collect();
-    let source_limit = limit_sum / candidates.len().max(1) as f64;
-    (candidates, source_limit)
+    let count = candidates.len().max(1) as f64;
+    (candidates, limit_sum / count, share_sum / count)
 }
 
 /// Chooses `count` candidates, each the one that most reduces the error of those before it.

@@ -51,6 +51,8 @@ const MIN_MANOEUVRE_SHARE: f64 = 0.6;
 /// it by any manoeuvre. So are only this many in one pass, which bounds its time.
 const REACH_SEARCH_CYCLES: u64 = 3;
 const MAX_REACH_SEARCH_COUNT: usize = 256;
+/// One radar can list a target twice. If so many hold both tracks, the data of the stale one is only late.
+const MIN_DISTINCT_COUNT: usize = 3;
 
 /// The match of a claimant, which is a track with new data, and of a track whose data has stopped.
 struct Match {
@@ -179,9 +181,21 @@ fn list_predecessors(
         ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
         handles.extend(ranked.iter().take(MAX_CANDIDATE_COUNT).map(|&(_, handle)| handle));
     }
+    handles.retain(|&mut handle| {
+        count_common_radars(store, [claimant, handle], cycle) < MIN_DISTINCT_COUNT
+    });
     handles.sort_unstable();
     handles.dedup();
     handles
+}
+
+/// Returns how many radars that were heard lately have a live source in both tracks.
+fn count_common_radars(store: &Store, [first, second]: [Handle; 2], cycle: Cycle) -> usize {
+    let radars = store.tracks[first].get_live_sources().iter().map(|source| source.radar);
+    radars
+        .filter(|&radar| store.tracks[second].find_live_source(radar).is_some())
+        .filter(|radar| store.radars[radar].is_active(cycle))
+        .count()
 }
 
 fn score_claimant(

@@ -9,8 +9,7 @@ use crate::network::{Network, create_report};
 fn create_busy_network() -> Network {
     let mut network = Network::new(6, 50);
     network.reporting = Some(ReportingState {
-        level: LoadLevel(100),
-        channel_level: LoadLevel(100),
+        level: LoadLevel::TWO_SOURCES,
         errors: ErrorProfile::default(),
         has_altitude: true,
         reported_count: 50,
@@ -82,14 +81,13 @@ fn in_a_backlog_a_new_track_waits_for_its_other_sources() {
 }
 
 #[test]
-fn in_a_staged_start_a_new_track_waits_only_for_its_primary_sources() {
-    let count_tracks = |(is_staged, heard_count)| {
+fn in_a_backlog_a_new_track_waits_only_for_its_primary_sources() {
+    let count_tracks = |heard_count| {
         let mut network = create_partial_network(600);
-        network.registry.is_staged = is_staged;
         (1..heard_count).for_each(|index| network.radars[index].has_dead_head = false);
         network.run_cycle().tracks.len()
     };
-    assert_eq!([(true, 2), (true, 3), (false, 3)].map(count_tracks), [0, 600, 0]);
+    assert_eq!([2, 3].map(count_tracks), [0, 600]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Runs radars, one head and the root merge in a closed loop, with lost messages and failovers.
 
 mod busy_channel;
+mod claims;
 mod expiry;
 mod network;
 mod observation_ages;
@@ -9,4 +10,5 @@ mod paging;
 mod partitions;
 mod recovery;
 mod reused_numbers;
+mod shedding;
 mod source_ends;

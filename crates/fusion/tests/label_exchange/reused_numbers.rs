@@ -73,7 +73,6 @@ impl Case {
         let mut network = Network::new(2, 0);
         network.reporting = self.omits_requests.then_some(ReportingState {
             level: LoadLevel::default(),
-            channel_level: LoadLevel::default(),
             errors: Default::default(),
             has_altitude: false,
             reported_count: 1,

@@ -39,6 +39,13 @@ impl Mesh {
         self.datagrams.incoming.pop_front()
     }
 
+    /// Like `poll_datagram`, for the payloads whose first byte is `tag`.
+    pub fn poll_tagged_datagram(&mut self, tag: u8) -> Option<Vec<u8>> {
+        let incoming = &mut self.datagrams.incoming;
+        let index = incoming.iter().position(|(_, payload)| payload.first() == Some(&tag))?;
+        incoming.remove(index).map(|(_, payload)| payload)
+    }
+
     pub fn count_queued_datagrams(&self) -> usize {
         self.datagrams.outgoing.len()
     }

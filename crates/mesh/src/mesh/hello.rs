@@ -100,6 +100,7 @@ impl Mesh {
         self.duplicate_ids.retain(|_, seen_at| now - *seen_at < PEER_LIFETIME);
         self.update_clock();
         self.radio.queue.meter.finish_interval(now);
+        self.radio.queue.meter.report.path_busy_share = (self.get_path_busy_share() * 255.0) as u8;
         self.radio.is_saturated = self.get_channel_load().busy_share > SATURATED_SHARE;
         let cycle = self.get_cycle();
         if std::mem::replace(&mut self.schedule.last_beacon_cycle, cycle) != cycle {

@@ -345,6 +345,24 @@ fn the_channel_load_shows_a_busy_neighbour_and_falls_when_it_is_idle() {
 }
 
 #[test]
+fn the_load_beside_the_sink_reaches_a_distant_node() {
+    let conditions = Conditions { loss: 0.0, outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new_chain(conditions, 1, 8);
+    network.run_for(4 * SECOND);
+    for _ in 0..6 {
+        for _ in 0..500 {
+            network.send(1, Destination::Sink, Priority::Tracks, vec![7; 1100]);
+        }
+        network.run_for(SECOND);
+    }
+    let mesh = network.get_mesh(7);
+    assert!(mesh.get_channel_load().busy_share < 0.05);
+    assert!(mesh.get_path_busy_share() > 0.4 && mesh.get_spare_share() < 0.4);
+    network.run_for(6 * SECOND);
+    assert!(network.get_mesh(7).get_spare_share() > 0.75);
+}
+
+#[test]
 fn a_third_replica_relays_between_two_whose_backbone_link_is_cut() {
     for cuts in [vec![(0, 2)], vec![(0, 2), (2, 0)]] {
         let positions_km = [[0.0, 0.0], [100.0, 0.0], [200.0, 0.0]];

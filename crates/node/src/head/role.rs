@@ -83,10 +83,12 @@ impl CycleState {
         cycle_start: Instant,
         expectation: Option<(u32, Duration)>,
         quiet_time: Duration,
+        is_saturated: bool,
     ) -> Instant {
         let is_labelled = self.is_labelled();
         if self.has_flushed || !self.is_head {
-            let delay = if is_labelled || !self.is_head { SUPPLEMENT_DELAY } else { quiet_time };
+            let is_urgent = (is_labelled && !is_saturated) || !self.is_head;
+            let delay = if is_urgent { SUPPLEMENT_DELAY } else { quiet_time };
             return self.flush_deadline.min(now + delay);
         }
         let is_nearly_complete =
@@ -125,6 +127,8 @@ pub struct Head {
     last_load: Option<u32>,
     statistics_group_count: u64,
     is_rate_limited: bool,
+    /// A supplement then waits for others, since a message costs more than a dozen rows.
+    is_saturated: bool,
     /// The last cycle whose summary held bias statistics.
     statistics_cycle: Cycle,
 }
@@ -144,6 +148,7 @@ impl Head {
             last_load: None,
             statistics_group_count: 1,
             is_rate_limited: false,
+            is_saturated: false,
             statistics_cycle: Cycle(0),
         }
     }
@@ -161,9 +166,10 @@ impl Head {
 
     /// Call it once a cycle.
     pub fn set_limits(&mut self, control: &RateControl) {
-        self.statistics_group_count = control.get_sink_level().get_statistics_group_count();
+        self.statistics_group_count = control.get_level().get_statistics_group_count();
         self.is_rate_limited = control.is_rate_limited();
-        self.combiner.proposes_labels = control.is_staged();
+        self.is_saturated = control.get_level().is_saturated();
+        self.combiner.proposes_labels = self.is_rate_limited || self.is_saturated;
     }
 
     /// Decodes a radar's message, or tells the radar which bases it holds.
@@ -222,8 +228,13 @@ impl Head {
         state.absences.extend(absences);
         let stall =
             if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
-        state.flush_deadline =
-            state.compute_flush_deadline(now, cycle_start, expectation, self.quiet_time + stall);
+        state.flush_deadline = state.compute_flush_deadline(
+            now,
+            cycle_start,
+            expectation,
+            self.quiet_time + stall,
+            self.is_saturated,
+        );
         let deadline = if state.is_labelled() { Instant::NEVER } else { now + self.quiet_time / 2 };
         state.labelled_deadline = state.labelled_deadline.and(Some(deadline));
         if state.is_head {

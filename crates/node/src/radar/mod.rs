@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod clutter;
+pub mod correlator;
 pub mod dispatch;
 pub mod feed;
 pub mod rate_control;

@@ -1,121 +1,149 @@
-//! Decides how much a radar may send, from its measured channel and the load of the sink.
+//! Decides how much a radar may send, from the channels on its route and the backlog of the sink.
 //!
-//! A cold start, a surge and a slow radio are all the same overload. See journal/rate-control.md.
+//! A cold start, a surge and a slow radio are all the same overload. See journal/airtime-budget.md.
 
-use serde::{Deserialize, Serialize};
-use trackmesh_types::{ChannelLoad, LoadLevel};
+use trackmesh_fusion::SinkLoad;
+use trackmesh_types::LoadLevel;
 
-/// The share of a higher or a lower measurement that one cycle adopts. A level falls slowly, so
-/// that the heads can follow the load that returns.
+use super::admission::MAX_ORDINARY_COUNT;
+
+/// The share of a higher or a lower measurement that one cycle adopts.
 const RISING_GAIN: f64 = 0.3;
 const FALLING_GAIN: f64 = 0.1;
-/// A channel that was busier in the last second has no room for secondary sources.
-const CONGESTED_SHARE: f32 = 0.95;
-/// So few new tracks fit in the frames that a radar sends anyway.
-const MAX_UNLIMITED_COUNT: usize = 10;
-/// Until a radar knows the load of the sink, more new tracks than this take the period below.
+/// Spare sources return more slowly, so that the heads can follow their load.
+const SPARE_FALLING_GAIN: f64 = 0.03;
+/// New tracks are paced on a channel that was busier in the last second.
+const MAX_IDLE_SHARE: f64 = 0.75;
+/// The new sources that a neighbourhood sends in a cycle, for each bit/s of its radios.
+const SOURCES_PER_BIT_S: f64 = 0.004;
+/// New sources that take a smaller share of a cycle are no backlog.
+const NEGLIGIBLE_CYCLES: f64 = 0.25;
+/// Until a radar knows the load of the sink, it assumes the one below for more new tracks than this.
 const MAX_INITIAL_COUNT: usize = 100;
-const INITIAL_PERIOD: u64 = 4;
+const INITIAL_LOAD: SinkLoad = SinkLoad { backlog_cycles: 8, merge_cycles: 1 };
 
-/// What the root merge tells every radar.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SinkLoad {
-    /// Of the busiest part of the network.
-    pub level: LoadLevel,
-    /// The cycles that the root tier needs to take in the unbound sources, or 0 if one is enough.
-    pub backlog_cycles: u8,
-    /// The nearest radars of each target are to introduce it first.
-    pub is_staged: bool,
+/// The channel of a radar, as of one list.
+#[derive(Clone, Copy)]
+pub struct Channel {
+    /// Of the busiest channel between the radar and the sink.
+    pub busy_share: f64,
+    pub rate_bit_s: f64,
+    pub neighbour_count: usize,
 }
 
 #[derive(Default)]
 pub struct RateControl {
-    /// The smoothed busy shares of this radio, and of the busiest among it and its neighbours.
-    own_share: f64,
-    channel_share: f64,
-    pub is_congested: bool,
+    /// The smoothed busy share of the busiest channel between this radar and the sink.
+    busy_share: f64,
     /// `None` until the root merge has heard the network.
-    pub sink_load: Option<SinkLoad>,
+    sink_load: Option<SinkLoad>,
 }
 
 impl RateControl {
     /// Call it once a cycle.
-    pub fn record_load(&mut self, channel: ChannelLoad, own_share: f64) {
-        smooth_share(&mut self.own_share, own_share);
-        smooth_share(&mut self.channel_share, channel.busy_share.into());
-        self.is_congested = channel.busy_share > CONGESTED_SHARE;
+    pub fn record_load(&mut self, busy_share: f64) {
+        let gain = if busy_share > self.busy_share {
+            RISING_GAIN
+        } else if self.get_level() > LoadLevel::TWO_SOURCES {
+            FALLING_GAIN
+        } else {
+            SPARE_FALLING_GAIN
+        };
+        self.busy_share += (busy_share - self.busy_share) * gain;
     }
 
-    /// Returns the level that limits the radar's reports. It leaves out the neighbours, because
-    /// fewer sources do not relieve a radio that is busy with the reports of heads.
-    pub fn get_own_level(&self) -> LoadLevel {
-        LoadLevel::from_share(self.own_share)
-    }
-
-    pub fn get_channel_level(&self) -> LoadLevel {
-        LoadLevel::from_share(self.channel_share)
-    }
-
-    /// Returns the level that limits the traffic to and from the sink.
-    pub fn get_sink_level(&self) -> LoadLevel {
-        self.get_channel_level().max(self.sink_load.unwrap_or_default().level)
-    }
-
-    /// Returns the cycles over which the new tracks are to be spread.
-    ///
-    /// `None` sets no limit. On a saturated channel, even a period of 1 delays the repeats.
-    pub fn get_admission_period(&self, unlabelled_count: usize) -> Option<u64> {
-        if self.sink_load.is_none() && unlabelled_count > MAX_INITIAL_COUNT {
-            return Some(INITIAL_PERIOD);
+    pub fn set_sink_load(&mut self, load: SinkLoad) {
+        self.sink_load = Some(load);
+        if load.is_limited_by_airtime() {
+            self.busy_share = self.busy_share.max(f64::from(LoadLevel::TWO_SOURCES.0) / 100.0);
         }
-        let is_limited = self.is_rate_limited() || self.get_channel_level().is_saturated();
-        (is_limited && unlabelled_count > MAX_UNLIMITED_COUNT)
-            .then(|| self.sink_load.unwrap_or_default().backlog_cycles.max(1).into())
     }
 
-    /// Returns whether new tracks take turns.
+    pub fn get_level(&self) -> LoadLevel {
+        LoadLevel::from_share(self.busy_share)
+    }
+
+    /// Returns the load by which the new tracks are paced, or `None` if all may leave in each cycle.
+    pub fn get_admission_load(
+        &self,
+        unlabelled_count: usize,
+        channel: Channel,
+    ) -> Option<SinkLoad> {
+        if self.sink_load.is_none() && unlabelled_count > MAX_INITIAL_COUNT {
+            return Some(INITIAL_LOAD);
+        }
+        let mut load = self.sink_load.unwrap_or_default();
+        let is_busy = channel.busy_share > MAX_IDLE_SHARE || self.get_level().is_saturated();
+        if is_busy {
+            // The root merge states a surge two cycles late. About half of the neighbours see it too.
+            let source_count = (unlabelled_count * channel.neighbour_count) as f64 / 2.0;
+            let cycle_count = source_count / (SOURCES_PER_BIT_S * channel.rate_bit_s);
+            load.backlog_cycles =
+                load.backlog_cycles.max((cycle_count + 1.0 - NEGLIGIBLE_CYCLES) as u8);
+        }
+        ((is_busy || self.is_rate_limited()) && unlabelled_count > MAX_ORDINARY_COUNT)
+            .then_some(load)
+    }
+
+    pub fn knows_sink_load(&self) -> bool {
+        self.sink_load.is_some()
+    }
+
+    /// Returns whether the network has a backlog of new sources, for which each picture closes late.
     pub fn is_rate_limited(&self) -> bool {
         self.sink_load.is_some_and(|load| load.backlog_cycles > 0)
     }
 
-    pub fn is_staged(&self) -> bool {
-        self.sink_load.is_some_and(|load| load.is_staged)
-    }
-
     pub fn is_channel_busy(&self) -> bool {
-        self.is_rate_limited() || self.get_sink_level().get_sync_period() > 1
+        self.is_rate_limited() || self.get_level().get_sync_period() > 1
     }
-}
-
-fn smooth_share(share: &mut f64, measured: f64) {
-    *share += (measured - *share) * if measured > *share { RISING_GAIN } else { FALLING_GAIN };
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn find_backlog(control: &RateControl, unlabelled_count: usize, busy_share: f64) -> Option<u8> {
+        let channel = Channel { busy_share, rate_bit_s: 1e6, neighbour_count: 20 };
+        Some(control.get_admission_load(unlabelled_count, channel)?.backlog_cycles)
+    }
+
     #[test]
     fn a_busy_channel_limits_the_sources_until_it_has_room() {
         let mut control = RateControl::default();
-        let mut record_cycles = |cycle_count, busy_share: f32| {
-            let channel = ChannelLoad { busy_share, queue_delay_ms: 0 };
-            (0..cycle_count).for_each(|_| control.record_load(channel, busy_share.into()));
-            (control.get_own_level().get_source_limit(), control.get_admission_period(50))
+        let mut record_cycles = |cycle_count, busy_share| {
+            (0..cycle_count).for_each(|_| control.record_load(busy_share));
+            (control.get_level().get_source_limit(), find_backlog(&control, 50, busy_share))
         };
-        assert!(matches!(record_cycles(6, 1.0), (..3.0, Some(1))));
+        assert!(matches!(record_cycles(6, 1.0), (..3.0, Some(_))));
         assert!(matches!(record_cycles(30, 0.1), (50.0.., None)));
     }
 
     #[test]
     fn a_backlog_at_the_sink_limits_a_radar_with_more_than_a_few_new_tracks() {
-        let get_period = |(backlog_cycles, unlabelled_count)| {
-            let sink_load = Some(SinkLoad { backlog_cycles, ..SinkLoad::default() });
-            RateControl { sink_load, ..RateControl::default() }
-                .get_admission_period(unlabelled_count)
+        let get_backlog = |(backlog_cycles, unlabelled_count)| {
+            let mut control = RateControl::default();
+            control.set_sink_load(SinkLoad { backlog_cycles, merge_cycles: backlog_cycles });
+            find_backlog(&control, unlabelled_count, 0.1)
         };
-        let periods = [(0, 500), (4, 500), (4, 5)].map(get_period);
-        assert_eq!(periods, [None, Some(4), None]);
-        assert_eq!(RateControl::default().get_admission_period(500), Some(4), "load unknown");
+        assert_eq!([(0, 500), (4, 500), (4, 5)].map(get_backlog), [None, Some(4), None]);
+        assert_eq!(find_backlog(&RateControl::default(), 500, 0.1), Some(8), "load unknown");
+    }
+
+    #[test]
+    fn a_surge_on_a_busy_channel_is_paced_before_the_root_merge_states_it() {
+        let mut control = RateControl::default();
+        control.set_sink_load(SinkLoad::default());
+        assert_eq!([0.3, 0.9].map(|share| find_backlog(&control, 1200, share)), [None, Some(3)]);
+    }
+
+    #[test]
+    fn only_a_backlog_of_the_radios_sheds_the_spare_sources_at_once() {
+        let source_limits = [1, 5].map(|merge_cycles| {
+            let mut control = RateControl::default();
+            control.set_sink_load(SinkLoad { backlog_cycles: 5, merge_cycles });
+            control.get_level().get_source_limit()
+        });
+        assert_eq!(source_limits, [2.0, 200.0]);
     }
 }

@@ -11,8 +11,8 @@ use trackmesh_fusion::{
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, FeedFault, GeoPoint, Instant,
-    LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Shedding,
-    SourceState, TrackList, TrackNumber, UnixTime,
+    LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Scope,
+    Shedding, SourceState, TrackList, TrackNumber, UnixTime,
 };
 
 use crate::{
@@ -21,11 +21,12 @@ use crate::{
     context::Context,
     message::{Message, SyncReply},
     radar::{
-        admission::{Admission, Limits},
+        admission::{Admission, Limits, Outcome, remove_spare_sources},
         clutter::ClutterFilter,
+        correlator::Correlator,
         dispatch::{Dispatcher, withhold_report},
         feed::{CycleList, Feed},
-        rate_control::RateControl,
+        rate_control::{Channel, RateControl},
     },
 };
 
@@ -38,6 +39,8 @@ const FEW_UNLABELLED_COUNT: usize = 10;
 const MAX_PENDING_COUNT: usize = 12;
 /// An end that is unsaved after this many lists goes ahead of tracks, before its track is a ghost.
 const LATE_END_LIST_COUNT: u32 = 3;
+/// On a saturated channel, more ends of one list than this travel only in the request.
+const MAX_REPORTED_END_COUNT: usize = 32;
 /// The reply to an urgent request is long, and is not asked for again within this time.
 const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 /// An urgent request is repeated at this time, when even the slowest cycle has been saved.
@@ -70,6 +73,7 @@ pub struct Radar {
     /// An urgent request was left out because the reply to the last one was under way.
     has_skipped_request: bool,
     admission: Admission,
+    pub correlator: Correlator,
     clutter_filter: ClutterFilter,
     list_count: u64,
     /// The `list_count` before the first list without a feed fault. A sensor can start after its node.
@@ -87,6 +91,8 @@ pub struct Radar {
     pub shedding: Shedding,
     /// As of the last list.
     reporting: Option<ReportingState>,
+    /// The last report left the ends of its list to the request.
+    has_bulk_ends: bool,
     /// The last cycle whose report stands in for the request.
     omitted_cycle: Cycle,
     /// The tracks that `prepare_report` has left out, of the last list and of all lists.
@@ -112,6 +118,7 @@ impl Radar {
             reply_deadline: Instant(0),
             has_skipped_request: false,
             admission: Admission::default(),
+            correlator: Correlator::default(),
             clutter_filter: ClutterFilter::default(),
             list_count: 0,
             sensor_start_index: None,
@@ -124,6 +131,7 @@ impl Radar {
             rate_control: RateControl::default(),
             reporting: None,
             shedding: Shedding::default(),
+            has_bulk_ends: false,
             omitted_cycle: Cycle(0),
             rejected_count: 0,
             total_rejected_count: 0,
@@ -166,6 +174,7 @@ impl Radar {
         }
         widen_ranges(&mut list, self.range_sigma_m);
         context.mesh.set_position(list.sensor_position);
+        self.correlator.add_claims(&mut self.labels);
         let mut absent_tracks = self.update_labels(context, cycle, &list, cycle_start);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
@@ -173,6 +182,11 @@ impl Radar {
             .alignment_cycle
             .is_some_and(|changed| (changed..=changed + REALIGNMENT_CYCLES).contains(&cycle));
         self.record_rejected_tracks(&list, list.tracks.len() - report.tracks.len());
+        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        let full_report = (is_global
+            && (self.correlator.has_introduced_tracks() || self.lacks_labels(&list)))
+        .then(|| report.clone());
+        let mut introduced_numbers = Vec::new();
         let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         if self.get_feed_fault(context.now).is_none() {
             self.sensor_start_index.get_or_insert(self.list_count);
@@ -194,13 +208,13 @@ impl Radar {
         if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
-            let limits = fallback_head.and_then(|_| self.find_admission_limits(context, &report));
-            let track_count = report.tracks.len();
-            absent_tracks.extend(self.admission.limit_report(&mut report, limits.as_ref()));
-            self.shedding.waiting_count = (track_count - report.tracks.len()) as u32;
+            let outcome = self.admit_tracks(context, &mut report, fallback_head.is_some());
+            absent_tracks.extend(outcome.samples);
+            introduced_numbers = outcome.introduced_numbers;
             self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
         }
         context.emit_stage(cycle, Stage::RadarReported);
+        self.correlator.record_list(full_report, introduced_numbers);
         let is_first_barometric_list =
             list.profile.has_barometric_altitude && !self.has_barometric_altitude();
         self.last_list = Some((cycle, list));
@@ -218,13 +232,56 @@ impl Radar {
         self.labels.record_list(cycle, numbers.iter().map(create_unlocated_source));
     }
 
+    /// Takes the new tracks that have to wait out of `report`.
+    fn admit_tracks(
+        &mut self,
+        context: &mut Context,
+        report: &mut RadarReport,
+        has_election_ended: bool,
+    ) -> Outcome {
+        let (limits, track_count) =
+            (self.find_admission_limits(context, report), report.tracks.len());
+        let outcome = match has_election_ended {
+            true => self.admission.limit_report(report, limits.as_ref()),
+            // The first election is to see the load that the heads will have.
+            false => limits.map(|limits| remove_spare_sources(report, &limits)).unwrap_or_default(),
+        };
+        self.reporting.iter_mut().for_each(|state| state.reported_count -= outcome.spare_count);
+        self.shedding.waiting_count = (track_count - report.tracks.len()) as u32;
+        tracing::debug!(
+            sent_count = report.tracks.len(),
+            new_count =
+                report.tracks.iter().filter(|track| track.key.get_label().is_none()).count(),
+            waiting_count = self.shedding.waiting_count,
+            track_count = self.count_tracks(),
+            level = self.rate_control.get_level().0,
+            busy_share = context.mesh.get_path_busy_share(),
+            label_lag_cycles = report.cycle.cycles_since(self.labels.get_version()),
+            "reporting"
+        );
+        outcome
+    }
+
     fn find_admission_limits(&self, context: &mut Context, report: &RadarReport) -> Option<Limits> {
         let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
-        let control = &self.rate_control;
-        let period = control.get_admission_period(unlabelled.count())?;
-        let neighbours =
-            control.is_staged().then(|| list_radar_positions(context.now, context.mesh));
-        Some(Limits { period, is_congested: control.is_congested, neighbours })
+        let neighbours = list_radar_positions(context.now, context.mesh);
+        let (busy_share, rate_bit_s) =
+            (context.mesh.get_path_busy_share(), context.mesh.get_radio_rate_bit_s());
+        let (control, channel) = (
+            &self.rate_control,
+            Channel { busy_share, rate_bit_s, neighbour_count: neighbours.len() },
+        );
+        Some(Limits {
+            load: control.get_admission_load(unlabelled.count(), channel)?,
+            busy_share,
+            rate_bit_s,
+            track_count: self.count_tracks() as usize,
+            claimed_numbers: self.labels.list_claimed_numbers(),
+            hears_labels: self.correlator.count_heard_tracks() > FEW_UNLABELLED_COUNT,
+            source_limit: control.get_level().get_source_limit(),
+            label_version: self.labels.get_version(),
+            neighbours,
+        })
     }
 
     fn record_rejected_tracks(&mut self, list: &TrackList, rejected_count: usize) {
@@ -247,22 +304,26 @@ impl Radar {
         report: &mut RadarReport,
         absent_tracks: &mut Vec<(Absence, Ecef)>,
     ) -> Option<RadarReport> {
-        let (level, errors) =
-            (self.rate_control.get_own_level(), ErrorProfile::from_report(report));
+        let (level, errors) = (self.rate_control.get_level(), ErrorProfile::from_report(report));
         self.labels.level = level;
         self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
         let withheld = self.labels.label_report(report);
         self.shedding.redundant_count = withheld.redundant_count;
+        self.shedding.skipped_count = withheld.skipped_count;
         self.shedding.omitted_request_count =
-            self.rate_control.get_sink_level().get_sync_period() as u32 - 1;
+            self.rate_control.get_level().get_sync_period() as u32 - 1;
         self.reporting = Some(ReportingState {
             level,
-            channel_level: self.rate_control.get_channel_level(),
             errors,
             has_altitude: list.profile.measures_altitude,
             reported_count: report.tracks.len() as u32,
             withheld_count: self.shedding.clutter_count,
         });
+        // A page of the source log states many ends in a tenth of the bytes.
+        self.has_bulk_ends = level.is_saturated() && absent_tracks.len() > MAX_REPORTED_END_COUNT;
+        if self.has_bulk_ends {
+            absent_tracks.clear();
+        }
         let plane = LocalPlane::new(report.origin.into());
         for (label, position_m) in withheld.coasting {
             absent_tracks.push((Absence::Coasting(label), plane.unproject(position_m)));
@@ -279,10 +340,11 @@ impl Radar {
 
     /// On a busy channel the radars take turns with their requests.
     fn may_omit_request(&self, context: &Context, report: &RadarReport) -> bool {
-        let level = self.rate_control.get_sink_level();
+        let level = self.rate_control.get_level();
         let period = level.get_sync_period();
         let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
-        pending.count() <= MAX_PENDING_COUNT
+        (pending.count() <= MAX_PENDING_COUNT || (level.is_overloaded() && !self.lacks_many_labels()))
+            && !self.has_bulk_ends
             // Nothing confirms an end in a report, and the radar may fail before its next request.
             && (level.is_saturated() || !self.labels.has_unsaved_ends())
             && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
@@ -292,8 +354,7 @@ impl Radar {
     }
 
     fn has_election_ended(&self, context: &Context) -> bool {
-        let delay = if self.rate_control.sink_load.is_none() || self.rate_control.is_rate_limited()
-        {
+        let delay = if !self.rate_control.knows_sink_load() || self.rate_control.is_rate_limited() {
             context.mesh.count_discovery_cycles()
         } else {
             0
@@ -353,10 +414,10 @@ impl Radar {
     /// Call it in the idle half of each cycle.
     pub fn handle_cycle(&mut self, context: &mut Context) {
         self.dispatcher.prepare_bases();
-        self.rate_control
-            .record_load(context.mesh.get_channel_load(), context.mesh.get_own_busy_share());
+        self.rate_control.record_load(context.mesh.get_path_busy_share());
+        self.correlator.announce_labels(context, &self.labels);
         if !self.lacks_many_labels() {
-            if self.omitted_cycle != context.get_cycle() {
+            if self.omitted_cycle != context.get_cycle() || self.labels.has_claims() {
                 self.send_sync_request(context);
             }
         } else {
@@ -395,6 +456,11 @@ impl Radar {
             .clamp(FEW_UNLABELLED_COUNT, MANY_UNLABELLED_COUNT);
         self.list_count > ELECTION_LIST_COUNT
             && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
+    }
+
+    fn lacks_labels(&self, list: &TrackList) -> bool {
+        let unlabelled = list.tracks.iter().filter(|t| self.labels.get_label(t.number).is_none());
+        unlabelled.count() > FEW_UNLABELLED_COUNT
     }
 
     fn has_barometric_altitude(&self) -> bool {
@@ -467,6 +533,7 @@ impl Radar {
             reporting: self.reporting,
             has_barometric_altitude: self.has_barometric_altitude(),
         });
+        self.correlator.add_claims(&mut self.labels);
         let mut request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         request.declared_alignment = self.declared_alignment;
         let is_urgent = self.lacks_many_labels() || request.has_next_page;
@@ -475,7 +542,7 @@ impl Radar {
         }
         let has_late_end = (request.log_page.ends.iter())
             .any(|end| end.sequence + LATE_END_LIST_COUNT <= request.log_page.time.sequence);
-        let priority = if is_urgent || has_late_end || is_for_open_picture {
+        let priority = if is_urgent || has_late_end || self.has_bulk_ends || is_for_open_picture {
             Priority::Control
         } else {
             Priority::Background
@@ -504,7 +571,7 @@ impl Radar {
         self.bias = reply.bias.filter(|_| !is_removal).unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some((totals, sink_load)) = reply.totals {
-            self.rate_control.sink_load = Some(sink_load);
+            self.rate_control.set_sink_load(sink_load);
             self.has_found_heads |= self.list_count < ELECTION_LIST_COUNT && totals.head_count > 0;
         }
         let has_skipped_request = std::mem::take(&mut self.has_skipped_request);

@@ -8,5 +8,4 @@ pub mod edits;
 pub mod merge;
 pub mod roster;
 pub mod sink;
-pub mod source_budget;
 pub mod zone_relay;

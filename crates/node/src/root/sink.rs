@@ -537,6 +537,7 @@ fn handle_saved_picture(
 ) {
     if let Some(merge) = merge.filter(|merge| merge.get_scope() == Scope::Global) {
         merge.release_picture(context.now.monotonic, picture.cycle);
+        merge.record_annotations(&picture.annotations);
     }
     context.emit_stage(picture.cycle, Stage::Saved);
     pictures.add_local_picture(context, picture);

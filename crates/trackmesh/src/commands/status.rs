@@ -326,6 +326,7 @@ fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io
 fn describe_shedding(shedding: Shedding) -> String {
     let counts = [
         (shedding.redundant_count, "redundant"),
+        (shedding.skipped_count, "updates"),
         (shedding.waiting_count, "new"),
         (shedding.clutter_count, "clutter"),
         (shedding.omitted_request_count, "requests"),

@@ -1,58 +1,99 @@
-//! Rate-limits the new tracks of a radar while the network cannot carry all of them.
+//! Paces the new tracks of a radar while the network cannot carry all of them.
 //!
 //! A new source and its label cost ten times as much as a labelled one. If frames expire at random,
 //! each cycle repeats the whole burst and the root associates on partial data.
 //!
-//! The *primary* sources of a target introduce it together, in the turn of its tile. In a *staged*
-//! start, only its nearest radars are primary. The *secondary* sources follow as far as their radar
-//! has credit, and the head matches them to the labelled track. See journal/source-budget.md.
+//! The nearest radars of a target have its *primary* sources, and introduce it. The other radars
+//! [claim](super::correlator) its label. A *secondary* source that finds none follows as far as its
+//! radar has credit, and the head matches it. See journal/airtime-budget.md.
 
 mod credit;
+mod neighbourhood;
+mod order;
 mod samples;
-mod turns;
+#[cfg(test)]
+pub mod tests;
 
 use rustc_hash::FxHashMap;
-use trackmesh_fusion::PRIMARY_SOURCE_COUNT;
+use trackmesh_fusion::{PRIMARY_SOURCE_COUNT, SinkLoad};
 use trackmesh_types::{
-    Absence, Cycle, Ecef, GeoPoint, LocalPlane, RadarReport, ReportedTrack, TrackKey, TrackNumber,
+    Absence, Cycle, Ecef, GeoPoint, RadarReport, ReportedTrack, TrackKey, TrackNumber,
 };
 
 pub use self::samples::take_waiting_positions;
 use self::{
-    credit::{Credit, Demand, MIN_RATE},
+    credit::{Credit, Demand, Supply},
+    neighbourhood::Neighbourhood,
+    order::{OrderKey, compute_order_key},
     samples::sample_positions,
-    turns::{MAX_PERIOD, compute_secondary_order, has_turn},
 };
 
-/// About one source in this many is primary in a staged start.
-const SOURCES_PER_PRIMARY: u64 = 3;
-/// Another radar counts as nearer only by this much, since its position is up to a second old.
-const RANGE_MARGIN_M: f64 = 100.0;
-/// The label of an admitted track returns within this many cycles. After that it is sent again,
+/// The label of a primary source returns within this many cycles. After that it is sent again,
 /// since the root may have the track already, which would otherwise grow too old.
 const LABEL_DELAY_CYCLES: u64 = 3;
-/// No track grows old for lack of a secondary source, so that is repeated later.
-const SECONDARY_TIMEOUT_CYCLES: u64 = 4;
-/// A secondary source waits for the labels of the primary ones for the first number of cycles, or for
-/// the second while over `MAX_UNLABELLED_SHARE` of this radar's own primary sources lack theirs.
-const SECONDARY_DELAY_CYCLES: [u64; 2] = [2, 6];
-const MAX_UNLABELLED_SHARE: f64 = 0.2;
+/// No track grows old for lack of a secondary source. So that is repeated only when the labels of
+/// this many later pictures lack it, or after the timeout.
+const SECONDARY_LOSS_CYCLES: u64 = 2;
+const SECONDARY_TIMEOUT_CYCLES: u64 = 8;
+/// A secondary source waits for this long for an announcement of its label.
+const SECONDARY_DELAY_CYCLES: u64 = 3;
+/// The births of a list leave at once if they are at most so many, or this share of its tracks.
+pub const MAX_ORDINARY_COUNT: usize = 10;
+const MAX_ORDINARY_SHARE: f64 = 0.02;
+/// The primary sources take this share of the time of a backlog, and at most this many cycles.
+const PRIMARY_TIME_SHARE: f64 = 0.33;
+const MAX_PRIMARY_CYCLES: f64 = 4.0;
+/// The busy shares up to which primary and secondary sources fill a channel.
+const GOAL_SHARES: [f64; 2] = [0.95, 0.85];
+/// The primary sources that a saturated neighbourhood still sends in a cycle, for each bit/s.
+const MIN_SOURCES_PER_BIT_S: f64 = 0.0003;
 
 /// What limits the new tracks of one list.
 pub struct Limits {
-    /// The cycles that the unbound sources of the network need.
-    pub period: u64,
-    pub is_congested: bool,
-    /// In a staged start, the positions of the neighbouring radars.
-    pub neighbours: Option<Vec<GeoPoint>>,
+    pub load: SinkLoad,
+    /// Of the busiest channel between the radar and the sink.
+    pub busy_share: f64,
+    pub rate_bit_s: f64,
+    /// How many radars will report a target in every cycle.
+    pub source_limit: f64,
+    /// The radar has the labels of the pictures up to this cycle.
+    pub label_version: Cycle,
+    /// The tracks whose claims the root merge has yet to answer, sorted.
+    pub claimed_numbers: Vec<TrackNumber>,
+    /// Of the list.
+    pub track_count: usize,
+    /// Neighbours have announced labels in the last cycle, so more are likely to follow.
+    pub hears_labels: bool,
+    /// The positions of the neighbouring radars.
+    pub neighbours: Vec<GeoPoint>,
 }
 
 impl Limits {
-    /// Returns the cycles in which each tile has one turn. It is a power of two, so a turn at a long
-    /// period is also one at each shorter period.
-    fn compute_tile_period(&self) -> u64 {
-        let divisor = if self.neighbours.is_some() { SOURCES_PER_PRIMARY } else { 1 };
-        self.period.div_ceil(divisor).next_power_of_two().min(MAX_PERIOD)
+    /// Returns the supplies of the primary and of the secondary sources.
+    fn compute_supplies(&self) -> [Supply; 2] {
+        let secondary = Supply {
+            channel_cycles: self.load.backlog_cycles.into(),
+            merge_cycles: self.load.merge_cycles.into(),
+            busy_share: self.busy_share,
+            goal_share: GOAL_SHARES[1],
+            min_rate: if self.load.backlog_cycles == 0 { self.track_count as f64 } else { 0.0 },
+        };
+        let primary = Supply {
+            channel_cycles: (PRIMARY_TIME_SHARE * secondary.channel_cycles).min(MAX_PRIMARY_CYCLES),
+            merge_cycles: PRIMARY_TIME_SHARE * secondary.merge_cycles,
+            goal_share: GOAL_SHARES[0],
+            min_rate: MIN_SOURCES_PER_BIT_S * self.rate_bit_s / (self.neighbours.len() + 1) as f64,
+            ..secondary
+        };
+        [primary, secondary]
+    }
+
+    /// Returns whether a source that left in the cycle `sent` may still get its label in `cycle`.
+    fn is_label_pending(&self, is_primary: bool, sent: Cycle, cycle: Cycle) -> bool {
+        if is_primary {
+            return cycle < sent + LABEL_DELAY_CYCLES;
+        }
+        self.label_version < sent + SECONDARY_LOSS_CYCLES && cycle < sent + SECONDARY_TIMEOUT_CYCLES
     }
 }
 
@@ -63,224 +104,143 @@ enum State {
     SentIn(Cycle),
 }
 
+/// The primary or the secondary sources of one list.
+#[derive(Default)]
+struct Class {
+    demand: Demand,
+    /// Those that may leave, each with whether that is its first attempt. So repeats sort first.
+    candidates: Vec<(bool, OrderKey, TrackNumber)>,
+}
+
+/// What the admission has done with the unlabelled tracks of a report.
+#[derive(Default)]
+pub struct Outcome {
+    /// Of the tracks that it has taken out and that will be reported in every cycle, each with its position.
+    pub samples: Vec<(Absence, Ecef)>,
+    /// The number of the other tracks that it has taken out.
+    pub spare_count: u32,
+    /// The primary sources of a backlog that it has left in.
+    pub introduced_numbers: Vec<TrackNumber>,
+}
+
 #[derive(Default)]
 pub struct Admission {
     states: FxHashMap<TrackNumber, State>,
-    credit: Credit,
+    /// Of the primary and of the secondary sources.
+    credits: [Credit; 2],
+    /// The last cycle with a backlog of primary sources.
+    primary_cycle: Cycle,
 }
 
 impl Admission {
     /// Takes those unlabelled tracks out of `report` that have to wait, or whose label is under way.
-    /// Returns samples of them, each with its position.
     ///
     /// Without `limits`, every track is sent in each cycle until its label arrives.
-    pub fn limit_report(
-        &mut self,
-        report: &mut RadarReport,
-        limits: Option<&Limits>,
-    ) -> Vec<(Absence, Ecef)> {
-        let (sent, plane) = (State::SentIn(report.cycle), LocalPlane::new(report.origin.into()));
-        let no_limits = Limits { period: 1, is_congested: false, neighbours: None };
-        self.update_states(report, &plane, limits.unwrap_or(&no_limits));
-        self.states.retain(|_, state| limits.is_some() || *state != sent);
+    pub fn limit_report(&mut self, report: &mut RadarReport, limits: Option<&Limits>) -> Outcome {
+        let sent = State::SentIn(report.cycle);
+        let Some(limits) = limits else {
+            let states = list_unlabelled(report).map(|(number, _)| (number, sent)).collect();
+            *self = Self { states, ..Self::default() };
+            return Outcome::default();
+        };
+        let neighbourhood = Neighbourhood::new(report.origin, &limits.neighbours);
+        let classes = self.classify_sources(report, &neighbourhood, limits);
+        let [introduced_numbers, _] = self.grant_sources(classes, report.cycle, limits);
         let is_withheld = |track: &mut ReportedTrack| match track.key {
-            TrackKey::Unlabelled(number) => self.states.get(&number).is_some_and(|s| *s != sent),
+            TrackKey::Unlabelled(number) => self.states[&number] != sent,
             _ => false,
         };
-        let waiting_tracks = report.tracks.extract_if(.., is_withheld);
-        sample_positions(&plane, waiting_tracks.map(|track| track.position_m).collect())
+        let (spare, responsible): (Vec<_>, Vec<_>) = (report.tracks.extract_if(.., is_withheld))
+            .partition(|track| neighbourhood.is_spare(track, limits.source_limit));
+        let positions_m = responsible.iter().map(|track| track.position_m).collect();
+        let samples = sample_positions(&neighbourhood.plane, positions_m);
+        Outcome { samples, spare_count: spare.len() as u32, introduced_numbers }
     }
 
-    /// Marks the tracks that are admitted as sent in the cycle of `report`.
-    fn update_states(&mut self, report: &RadarReport, plane: &LocalPlane, limits: &Limits) {
-        let (cycle, tile_period) = (report.cycle, limits.compute_tile_period());
-        let neighbours_m: Vec<_> = limits
-            .neighbours
-            .iter()
-            .flatten()
-            .map(|neighbour| plane.project(neighbour.to_ecef()))
-            .collect();
-        let previous_states = std::mem::take(&mut self.states);
-        let (mut demand, mut candidates) = (Demand::default(), Vec::new());
-        let (mut primary_count, mut unlabelled_count) = (0.0, 0.0);
-        for track in &report.tracks {
-            let is_primary = count_nearer_radars(track, &neighbours_m) < PRIMARY_SOURCE_COUNT;
-            primary_count += f64::from(is_primary);
-            let TrackKey::Unlabelled(number) = track.key else { continue };
-            unlabelled_count += f64::from(is_primary);
-            let state = previous_states.get(&number).copied().unwrap_or(State::WaitingSince(cycle));
-            let is_admitted = match state {
-                State::SentIn(sent) if is_primary => {
-                    sent + LABEL_DELAY_CYCLES.max(tile_period / 2) <= cycle
-                }
-                State::WaitingSince(_) if is_primary => has_turn(plane, track, cycle, tile_period),
-                State::SentIn(sent) if cycle < sent + SECONDARY_TIMEOUT_CYCLES => {
-                    demand.in_flight_count += 1;
-                    false
-                }
-                State::SentIn(since) | State::WaitingSince(since) => {
-                    candidates.push((compute_secondary_order(plane, track), number, since));
-                    false
-                }
-            };
-            self.states.insert(number, if is_admitted { State::SentIn(cycle) } else { state });
-        }
-        demand.waiting_count = candidates.len();
-        if demand.waiting_count > MIN_RATE {
-            let is_forming = unlabelled_count > MAX_UNLABELLED_SHARE * primary_count;
-            let delay_cycles = SECONDARY_DELAY_CYCLES[usize::from(is_forming)];
-            candidates.retain(|&(_, _, since)| since + delay_cycles <= cycle);
-            if !candidates.is_empty() {
-                candidates.sort_unstable();
-                let Limits { period, is_congested, .. } = *limits;
-                candidates.truncate(self.credit.grant_sources(demand, period, is_congested));
-            }
-        } else {
-            self.credit = Credit::default();
-        }
-        self.states.extend(candidates.iter().map(|&(_, number, _)| (number, State::SentIn(cycle))));
-    }
-}
-
-/// Returns how many of `radars_m` are nearer to `track` than its own radar, which is the origin.
-fn count_nearer_radars(track: &ReportedTrack, radars_m: &[[f64; 2]]) -> usize {
-    let square_distance = |[x_m, y_m]: [f64; 2]| {
-        (track.position_m[0] - x_m).powi(2) + (track.position_m[1] - y_m).powi(2)
-    };
-    let limit_m = (square_distance([0.0; 2]).sqrt() - RANGE_MARGIN_M).max(0.0);
-    radars_m.iter().filter(|&&radar_m| square_distance(radar_m) < limit_m * limit_m).count()
-}
-
-#[cfg(test)]
-pub mod tests {
-    use trackmesh_types::*;
-
-    use super::{samples::SAMPLE_WEIGHT, *};
-
-    /// Returns a row of tracks 96 m apart.
-    pub fn create_report(cycle: Cycle, keys: impl Iterator<Item = TrackKey>) -> RadarReport {
-        let create_track = |(index, key)| ReportedTrack {
-            key,
-            domain: Domain::Surface,
-            position_m: [96.0 * index as f64, 100.0],
-            velocity_mps: [0.0; 2],
-            altitude_m: None,
-            prediction_s: 0.0,
-            acceleration_mps2: 0.0,
-            is_steady: false,
-            ages: SourceAges::default(),
-            range_sigma_m: 15.0,
-            cross_range_sigma_m: 15.0,
-            velocity_sigma_mps: 1.0,
-            altitude_sigma_m: 1.0,
+    /// Updates `states`, and returns the primary and the secondary sources.
+    fn classify_sources(
+        &mut self,
+        report: &RadarReport,
+        neighbourhood: &Neighbourhood,
+        limits: &Limits,
+    ) -> [Class; 2] {
+        let (cycle, previous_states) = (report.cycle, std::mem::take(&mut self.states));
+        let birth_count =
+            list_unlabelled(report).filter(|(n, _)| !previous_states.contains_key(n)).count();
+        let max_count =
+            MAX_ORDINARY_COUNT.max((MAX_ORDINARY_SHARE * limits.track_count as f64) as usize);
+        // A source that precedes the primary ones of its target would form a track by itself.
+        let is_ordinary =
+            birth_count <= max_count && self.primary_cycle + LABEL_DELAY_CYCLES <= cycle;
+        let birth_state =
+            if is_ordinary { State::SentIn(cycle) } else { State::WaitingSince(cycle) };
+        let may_follow = |since: Cycle| {
+            (!limits.hears_labels || limits.load.backlog_cycles == 0)
+                && since.max(self.primary_cycle - 1) + SECONDARY_DELAY_CYCLES <= cycle
         };
-        RadarReport {
-            cycle,
-            reporter: Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) },
-            origin: FixedPoint::default(),
-            bias: BiasEstimate::default(),
-            tracker_lag_s: 0.0,
-            has_slant_velocities: false,
-            is_realigned: false,
-            tracks: keys.enumerate().map(create_track).collect(),
-        }
-    }
-
-    fn create_limits(period: u64, neighbours: Option<Vec<GeoPoint>>) -> Limits {
-        Limits { period, is_congested: false, neighbours }
-    }
-
-    /// Returns the numbers that pass of 1,000 new tracks, and the waiting count that a head derives
-    /// from the samples.
-    fn admit_tracks(admission: &mut Admission, cycle: u64, period: u64) -> (Vec<u16>, usize) {
-        let mut report = create_report(Cycle(cycle), (0..1000).map(TrackKey::Unlabelled));
-        let samples = admission.limit_report(&mut report, Some(&create_limits(period, None)));
-        let mut absences = samples.into_iter().map(|(absence, _)| absence).collect();
-        let numbers = report.tracks.iter().filter_map(|track| track.key.get_number()).collect();
-        (numbers, take_waiting_positions(&mut absences, report.origin).len())
-    }
-
-    #[test]
-    fn each_track_has_one_turn_and_is_repeated_when_its_label_is_overdue() {
-        let mut admission = Admission::default();
-        let turns = [10, 11, 12].map(|cycle| admit_tracks(&mut admission, cycle, 2).0);
-        assert!(turns[0].len().abs_diff(500) < 20 && turns[2].is_empty());
-        let mut numbers = turns.concat();
-        numbers.sort_unstable();
-        assert!(numbers.into_iter().eq(0..1000));
-        assert_eq!(admit_tracks(&mut admission, 13, 2).0, turns[0]);
-    }
-
-    #[test]
-    fn a_turn_at_a_long_period_is_a_turn_at_a_short_one() {
-        let [long, short] =
-            [8, 2].map(|period| admit_tracks(&mut Admission::default(), 11, period).0);
-        assert!(!long.is_empty() && long.iter().all(|number| short.contains(number)));
-    }
-
-    #[test]
-    fn the_period_of_the_tiles_is_a_bounded_power_of_two_and_shorter_in_a_staged_start() {
-        let periods = [(1, false), (5, false), (200, false), (3, true), (5, true), (200, true)]
-            .map(|(period, is_staged)| {
-                create_limits(period, is_staged.then(Vec::new)).compute_tile_period()
-            });
-        assert_eq!(periods, [1, 8, 16, 1, 2, 16]);
-    }
-
-    #[test]
-    fn the_head_counts_the_waiting_tracks() {
-        for period in [1, 4] {
-            let (numbers, waiting_count) = admit_tracks(&mut Admission::default(), 10, period);
-            assert!((numbers.len() + waiting_count).abs_diff(1000) <= SAMPLE_WEIGHT / 2);
-        }
-    }
-
-    /// Returns the new tracks that pass in each cycle, of 101 whose last 48 are nearer to three other
-    /// radars. A label returns `label_delay` cycles after its source.
-    fn admit_in_stages(label_delay: u64) -> Vec<Vec<u16>> {
-        let neighbour =
-            LocalPlane::new(GeoPoint::default()).unproject([9950.0, 100.0]).to_geo_point();
-        let limits = create_limits(3, Some(vec![neighbour; PRIMARY_SOURCE_COUNT]));
-        let (mut admission, mut turns) = (Admission::default(), Vec::<Vec<u16>>::new());
-        for cycle in 0..8_u64 {
-            let labelled = turns[..(cycle + 1).saturating_sub(label_delay) as usize].concat();
-            let to_key = |number| match labelled.contains(&number) {
-                true => TrackKey::Labelled(TrackId(number.into())),
-                false => TrackKey::Unlabelled(number),
+        let mut classes = <[Class; 2]>::default();
+        for (number, track) in list_unlabelled(report) {
+            let is_primary = neighbourhood.count_nearer_radars(track) < PRIMARY_SOURCE_COUNT;
+            let class = &mut classes[usize::from(!is_primary)];
+            let state = previous_states.get(&number).copied().unwrap_or(birth_state);
+            self.states.insert(number, state);
+            let (may_leave, is_first_attempt) = match state {
+                _ if limits.claimed_numbers.binary_search(&number).is_ok() => continue,
+                State::SentIn(sent) if limits.is_label_pending(is_primary, sent, cycle) => {
+                    class.demand.in_flight_count += 1;
+                    continue;
+                }
+                State::SentIn(_) => (true, false),
+                State::WaitingSince(since) => (is_primary || may_follow(since), true),
             };
-            let mut report = create_report(Cycle(100 + cycle), (0..101).map(to_key));
-            admission.limit_report(&mut report, Some(&limits));
-            turns.push(report.tracks.iter().filter_map(|track| track.key.get_number()).collect());
+            class.demand.waiting_count += 1;
+            let create_key = || compute_order_key(&neighbourhood.plane, track);
+            class.candidates.extend(may_leave.then(|| (is_first_attempt, create_key(), number)));
         }
-        turns
+        classes
     }
 
-    #[test]
-    fn secondary_sources_follow_the_labels_of_the_primary_ones_at_an_even_rate() {
-        let turns = admit_in_stages(2);
-        assert_eq!(turns[0], Vec::from_iter(0..53));
-        assert_eq!(turns.iter().map(Vec::len).collect::<Vec<_>>(), [53, 0, 16, 16, 16, 0, 0, 0]);
+    /// Marks as many candidates of each class as sent in `cycle` as its credit allows, and returns them.
+    fn grant_sources(
+        &mut self,
+        classes: [Class; 2],
+        cycle: Cycle,
+        limits: &Limits,
+    ) -> [Vec<TrackNumber>; 2] {
+        let has_backlog =
+            classes.each_ref().map(|class| class.demand.waiting_count > MAX_ORDINARY_COUNT);
+        // A radar that is far from its targets has no primary sources, but its neighbours do.
+        if has_backlog[0] || (has_backlog[1] && self.primary_cycle == Cycle(0)) {
+            self.primary_cycle = cycle;
+        }
+        let (supplies, mut granted) = (limits.compute_supplies(), <[Vec<_>; 2]>::default());
+        for (index, Class { demand, mut candidates }) in classes.into_iter().enumerate() {
+            if demand.waiting_count + demand.in_flight_count == 0 {
+                self.credits[index] = Credit::default();
+            } else if !candidates.is_empty() {
+                candidates.sort_unstable();
+                candidates.truncate(self.credits[index].grant_sources(demand, supplies[index]));
+                granted[index].extend(candidates.iter().map(|&(.., number)| number));
+            }
+        }
+        self.states.extend(granted.iter().flatten().map(|&number| (number, State::SentIn(cycle))));
+        granted
     }
+}
 
-    #[test]
-    fn the_credit_admits_neighbours_together_whatever_their_numbers_are() {
-        let neighbour = LocalPlane::new(GeoPoint::default()).unproject([2e3, 100.0]).to_geo_point();
-        let limits = create_limits(2, Some(vec![neighbour; PRIMARY_SOURCE_COUNT]));
-        let mut admission = Admission::default();
-        let [.., admitted] = [100, 101, 102].map(|cycle| {
-            let keys = (0..40).map(|index| TrackKey::Unlabelled(index * 7 % 40));
-            let mut report = create_report(Cycle(cycle), keys);
-            // All lie in one tile, 2 km east of the radar.
-            report.tracks.iter_mut().for_each(|t| t.position_m[0] = 2e3 + t.position_m[0] / 96.0);
-            admission.limit_report(&mut report, Some(&limits));
-            report.tracks.iter().map(|t| t.position_m[0] as u32).collect::<Vec<_>>()
-        });
-        assert_eq!(admitted, Vec::from_iter(2000..2020));
-    }
+/// Takes the unlabelled tracks that will be redundant sources out of `report`.
+pub fn remove_spare_sources(report: &mut RadarReport, limits: &Limits) -> Outcome {
+    let neighbourhood = Neighbourhood::new(report.origin, &limits.neighbours);
+    let is_spare = |track: &mut ReportedTrack| {
+        track.key.get_label().is_none() && neighbourhood.is_spare(track, limits.source_limit)
+    };
+    let spare_count = report.tracks.extract_if(.., is_spare).count() as u32;
+    Outcome { spare_count, ..Outcome::default() }
+}
 
-    #[test]
-    fn primary_sources_are_repeated_without_labels_and_secondary_ones_wait_for_a_limited_time() {
-        let counts: Vec<_> = admit_in_stages(100).iter().map(Vec::len).collect();
-        assert_eq!(counts, [53, 0, 0, 53, 0, 0, 53 + 16, 16]);
-    }
+fn list_unlabelled(report: &RadarReport) -> impl Iterator<Item = (TrackNumber, &ReportedTrack)> {
+    report.tracks.iter().filter_map(|track| match track.key {
+        TrackKey::Unlabelled(number) => Some((number, track)),
+        _ => None,
+    })
 }

@@ -6,16 +6,16 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use trackmesh_fusion::{
-    BiasSolver, BiasStatistics, Progress, Registry, SyncRequest, TransponderReply,
+    Backlog, BiasSolver, BiasStatistics, Progress, Registry, SyncRequest, TransponderReply,
     TransponderReport,
 };
 use trackmesh_types::{
-    Cycle, GeoPoint, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    Cycle, GeoPoint, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope, TrackId,
     TransponderLoss,
 };
 use trackmesh_wire::ClusterMessage;
 
-use crate::{message::SyncReply, root::source_budget::Backlog};
+use crate::message::SyncReply;
 
 /// The state that tasks work on.
 pub struct Fuser {
@@ -130,22 +130,16 @@ impl Fuser {
         self.registry.count_tracks()
     }
 
-    pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
-        self.registry.compute_totals(cycle)
+    pub fn compute_totals(&self, cycle: Cycle, backlog: &Backlog) -> NetworkTotals {
+        self.registry.compute_totals(cycle, backlog)
     }
 
-    /// Returns the level of the busiest part of the network, and the sources that wait.
-    pub fn compute_load(&self, cycle: Cycle, sink_rate_bit_s: f64) -> (LoadLevel, Backlog) {
-        let backlog = Backlog {
-            unbound_count: self.registry.count_unbound_sources(cycle),
-            saturated_count: self.registry.count_saturated_sources(cycle),
-            sink_rate_bit_s,
-        };
-        (self.registry.compute_network_level(cycle), backlog)
+    pub fn estimate_backlog(&self, cycle: Cycle, sink_rate_bit_s: f64) -> Backlog {
+        self.registry.estimate_backlog(cycle, self.radio_rate_bit_s, sink_rate_bit_s)
     }
 
-    pub fn set_staged(&mut self, is_staged: bool) {
-        self.registry.is_staged = is_staged;
+    pub fn set_urgent_tracks(&mut self, ids: Vec<TrackId>) {
+        self.registry.set_urgent_tracks(ids);
     }
 
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {

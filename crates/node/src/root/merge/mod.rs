@@ -15,10 +15,10 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
+use trackmesh_fusion::{Backlog, Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
-    ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
-    TransponderLoss,
+    Annotations, ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture,
+    RadarStatus, Scope, TrackId, TransponderLoss,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -30,13 +30,7 @@ pub use self::{
     job::{Job, Requester},
     work::{Work, WorkUnit},
 };
-use crate::{
-    arrivals::ArrivalTimes,
-    context::Context,
-    message::HeadSummary,
-    radar::rate_control::SinkLoad,
-    root::source_budget::{Backlog, SourceBudget},
-};
+use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
 const ARRIVAL_SHARE: f64 = 0.98;
@@ -102,9 +96,9 @@ pub struct Merge {
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
-    load: SinkLoad,
     backlog: Backlog,
-    budget: SourceBudget,
+    /// The watched tracks and those in distress, until the next job takes them.
+    urgent_ids: Option<Vec<TrackId>>,
     /// The last picture with very many new tracks.
     burst_cycle: Cycle,
 }
@@ -164,9 +158,8 @@ impl Merge {
             heads: BTreeMap::new(),
             detours,
             totals: None,
-            load: SinkLoad::default(),
             backlog: Backlog::default(),
-            budget: SourceBudget::default(),
+            urgent_ids: None,
             burst_cycle: Cycle(0),
         }
     }
@@ -227,7 +220,6 @@ impl Merge {
         // Otherwise the first picture would show this data at an instant before its observation.
         self.urgent_cycle = self.urgent_cycle.map(|urgent_cycle| urgent_cycle.max(cycle));
         self.arrival_times.record_arrival(cycle, elapsed, track_count);
-        self.budget.record_report(elapsed, &message.report.tracks);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
         if cycle >= arrival_cycle {
             // Tentative sources of known tracks follow their report, and no picture waits for them.
@@ -290,6 +282,15 @@ impl Merge {
     /// Returns how long a picture may keep the node from answering the other replicas.
     pub fn estimate_longest_step(&self) -> Duration {
         (STEP_TIME_PER_TRACK * self.track_count as u32).min(MAX_STEP_TIME)
+    }
+
+    /// Takes the annotations of a released picture, which name the tracks that are shed last.
+    pub fn record_annotations(&mut self, annotations: &Annotations) {
+        let watched =
+            annotations.marks.iter().filter(|mark| mark.fields.watched).map(|mark| mark.track);
+        let in_distress =
+            annotations.alarms.iter().filter(|alarm| alarm.is_ongoing()).map(|alarm| alarm.track);
+        self.urgent_ids = Some(watched.chain(in_distress).collect());
     }
 
     pub fn release_picture(&mut self, now: Instant, cycle: Cycle) {

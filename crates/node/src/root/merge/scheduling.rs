@@ -68,7 +68,8 @@ impl Merge {
     pub fn start_job(&mut self, context: &mut Context) -> Option<Job> {
         self.fuser.as_ref()?;
         let tasks = self.select_tasks(context);
-        let fuser = self.fuser.take_if(|_| !tasks.is_empty())?;
+        let mut fuser = self.fuser.take_if(|_| !tasks.is_empty())?;
+        self.urgent_ids.take().into_iter().for_each(|ids| fuser.set_urgent_tracks(ids));
         let (merge_id, released_cycle) = (self.id, self.released_cycle);
         let start_time = context.now.monotonic;
         Some(Job { merge_id, start_time, fuser, tasks, released_cycle, outcomes: Vec::new() })
@@ -90,7 +91,6 @@ impl Merge {
         let now = context.now.monotonic;
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
-        self.budget.record_job(now - job.start_time);
         if now > job.start_time {
             self.busy_until = now;
         }
@@ -102,7 +102,8 @@ impl Merge {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    reply.totals = self.totals.map(|totals| (totals, self.load));
+                    reply.totals =
+                        self.totals.map(|totals| (totals, self.backlog.get_load(requester.radar)));
                     results.replies.push((requester, *reply));
                 }
                 Outcome::TransponderReply(requester, reply) => {
@@ -116,7 +117,6 @@ impl Merge {
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
-                    self.budget.finish_cycle(self.backlog);
                     self.closed_at = job.start_time;
                     self.was_close_slow = now - job.start_time > MAX_FAST_CLOSE_DURATION;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
@@ -206,7 +206,7 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(self.find_open_cycle(context));
         // `progress` does not count the reports in the queue.
-        let is_current = self.queue.is_empty() && self.load.backlog_cycles == 0;
+        let is_current = self.queue.is_empty() && self.backlog.is_empty();
         let closing_time = if is_current {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
@@ -251,14 +251,15 @@ impl Merge {
         // Totals from before every radar could have been heard would make heads retire.
         let is_complete = context.now.monotonic - self.started >= Duration::from_millis(700);
         let fuser = self.fuser.as_ref().filter(|_| is_complete);
+        let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
+        self.backlog =
+            fuser.map(|f| f.estimate_backlog(cycle, sink_rate_bit_s)).unwrap_or_default();
         let head_count = self.heads.len() as u32;
-        let totals = fuser.map(|fuser| NetworkTotals { head_count, ..fuser.compute_totals(cycle) });
+        let totals = fuser.map(|fuser| NetworkTotals {
+            head_count,
+            ..fuser.compute_totals(cycle, &self.backlog)
+        });
         self.totals = totals.filter(|totals| totals.radar_count > 0);
         self.detours.set_totals(self.totals.unwrap_or_default());
-        let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
-        let (level, backlog) =
-            fuser.map(|fuser| fuser.compute_load(cycle, sink_rate_bit_s)).unwrap_or_default();
-        (self.backlog, self.load) = (backlog, self.budget.compute_load(level, backlog, self.load));
-        self.fuser.iter_mut().for_each(|fuser| fuser.set_staged(self.load.is_staged));
     }
 }

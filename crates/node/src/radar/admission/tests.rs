@@ -1,0 +1,178 @@
+use std::ops::Range;
+
+use trackmesh_types::*;
+
+use super::{samples::SAMPLE_WEIGHT, *};
+
+/// Returns a row of tracks 96 m apart.
+pub fn create_report(cycle: Cycle, keys: impl Iterator<Item = TrackKey>) -> RadarReport {
+    let create_track = |(index, key)| ReportedTrack {
+        key,
+        domain: Domain::Surface,
+        position_m: [96.0 * index as f64, 100.0],
+        velocity_mps: [0.0; 2],
+        altitude_m: None,
+        prediction_s: 0.0,
+        acceleration_mps2: 0.0,
+        is_steady: false,
+        ages: SourceAges::default(),
+        range_sigma_m: 15.0,
+        cross_range_sigma_m: 15.0,
+        velocity_sigma_mps: 1.0,
+        altitude_sigma_m: 1.0,
+    };
+    RadarReport {
+        cycle,
+        reporter: Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) },
+        origin: FixedPoint::default(),
+        bias: BiasEstimate::default(),
+        tracker_lag_s: 0.0,
+        has_slant_velocities: false,
+        is_realigned: false,
+        tracks: keys.enumerate().map(create_track).collect(),
+    }
+}
+
+const FIRST_CYCLE: u64 = 100;
+/// Of `NUMBERS`, those that are nearer to three other radars.
+const NUMBERS: Range<u16> = 0..1000;
+const SECONDARY_NUMBERS: Range<u16> = 501..1000;
+
+fn create_limits(backlog_cycles: u8, cycle: Cycle) -> Limits {
+    let position_m = [2.0 * 96.0 * 500.0 - 50.0, 100.0];
+    let neighbour = LocalPlane::new(GeoPoint::default()).unproject(position_m).to_geo_point();
+    Limits {
+        load: SinkLoad { backlog_cycles, merge_cycles: 1 },
+        busy_share: 0.2,
+        rate_bit_s: 1e6,
+        source_limit: 2.0,
+        label_version: cycle - 2,
+        track_count: NUMBERS.len(),
+        hears_labels: false,
+        claimed_numbers: Vec::new(),
+        neighbours: vec![neighbour; PRIMARY_SOURCE_COUNT],
+    }
+}
+
+/// Returns the new tracks that pass in each cycle. A label returns `label_delay` cycles after its source.
+fn admit_tracks(
+    cycle_count: u64,
+    label_delay: u64,
+    create_limits: impl Fn(Cycle) -> Limits,
+) -> Vec<Vec<u16>> {
+    let (mut admission, mut turns) = (Admission::default(), Vec::<Vec<u16>>::new());
+    for index in 0..cycle_count {
+        let labelled = turns[..(index + 1).saturating_sub(label_delay) as usize].concat();
+        let to_key = |number| match labelled.contains(&number) {
+            true => TrackKey::Labelled(TrackId(number.into())),
+            false => TrackKey::Unlabelled(number),
+        };
+        let cycle = Cycle(FIRST_CYCLE + index);
+        let mut report = create_report(cycle, NUMBERS.map(to_key));
+        admission.limit_report(&mut report, Some(&create_limits(cycle)));
+        turns.push(report.tracks.iter().filter_map(|track| track.key.get_number()).collect());
+    }
+    turns
+}
+
+fn count_secondary(turns: &[Vec<u16>]) -> Vec<usize> {
+    turns.iter().map(|turn| turn.iter().filter(|n| SECONDARY_NUMBERS.contains(n)).count()).collect()
+}
+
+#[test]
+fn each_track_leaves_once_and_the_primary_sources_first() {
+    let turns = admit_tracks(16, 2, |cycle| create_limits(6, cycle));
+    let mut numbers = turns.concat();
+    assert!(turns[0].len().abs_diff(290) < 20, "{}", turns[0].len());
+    assert!(numbers.iter().is_sorted_by_key(|number| SECONDARY_NUMBERS.contains(number)));
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(NUMBERS));
+}
+
+#[test]
+fn a_primary_source_is_repeated_when_its_label_is_overdue() {
+    let turns = admit_tracks(4, 100, |cycle| create_limits(2, cycle));
+    assert!(turns[0].iter().copied().eq(0..SECONDARY_NUMBERS.start));
+    assert!(turns[1].is_empty() && turns[2].is_empty());
+    assert!(turns[3].starts_with(&turns[0]));
+}
+
+#[test]
+fn a_secondary_source_is_repeated_only_if_later_labels_lack_it_or_after_the_timeout() {
+    let count_turns = |version_lag| {
+        let create_limits =
+            |cycle| Limits { label_version: cycle - version_lag, ..create_limits(1, cycle) };
+        count_secondary(&admit_tracks(12, 100, create_limits))
+    };
+    let count = SECONDARY_NUMBERS.len();
+    assert_eq!(count_turns(1)[..7], [0, 0, 0, count, 0, 0, count]);
+    assert_eq!(count_turns(50)[4..11], [0; 7]);
+}
+
+#[test]
+fn secondary_sources_wait_while_neighbours_announce_labels() {
+    let create_limits = |cycle: Cycle| Limits {
+        hears_labels: cycle.0 < FIRST_CYCLE + 6,
+        ..create_limits(1, cycle)
+    };
+    let counts = count_secondary(&admit_tracks(7, 2, create_limits));
+    assert_eq!(counts, [0, 0, 0, 0, 0, 0, SECONDARY_NUMBERS.len()]);
+}
+
+#[test]
+fn the_last_secondary_sources_leave_together_once_there_is_no_backlog() {
+    let create_limits = |cycle: Cycle| Limits {
+        hears_labels: true,
+        busy_share: 0.9,
+        ..create_limits(u8::from(cycle.0 < FIRST_CYCLE + 7), cycle)
+    };
+    assert_eq!(
+        count_secondary(&admit_tracks(8, 2, create_limits))[6..],
+        [0, SECONDARY_NUMBERS.len()]
+    );
+}
+
+#[test]
+fn a_track_with_a_pending_claim_does_not_leave() {
+    let create_limits =
+        |cycle| Limits { claimed_numbers: Vec::from_iter(400..900), ..create_limits(1, cycle) };
+    assert!(admit_tracks(6, 2, create_limits).concat().into_iter().eq((0..400).chain(900..1000)));
+}
+
+#[test]
+fn a_few_births_leave_at_once_on_a_saturated_channel() {
+    let limits = Limits { busy_share: 1.0, ..create_limits(8, Cycle(FIRST_CYCLE)) };
+    let to_key = |number| match number {
+        ..980 => TrackKey::Labelled(TrackId(number.into())),
+        _ => TrackKey::Unlabelled(number),
+    };
+    let mut report = create_report(Cycle(FIRST_CYCLE), NUMBERS.map(to_key));
+    Admission::default().limit_report(&mut report, Some(&limits));
+    assert_eq!(report.tracks.len(), NUMBERS.len());
+}
+
+#[test]
+fn the_head_counts_the_waiting_tracks_that_it_will_get() {
+    for (source_limit, expected) in [(2.0, SECONDARY_NUMBERS.start.into()), (200.0, NUMBERS.len())]
+    {
+        let limits = Limits { source_limit, ..create_limits(12, Cycle(FIRST_CYCLE)) };
+        let mut report = create_report(Cycle(FIRST_CYCLE), NUMBERS.map(TrackKey::Unlabelled));
+        let outcome = Admission::default().limit_report(&mut report, Some(&limits));
+        let mut absences = outcome.samples.into_iter().map(|(absence, _)| absence).collect();
+        let waiting_count = take_waiting_positions(&mut absences, report.origin).len();
+        assert!((report.tracks.len() + waiting_count).abs_diff(expected) <= SAMPLE_WEIGHT / 2);
+        assert_eq!(outcome.spare_count as usize, NUMBERS.len() - expected);
+    }
+}
+
+#[test]
+fn the_credit_admits_neighbours_together_whatever_their_numbers_are() {
+    let keys = (0..400).map(|index| TrackKey::Unlabelled(index * 7 % 400));
+    let mut report = create_report(Cycle(FIRST_CYCLE), keys);
+    // All lie in one tile, 2 km east of the radar.
+    report.tracks.iter_mut().for_each(|t| t.position_m[0] = 2e3 + t.position_m[0] / 96.0);
+    Admission::default().limit_report(&mut report, Some(&create_limits(6, Cycle(FIRST_CYCLE))));
+    let admitted: Vec<_> = report.tracks.iter().map(|t| t.position_m[0] as usize).collect();
+    assert!(admitted.len() < 400);
+    assert_eq!(admitted, Vec::from_iter(2000..2000 + admitted.len()));
+}
