@@ -181,7 +181,7 @@ impl StableIdChecker {
     fn record_premature_losses(&mut self, matched: &MatchedPicture) {
         let (scene, Some(previous)) = (matched.scene, &matched.previous) else { return };
         let could_be_known = |&source: &Source| {
-            let end_step = find_conclusive_step(scene, source, GRACE_CYCLES).unwrap_or(scene.step);
+            let end_step = find_conclusive_step(scene, source).unwrap_or(scene.step);
             let first_step = (end_step..scene.step).find(|&step| {
                 scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
             });

@@ -109,10 +109,7 @@ impl KnownEnds {
         source: Source,
         min_age_cycles: Step,
     ) -> Option<Step> {
-        // The local track can restart in the grace, and a cut that begins within the last step of
-        // that shows only in the next.
-        let end_step = find_conclusive_step(scene, source, GRACE_CYCLES + 1)?;
-        self.find_known_step(scene, source, end_step, min_age_cycles)
+        self.find_known_step(scene, source, find_conclusive_step(scene, source)?, min_age_cycles)
     }
 
     fn find_known_step(
@@ -133,14 +130,15 @@ impl KnownEnds {
     }
 }
 
-/// Returns the step in which `source` ended. If its radar was cut off in that step or the next
-/// `window_length`, returns the step after the last such one.
-pub fn find_conclusive_step(scene: &Scene, source: Source, window_length: u32) -> Option<Step> {
+/// Returns the step in which `source` ended. If its radar was cut off in that step or the next 4,
+/// returns the step after the last such one. The local track can restart in the first 3, and a cut that
+/// begins within the third shows only in the fourth.
+pub fn find_conclusive_step(scene: &Scene, source: Source) -> Option<Step> {
     let end_step = scene.truth.sources.find_end_step(source)?;
     let is_cut_off = |&step: &Step| {
         scene.truth.sources.find(source).is_some()
             && !scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
     };
-    let mut steps = end_step..=(end_step + window_length).min(scene.step);
+    let mut steps = end_step..=(end_step + GRACE_CYCLES + 1).min(scene.step);
     Some(steps.rfind(is_cut_off).map_or(end_step, |step| step + 1))
 }
