@@ -38,6 +38,14 @@ A byte policer drops long frames first, so it passes for a size limit, and segme
 | No segments for 5 minutes after short ones fail too | It did not help behind the policer. After a restart it also took a true limit of 600 bytes for one, and the tier saved nothing. |
 | No segments on the backbone | A limit below 1,200 bytes then stops all saving. That is worse than fewer pictures on a link that is too slow in any case. |
 
+## Later: padded probes
+
+With one report a second, the 16 losses took up to 19 s, in which the radar was shown as watching. Segmenting after a few losses would have hit every outage, so the test stayed as strict, and now gets its frames sooner. Three lost long frames start a short probe. If that arrives, rounds of three long and three short probes follow, first at the lost length and then at each new limit. In all eight cases of the table, 20 of 20 reports now arrive after the limit appears.
+
+Probes are not sent on a saturated channel, where timeouts are mostly late acknowledgements, or on the backbone, where a policer would look like a limit sooner.
+
+A report used to test the limit. If it had first been lost together with an acknowledgement, it was shorter than the lost length, and never lifted the limit. A probe of that length does.
+
 ## Cost and limits
 
 The loss of one segment costs the whole frame: with seven segments and 10% loss, 1 report of about 140 missed its lifetime. A node that never sends a long unicast frame finds no limit, so its long hellos stay lost. The alarm is on the sender, which `status` on a root does not ask.

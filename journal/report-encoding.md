@@ -63,3 +63,38 @@ Closing time in ms over 6 seeds of 35 cycles. Each row adds to the one above; th
 | four steps an octave instead of powers of two | 86.9 | 101.8 | 0.482 |
 
 On `narrowband` the heads now originate 60 KB a cycle instead of 80, and the radars 313 instead of 347 (different seeds with the same number of sources).
+
+## Later: bases of up to 8 cycles
+
+On a saturated channel the next cycle's report overtakes the last one, which then expires. The receiver asked for a resend in full, and got full rows for one more cycle, so the overload kept itself going. A row that a radar sheds for a cycle was a full row too.
+
+| option | verdict |
+|---|---|
+| The receiver acknowledges each cycle | About 150 bytes on air for each of 1,900 pairs of radar and head, which is as much as the message. Not built. |
+| Positions modulo a range, resolved against any earlier row | It needs no agreement on the base, but the labels do, and a wrong resolution is silent. Not built. |
+| **A message counts as held unless its first hop has not acknowledged it, or a receipt omits it** | Built. It costs nothing while nothing is lost. |
+| The same, and for 2 or 5 cycles after a receipt only the listed messages are bases | 117,000 and 110,000 violations of `exactly_once` against 122,000, on 12 seeds of `saturated_channel`. Too little for a second mode. |
+
+`shared-narrowband`, seed 501, 30 cycles, by this change alone:
+
+| | completeness | missing targets | tracks too old | unlisted sources | radars not watching |
+|---|---|---|---|---|---|
+| previous cycle only | 0.972 | 5,540 | 14,612 | 356,927 | 430 |
+| 8 cycles; a message of under 12 rows is no base | 0.980 | | | 353,584 | 275 |
+| 8 cycles; every message is a base | 0.989 | 2,249 | 7,859 | 293,047 | 199 |
+
+A large report still ignores bases of under 12 rows, since it is lost with any of them. `reference` is unchanged: 4,811 against 4,817 kB a cycle. One run had a p99 of 138 ms against 103, which I took for lost bases. The next seed had 109 ms and no missing base at the root.
+
+**What it broke.** `saturated_channel` had ghosts on 8 of 12 seeds, against 2. More reports got through, and they starved the requests of some radars for 9 s. I first suspected the ends in undecodable messages, but the stricter mode above left the ghosts. A request with an end that is 3 lists old now goes ahead of tracks.
+
+## Later: the fixed bytes
+
+With two sources a target, most radar messages have about 30 rows, so half of their airtime is not rows.
+
+| item | before | after | how |
+|---|---|---|---|
+| radar message, apart from its rows | 62 B | 36 B at most, in the test | Constants are changes since the newest base, in groups with one flag each |
+| packet header, between neighbours / relayed to the sink | 19 / 24 B | 9 / 15 B | It omits what the frame states, and usual values |
+| route in a hello | 9.5 B | under 6 B | Bit-packed |
+
+Hellos cannot send only changes: the age of each route is its sign of life, and changes in every hello. Sorting new rows by position gains nothing, since their track numbers then cost the bits that the positions save.

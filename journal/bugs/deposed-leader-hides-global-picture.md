@@ -8,4 +8,19 @@
 
 **Test.** `a_deposed_leader_does_not_hide_the_first_picture_of_its_successor`, an expected failure.
 
-**Open.** Seed 251 has another cause. Without a backbone, two of five replicas are cut off one way, and the entries for the others need over 3 s on a busy shared channel. No fix has been tried. The expected failure is `one_way_radio_cut::picture_gap`.
+**Open.** Seed 251 has another cause. Without a backbone, two of five replicas are cut off one way, and the entries for the others need over 3 s on a busy shared channel. The scenario is `one_way_radio_cut`.
+
+A trace showed 400 kB a second on a channel of 250. Each heartbeat or time probe for a cut-off replica was sent five times, by one relay after another and ahead of everything else. Link tests and their acknowledgements took 45 kB even before the cut, since all nodes probe at once, and each timeout prompts further probes. On a contended channel:
+
+| change | seeds that pass |
+|---|---|
+| none | 4 of 24 |
+| no link tests | 7 of 32 |
+| one round of detours | 11 of 32 |
+| both, and no pause and restart after a detour | 12 of 32 |
+| and packets on a detour go last | 11 of 32 |
+| **no link tests, one detour, no restart; none for time probes, and two tries after it** | 27 of 40; 37 of 48 fresh seeds |
+| the same with link tests | 21 of 40 |
+| the same, also for messages to the sink | 24 of 40 |
+
+`shared-channel` has the same median track age (315 and 235 ms against 308 and 236), and 4% fewer bytes. The remaining gaps come from an election of 1.3 s, and the hellos of the partition that forms meanwhile.

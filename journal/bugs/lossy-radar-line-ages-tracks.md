@@ -8,5 +8,8 @@ The simulator shows `track_too_old` on 1 of 24 seeds of 60 cycles at 20% loss an
 none of either, which is too few to tell a regression. The test uses 30% loss and 20 ms a hop, where about a third of the seeds show it
 within 15 cycles. Radars are then also not watching, and some targets and sources are missing.
 
-**Cause.** Not traced, so the test may have another cause than the find. The [changing heads](radar-line-changes-heads.md) and the
-retries over 36 hops are the suspects. No fix was attempted.
+**Cause.** Only tracks had copies, and each relay held a request for 12 ms. With a timeout of over 60 ms after 40% of its frames, a request took longer than its lifetime of 1.5 s from about 25 hops on.
+
+**Fix.** A message whose route takes over a third of its remaining lifetime gets copies like tracks without slack, and is not held. Of 24 seeds, those with a radar that is not watching fell from 23 to 1, and those with missing targets or sources from 2 to none.
+
+**Open.** Tracks were still too old on 6 of those seeds, with about 45 detours a cycle: [the heads kept changing](radar-line-changes-heads.md).

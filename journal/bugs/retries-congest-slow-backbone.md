@@ -27,3 +27,5 @@
 **Open.** At 240 kbit/s, 8 of 10 seeds still have such a gap, at most 9.2 s; before the fix all had, at most 17.3 s. Without the step-down 3 have, so that part of the regression remains. `a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap` is the expected failure. A policer without a queue adds no delay, so retries through it still have two copies.
 
 **Regression.** Jitter also passes for queueing. At 30% loss, 50 ms and up to 200 ms of jitter, the independent test of the fix counted 36 gaps of over 3 s in 1,470 s, against 13 before. At 10% loss both versions have none. The fix stays, because the old bug needed only a lower rate, and such a backbone broke the limit before too. At 20% loss with jitter, half of the failovers take over 3 s in both versions. No fix was tried for either. The expected failures have `lossy_backbone` in their names, and a constant delay, since the simulated backbone has no jitter.
+
+**First attempts.** With the root state in each entry, the lossy backbone had a gap on 26 of 80 seeds, against 1 of 40 in 4375386. At 30% loss, an entry of several frames nearly always needs a second round trip, and often a third. A first attempt now has two copies on a link that has shown no queue for 20 s and loses over a tenth of its short frames, which a byte policer mostly passes. None of 60 fresh seeds has a gap.
