@@ -96,5 +96,7 @@ With two sources a target, most radar messages have about 30 rows, so half of th
 | radar message, apart from its rows | 62 B | 36 B at most, in the test | Constants are changes since the newest base, in groups with one flag each |
 | packet header, between neighbours / relayed to the sink | 19 / 24 B | 9 / 15 B | It omits what the frame states, and usual values |
 | route in a hello | 9.5 B | under 6 B | Bit-packed |
+| request / reply without changes, in the fixtures | about 80 / 50 B | 64 / 37 B | Protobuf whose defaults are the usual values, with cycles as lags |
+| bias in a reply | 41 B | under 20 B | The resolution of a report |
 
 Hellos cannot send only changes: the age of each route is its sign of life, and changes in every hello. Sorting new rows by position gains nothing, since their track numbers then cost the bits that the positions save.

@@ -37,6 +37,7 @@ pub use registry::{
 };
 pub use source_log::ListedSource;
 pub use sync::{
-    ErrorProfile, LabelClaim, LabelUpdate, ReportingState, SensorState, SinkLoad, SyncRequest,
+    Assignment, ErrorProfile, LabelClaim, LabelCursor, LabelUpdate, PageReceipt, PageSize,
+    ReportingState, SensorState, SinkLoad, SyncRequest, UploadedLabel,
 };
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

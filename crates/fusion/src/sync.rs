@@ -6,7 +6,6 @@
 //! A track number in either message names the source that had it in the last list of the request.
 //! The log, uploads and label changes travel in pages, and each reply to a page prompts the next request.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, LogPage, LogReceipt,
     RadarHealth, RadarReport, Scope, Track, TrackId, TrackNumber,
@@ -21,7 +20,7 @@ pub(crate) const REVOKED_LABEL: TrackId = TrackId(0);
 const MAX_SHEDDING_SOURCE_LIMIT: f64 = 6.0;
 
 /// A position in the sequence of one radar's bindings, ordered by their last change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LabelCursor {
     pub changed: Cycle,
     pub number: TrackNumber,
@@ -38,8 +37,8 @@ impl LabelCursor {
 ///
 /// It halves after a request without a reply, and grows by one with each reply. So a page that
 /// cannot arrive within the lifetime of a message is not repeated at that size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PageSize(u8);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageSize(pub u8);
 
 impl Default for PageSize {
     fn default() -> Self {
@@ -77,13 +76,13 @@ impl PageSize {
 }
 
 /// The root merge has recorded a page of events and uploaded labels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageReceipt {
     pub last_uploaded_number: Option<TrackNumber>,
 }
 
 /// A local track with a label that the root merge may not know.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UploadedLabel {
     pub number: TrackNumber,
     pub label: TrackId,
@@ -99,7 +98,7 @@ pub struct LabelClaim {
 }
 
 /// What a radar reports about its sensor.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SensorState {
     pub position: FixedPoint,
     pub range_m: u32,
@@ -122,7 +121,7 @@ pub struct SensorState {
 }
 
 /// What the root merge needs to divide the reporting among the radars.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ReportingState {
     /// Of the busiest channel between it and the sink.
     pub level: LoadLevel,
@@ -135,11 +134,11 @@ pub struct ReportingState {
 }
 
 /// The typical errors of a radar's reported tracks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ErrorProfile {
-    range_sigma_m: u16,
+    pub range_sigma_m: u16,
     /// The cross-range sigma at 10 km.
-    cross_range_sigma_m: u16,
+    pub cross_range_sigma_m: u16,
 }
 
 impl ErrorProfile {
@@ -166,7 +165,7 @@ impl ErrorProfile {
 }
 
 /// What the root merge tells one radar about the sources that are not bound yet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SinkLoad {
     /// An estimate of the cycles that those around this radar need to reach the root merge. It is 0
     /// unless some radar has more than 1, in which case each picture closes late.
@@ -183,22 +182,20 @@ impl SinkLoad {
 }
 
 /// The changes of reporting responsibility since `SyncRequest::assignment_cycle`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Assignment {
     pub cycle: Cycle,
     /// Every source that is not in `redundant_numbers` is responsible.
     pub is_complete: bool,
-    /// Sorted. The sender packs these separately.
-    #[serde(skip)]
+    /// Sorted.
     pub redundant_numbers: Vec<TrackNumber>,
     /// All of its sources of watched tracks and of those in distress, while its level sheds updates. Sorted.
     pub urgent_numbers: Vec<TrackNumber>,
-    /// The sources that are responsible again. Sorted and packed likewise.
-    #[serde(skip)]
+    /// The sources that are responsible again. Sorted.
     pub recalled_numbers: Vec<TrackNumber>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SyncRequest {
     pub sequence: u32,
     pub cycle: Cycle,
@@ -212,8 +209,6 @@ pub struct SyncRequest {
     pub assignment_cycle: Cycle,
     /// The correction in the configuration of the radar.
     pub declared_alignment: Option<Alignment>,
-    /// The sender packs it separately.
-    #[serde(skip)]
     pub log_page: LogPage,
     pub page_size: PageSize,
     /// Further events or labels follow, so the reply only acknowledges this page.
@@ -223,8 +218,6 @@ pub struct SyncRequest {
     /// Without a `cursor`, every label of the radar. With one, which is then that of the global
     /// scope, only the labels that partitions have changed. Sorted by number, and paged.
     pub upload: Option<Vec<UploadedLabel>>,
-    /// The sender packs them separately.
-    #[serde(skip)]
     pub claims: Vec<LabelClaim>,
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
@@ -239,21 +232,16 @@ impl SyncRequest {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct LabelUpdate {
     /// The sequence number of the request.
     pub sequence: u32,
     pub scope: Scope,
     /// The newest picture whose IDs may be disclosed.
     pub version: Cycle,
-    /// The sender packs it separately.
-    #[serde(skip)]
     pub log_receipt: LogReceipt,
-    /// The sender packs these separately.
-    #[serde(skip)]
     pub changes: Vec<(TrackNumber, TrackId)>,
-    /// The sources to send with their own estimates from now on, sorted. Packed like `changes`.
-    #[serde(skip)]
+    /// The sources to send with their own estimates from now on, sorted.
     pub tentative_numbers: Vec<TrackNumber>,
     pub assignment: Option<Assignment>,
     /// The claims of the request that have not become bindings, sorted. `changes` omits the labels of

@@ -18,8 +18,7 @@ mod radar;
 mod roles;
 mod root;
 mod spool_link;
-mod sync_reply;
-mod sync_request;
+mod sync_messages;
 mod transponder_messages;
 mod wire_message;
 

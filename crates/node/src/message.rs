@@ -9,7 +9,7 @@ use trackmesh_wire::{
     messages::{pictures::PICTURE_MESSAGE_TAG, report_receipt::ReportReceipt},
 };
 
-pub use crate::sync_reply::SyncReply;
+pub use crate::sync_messages::reply::SyncReply;
 
 const MESSAGE_TAG: u8 = 0xD0;
 const SPOOL_TAG: u8 = 0xD8;
@@ -153,8 +153,8 @@ pub fn wrap_detoured(head: NodeId, attempt: Attempt, payload: &[u8]) -> Vec<u8> 
 /// The messages other than reports and replication.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    SyncRequest(#[serde(with = "crate::sync_request")] Box<SyncRequest>),
-    SyncReply(Box<SyncReply>),
+    SyncRequest(#[serde(with = "crate::sync_messages::request")] Box<SyncRequest>),
+    SyncReply(#[serde(with = "crate::wire_message")] Box<SyncReply>),
     HeadSummary(HeadSummary),
     /// To a radar: its head lacks the base of a message.
     RadarReceipt(#[serde(with = "crate::wire_message")] ReportReceipt),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Alignment, BiasEstimate, BoundingBox, Cycle, Duty, EpochId, FeedFault, GeoPoint, NodeId,
@@ -219,7 +219,6 @@ impl RadarStatus {
 
 /// What a radar reports about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct RadarHealth {
     pub feed_ok: bool,
     /// Why `feed_ok` is false, if the radar has said so.
@@ -237,41 +236,6 @@ pub struct RadarHealth {
     pub clock_offset_ms: i32,
     /// The neighbour through which the radar reaches the root.
     pub next_hop: Option<NodeId>,
-}
-
-/// The binary form packs the flags into one byte, to save airtime. JSON has the derived form.
-impl Serialize for RadarHealth {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            return Self::serialize(self, serializer);
-        }
-        let flags = u8::from(self.feed_ok)
-            | u8::from(self.has_secondary_key) << 1
-            | u8::from(self.has_unit_track) << 2;
-        (flags, self.feed_fault, self.version, self.key_id, self.clock_offset_ms, self.next_hop)
-            .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for RadarHealth {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            return Self::deserialize(deserializer);
-        }
-        let (flags, feed_fault, version, key_id, clock_offset_ms, next_hop) =
-            <(u8, _, _, _, _, _)>::deserialize(deserializer)?;
-        let (feed_ok, has_secondary_key) = (flags & 1 != 0, flags & 2 != 0);
-        Ok(Self {
-            feed_ok,
-            feed_fault,
-            version,
-            key_id,
-            has_secondary_key,
-            has_unit_track: flags & 4 != 0,
-            clock_offset_ms,
-            next_hop,
-        })
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

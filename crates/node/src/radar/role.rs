@@ -568,7 +568,7 @@ impl Radar {
         self.range_sigma_m = labels.range_sigma_m;
         // An estimate that accompanies a removal is from before the repair.
         let is_removal = labels.alignment == Some(Alignment::default());
-        self.bias = reply.bias.filter(|_| !is_removal).unwrap_or(self.bias);
+        self.bias = reply.unpack_bias().filter(|_| !is_removal).unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some((totals, sink_load)) = reply.totals {
             self.rate_control.set_sink_load(sink_load);

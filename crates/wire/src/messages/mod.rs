@@ -6,6 +6,7 @@ pub mod report_receipt;
 pub mod slow_links;
 pub mod source_log;
 pub mod spool;
+pub mod sync;
 pub mod transponders;
 pub mod zones;
 
@@ -15,4 +16,9 @@ use crate::DecodeError;
 pub trait WireMessage: Sized {
     fn to_bytes(&self) -> Vec<u8>;
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError>;
+}
+
+/// `field` names the value in the error.
+pub fn narrow_integer<W, N: TryFrom<W>>(value: W, field: &'static str) -> Result<N, DecodeError> {
+    N::try_from(value).map_err(|_| DecodeError::InvalidField(field))
 }

@@ -229,7 +229,8 @@ mod tests {
         let mut fuser = Fuser::new(Scope::Global, Duration::from_secs(600), 1e7, None);
         fuser.restore_picture(&saved);
         let request = LabelTable::default().create_request(cycle + 1, 2, None, Scope::Global);
-        let bias = fuser.create_reply(id, &request, cycle).unwrap().bias.unwrap();
-        assert_eq!((bias.mean.heading_deg, bias.sigma.heading_deg), (1.25, 0.15));
+        let bias = fuser.create_reply(id, &request, cycle).unwrap().unpack_bias().unwrap();
+        // The reply rounds a sigma of 0.15 to the resolution of a report.
+        assert_eq!((bias.mean.heading_deg, bias.sigma.heading_deg), (1.25, 144.0 * 0.001));
     }
 }

@@ -3,6 +3,7 @@
 use trackmesh_types::TransponderId;
 
 use crate::DecodeError;
+pub(super) use crate::messages::narrow_integer;
 
 /// Returns the address, shifted left by one bit, which is 1 for ADS-B.
 pub fn encode_address(id: TransponderId) -> u64 {
@@ -15,8 +16,4 @@ pub fn encode_address(id: TransponderId) -> u64 {
 pub fn decode_address(code: u64) -> Result<TransponderId, DecodeError> {
     let address = narrow_integer(code >> 1, "transponder address")?;
     Ok(if code & 1 == 0 { TransponderId::Mmsi(address) } else { TransponderId::Icao(address) })
-}
-
-pub fn narrow_integer<W, N: TryFrom<W>>(value: W, field: &'static str) -> Result<N, DecodeError> {
-    N::try_from(value).map_err(|_| DecodeError::InvalidField(field))
 }
