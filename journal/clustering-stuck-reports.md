@@ -133,6 +133,22 @@ when there is none. The wrong assumption was that a table makes a head whether o
 The last two rows are for cuts of a partition root, where nearly every seed broke `balance` before them, and 2 of the last 8 after. Refusing *all* detours
 in the cycle of the return left a whole partition without data for that cycle, and was narrowed to the radar's own.
 
+## One fallback does not suffice
+
+A report that misses its head has five further routes, and one would be far simpler. Each was removed by itself. Seeds that pass:
+
+| variant | fault search, of 100 | `all_heads_unreachable_1` / `_2`, of 20 | `detour_to_jammed_head` | `jammed_only_head` |
+|---|---|---|---|---|
+| all routes | 97 | 15 / 12 | 15 | 20 |
+| one fallback: the root merge combines every detoured report at once | 68 | 2 / 1 | 1 | 0 |
+| no substitute at the root merge | 80 | 10 / 15 | 14 | 20 |
+| no fallback head | 94 | 6 / 8 | 9 | 0 |
+| no combining at the radar | 97 | 17 / 13 | 14 | 20 |
+
+The first three fail `balance`: in a network of one to three heads, one report is over 1% of the tracks, and a further head with a small load breaks the ratio of 1.5. The last has fewer seeds with headless tracks (3 against 7 of 180), but more with tracks that are too old (4 against 1), which is worse for a client. So all routes stay. The radar's own substitutes, which only large networks use, were not removed.
+
+One fallback needs either heads that are replaced within two cycles, or a promise that counts tracks without a head over several cycles.
+
 ## Still open
 
 The [third round of the fault search](fault-search.md#the-third-round) added the fallback head, a second
