@@ -129,9 +129,11 @@ when there is none. The wrong assumption was that a table makes a head whether o
 | A radar without a sink and a two-way link at the start of a cycle is no head in it. A new partition root takes no old detours | 0 | 1 | 0 |
 | It also refuses tracks, and is no fallback head for its own tracks alone | 2 | 0 | 0 |
 | It forgets its zones when alone, and listens before it founds one | 1 | 1 | |
+| It may be the fallback head again if another node names it, and bypasses no head just after its return | 0 | 2 | |
 
-The last two rows are for cuts of a partition root, where nearly every seed broke `balance` before them, and 2 of the last 8 after. Refusing *all* detours
-in the cycle of the return left a whole partition without data for that cycle, and was narrowed to the radar's own.
+The second and third changes are for cuts of a partition root, where nearly every seed broke `balance` before them, and 2 of the last 8 after. Refusing *all* detours
+in the cycle of the return left a whole partition without data for that cycle, and was narrowed to the radar's own. Refusing the call of another sink made that
+sink combine the tracks itself, where the radar was its only one.
 
 ## One fallback does not suffice
 

@@ -34,6 +34,8 @@ const MAX_REDIRECT_COUNT: u32 = 10;
 const MIN_DUPLICATING_HEAD_COUNT: u32 = 12;
 /// The first beacons of a cycle have been exchanged by this time. The root merge waits longer.
 const REJOINING_DELAY: Duration = Duration::from_millis(380);
+/// After an absence, the root merge has confirmed the tracks of a radar within this many cycles.
+const RECOVERY_CYCLES: u64 = 2;
 /// A head is misplaced if more of its load takes detours, smoothed with `DETOUR_WEIGHT`. A single
 /// cycle counts with `MAX_CYCLE_DETOURED_SHARE` at most, so that one outage is not enough.
 const MAX_DETOURED_SHARE: f64 = 0.05;
@@ -74,7 +76,7 @@ pub struct Clusterer {
     reported_cycle: Cycle,
     /// The reports that this radar has redirected in this cycle.
     redirect_count: u32,
-    /// This cycle, if the radar was out of contact at its start.
+    /// The last cycle at whose start this radar was out of contact.
     absent_cycle: Option<Cycle>,
     /// The cycles in which this node was a head.
     head_cycles: Vec<Cycle>,
@@ -131,7 +133,7 @@ impl Clusterer {
     /// root merge may have given its range to another head, so it is none in this cycle in any case.
     pub fn begin_cycle(&mut self, network: &dyn Network, cycle: Cycle) -> Option<Duration> {
         let is_absent = self.local.beacon.is_established && network.is_out_of_contact();
-        self.absent_cycle = is_absent.then_some(cycle);
+        self.absent_cycle = is_absent.then_some(cycle).or(self.absent_cycle);
         (is_absent || self.was_recently_isolated(network)).then_some(REJOINING_DELAY)
     }
 
@@ -275,6 +277,12 @@ impl Clusterer {
     /// other radars may then have sent their tracks to another head.
     pub fn has_returned(&self, network: &dyn Network, cycle: Cycle) -> bool {
         self.absent_cycle == Some(cycle) && !network.is_out_of_contact()
+    }
+
+    /// Returns whether tracks that the root merge lacks in `cycle` may be missing only because this
+    /// radar was out of contact, and not because a head fails.
+    pub fn was_recently_absent(&self, cycle: Cycle) -> bool {
+        self.absent_cycle.is_some_and(|absent| (absent..=absent + RECOVERY_CYCLES).contains(&cycle))
     }
 
     /// Makes this radar a head in `cycle`, because the root merge has found no other.

@@ -101,6 +101,10 @@ impl Clustering {
         self.clusterer.has_returned(&MeshNetwork { now, mesh }, cycle)
     }
 
+    pub fn was_recently_absent(&self, cycle: Cycle) -> bool {
+        self.clusterer.was_recently_absent(cycle)
+    }
+
     pub fn become_fallback_head(&mut self, cycle: Cycle) {
         self.clusterer.become_fallback_head(cycle);
     }

@@ -109,7 +109,12 @@ impl Coordinator {
                 {
                     self.late_cycle = Some(report.cycle);
                 }
-                self.reports.insert(origin, report);
+                let is_repeat = self.reports.get(&origin).is_some_and(|known| {
+                    known.cycle == report.cycle && known.candidates.len() > report.candidates.len()
+                });
+                if !is_repeat {
+                    self.reports.insert(origin, report);
+                }
             }
             MessageBody::Transfer(transfer) => self.transfers.add_transfer(origin, transfer),
             MessageBody::Resignation if self.resigned.len() < MAX_REPORT_COUNT => {

@@ -32,7 +32,7 @@ pub(crate) use self::limits::RELAYED_RECORD_LIFETIME;
 use self::{
     context::Context,
     coordinator::Coordinator,
-    messages::{HeadAdvertisement, Phase, ZoneMessage, ZoneRecord},
+    messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
     relay_client::RelayState,
     transfers::Announcements,
     view::{View, find_nearest_zone},
@@ -234,7 +234,7 @@ impl BalancedPolicy {
         messages: Vec<(NodeId, ZoneMessage)>,
         repeats: bool,
     ) {
-        for (destination, message) in messages {
+        for (destination, mut message) in messages {
             if destination == local.id {
                 self.deliver(local.id, message);
                 continue;
@@ -248,7 +248,11 @@ impl BalancedPolicy {
                 relay_client::forward_message(network, destination, message.encode());
             } else if repeats {
                 self.repeat_time = Some(local.now + REPEAT_DELAY);
-                self.repeated_messages.push((destination, bytes.clone()));
+                // The candidates are most of a report, and other heads nominate the same radars.
+                if let MessageBody::Load(report) = &mut message.body {
+                    report.candidates.truncate(1);
+                }
+                self.repeated_messages.push((destination, message.encode_message()));
             }
             network.send(destination, bytes);
         }

@@ -16,6 +16,8 @@ const SAMPLE_STEP_M: f64 = 4.0;
 const CANDIDATE_STEP_M: f64 = 200.0;
 /// A sample for each 1/48 of a target load puts a boundary within about 1% of that load.
 const SAMPLES_PER_TARGET_LOAD: f64 = 48.0;
+/// A light load gets fewer samples: counting noise is already larger than their steps.
+const MIN_TRACKS_PER_SAMPLE: usize = 20;
 const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 512;
 const MAX_CANDIDATE_COUNT: usize = 48;
@@ -103,6 +105,7 @@ impl LoadReport {
         positions.sort_by_cached_key(|&position| grid.to_key(position));
         let load = positions.len();
         let sample_count = ((load as f64 / target_load * SAMPLES_PER_TARGET_LOAD) as usize)
+            .min(load / MIN_TRACKS_PER_SAMPLE)
             .clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT)
             .min(load);
         let mut previous = [0i32; 2];

@@ -62,7 +62,7 @@ impl Intake {
             _ => (bytes, false),
         };
         let Ok(id) = read_message_id(bytes) else { return };
-        if is_fallback && !would_be_stray_head(context, clustering, id) {
+        if is_fallback {
             clustering.become_fallback_head(id.cycle);
         }
         let is_head = clustering.is_head(id.cycle);

@@ -87,6 +87,7 @@ impl Dispatcher {
         let is_in_partition =
             context.mesh.get_sink().is_some_and(|sink| sink.scope != Scope::Global);
         let saves_time = !is_in_partition || self.direct_cycle == report.cycle;
+        let is_last_attempt = is_last_attempt && !clustering.was_recently_absent(report.cycle);
         if (is_last_attempt && saves_time) || clustering.is_head(report.cycle) {
             return Some(report);
         }
