@@ -220,9 +220,7 @@ impl Pictures {
             self.subscriber.reset_transfers(has_new_epoch);
         }
         while let Some((sender, bytes)) = context.mesh.poll_datagram() {
-            for bytes in self.relay.erasure.receive_frame(sender, &bytes) {
-                self.handle_message(context, sender, &bytes);
-            }
+            self.handle_message(context, sender, &bytes);
         }
         let is_sink = sink.is_some_and(|sink| sink.is_local);
         if context.is_due(self.supply_time) {

@@ -97,9 +97,6 @@ impl Relay {
     /// Returns when there may be more to send.
     pub(super) fn send_chunks(&mut self, context: &mut Context) -> Instant {
         let next_time = self.send_queued_chunks(context);
-        for frame in self.erasure.take_parity(next_time == Instant::NEVER) {
-            context.mesh.send_datagram(None, frame);
-        }
         // Any broadcast answers all polls, also one that is still queued.
         if std::mem::take(&mut self.owes_answer) && context.mesh.count_queued_datagrams() == 0 {
             self.send_body(context, None, false, PictureBody::Chunks(Vec::new()));
@@ -131,7 +128,7 @@ impl Relay {
         let (now, cycle) = (context.now.monotonic, self.get_newest_cycle());
         let Some(outbox) = self.outboxes.get_mut(&receiver) else { return };
         let capacity = match receiver {
-            None => context.mesh.get_max_datagram_bytes() - super::erasure::OVERHEAD_BYTES,
+            None => context.mesh.get_max_datagram_bytes(),
             Some(_) => context.mesh.get_max_payload_bytes(),
         };
         let flight = now..now + context.mesh.get_answer_timeout();

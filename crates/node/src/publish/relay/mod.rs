@@ -8,7 +8,6 @@
 mod airtime;
 mod cache;
 mod downstream;
-mod erasure;
 mod outbox;
 mod tree;
 mod uplink;
@@ -74,7 +73,6 @@ pub struct Relay {
     /// A child waits for a sign that its link works.
     owes_answer: bool,
     airtime: Airtime,
-    pub erasure: erasure::Erasure,
     tree: Tree,
     uplink: Option<Uplink>,
     selection_time: Instant,
@@ -104,7 +102,6 @@ impl Relay {
             demands: BTreeMap::new(),
             owes_answer: false,
             airtime: Airtime::default(),
-            erasure: Default::default(),
             tree: Tree::default(),
             uplink: None,
             selection_time: Instant(0),
@@ -253,7 +250,7 @@ impl Relay {
 
     /// Sends a datagram, unless it `is_routed`. Returns its length.
     fn send_body(
-        &mut self,
+        &self,
         context: &mut Context,
         receiver: Option<NodeId>,
         is_routed: bool,
@@ -265,9 +262,6 @@ impl Relay {
         match receiver.filter(|_| is_routed).map(Destination::Node) {
             Some(node) => {
                 context.mesh.send(context.now, node, Priority::Background, ROUTED_LIFETIME, bytes)
-            }
-            None if receiver.is_none() && byte_count > 100 && *erasure::PARITY_SHARE > 0.0 => {
-                context.mesh.send_datagram(None, self.erasure.wrap_frame(bytes))
             }
             None => context.mesh.send_datagram(receiver, bytes),
         }

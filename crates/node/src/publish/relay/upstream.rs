@@ -109,10 +109,8 @@ impl Relay {
         if neighbour.is_some_and(|id| self.tree.is_suspect(id)) && neighbour != parent {
             self.routed_until = now + ROUTED_DURATION;
         }
-        let parent =
-            (context.mesh.get_backbone_uplink().map(|id| (id, true))).or(neighbour.map(|id| {
-                (id, now < self.routed_until || std::env::var_os("PICTURE_ACKNOWLEDGED").is_some())
-            }));
+        let parent = (context.mesh.get_backbone_uplink().map(|id| (id, true)))
+            .or(neighbour.map(|id| (id, now < self.routed_until)));
         self.replace_parent(context, parent);
         let spread = Duration::from_millis((context.id.0 % SELECTION_SPREAD_MS).into());
         let time = context.get_cycle_start(context.get_cycle()) + SELECTION_PHASE + spread;
