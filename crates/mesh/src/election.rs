@@ -111,6 +111,12 @@ impl Election {
         active.is_none_or(|known| now >= self.get_time(known, ELECTION_AGE))
     }
 
+    /// Returns when the active candidacy was last confirmed.
+    pub fn get_confirmation_time(&self, now: Micros) -> Option<Micros> {
+        let active = self.candidacies.iter().find(|known| now < self.get_time(known, EXPIRY_AGE));
+        active.map(|known| known.confirmed_at)
+    }
+
     pub fn get_fresh_candidacy(&self, now: Micros) -> Option<Candidacy> {
         let known = self.candidacies.iter().find(|known| now < self.get_time(known, FRESH_AGE))?;
         Some(known.candidacy)

@@ -104,7 +104,7 @@ impl ChangeLog {
     }
 
     /// Drops the changes of the last epoch if the global `picture` is of another.
-    fn record_epoch(&mut self, picture: &Picture) {
+    pub fn record_epoch(&mut self, picture: &Picture) {
         let last = self.newest_global.replace((picture.epoch, picture.cycle));
         let mut last_foreign = picture.has_epoch_conflict.then_some(picture.cycle);
         if let Some((_, last_cycle)) = last.filter(|&(epoch, _)| epoch != picture.epoch) {

@@ -1,6 +1,6 @@
 //! This node's part in the election of the sink.
 
-use trackmesh_types::{Cycle, NodeId, Scope};
+use trackmesh_types::{Cycle, Instant, NodeId, Scope};
 
 use super::{Mesh, sink_locator::Gateway};
 use crate::{
@@ -26,9 +26,9 @@ impl Mesh {
         self.election.is_succession_due(self.now)
     }
 
-    /// Returns whether this node was joined to its sink both ways within the last second.
-    pub fn is_sink_fresh(&self) -> bool {
-        !self.election.is_unsettled(self.now)
+    /// Returns whether this node is known to have been joined to its sink both ways since `time`.
+    pub fn is_sink_confirmed_since(&self, time: Instant) -> bool {
+        self.election.get_confirmation_time(self.now) >= Some(self.local_clock.to_local(time))
     }
 
     /// Returns a partial scope of this node that no candidacy and no other call has.

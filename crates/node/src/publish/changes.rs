@@ -107,8 +107,13 @@ impl ChangeFetcher {
     }
 }
 
-pub fn record_summary(change_log: &mut ChangeLog, summary: &Summary) {
-    let Picture { cycle, previous_cycle, scope, .. } = summary.outline;
+/// `summary` leads to the picture of `fetched_cycle`. A client can have any earlier cycle from the
+/// previous epoch.
+pub fn record_summary(change_log: &mut ChangeLog, summary: &Summary, fetched_cycle: Cycle) {
+    let Picture { cycle, previous_cycle, scope, epoch, .. } = summary.outline;
+    if scope == Scope::Global && cycle < fetched_cycle {
+        change_log.record_epoch(&Picture { epoch, ..Picture::create_empty(fetched_cycle, scope) });
+    }
     change_log.record_picture(&summary.outline);
     let changes =
         Changes { origins: summary.origins.clone(), ..Changes::from_picture(&summary.outline) };

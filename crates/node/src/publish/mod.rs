@@ -8,6 +8,10 @@ mod selection;
 mod source;
 mod store;
 mod subscriber;
+#[cfg(test)]
+mod test_network;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::{sync::Arc, time::Duration};

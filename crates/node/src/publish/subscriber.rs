@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use trackmesh_types::{Area, BoundingBox, ChangeLog, Cycle, Instant, Picture, Publication, Scope};
 use trackmesh_wire::{
     DecodeError,
-    messages::pictures::{ObjectName, Part, Subscription, Urgency},
+    messages::pictures::{Directory, ObjectName, Part, Subscription, Urgency},
 };
 
 use super::{
@@ -208,22 +208,17 @@ impl Subscriber {
         }
         // A one-way link or a neighbour's cache still brings global pictures to a node that is cut
         // off, and each would hide a partial one.
-        let is_in_step =
-            view.get_last_cycle(scope) == view.fetch.as_ref()?.directory.previous_cycle;
-        let is_joined = scope != Scope::Global
-            || if is_in_step {
-                !context.mesh.is_sink_in_doubt()
-            } else {
-                context.mesh.is_sink_fresh()
-            };
+        let Directory { cycle, previous_cycle, .. } = *view.fetch.as_ref()?.directory;
+        let is_joined = match scope {
+            Scope::Partial { .. } => true,
+            _ if view.get_last_cycle(scope) == previous_cycle => !context.mesh.is_sink_in_doubt(),
+            _ => context.mesh.is_sink_confirmed_since(context.get_cycle_start(cycle)),
+        };
         let fetch = view.fetch.take_if(|fetch| {
             // The next input may confirm the sink.
             relay.has_new_objects |= fetch.missing.is_empty() && !is_joined;
-            fetch.missing.is_empty()
-                && is_joined
-                && !self.changes.is_due_soon(now, fetch.directory.cycle)
+            fetch.missing.is_empty() && is_joined && !self.changes.is_due_soon(now, cycle)
         })?;
-        let cycle = fetch.directory.cycle;
         view.adapt_period(now, now - context.get_cycle_start(cycle));
         let picture =
             self.store.assemble_picture(self.store.find_summary(scope, cycle)?, &fetch.tiles);
@@ -257,7 +252,7 @@ fn decode_objects(
         if name.part == Part::Summary
             && let Some(summary) = store.find_summary(scope, name.cycle)
         {
-            record_summary(change_log, summary);
+            record_summary(change_log, summary, fetch.directory.cycle);
         }
     }
     fetch.missing = missing;

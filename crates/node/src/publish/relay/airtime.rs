@@ -61,7 +61,7 @@ impl Airtime {
         if std::mem::replace(&mut self.budget_cycle, context.get_cycle()) != self.budget_cycle {
             self.used_share = 0.0;
         }
-        self.used_share < MIN_SHARE.max(0.8 - f64::from(context.mesh.get_channel_load().busy_share))
+        self.used_share < MIN_SHARE.max(context.mesh.get_spare_share())
     }
 
     /// Returns the airtime of `byte_count`.

@@ -1,0 +1,150 @@
+//! A replica and radars that run only the mesh and the distribution of pictures.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent, SinkOffer};
+use trackmesh_types::{
+    Area, Cycle, FrameKind, Instant, KeyRing, LinkConfig, NetworkKey, NodeId, Now, Picture,
+    Publication, SendQueue, UnixTime,
+};
+
+use super::Pictures;
+use crate::{Output, context::Context};
+
+pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
+const STEP_US: u64 = 2000;
+/// When in its cycle the replica saves a picture.
+const SAVING_PHASE_US: u64 = 100_000;
+
+pub struct Station {
+    mesh: Mesh,
+    outputs: VecDeque<Output>,
+    pub pictures: Pictures,
+    /// The stations that hear this one.
+    pub listeners: Vec<usize>,
+    /// The area and the `after` of each client.
+    pub clients: Vec<(Area, Option<Cycle>)>,
+    pub publications: Vec<Publication>,
+    pub ready_reads: Vec<u64>,
+    pub sent_picture_bytes: usize,
+}
+
+/// Station 0 is the replica.
+pub struct Network {
+    pub stations: Vec<Station>,
+    time_us: u64,
+    /// Each link loses one in this many frames.
+    pub loss_period: u64,
+    frame_count: u64,
+    pub confirms_reads: bool,
+}
+
+impl Network {
+    /// Returns a network whose routes have formed, at the start of cycle `FIRST_CYCLE`.
+    pub fn new(links: &[[usize; 2]]) -> Self {
+        let (stations, loss_period) = (Vec::new(), u64::MAX);
+        let mut network =
+            Self { stations, time_us: 0, loss_period, frame_count: 0, confirms_reads: true };
+        for index in 0..=links.iter().flatten().copied().max().unwrap() {
+            let (id, is_replica) = (NodeId(index as u16 + 1), index == 0);
+            let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
+            let radio = LinkConfig { rate_bit_s: 1e7, mtu_bytes: 1200 };
+            let config =
+                MeshConfig { id, seed: [index as u8; 32], keys, radio, backbone: None, is_replica };
+            let mut mesh = Mesh::new(config, network.get_now());
+            if is_replica {
+                mesh.set_sink_offer(SinkOffer::Global);
+            }
+            let ends = links.iter().filter(|link| link.contains(&index)).flatten().copied();
+            network.stations.push(Station {
+                mesh,
+                outputs: VecDeque::new(),
+                pictures: Pictures::new(id, Default::default()),
+                listeners: ends.filter(|&end| end != index).collect(),
+                clients: Vec::new(),
+                publications: Vec::new(),
+                ready_reads: Vec::new(),
+                sent_picture_bytes: 0,
+            });
+        }
+        network.run_for(4_000_000);
+        network
+    }
+
+    fn get_now(&self) -> Now {
+        let wall = UnixTime((FIRST_CYCLE - 4).start_time().0 + self.time_us as i64);
+        Now { monotonic: Instant(self.time_us), wall }
+    }
+
+    pub fn call_station(&mut self, index: usize, action: impl FnOnce(&mut Pictures, &mut Context)) {
+        let (id, now) = (NodeId(index as u16 + 1), self.get_now());
+        let Station { mesh, outputs, pictures, .. } = &mut self.stations[index];
+        action(pictures, &mut Context { id, now, mesh, outputs });
+    }
+
+    /// Runs one cycle for each of `pictures`, in which the replica saves it.
+    pub fn run_cycles(&mut self, pictures: &[Picture]) {
+        for picture in pictures {
+            assert_eq!(picture.cycle, self.get_now().wall.to_cycle());
+            self.run_for(SAVING_PHASE_US);
+            let picture = Arc::new(picture.clone());
+            self.call_station(0, |pictures, context| pictures.add_local_picture(context, picture));
+            self.run_for(1_000_000 - SAVING_PHASE_US);
+        }
+    }
+
+    fn run_for(&mut self, duration_us: u64) {
+        for _ in 0..duration_us / STEP_US {
+            (0..self.stations.len()).for_each(|index| self.step_station(index));
+            self.time_us += STEP_US;
+        }
+    }
+
+    fn step_station(&mut self, index: usize) {
+        let (now, clients) = (self.get_now(), self.stations[index].clients.clone());
+        let (is_renewal_due, confirms_reads) =
+            (self.time_us.is_multiple_of(500_000), self.confirms_reads);
+        self.call_station(index, |pictures, context| {
+            for (area, after) in clients.into_iter().filter(|_| is_renewal_due) {
+                pictures.subscribe(now.monotonic, area, after);
+            }
+            context.mesh.handle_timeout(now);
+            while let Some(event) = context.mesh.poll_event() {
+                if let MeshEvent::Delivered { origin, payload } = event {
+                    pictures.handle_message(context, origin, &payload);
+                }
+            }
+            let token = pictures.reads.take_confirmation_request(context);
+            token
+                .into_iter()
+                .filter(|_| confirms_reads)
+                .for_each(|it| pictures.reads.confirm_token(it));
+            pictures.advance(context);
+        });
+        let station = &mut self.stations[index];
+        for output in station.outputs.drain(..) {
+            match output {
+                Output::Picture(publication) => station.publications.push(publication),
+                Output::ReadReady { request_id } => station.ready_reads.push(request_id),
+                _ => {}
+            }
+        }
+        while let Some(frame) = self.stations[index].mesh.poll_transmit(now, SendQueue::default()) {
+            if frame.kind == FrameKind::Picture {
+                self.stations[index].sent_picture_bytes += frame.bytes.len();
+            }
+            for listener in self.stations[index].listeners.clone() {
+                self.frame_count += 1;
+                if !self.frame_count.is_multiple_of(self.loss_period)
+                    && frame.receiver.is_none_or(|id| usize::from(id.0) == listener + 1)
+                {
+                    self.stations[listener].mesh.handle_frame(now, frame.interface, &frame.bytes);
+                }
+            }
+        }
+    }
+
+    pub fn get_last_publication(&self, index: usize) -> &Publication {
+        self.stations[index].publications.last().expect("the station has published no picture")
+    }
+}

@@ -1,0 +1,244 @@
+use std::sync::Arc;
+
+use trackmesh_types::*;
+use trackmesh_wire::{
+    encode_picture, generate_sample_annotations, generate_sample_picture,
+    messages::pictures::{PictureBody, PictureMessage, compute_scope_id},
+};
+
+use super::{
+    Pictures,
+    test_network::{FIRST_CYCLE, Network},
+};
+
+const LINE: &[[usize; 2]] = &[[0, 1], [1, 2], [2, 3]];
+
+/// The tracks lie on a grid of 1° by 2°, which has about 40 tiles.
+fn generate_pictures(count: usize) -> Vec<Picture> {
+    let mut pictures = Vec::<Picture>::new();
+    for cycle in (0..count as u64).map(|index| FIRST_CYCLE + index) {
+        let mut picture = generate_sample_picture(pictures.last(), cycle, 1000, 1);
+        for track in &mut picture.tracks {
+            // They move east by a tenth of a tile in each cycle.
+            let (id, index) = (track.id.0 as i32, cycle.cycles_since(FIRST_CYCLE) as i32);
+            let lon_e5 = 400_000 + (id / 10 * 2000 + index * 3000) % 200_000;
+            track.position = FixedPoint { lat_e5: 6_300_000 + id % 10 * 10_000, lon_e5 };
+        }
+        let annotations = pictures.last().map(|last| last.annotations.clone()).unwrap_or_default();
+        picture.annotations = generate_sample_annotations(&annotations, cycle);
+        picture.radars.iter_mut().for_each(|radar| radar.age_cycles = 0);
+        picture.roster.retired.clear();
+        picture.control_state.changed_zone_bits = 1;
+        pictures.push(picture);
+    }
+    pictures
+}
+
+fn parse_area(text: &str) -> Area {
+    Some(text.parse().unwrap())
+}
+
+/// Returns the indexes in `pictures` of what `station` has published for `area`, and compares each.
+fn list_published_indexes(
+    network: &Network,
+    station: usize,
+    area: Area,
+    pictures: &[Picture],
+) -> Vec<usize> {
+    let crop = |it: &Picture| area.map_or_else(|| it.filter_tracks(|_| true), |a| it.crop_to(&a));
+    let check_publication = |Publication { picture, .. }: &Publication| {
+        let index = picture.cycle.cycles_since(FIRST_CYCLE) as usize;
+        assert!(crop(picture) == crop(&pictures[index]), "picture {index} of {area:?} differs");
+        assert_eq!(picture.control_state, ControlState::default());
+        index
+    };
+    let publications = network.stations[station].publications.iter();
+    publications.filter(|it| covers_area(it.area, area)).map(check_publication).collect()
+}
+
+#[test]
+fn each_area_equals_its_saved_cycle_behind_lossy_relays() {
+    let (mut network, pictures) = (Network::new(LINE), generate_pictures(8));
+    let areas = ["4.2,63.1,4.6,63.4", "5.3,63.5,5.9,63.8"].map(parse_area);
+    network.loss_period = 7;
+    network.stations[2].clients = vec![(None, None)];
+    network.stations[3].clients = vec![(areas[0], None), (areas[1], None)];
+    network.run_cycles(&pictures);
+    for (station, area) in [(2, None), (3, areas[0]), (3, areas[1])] {
+        let indexes = list_published_indexes(&network, station, area, &pictures);
+        assert!(indexes.ends_with(&[2, 3, 4, 5, 6, 7]), "{area:?} has {indexes:?}");
+    }
+    let publications = &network.stations[3].publications;
+    assert!(publications.iter().all(|it| it.picture.tracks.len() < 300));
+}
+
+#[test]
+fn a_relay_sends_each_tile_once_for_all_its_children() {
+    let pictures = generate_pictures(5);
+    let [one, four] = [1, 4].map(|child_count| {
+        let mut network = Network::new(&[[0, 1], [1, 2], [1, 3], [1, 4], [1, 5]]);
+        network.stations[2..][..child_count]
+            .iter_mut()
+            .for_each(|it| it.clients = vec![(None, None)]);
+        network.run_cycles(&pictures);
+        assert_eq!(network.get_last_publication(1 + child_count).picture.cycle, pictures[4].cycle);
+        network.stations[1].sent_picture_bytes
+    });
+    assert!(four < one * 5 / 4, "{four} bytes for four children, and {one} for one");
+}
+
+#[test]
+fn a_moved_box_costs_only_its_new_tiles_and_a_reader_without_tracks_none() {
+    let (mut network, pictures) = (Network::new(&[[0, 1]]), generate_pictures(11));
+    let [first, second] = ["4,63,5.5,64", "4.01,63,5.51,64"].map(parse_area);
+    let mut run_cycle = |index: usize, areas: &[Area]| {
+        network.stations[1].clients = areas.iter().map(|&area| (area, None)).collect();
+        network.run_cycles(&pictures[index..=index]);
+        std::mem::take(&mut network.stations[0].sent_picture_bytes)
+    };
+    let steady_bytes = (0..9).map(|index| run_cycle(index, &[first])).collect::<Vec<_>>()[8];
+    let moved_bytes = run_cycle(9, &[second, Some(BoundingBox::EMPTY)]);
+    assert!(moved_bytes < steady_bytes * 5 / 4, "{moved_bytes} bytes after {steady_bytes}");
+    assert!(encode_picture(&pictures[9], None).len() > steady_bytes * 3 / 2);
+    assert_eq!(list_published_indexes(&network, 1, second, &pictures).last(), Some(&9));
+    let publications = network.stations[1].publications.iter();
+    let empty = publications.rev().find(|it| it.area == Some(BoundingBox::EMPTY)).unwrap();
+    assert!(
+        empty.picture.tracks.is_empty() && empty.picture.annotations == pictures[9].annotations
+    );
+}
+
+#[test]
+fn a_radar_that_joins_gets_every_end_and_origin_since_after_also_outside_its_area() {
+    let mut pictures = generate_pictures(20);
+    let origin = Some(TrackOrigin::Replaces(TrackId(7)));
+    [3, 18].into_iter().for_each(|index| pictures[index].tracks[index].origin = origin);
+    let mut network = Network::new(LINE);
+    network.run_cycles(&pictures[..18]);
+    let after = pictures[1].cycle;
+    network.stations[3].clients = vec![(Some(BoundingBox::EMPTY), Some(after))];
+    network.run_cycles(&pictures[18..]);
+    let (own, saved) = (network.get_last_publication(3), network.get_last_publication(0));
+    let [changes, expected] =
+        [own, saved].map(|it| it.change_log.collect_changes(after, &it.picture));
+    assert!(changes == expected && !own.needs_pull(after) && own.needs_pull(after - 1));
+    for index in [3, 18] {
+        assert_eq!(changes.as_ref().unwrap().find_origin(pictures[index].tracks[index].id), origin);
+    }
+}
+
+#[test]
+fn a_cycle_before_the_partition_does_not_count_as_a_fetch_of_its_changes() {
+    let scope = Scope::Partial { root: NodeId(9), since: Cycle(100) };
+    let (mut fetcher, mut relay) =
+        (super::changes::ChangeFetcher::default(), super::Relay::new(scope));
+    let directory = trackmesh_wire::messages::pictures::Directory {
+        cycle: Cycle(120),
+        previous_cycle: Some(Cycle(119)),
+        kept_cycles: vec![Cycle(120)],
+        starts_with_keyframes: false,
+        tiles: Default::default(),
+        ambiguous_cycles: Default::default(),
+    };
+    relay.directories.insert(directory.cycle, directory.into());
+    let mut view = super::view::View::new(None, Instant::NEVER);
+    let fetch = view.start_fetch(Instant(0), &relay, &Default::default()).unwrap();
+    for (after, expected_count) in [(90, 0), (106, 1)] {
+        fetcher.after = Some(Cycle(after));
+        fetcher.request_changes(Instant(0), &mut relay, &ChangeLog::default(), fetch, None);
+        assert_eq!(relay.list_demands().len(), expected_count, "after {after}");
+        let picture = Picture::create_empty(Cycle(120), scope);
+        assert_eq!(fetcher.get_pulled_after(&ChangeLog::default(), &picture), picture.cycle);
+    }
+}
+
+#[test]
+fn a_first_picture_states_a_radar_that_was_silent_shortly_before() {
+    let mut pictures = generate_pictures(14);
+    pictures[6].radars[0].age_cycles = 5;
+    let mut network = Network::new(&[[0, 1]]);
+    network.run_cycles(&pictures[..12]);
+    network.stations[1].clients = vec![(None, None)];
+    network.run_cycles(&pictures[12..]);
+    let ambiguous = network.stations[1].publications[0].change_log.ambiguous_cycles;
+    assert_eq!(ambiguous.last_partial, Some(pictures[9].cycle));
+}
+
+#[test]
+fn a_base_of_another_history_is_replaced_by_a_keyframe() {
+    for is_fork in [false, true] {
+        let (mut network, mut pictures) = (Network::new(&[[0, 1]]), generate_pictures(7));
+        network.stations[1].clients = vec![(None, None)];
+        network.run_cycles(&pictures[..3]);
+        let tracks = pictures.iter_mut().flat_map(|picture| &mut picture.tracks);
+        tracks.for_each(|track| track.position.lat_e5 += i32::from(is_fork));
+        network.stations[0].pictures = Pictures::new(NodeId(1), Default::default());
+        network.call_station(0, |replica, context| {
+            replica.advance(context);
+            replica.add_local_picture(context, Arc::new(pictures[2].clone()));
+        });
+        network.run_cycles(&pictures[3..]);
+        let Publication { picture, change_log, .. } = network.get_last_publication(1);
+        assert!(**picture == pictures[6].filter_tracks(|_| true), "is_fork: {is_fork}");
+        assert_eq!(change_log.may_be_abandoned(Scope::Global, pictures[2].cycle), is_fork);
+    }
+}
+
+#[test]
+fn a_replica_that_fetches_another_history_resets_its_streams() {
+    let (mut network, pictures) = (Network::new(&[[0, 1]]), generate_pictures(3));
+    network.run_cycles(&pictures[..1]);
+    let (mut saved, abandoned_id) = (pictures[0].clone(), TrackId(999_999));
+    (saved.tracks.last_mut().unwrap().id, saved.epoch) = (abandoned_id, EpochId(7));
+    network.call_station(1, |replica, context| replica.add_local_picture(context, saved.into()));
+    network.stations[1].clients = vec![(None, Some(FIRST_CYCLE))];
+    network.run_cycles(&pictures[1..]);
+    let Publication { picture, change_log, .. } = network.get_last_publication(1);
+    assert_eq!(picture.cycle, pictures[2].cycle);
+    assert!(change_log.may_be_abandoned(Scope::Global, FIRST_CYCLE));
+}
+
+#[test]
+fn only_a_replica_that_the_leader_has_confirmed_answers_a_read() {
+    let (mut network, pictures) = (Network::new(LINE), generate_pictures(5));
+    network.confirms_reads = false;
+    network.stations[3].clients = vec![(None, None)];
+    network.run_cycles(&pictures[..2]);
+    network.call_station(3, |radar, context| {
+        radar.begin_read(context, 5, None);
+        let sequence = context.mesh.get_network_time(context.now).0 as u64;
+        let scope_id = compute_scope_id(Scope::Partial { root: NodeId(2), since: FIRST_CYCLE });
+        let body = PictureBody::Confirmation { sequence };
+        let answer = PictureMessage { scope_id, cycle: FIRST_CYCLE, body };
+        radar.handle_message(context, NodeId(2), &answer.encode());
+    });
+    network.run_cycles(&pictures[2..4]);
+    assert_eq!(network.stations[3].ready_reads, [0; 0]);
+    network.confirms_reads = true;
+    network.run_cycles(&pictures[4..]);
+    assert_eq!(network.stations[3].ready_reads, [5]);
+}
+
+#[test]
+fn a_child_changes_its_parent_within_the_cycle_in_which_their_link_fails() {
+    let pictures = generate_pictures(5);
+    let mut network = Network::new(&[[0, 1], [0, 2], [1, 3], [2, 3]]);
+    network.stations[3].clients = vec![(None, None)];
+    network.run_cycles(&pictures[..4]);
+    let parent =
+        [1, 2].into_iter().max_by_key(|&it| network.stations[it].sent_picture_bytes).unwrap();
+    network.stations[parent].listeners.retain(|&index| index != 3);
+    network.stations[3].listeners.retain(|&index| index != parent);
+    network.run_cycles(&pictures[4..]);
+    assert_eq!(list_published_indexes(&network, 3, None, &pictures).last(), Some(&4));
+}
+
+#[test]
+fn a_partition_root_starts_from_the_newest_picture_of_any_area() {
+    let (mut network, pictures) = (Network::new(&[[0, 1]]), generate_pictures(3));
+    network.stations[1].clients = vec![(parse_area("4.2,63.1,4.6,63.4"), None)];
+    network.run_cycles(&pictures);
+    let saved = Some(Arc::new(pictures[0].clone()));
+    let base = network.stations[1].pictures.select_partition_base(saved, FIRST_CYCLE + 4).unwrap();
+    assert!(base.cycle == pictures[2].cycle && !base.tracks.is_empty());
+}
