@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth, TrackId,
-    TrackNumber,
+    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth,
+    SourceState, TrackId, TrackNumber,
 };
 
 use super::{alignment_state::AlignmentState, log_prefix::LogPrefix, track::Handle};
@@ -223,10 +223,12 @@ impl RadarState {
         }
     }
 
-    /// A radar reports an expired source again for as long as it lists it, which renews its entry.
+    /// A radar reports a coasting source only once, so its entry lasts while the log states that.
     pub fn prune_expired_sources(&mut self, cycle: Cycle) {
         self.expiry_cycles.retain(|number, expiry_cycle| {
-            cycle <= *expiry_cycle + MAX_OMITTED_CYCLES && self.log.find_source(*number).is_some()
+            self.log.find_source(*number).is_some_and(|live| {
+                live.state != SourceState::Current || cycle <= *expiry_cycle + MAX_OMITTED_CYCLES
+            })
         });
     }
 

@@ -55,6 +55,23 @@ fn a_track_whose_sources_are_all_outside_the_partition_expires() {
 }
 
 #[test]
+fn a_radar_stays_watching_while_its_log_states_that_expired_tracks_coast() {
+    let mut network = Network::new(2, 5);
+    network.run_cycles(15);
+    for coasting_cycles in 1..3 * STALE_LIMIT_CYCLES as u32 {
+        for radar in &mut network.radars {
+            (radar.coasting_cycles, radar.observation_age_s) = (coasting_cycles, coasting_cycles);
+            radar.state = SourceState::Coasting;
+            // A radar's node does not send the rows of tracks that are known to coast.
+            radar.has_dead_head = coasting_cycles > 1;
+        }
+        let picture = network.run_cycle();
+        assert!(picture.radars.iter().all(|radar| radar.age_cycles == 0), "{coasting_cycles}");
+    }
+    assert_eq!(list_ids(&network.run_cycle()), []);
+}
+
+#[test]
 fn a_radar_stays_watching_while_it_lists_expired_tracks() {
     let mut network = Network::new(2, 5);
     network.run_cycles(15);
