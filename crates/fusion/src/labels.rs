@@ -32,6 +32,8 @@ const MIN_CLAIM_COUNT: usize = 100;
 #[derive(Debug, Default)]
 struct Entry {
     label: Option<TrackId>,
+    /// Its label in the previous epoch. It is uploaded only while no scope has updated the table.
+    former_label: Option<TrackId>,
     birth: LogSequence,
     first_cycle: Cycle,
     /// The last report had no data of the track.
@@ -155,8 +157,9 @@ impl LabelTable {
             std::mem::take(self);
         log.forget_receipts();
         for entry in entries.values_mut() {
-            *entry =
-                Entry { birth: entry.birth, first_cycle: entry.first_cycle, ..Entry::default() };
+            let Entry { birth, first_cycle, .. } = *entry;
+            let former_label = entry.label.filter(|label| !label.is_partial());
+            *entry = Entry { birth, first_cycle, former_label, ..Entry::default() };
         }
         let min_sequence = next_sequence;
         *self = Self {
@@ -348,10 +351,16 @@ impl LabelTable {
         } else {
             self.cursor
         };
+        let get_label = |entry: &Entry| match self.scope {
+            None => entry.former_label.filter(|_| sink_scope == Scope::Global),
+            Some(_) => entry.label,
+        };
         let uploaded = (self.entries.iter())
             .filter(|(_, entry)| cursor.is_none() || entry.is_from_partition)
             .filter(|&(&number, _)| !has_more_events && Some(number) > self.last_uploaded_number)
-            .filter_map(|(&number, entry)| Some(UploadedLabel { number, label: entry.label? }));
+            .filter_map(|(&number, entry)| {
+                Some(UploadedLabel { number, label: get_label(entry)? })
+            });
         let mut upload: Option<Vec<_>> = needs_upload.then(|| uploaded.collect());
         let mut has_next_page = has_more_events;
         if let Some(labels) = &mut upload {

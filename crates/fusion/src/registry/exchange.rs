@@ -155,6 +155,9 @@ fn adopt_label(
     {
         return;
     }
+    if has_former_labels(request) && !has_held_track(store, source.radar, label) {
+        return;
+    }
     let old_track = store.find_binding(source).map(|binding| binding.track);
     // The labels that the radar has from the global scope arrive only after a digest has differed.
     let is_from_base = store
@@ -163,6 +166,10 @@ fn adopt_label(
     let is_newer = store.scope != Scope::Global
         && (request.scope != Some(store.scope) || is_from_base)
         && !label.is_partial();
+    // The reports of a new epoch precede its first request, and have started a second track.
+    let is_newer = is_newer
+        || (has_former_labels(request)
+            && store.find_binding(source).is_some_and(|b| b.bound_cycle > store.base_cycle));
     if old_track.is_some() && (!is_newer || old_track == store.tracks.resolve_label(label)) {
         return;
     }
@@ -197,6 +204,19 @@ fn adopt_label(
     store.await_track(track, request.cycle + 1);
 }
 
+/// A radar that no scope has updated has no labels, but uploads those of its previous epoch.
+fn has_former_labels(request: &SyncRequest) -> bool {
+    request.scope.is_none()
+}
+
+/// Returns whether the present boot of `radar` had a source in the track of `label`. Then that label
+/// is from a history that this one shares, as after the restore of a backup.
+fn has_held_track(store: &Store, radar: NodeId, label: TrackId) -> bool {
+    store.tracks.resolve_label(label).is_some_and(|handle| {
+        store.tracks[handle].vacancies.iter().any(|v| v.radar == radar && !v.is_reboot)
+    })
+}
+
 /// Returns the reply to `request`, which discloses only the IDs of pictures up to `version`.
 pub fn create_update(
     state: &mut RadarState,
@@ -208,8 +228,10 @@ pub fn create_update(
     let upload = request.upload.iter().flatten().filter(|_| is_log_current);
     let mut uploaded = std::mem::take(&mut state.uploaded_labels);
     match &request.upload {
-        Some(_) => uploaded.extend(upload.clone().map(|entry| (entry.number, entry.label))),
-        None => uploaded.clear(),
+        Some(_) if !has_former_labels(request) => {
+            uploaded.extend(upload.clone().map(|entry| (entry.number, entry.label)))
+        }
+        _ => uploaded.clear(),
     }
     let update = LabelUpdate {
         sequence: request.sequence,

@@ -180,10 +180,28 @@ fn a_track_that_was_renumbered_after_a_backup_keeps_its_id_in_a_restore() {
         }
         assert_eq!(list_ids(&network.run_cycles(30)), list_ids(&saved));
         network.registry = Registry::new(Scope::Global, Some(&saved), 600);
+        // A restore begins an epoch.
+        network.radars.iter_mut().for_each(|radar| radar.labels.forget_labels());
         let picture = network.run_cycles(12);
         assert_eq!(list_ids(&picture), list_ids(&saved), "{radar_count} radars");
         network.assert_consistent(&picture);
     }
+}
+
+#[test]
+fn a_label_of_another_history_takes_no_track_that_its_radar_has_not_held() {
+    let [mut network, mut other] = [1, 1].map(|radar_count| Network::new(radar_count, 0));
+    network.radars[0].number_by_target.insert(0, 0);
+    other.radars[0].number_by_target.insert(20, 0);
+    let saved = network.run_cycles(15);
+    assert_eq!(list_ids(&other.run_cycles(15)), list_ids(&saved));
+    other.radars[0].labels.forget_labels();
+    network.radars.append(&mut other.radars);
+    for _ in 0..10 {
+        assert_eq!(network.run_cycle().tracks[0].sources, saved.tracks[0].sources);
+    }
+    let picture = network.run_cycle();
+    network.assert_consistent(&picture);
 }
 
 /// The same reports come from one target that has moved, and from a second that follows the first.
