@@ -2,14 +2,21 @@
 
 use trackmesh_types::{Cycle, NodeId, Source, TrackNumber};
 
-use super::store::Store;
+use super::{
+    prefetch::{BATCH_LENGTH, prefetch_tracks},
+    store::Store,
+};
 use crate::sync::{LabelClaim, SyncRequest};
 
 /// Binds the claimed sources of `request`, whose log page is up to date. Returns the others, sorted.
 pub fn apply_claims(store: &mut Store, radar: NodeId, request: &SyncRequest) -> Vec<TrackNumber> {
-    let is_rejected = |&&claim: &&LabelClaim| apply_claim(store, radar, request, claim).is_none();
-    let mut numbers: Vec<_> =
-        request.claims.iter().filter(is_rejected).map(|claim| claim.number).collect();
+    let mut numbers = Vec::new();
+    for batch in request.claims.chunks(BATCH_LENGTH) {
+        prefetch_tracks(store, batch.iter().filter_map(|c| store.tracks.resolve_label(c.label)));
+        let is_rejected =
+            |&&claim: &&LabelClaim| apply_claim(store, radar, request, claim).is_none();
+        numbers.extend(batch.iter().filter(is_rejected).map(|claim| claim.number));
+    }
     numbers.sort_unstable();
     numbers
 }

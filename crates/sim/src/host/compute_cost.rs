@@ -27,6 +27,7 @@ fn get_cost_ns(unit: WorkUnit) -> f64 {
         WorkUnit::BulkUnlabelledRow => 270.0,
         WorkUnit::BulkNumberedMember => 660.0,
         WorkUnit::RequestTrack => 60.0,
+        WorkUnit::LabelClaim => 700.0,
         WorkUnit::ClosedTrack => 440.0,
         WorkUnit::ClosedNewTrack => 4230.0,
         WorkUnit::ClosedNewSource => 0.0,

@@ -19,6 +19,8 @@ pub enum WorkUnit {
     BulkNumberedMember,
     /// A local track of a radar that makes a request.
     RequestTrack,
+    /// A label that it claims.
+    LabelClaim,
     /// At the close of a cycle: any track, an unpublished one, and a newly bound source.
     ClosedTrack,
     ClosedNewTrack,
@@ -78,6 +80,7 @@ impl Work {
             Task::Sync { request, .. } => {
                 let track_count = request.sensor.map_or(0, |sensor| sensor.track_count as usize);
                 self.add_items(WorkUnit::RequestTrack, track_count);
+                self.add_items(WorkUnit::LabelClaim, request.claims.len());
             }
             Task::Close(_) => {
                 let workload = registry.count_workload();
