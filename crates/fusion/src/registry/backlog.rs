@@ -4,11 +4,12 @@
 //! that has been issued by then moves to another target, or stays as a duplicate. So such a track
 //! waits for its first picture, and its sources are tested first. See journal/source-budget.md.
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, NodeId, Source};
 
 use super::{
-    radar::RadarState,
+    radar::{Binding, MIN_RADAR_COUNT, RadarState, Tentative},
     store::Store,
     track::{Handle, TrackState},
 };
@@ -164,27 +165,27 @@ pub fn request_tentative_sources(
     cycle: Cycle,
 ) {
     let is_active = |radar: &&mut RadarState| radar.is_active(cycle);
-    let radars = store.radars.values_mut().filter(is_active);
-    let is_limited = radars.map(|radar| radar.tentative.len()).sum::<usize>() > max_count;
-    let mut sources = Vec::new();
-    for radar in store.radars.values_mut().filter(is_active) {
-        for (number, source) in &mut radar.tentative {
-            let track = radar.bindings.get(number).map(|binding| &store.tracks[binding.track]);
-            let missing_share =
-                track.filter(|_| is_limited).map_or(0.0, |t| compute_missing_share(coverage, t));
-            // Only a test of both rivals in one cycle removes the duplicate that the loser forms.
-            let conflict = source.conflict.filter(|&(last, _)| cycle <= last + CONFLICT_CYCLES);
-            let loser_track = conflict.and_then(|(_, handle)| store.tracks.states.get(handle));
-            let conflict_weight = loser_track
-                .map_or(0.0, |track| CONFLICT_WEIGHT / track.sources.len().max(1) as f32);
-            let idle_cycles = source.history.count_idle_cycles(cycle);
-            let rank = source.margin
-                - idle_cycles as f32
-                - DUPLICATE_WEIGHT * missing_share
-                - conflict_weight;
-            sources.push((rank, source));
-        }
-    }
+    let (tracks, radars) = (&store.tracks, store.radars.values_mut().filter(is_active));
+    let radars: Vec<_> = radars.map(|radar| (&radar.bindings, &mut radar.tentative)).collect();
+    let is_limited = radars.iter().map(|radar| radar.1.len()).sum::<usize>() > max_count;
+    let compute_rank = |binding: Option<&Binding>, source: &Tentative| {
+        let missing_share =
+            binding.map_or(0.0, |binding| compute_missing_share(coverage, &tracks[binding.track]));
+        // Only a test of both rivals in one cycle removes the duplicate that the loser forms.
+        let conflict = source.conflict.filter(|&(last, _)| cycle <= last + CONFLICT_CYCLES);
+        let loser_track = conflict.and_then(|(_, handle)| tracks.states.get(handle));
+        let conflict_weight =
+            loser_track.map_or(0.0, |track| CONFLICT_WEIGHT / track.sources.len().max(1) as f32);
+        let idle_cycles = source.history.count_idle_cycles(cycle);
+        source.margin - idle_cycles as f32 - DUPLICATE_WEIGHT * missing_share - conflict_weight
+    };
+    let radars = radars.into_par_iter().with_min_len(MIN_RADAR_COUNT);
+    let sources = radars.flat_map_iter(|(bindings, tentative)| {
+        tentative.iter_mut().map(|(number, source)| {
+            (if is_limited { compute_rank(bindings.get(number), source) } else { 0.0 }, source)
+        })
+    });
+    let mut sources: Vec<_> = sources.collect();
     if is_limited {
         sources.select_nth_unstable_by(max_count, |a, b| a.0.total_cmp(&b.0));
     }

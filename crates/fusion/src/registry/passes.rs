@@ -8,7 +8,7 @@ use super::{
     early::remove_open_rows,
     prefetch::{iterate_in_batches, prefetch_tracks},
     problem::{Granularity, Problem},
-    radar::RadarState,
+    radar::{MIN_RADAR_COUNT, RadarState},
     regions::{Region, Selection, split_into_regions},
     resumption::resume_tracks,
     store::Store,
@@ -18,8 +18,6 @@ use super::{
 
 /// Where each parallel pass cuts. The second gets the tracks at the cuts of the first.
 const CUT_SHARES: [f64; 2] = [0.5, 0.3];
-/// The radars of one parallel task.
-const MIN_RADAR_COUNT: usize = 32;
 
 /// Returns the suspects, and the tracks in which a tentative source has its own estimate. A backlog
 /// leaves most tentative sources without one, and those cannot move.

@@ -15,6 +15,8 @@ use crate::{
     sync::{ReportingState, SensorState, SyncRequest},
 };
 
+/// The radars of one parallel task.
+pub const MIN_RADAR_COUNT: usize = 32;
 /// A radar that was heard within this many cycles counts toward the totals.
 const ACTIVE_CYCLES: u64 = 2;
 /// The longest period of the label exchange, and one lost request.

@@ -13,7 +13,7 @@ use trackmesh_types::{
 use super::{
     atlas::Atlas,
     log_prefix::LogPrefix,
-    radar::RadarState,
+    radar::{MIN_RADAR_COUNT, RadarState},
     store::Store,
     track::{Handle, TrackData, TrackState},
 };
@@ -39,12 +39,12 @@ const CHUNK_TRACK_COUNT: usize = 2048;
 pub fn save_state(store: &mut Store, picture: &mut Picture) {
     let (cycle, state) = (picture.cycle, &mut picture.root_state);
     state.cycle = cycle;
-    for (&id, radar) in &mut store.radars {
-        radar.log.record_picture(cycle);
-        state.live_sources.insert(id, list_live_sources(radar));
-    }
+    store.radars.values_mut().for_each(|radar| radar.log.record_picture(cycle));
     let mut radars: Vec<_> = store.radars.iter().collect();
     radars.sort_unstable_by_key(|&(&id, _)| id);
+    let lists = radars.par_iter().with_min_len(MIN_RADAR_COUNT);
+    let lists: Vec<_> = lists.map(|&(&id, radar)| (id, list_live_sources(radar))).collect();
+    state.live_sources.extend(lists);
     let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
     state.set_table(StateTableId::Radars, records.collect());
     let encode_track = |&(id, handle): &(TrackId, Handle)| {
