@@ -47,9 +47,25 @@ its prior of 5%, and merged clutter with a boat 320 m away. So in a burst, 16 pr
 
 An earlier prototype with a plain chi-square cut the single rows of `reference` by 70%, against 49% here. It had no terms for long hulls and convoys.
 
-## Open: `field` on real processes
+## `field` on real processes
 
-In three alternating runs of `up field --seed 73519 --duration-s 45`, commit 02855c2b formed in cycles 5, 8 and 8, against 4 for 4375386
-([figures](../docs/figures.md#track-age-with-real-processes)). The cause is not traced, and other changes lie between those commits. Grouping is the
-first suspect: in one simulated run the heads grouped only 7% of the first cycle's sources, and the slowest input of a head took 283 ms against 27.
-That work runs on the head's event loop, for which the simulator does not charge.
+Commit 02855c2b formed in cycles 5, 8 and 8 of `up field --seed 73519 --duration-s 45`, against 4 for 4375386. In the simulator the heads grouped 7% of the first
+sources, and one took 283 ms for it. **Wrong guess:** that large stated errors defeat the grouping. The node that took 283 ms was a fallback head.
+
+| cause | fix | effect |
+|---|---|---|
+| The first lists of a sensor are empty for its latency, and elect no head. Radars counted them as the election, so in cycle 2 all raw tracks went to the leader. It combined them on its event loop, in batches of 2 ms, which hold no two sources of one target | The election counts from the first tracks | Simulated: 64,000 first rows for 111,000, formed in 3 for 4, and 0 violations in the start for 1 |
+| A head acknowledged no frame while it grouped | From 400 sources and labels on, a job on a second thread. It copies the entries, so the combiner goes on | Not measured by itself |
+| A radar repeats a source until its label arrives. The root gave a repeated proposal to each track that held a member, with the newest observation of any member | Each such track gets the greatest age that its own sources can have | `wrong_observation_age` at factor 2.5: 1 to 0. Real processes had 3 to 19 in a run |
+
+**Wrong guess:** that `detach_element` copies the wrong age. Stating the age of those tracks as unknown was tried first, and is a false statement about a dated sensor.
+
+A head that needs over 2 s for a burst never formed a picture: the root takes no report that old, and each repeat took as long. After a job of 1.5 s it now sends
+its sources singly for 10 s.
+
+## Sources that precede their rivals
+
+In a paced start, a source can arrive before the one that fits its track, or before the others of its own target. A long hull or an outlier then explains a
+neighbour 100 to 250 m away, at a score of 0 to 3. The wait for 5 nats counted from the source's birth, which it had used up. It now counts from the arrival
+for a fit that costs 7 nats or more. That left a moved or changed ID on 2 of 6 seeds of `scale`, because new tracks were exempt; they no longer are.
+Waiting for 3 cycles was not tried: a true outlier would then be a double in 4 pictures.

@@ -88,11 +88,35 @@ broke promises. The second commit also paces new sources by a budget that follow
 | formed in cycle | 7, 7, 8 | 12, 11, 12 |
 | track age, p99, which the cold start sets | 741, 1,161, 736 | 2,344, 2,206, 2,252 |
 
+## A cold start on a slow root
+
+At compute factor 1.6, `scale` had 1,400,000 violations. The queue dropped every task after 900 ms, so the radars repeated their new sources, and each repeat was more work.
+A profile of the leader in a release build, over the 15 first pictures, had 6.3 s on one thread and 11 s in parallel steps.
+
+| change | why | gain |
+|---|---|---|
+| Queued reports of one cycle are one task. From 2,048 rows and members on, the rows are classified in parallel, the tracks are updated by shard, and the bindings are inserted by radar | Intake was 2.9 s of the serial time: searches in the source logs, fusing, and the growth of the tables | About 0.7 s remain, with fewer members because radars now claim most labels. A labelled row of such a batch costs a third to a half of a single one |
+| The tracks lie in shards of 1,024 | Safe parallel updates, and growth copies nothing | Creating tracks: 420 to 90 ms |
+| The queue sheds only labelled rows that the same head has replaced, and that head keeps its position | Otherwise the heads that report last starve in every cycle | With the first row and the old costs: 264,000 violations, formed in 7 (seed 33) |
+| The costs are fitted to a release build | The old fit included the debug check of all bindings | 9 violations, formed in 5 (seed 33). This is no gain of the product |
+| A cycle closes after its queued reports, up to 0.5 s after its end | A job that ran over the boundary skipped the picture, and a close without reports cost as much as a full one | With the next row: 0 and 1 violations (seeds 41, 42) |
+| Only tentative sources with an estimate are associated | A backlog leaves most without one | None that the fit could resolve |
+| After a slow close, the labels leave before the work after the picture | That work took up to 0.9 s on real processes, in which the radars repeated everything | Not measured by itself |
+| A batch is 32,000 rows or 320 requests, and not 32 tasks | Each job waits for the event loop. On real processes the requests of `scale` took up to 1.6 s of a cycle | None on a saturated host |
+
+Deferring every binding of a batch was rejected: ends, reused numbers and repeats read the bindings of earlier rows. Only rows whose members are all unbound are deferred.
+
+Beyond its capacity the root is late. `field` at factor 4 had only tracks that were too old, with their true ages, until cycle 11.
+
+## The root state on the critical path
+
+`reference` had a p50 of 130 ms on real processes, against 114 and 122 for 4375386, at 25 s each. The heads reported at the same time. From the close to the picture took 8 ms against 3,
+and from there to the majority's sync 15 against 9. The roots used 0.74 cores against 0.63. Those two steps now build, encode and decode the `RootState`. That is the
+likely cause; no run without it was made. It could follow its picture in a second log entry.
+
 ## Open
 
-- In a cold start the merge takes about 130,000 new sources in the 700 ms that the budget allows it, so `scale` forms after its warm-up
-  on that host. The faster merge without the budget formed in cycles 7 and 8. Starting both budgets at 300,000 and allowing 1,000 ms
-  gave cycles 10, 9 and 10, and the merge's budget alone 14, 11 and 10, on a disturbed machine. All still broke promises, so the
-  constants were kept. About 320 ms of such a cycle are sequential, mostly to bind new sources and to apply decisions. That is the
-  case for sharding the bindings by radar.
-- The work after a picture is one job, so replies and late reports wait for up to 300 ms. The event loop does not.
+- `scale` on the real processes of one host with 32 cores does not form. The radars and clients saturate it: a node waits 160 to 340 ms a cycle for a core, the heads report
+  after 200 to 400 ms, and the root's jobs take 3 times their modelled time. Only several machines can show whether the root is the limit.
+- The work after a picture is one job, so replies and late reports wait for it. It does not shrink on a slow root.
+- Requests and claims are handled on one thread, which is now a quarter of the serial time of a cold start.
