@@ -134,6 +134,30 @@ fn the_root_binds_a_proposal_to_its_label_only_if_that_track_fits_and_lacks_its_
 }
 
 #[test]
+fn a_repeated_proposal_gives_no_track_the_observation_of_a_member_in_another() {
+    let mut registry = Registry::new(Scope::Global, None, 600);
+    let mut add_rows = |cycle, tracks| {
+        registry.begin_cycle(cycle);
+        registry.add_report(&ClusterReport { cycle, origin: FixedPoint::default(), tracks });
+        registry.build_picture(cycle)
+    };
+    let create_rows = |radars: &[u16], east_m, observation_age_s| {
+        let boats = [(TrackKey::Unlabelled(1), east_m)];
+        let reports: Vec<_> = radars.iter().map(|&radar| create_report(radar, &boats)).collect();
+        let mut rows = combine_reports(&reports);
+        rows[0].estimate.observation_age_s = observation_age_s;
+        rows
+    };
+    add_rows(
+        CYCLE,
+        [create_rows(&[1, 2, 3], 1e3, 3.0), create_rows(&[4, 5, 6], 5e3, 0.0)].concat(),
+    );
+    let picture = add_rows(CYCLE + 1, create_rows(&[1, 2, 3, 4, 5, 6], 1e3, 0.0));
+    let ages = picture.tracks.iter().map(|track| (track.age_cycles, track.observation_age_s));
+    assert_eq!(ages.collect::<Vec<_>>(), [(0, 4), (0, 1)]);
+}
+
+#[test]
 fn new_sources_wait_for_their_rivals_while_labelled_tracks_leave() {
     let mut combiner = Combiner::default();
     let boats = [(LABEL, 1e3), (TrackKey::Unlabelled(3), 5e3)];

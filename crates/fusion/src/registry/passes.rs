@@ -19,9 +19,18 @@ use super::{
 /// Where each parallel pass cuts. The second gets the tracks at the cuts of the first.
 const CUT_SHARES: [f64; 2] = [0.5, 0.3];
 
-/// Returns the suspects, and the tracks in which a tentative source has its own estimate. A backlog
-/// leaves most tentative sources without one, and those cannot move.
+/// Returns the suspects, and the tracks of the movable sources.
 pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> Vec<Selection> {
+    let mut selected = list_movable_sources(store, cycle);
+    selected.extend(survey.suspects.iter().map(|&handle| (handle, true)));
+    selected.sort_unstable_by_key(|&(handle, is_suspect)| (handle, !is_suspect));
+    selected.dedup_by_key(|selection| selection.0);
+    selected
+}
+
+/// Returns the track of each tentative source that has its own estimate. A backlog leaves most
+/// tentative sources without one, and those cannot move.
+pub fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
     let find_track = |radar: &RadarState, id: NodeId, number: TrackNumber| {
         let handle = radar.bindings.get(&number)?.track;
         let (track, source) =
@@ -33,11 +42,7 @@ pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> V
     let tracks = radars.par_iter().with_min_len(MIN_RADAR_COUNT).flat_map_iter(|&(&id, radar)| {
         radar.tentative.keys().filter_map(move |&number| find_track(radar, id, number))
     });
-    let mut selected: Vec<_> = tracks.collect();
-    selected.extend(survey.suspects.iter().map(|&handle| (handle, true)));
-    selected.sort_unstable_by_key(|&(handle, is_suspect)| (handle, !is_suspect));
-    selected.dedup_by_key(|selection| selection.0);
-    selected
+    tracks.collect()
 }
 
 /// Associates the sources of the `selected` tracks, and then the suspects among those as wholes.

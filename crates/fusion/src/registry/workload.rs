@@ -1,15 +1,15 @@
 //! The sizes that the computing time of the root merge depends on.
 
-use super::{Registry, passes::select_doubtful_tracks};
+use super::{Registry, passes::list_movable_sources};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
     pub track_count: usize,
     /// The tracks that are in no picture yet.
     pub unpublished_count: usize,
-    /// The tentative sources, and the tracks that the work after the last picture associates.
+    /// The tentative sources, and those of them that have their own estimate.
     pub tentative_count: usize,
-    pub doubtful_count: usize,
+    pub movable_count: usize,
     /// The sources that have been bound since the last picture.
     pub new_source_count: usize,
 }
@@ -20,12 +20,7 @@ impl Registry {
         Workload {
             track_count,
             unpublished_count: track_count.saturating_sub(self.count_tracks()),
-            doubtful_count: select_doubtful_tracks(
-                &self.store,
-                &self.survey,
-                self.store.open_cycle - 1,
-            )
-            .len(),
+            movable_count: list_movable_sources(&self.store, self.store.open_cycle - 1).len(),
             tentative_count: radars.map(|radar| radar.tentative.len()).sum(),
             new_source_count: self.new_source_count,
         }

@@ -32,7 +32,7 @@ fn get_cost_ns(unit: WorkUnit) -> f64 {
         WorkUnit::ClosedNewTrack => 4230.0,
         WorkUnit::ClosedNewSource => 0.0,
         WorkUnit::MaintainedTrack => 380.0,
-        WorkUnit::DoubtfulTrack => 0.0,
+        WorkUnit::MovableSource => 0.0,
         WorkUnit::TentativeSource => 6740.0,
         WorkUnit::RestoredSource => 107.0,
         WorkUnit::GroupedSource => 7740.0,

@@ -25,9 +25,9 @@ pub enum WorkUnit {
     ClosedTrack,
     ClosedNewTrack,
     ClosedNewSource,
-    /// In the work after a picture: any track, one that is associated, and a tentative source.
+    /// In the work after a picture: any track, a tentative source with an estimate, and any such source.
     MaintainedTrack,
-    DoubtfulTrack,
+    MovableSource,
     TentativeSource,
     /// A source of a saved picture from which the merge starts.
     RestoredSource,
@@ -91,7 +91,7 @@ impl Work {
             Task::Maintain(_) => {
                 let workload = registry.count_workload();
                 self.add_items(WorkUnit::MaintainedTrack, workload.track_count);
-                self.add_items(WorkUnit::DoubtfulTrack, workload.doubtful_count);
+                self.add_items(WorkUnit::MovableSource, workload.movable_count);
                 self.add_items(WorkUnit::TentativeSource, workload.tentative_count);
             }
             _ => {}
