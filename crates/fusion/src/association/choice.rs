@@ -140,12 +140,14 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let is_new_target =
                 track.as_ref().is_none_or(is_new) && (is_forming || summary.source_count > 1);
             let first_cycle = element.clutter.first_cycle.max(summary.clutter.first_cycle);
-            let is_young = self.cycle < first_cycle + MAX_DOUBT_CYCLES && !is_new_target;
-            // A source that was withheld may precede those that fit it or the group better.
+            // An element that has just arrived may precede those that fit it or the group better.
             let awaits_rivals = fit.cost >= MAX_FRAGMENT_COST
-                && element.first_cycle < element.known_since
                 && self.cycle < element.known_since + MAX_DOUBT_CYCLES;
-            let is_early = score < EARLY_MERGE_SCORE && (is_young || awaits_rivals);
+            let is_young = self.cycle < first_cycle + MAX_DOUBT_CYCLES || awaits_rivals;
+            // A head knows no births, and has all sources that it will group.
+            let was_withheld = (Cycle(1)..element.known_since).contains(&element.first_cycle);
+            let is_early = score < EARLY_MERGE_SCORE
+                && if is_new_target { awaits_rivals && was_withheld } else { is_young };
             // A radar that restarts a track sees the same end of the hull as before.
             let overlapped = track.as_ref().filter(|track| track.has_overlapped(element));
             let is_other_echo = overlapped.is_some() && fit.long_hull_probability > 0.5;
