@@ -294,6 +294,7 @@ paths:
                         changes:
                           type: [object, "null"]
                           description: The fields of a mark, null where unchanged. Null for a removal.
+                        nonce: { type: [string, "null"], description: Of its Change-Id. }
                         state: { enum: [pending, saved, unmatched, refused] }
                         cycle: { type: [integer, "null"] }
                         error: { type: [string, "null"] }

@@ -32,13 +32,15 @@ const feedTimer = setInterval(feedRadars, 500);
 let phone: Page;
 let link: string;
 let targetId: string;
+/** A second target lies 2 NM west of the boat. */
+let hasSecondTarget = false;
 
 function getAddress(id: number): string {
   return `127.${SUBNET_SUFFIX}.${id}`;
 }
 
-function fetchAshore<T>(path: string): Promise<T> {
-  return fetchJson<T>({ urls: [`http://${getAddress(ROOT_ID)}:7480`], token: "" }, path, 5000);
+function fetchFrom<T>(id: number, path: string): Promise<T> {
+  return fetchJson<T>({ urls: [`http://${getAddress(id)}:7480`], token: "" }, path, 5000);
 }
 
 function sendSentences(id: number, bodies: string[]) {
@@ -57,6 +59,7 @@ function feedRadars() {
   sendSentences(BOAT_ID, [
     `GPRMC,,A,63${minutes},N,00400.000,E,${BOAT_SPEED_KN},0,,,,A`,
     `RATTM,1,${rangeNm},${bearing},T,0,0,T,,,N,,T,,,A`,
+    ...(hasSecondTarget ? [`RATTM,2,2,270,T,${BOAT_SPEED_KN},0,T,,,N,,T,,,A`] : []),
   ]);
   sendSentences(REMOTE_ID, ["RATTM,1,1,0,T,0,0,T,,,N,,T,,,A"]);
 }
@@ -96,7 +99,7 @@ before(async () => {
     runCommand(line);
   [ROOT_ID, BOAT_ID, REMOTE_ID].forEach(startNode);
   targetId = await waitUntil(async () => {
-    const { tracks } = await fetchAshore<Picture>("/v1/picture");
+    const { tracks } = await fetchFrom<Picture>(ROOT_ID, "/v1/picture");
     const target = tracks.find(({ sources, unit }) => sources[0][0] === BOAT_ID && !unit);
     return tracks.length === 3 ? target?.id : undefined;
   });
@@ -125,7 +128,7 @@ async function saveName(name: string) {
 
 function waitForSavedName(name: string) {
   return waitUntil(async () => {
-    const { marks } = await fetchAshore<Annotations>("/v1/annotations");
+    const { marks } = await fetchFrom<Annotations>(ROOT_ID, "/v1/annotations");
     return marks.some((mark) => mark.track === targetId && mark.name === name);
   });
 }
@@ -209,4 +212,26 @@ void test("a mark that conflicts with a change ashore is shown as refused", asyn
   await waitForSavedName("Ferry");
   await tapButton("Dismiss");
   await notice.waitFor({ state: "detached" });
+});
+
+void test("the mark of a target that only the partition saw is shown at its last position", async () => {
+  await killNode(ROOT_ID);
+  hasSecondTarget = true;
+  const listWesternIds = async () => {
+    const { tracks } = await fetchFrom<Picture>(BOAT_ID, "/v1/picture");
+    return tracks.filter(({ lon }) => lon < 3.99).map(({ id }) => id);
+  };
+  const id = await waitUntil(async () => (await listWesternIds()).at(0));
+  runCommand(
+    `mark ${id} http://${getAddress(BOAT_ID)}:7480 --token-file write.token --name Dinghy --watched yes`,
+  );
+  hasSecondTarget = false;
+  await waitUntil(async () => (await listWesternIds()).length === 0);
+  startNode(ROOT_ID);
+  await getPanel(phone, "Changes").getByText("The track was not found").waitFor();
+  const desktop = await browser.openPage(link.replace(getAddress(BOAT_ID), getAddress(ROOT_ID)));
+  await waitForHeadline(desktop, "GLOBAL");
+  const stopButton = desktop.getByRole("button", { name: "Stop watching Dinghy" });
+  await stopButton.click();
+  await stopButton.waitFor({ state: "detached" });
 });

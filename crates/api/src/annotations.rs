@@ -246,6 +246,10 @@ async fn submit_edit(hub: &Arc<Hub>, headers: &HeaderMap, edit: AnnotationEdit) 
         AnnotationEdit::RemoveMark { track, expected } if hub.outbox.is_some() => {
             return outbox::submit_change(hub, nonce, (track, None, expected)).await;
         }
+        AnnotationEdit::Mark { track, .. } if track.is_partial() && !has_mark(hub, track) => {
+            let text = format!("track {track} has the ID of a partition, which only a radar marks");
+            return Err(convert_error(EditError::Invalid(text)));
+        }
         _ => edit.validate().map_err(|text| convert_error(EditError::Invalid(text)))?,
     }
     let edit = match change_id {
@@ -256,6 +260,11 @@ async fn submit_edit(hub: &Arc<Hub>, headers: &HeaderMap, edit: AnnotationEdit) 
     hub.send_request(NodeRequest::Edit(edit, EditReply(sender)));
     let result = receiver.await.unwrap_or(Err(EditError::Unconfirmed));
     result.map(|cycle| Json(Confirmation { cycle }).into_response()).map_err(convert_error)
+}
+
+fn has_mark(hub: &Hub, track: TrackId) -> bool {
+    hub.get_newest()
+        .is_some_and(|newest| newest.picture.annotations.marks.find_record(track.0).is_some())
 }
 
 fn convert_error(error: EditError) -> ApiError {

@@ -55,7 +55,7 @@ pub async fn submit_change(
     (track, changes, expected): (TrackId, Option<MarkPatch>, MarkPatch),
 ) -> Result<Response, ApiError> {
     let mut change = CrewChange { id: 0, track, changes, expected, reference: None };
-    change.to_edit(TrackId(1)).validate().map_err(describe_invalid_change)?;
+    change.to_edit(track).validate().map_err(describe_invalid_change)?;
     let picture = find_picture(hub, track).await;
     change.reference = picture
         .as_ref()
@@ -141,9 +141,10 @@ pub async fn get_entries(
     State(hub): State<Arc<Hub>>,
     _: NoParameters,
 ) -> Result<Json<Value>, ApiError> {
-    let describe_entry = |Entry { change, time, outcome, .. }| {
+    let describe_entry = |Entry { change, time, outcome, nonce }| {
         let mut value = describe_outcome(change.id, Option::as_ref(&outcome));
         value["time"] = json!(time);
+        value["nonce"] = json!(Option::map(nonce, |nonce: u64| nonce.to_string()));
         value["track"] = json!(change.track.to_string());
         value["changes"] = json!(change.changes);
         value

@@ -68,9 +68,6 @@ impl AnnotationEdit {
     /// Checks everything that needs no picture.
     pub fn validate(&self) -> Result<(), String> {
         match self {
-            Self::Mark { track, .. } if track.is_partial() => {
-                Err(format!("track {track} has the ID of a partition, which cannot be marked"))
-            }
             Self::Mark { changes, .. } if *changes == MarkPatch::default() => {
                 Err("the request sets none of name, classification, note and watched".into())
             }

@@ -3,7 +3,7 @@
 import type { Alarm, Annotations, Mark, Sighting, Vertex, Zone } from "../marks/api";
 import { CLASSIFICATIONS, DISTRESS_SIGNALS, NO_ANNOTATIONS } from "../marks/api";
 import type { BitReader } from "./bits";
-import { formatTrackId } from "./track-id";
+import { formatTrackId, parseTrackId } from "./track-id";
 
 const ANNOTATIONS_TAG = 3;
 const END_REASONS = ["merged", "lost", "expired"] as const;
@@ -28,7 +28,7 @@ export function decodeAnnotations(reader: BitReader, base = NO_ANNOTATIONS): Ann
     // The occupants follow, which only the replicas need.
     return {
       revision: readUnsigned(section),
-      marks: readTable(section, base.marks, readMark, (mark) => BigInt(mark.track)),
+      marks: readTable(section, base.marks, readMark, (mark) => parseTrackId(mark.track)),
       zones: readTable(section, base.zones, readZone, (zone) => BigInt(zone.id)),
       alarms: readTable(section, base.alarms, readAlarm, (alarm) => BigInt(alarm.id)),
     };

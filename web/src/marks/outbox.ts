@@ -13,6 +13,7 @@ const TIMEOUT_MS = 3000;
 export interface OutboxEntry {
   id: number;
   time: number;
+  nonce: string | null;
   track: string;
   /** `null` is a removal, or a field that is unchanged. */
   changes: { [Name in keyof MarkFields]: MarkFields[Name] | null } | null;
@@ -23,6 +24,9 @@ export interface OutboxEntry {
 
 /** Unset on a root, and while the radar does not answer. */
 export const outbox = signal<OutboxEntry[]>();
+
+/** The last list that the radar gave, also while it does not answer. */
+let lastEntries: OutboxEntry[] = [];
 
 export const pendingEntries = computed(
   () => outbox.value?.filter((entry) => entry.state === "pending") ?? [],
@@ -40,6 +44,11 @@ export async function pollOutbox() {
   const nodes = { urls: [location.origin], token: state.token.value };
   const answer = fetchJson<{ changes: OutboxEntry[] }>(nodes, "/v1/outbox", TIMEOUT_MS);
   outbox.value = (await answer.catch(() => undefined))?.changes;
+  lastEntries = outbox.value ?? lastEntries;
+}
+
+export function hasListedNonce(nonce: bigint): boolean {
+  return lastEntries.some((entry) => entry.nonce === String(nonce));
 }
 
 /** Returns the fields that `entry` sets. */

@@ -9,7 +9,7 @@ import * as state from "../state";
 import { browserStore, tabStore } from "../storage";
 import { type Alarm, isOpen, type MarkFields, NO_MARK, type Zone } from "./api";
 import { isSameZone, listMarkDifferences } from "./compare";
-import { outbox, pollOutbox } from "./outbox";
+import { hasListedNonce, outbox, pollOutbox } from "./outbox";
 import { getAlarmName, getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
 
 const TOKEN_NAME = "write_token";
@@ -239,11 +239,14 @@ async function submitToOutbox(
   path: string,
   body?: object,
 ): Promise<ChangeResult | undefined> {
-  const answer = await sendRequest(createNonce(), method, path, body, location.origin);
+  const nonce = createNonce();
+  const answer = await sendRequest(nonce, method, path, body, location.origin);
   if (answer.status === 403) return undefined;
   // The result reports this refusal.
   if (answer.status === 409 && answer.entryId !== undefined) await dismissEntry(answer.entryId);
   else await pollOutbox();
+  // The outbox reports the outcome of a change whose answer was lost.
+  if (answer.status === 504 && hasListedNonce(nonce)) return {};
   if (answer.status === 504)
     return {
       error:

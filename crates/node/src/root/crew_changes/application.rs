@@ -18,7 +18,7 @@ pub fn apply_change(
     let to_outcome = |result: Result<(), EditError>, success| {
         Some(result.map_or_else(|error| CrewOutcome::Refused(error.to_string()), |()| success))
     };
-    if let Err(text) = change.to_edit(TrackId(1)).validate() {
+    if let Err(text) = change.to_edit(change.track).validate() {
         return to_outcome(Err(EditError::Invalid(text)), saved);
     }
     let survivor = find_survivor(picture, change.track);
