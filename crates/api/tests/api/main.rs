@@ -7,5 +7,6 @@ mod client;
 mod cursors;
 mod forks;
 mod history_gaps;
+mod outbox;
 mod pictures;
 mod support;
