@@ -34,6 +34,22 @@ Seeds that break `balance`, from seed 1. Each row includes those above it.
 | Light zones merge only at their start; a zone is dispensable after 3 light cycles | 0 of 20 | 15 of 60 | 1 of 20 |
 | Only the list of this cycle counts, and a revision waits for it; present counts stay up to 1.3 | 0 of 20 | 2 of 60 | 0 of 20 |
 
+## Where no list arrives in time
+
+On `lossy_radar_line` a message needs over a second to the far end. The near zones divided their loads more finely, and the far ones did not follow.
+Seeds with an overloaded head, against 55% before the list:
+
+| variant | seeds |
+|---|---|
+| as above | 19 of 24 |
+| A list up to 3 cycles old is used | 22 of 24 |
+| Zones without a list merge over 12 hops | 19 of 24: all routes there are weak, so none merges |
+| **A zone without a list states no spare candidates** | 15 of 24, and 29 of 48 others |
+| the same, and such a zone ends below 0.4 nominal loads | 20 of 32 |
+| the same, and no message takes the relay beyond 8 hops from the sink | 25 of 40, but 27 with headless tracks, against about 17 |
+
+So that scenario is as bad as before. Its zones would need to agree on a cycle several seconds ahead.
+
 ## Wrong guesses
 
 - **The newest list is as good as the same list.** Far coordinators revised before the list came, and put their own new count into the last one. The counts

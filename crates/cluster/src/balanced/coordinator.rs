@@ -184,12 +184,16 @@ impl Coordinator {
     /// Returns the entry of the zone in the list of all zones. The relay fills in the coordinator.
     pub fn build_entry(&self, record: &ZoneRecord) -> ZoneEntry {
         let load = self.jumps.get_accepted_load().unwrap_or(record.load.into());
+        // A zone that gets no list would not follow the others in dividing its load more finely.
+        let is_listed = self.listless_count == 0;
+        let candidate_count =
+            if is_listed { self.candidate_count } else { record.table.get_head_count() };
         ZoneEntry {
             coordinator: 0,
             site_hash: record.site.compute_hash(),
             load: (load + self.compute_unrevised_load()) as u32,
             head_count: record.table.get_head_count() as u32,
-            candidate_count: self.candidate_count as u32,
+            candidate_count: candidate_count as u32,
             recent_fall: (self.jumps.get_peak_load() - load) as u32,
         }
     }
