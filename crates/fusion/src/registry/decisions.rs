@@ -99,7 +99,7 @@ pub fn apply_decisions(
     for owners in owners.iter().filter(|owners| owners.len() > 1) {
         for &track in &owners[1..] {
             if store.tracks[track].was_distinct_from(&store.tracks[owners[0]], problem.cycle) {
-                store.tracks[track].undo_resumption();
+                store.tracks[track].undo_resumption(store.open_cycle);
                 store.tracks.set_awaited(track, false);
             } else {
                 store.tracks.merge_track(track, owners[0], problem.cycle);

@@ -32,7 +32,8 @@ impl TrackState {
     }
 
     /// Makes a track that has lost its new sources to another what it was before it resumed.
-    pub fn undo_resumption(&mut self) {
+    pub fn undo_resumption(&mut self, open_cycle: Cycle) {
+        self.undo_cycle = open_cycle;
         let Some(state) = self.ended_state.take() else { return };
         (self.data, self.sources, self.has_ended) = (Some(state.data), state.sources, true);
         (self.fresh_since, self.absent_since) = (state.fresh_since, state.absent_since);

@@ -3,7 +3,7 @@
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Source, TrackId};
+use trackmesh_types::{Source, TrackId};
 
 use super::{
     problem::{Origin, Problem},
@@ -11,10 +11,15 @@ use super::{
     track::{Handle, TrackState},
 };
 use crate::{
-    association::assignment::{Candidate, solve_assignment},
-    estimate::Measurement,
+    association::{
+        assignment::{Candidate, solve_assignment},
+        group::{Group, Summary},
+    },
     model::score::compute_rough_distance,
 };
+
+/// A perfect fit to the prediction of a resumed track weighs as much as this many votes.
+const MAX_PREDICTION_GAIN: f64 = 20.0;
 
 /// Returns for each group the tracks whose identity goes to it, the survivor first.
 pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Handle; 2]>> {
@@ -38,7 +43,9 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
                 None => votes.push((*track, count_votes(store, sources))),
             }
         }
-        for (track, gain) in votes {
+        for (track, vote_count) in votes {
+            let gain = compute_prediction_gain(problem, members, &store.tracks[track])
+                .unwrap_or(vote_count);
             let row = *rows.entry(track).or_insert(contenders.len());
             contenders.extend((row == contenders.len()).then_some((track, group, gain)));
             if gain > contenders[row].2 {
@@ -68,31 +75,31 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
                 handle,
             )
         });
-        select_resumed_track(store, problem.cycle, group.get_measurement(), tracks);
+        // Two tracks that were distinct before a reboot are not one, so one resumption was wrong.
+        for index in 1..tracks.len() {
+            let [first, other] = [tracks[0], tracks[index]].map(|handle| &store.tracks[handle]);
+            let compute_gain = |track| compute_prediction_gain(problem, group, track);
+            if other.was_distinct_from(first, problem.cycle)
+                && compute_gain(other) > compute_gain(first)
+            {
+                tracks.swap(0, index);
+            }
+        }
     }
     owners
 }
 
-/// Two tracks that were distinct before a reboot are not one, so one of their resumptions was wrong.
-/// Moves the one whose prediction fits `measurement` better to the start of `tracks`.
-fn select_resumed_track(
-    store: &Store,
-    cycle: Cycle,
-    measurement: Option<&Measurement>,
-    tracks: &mut [Handle],
-) {
-    let compute_distance = |track: &TrackState| {
-        let predicted = track.find_ended_state(cycle)?.data.predict_to(cycle);
-        Some(compute_rough_distance(measurement?, &predicted))
-    };
-    for index in 1..tracks.len() {
-        let [first, other] = [tracks[0], tracks[index]].map(|handle| &store.tracks[handle]);
-        if other.was_distinct_from(first, cycle)
-            && compute_distance(other) < compute_distance(first)
-        {
-            tracks.swap(0, index);
-        }
-    }
+/// Returns how well `group` fits the prediction of `track`, if that has just resumed. Its sources are
+/// then all equally new, so they cannot vote by their ages.
+fn compute_prediction_gain(
+    problem: &Problem,
+    group: &Group<Handle>,
+    track: &TrackState,
+) -> Option<f64> {
+    let predicted = track.find_ended_state(problem.cycle)?.data.predict_to(problem.cycle);
+    let members = group.elements.iter().map(|&index| &problem.associator.elements[index]);
+    let distance = compute_rough_distance(&Summary::compute(members)?.fused, &predicted);
+    Some(MAX_PREDICTION_GAIN / (1.0 + distance))
 }
 
 /// Each source votes with the square root of its age plus that of its binding.

@@ -201,6 +201,9 @@ fn find_end_reason(
     expiry_cycle: Cycle,
 ) -> Option<EndReason> {
     let (data_cycle, cycle) = (track.data?.cycle, store.open_cycle);
+    if previous_cycle.is_some_and(|cycle| cycle < track.undo_cycle) {
+        return None;
+    }
     if track.is_superseded {
         return Some(EndReason::Lost);
     }

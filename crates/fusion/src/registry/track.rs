@@ -153,6 +153,8 @@ pub struct TrackState {
     pub first_data: Option<Arc<BoundaryData>>,
     /// What it was before it last resumed after the end of its sources.
     pub ended_state: Option<Box<EndedState>>,
+    /// The first picture after its resumption was undone, which must show it as stale.
+    pub undo_cycle: Cycle,
     pub domain_evidence: DomainEvidence,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
     pub earlier_altitude: Option<MeasuredAltitude>,
