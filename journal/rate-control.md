@@ -1,6 +1,6 @@
 # One rate control
 
-A radar no longer lengthens its own period. [source-budget.md](source-budget.md) has what replaced that.
+A radar no longer lengthens its own period. [airtime-budget.md](airtime-budget.md) has what replaced that.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # One budget for new sources
 
+Replaced by [airtime-budget.md](airtime-budget.md). The backlog at the root is still as described here.
+
 ## Problem
 
 `narrowband` broke promises during its start on 8 of 8 seeds, and `shared-channel` on 6 of 6: moved IDs, doubles, and tracks that were too

@@ -85,6 +85,8 @@ pub struct LabelTable {
     pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
     claims: PendingClaims,
+    /// The picture of this cycle has every accepted claim.
+    claimed_cycle: Cycle,
     log: SourceLog,
     /// Of the first list since which the profile has had barometric altitudes.
     barometric_sequence: Option<LogSequence>,
@@ -211,6 +213,11 @@ impl LabelTable {
     /// Returns the numbers of the tracks whose claims are pending, sorted.
     pub fn list_claimed_numbers(&self) -> Vec<TrackNumber> {
         self.claims.list_numbers()
+    }
+
+    /// Returns whether a root merge has logged the list with `sequence`.
+    pub fn is_acknowledged(&self, sequence: LogSequence) -> bool {
+        self.log.is_acknowledged(sequence)
     }
 
     pub fn has_claims(&self) -> bool {
@@ -374,7 +381,7 @@ impl LabelTable {
         let claim_share = if self.level.is_saturated() { MAX_CLAIM_SHARE } else { 1.0 };
         let max_claim_count = ((claim_share * self.entries.len() as f64) as usize)
             .max(MIN_CLAIM_COUNT)
-            .min(if has_next_page { 0 } else { self.page_size.get_max_change_count() });
+            .min(if has_next_page { 0 } else { self.page_size.get_max_claim_count() });
         let claims = self.claims.select_claims(self.next_sequence, max_claim_count);
         self.next_sequence += 1;
         SyncRequest {
@@ -394,6 +401,7 @@ impl LabelTable {
             }),
             upload,
             claims,
+            has_unsaved_claims: self.version < self.claimed_cycle,
             last_states: if is_joining { self.last_states.clone() } else { Vec::new() },
         }
     }
@@ -430,6 +438,7 @@ impl LabelTable {
             rejected_numbers.map(|numbers| self.claims.resolve_claims(update.sequence, numbers));
         for LabelClaim { number, label, .. } in accepted.into_iter().flatten() {
             self.set_label(number, label, update.scope, sequence, update.are_claims_redundant);
+            self.claimed_cycle = self.list_cycle + 1;
         }
         for &(number, label) in &update.changes {
             self.claims.remove_claim(number);

@@ -66,6 +66,11 @@ impl PageSize {
         (800 * self.get_unit_count()).saturating_sub(event_count) * 120 / 800
     }
 
+    /// The smallest page has no claims, so that the ends in it travel in one frame.
+    pub(crate) fn get_max_claim_count(self) -> usize {
+        (300 * (self.get_unit_count() - 1)).min(2000)
+    }
+
     pub(crate) fn get_max_change_count(self) -> usize {
         (400 * self.get_unit_count()).min(2000)
     }
@@ -219,6 +224,8 @@ pub struct SyncRequest {
     /// scope, only the labels that partitions have changed. Sorted by number, and paged.
     pub upload: Option<Vec<UploadedLabel>>,
     pub claims: Vec<LabelClaim>,
+    /// Some accepted claims may be in no saved picture, so another root merge needs all labels.
+    pub has_unsaved_claims: bool,
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
     pub last_states: Vec<(Cycle, Track)>,

@@ -70,7 +70,7 @@ use crate::{
 const MAX_ADVERTISEMENT_OVERHEAD_BYTES: usize = 32 + 9 * MAX_SCOPE_DISCS;
 /// Above this busy share, queues last into the next cycle.
 const MAX_PLANNED_SHARE: f64 = 0.8;
-/// The load of a neighbour counts for this long after it was last heard.
+/// The load of a neighbour counts for this long after it has arrived.
 const LOAD_LIFETIME: Micros = 1500 * MILLISECOND;
 const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
 
@@ -328,7 +328,7 @@ impl Mesh {
 
     /// Returns how busy the channel around this node was in the last second. It changes twice a cycle.
     pub fn get_channel_load(&self) -> ChannelLoad {
-        let peers = self.peers.values().filter(|peer| self.now - peer.heard_at < LOAD_LIFETIME);
+        let peers = self.peers.values().filter(|peer| self.now - peer.load_time < LOAD_LIFETIME);
         let reports = peers.map(|peer| peer.load).chain([self.radio.queue.meter.report]);
         reports.fold(ChannelLoad::default(), |load, report| ChannelLoad {
             busy_share: load.busy_share.max(f32::from(report.busy_share) / 255.0),
@@ -340,6 +340,7 @@ impl Mesh {
     pub fn get_path_busy_share(&self) -> f64 {
         let next_hop = self.get_sink().and_then(|sink| sink.next_hop);
         let relay = next_hop.and_then(|id| self.peers.get(&PeerKey::on_radio(id)));
+        let relay = relay.filter(|peer| self.now - peer.load_time < 2 * LOAD_LIFETIME);
         // The decrement lets a value expire in a routing loop.
         let upstream_share = relay.map_or(0, |peer| peer.load.path_busy_share.saturating_sub(1));
         f64::from(self.get_channel_load().busy_share).max(f64::from(upstream_share) / 255.0)

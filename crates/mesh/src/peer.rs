@@ -128,6 +128,8 @@ pub struct Peer {
     pub hub_at: Micros,
     pub offers: Offers,
     pub load: LoadReport,
+    /// When `load` arrived. Other frames of the peer can go on while its hellos are lost.
+    pub load_time: Micros,
     /// The airtime that tracks usually take on the peer's radio in a cycle.
     pub track_load: Micros,
     /// The peer sends a heartbeat in place of every second beacon.
@@ -170,6 +172,7 @@ impl Default for Peer {
             hub_at: LONG_AGO,
             offers: Offers::default(),
             load: LoadReport::default(),
+            load_time: LONG_AGO,
             track_load: 0,
             sends_heartbeats: false,
             hello_delay: 0,

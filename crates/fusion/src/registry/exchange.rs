@@ -44,6 +44,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         store.radars.get(&radar).map_or(store.base_cycle, |state| state.sync_cycle + 1);
     let is_base_outdated =
         label_cycle > store.base_cycle.min(heard_cycle) + SAVED_PICTURE_LAG_CYCLES;
+    let base_cycle = store.base_cycle;
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
@@ -52,6 +53,8 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     {
         return None;
     }
+    // The picture from which this root merge has started can lack what its predecessor accepted.
+    state.has_all_labels &= !(request.has_unsaved_claims && state.sync_cycle <= base_cycle);
     let logged_cycle = state.log.newest_time.cycle;
     let is_log_current = state.log.apply_page(&request.log_page)
         && state.log.sequence == request.log_page.time.sequence;

@@ -1,9 +1,9 @@
 //! Sources whose radar finds their labels among the announcements of its neighbours.
 
-use trackmesh_fusion::{ErrorProfile, LabelClaim, ReportingState, correlate_tracks};
+use trackmesh_fusion::{ErrorProfile, LabelClaim, Registry, ReportingState, correlate_tracks};
 use trackmesh_types::*;
 
-use crate::network::{Network, create_labelled_report, create_report};
+use crate::network::{Network, STALE_LIMIT_CYCLES, create_labelled_report, create_report};
 
 const TARGET_COUNT: u16 = 60;
 /// The index of the radar that reaches no head.
@@ -78,6 +78,26 @@ fn claims_survive_lost_requests_and_replies_and_ends_meanwhile() {
         let picture = network.run_cycles(3);
         network.assert_consistent(&picture);
     }
+}
+
+#[test]
+fn a_new_leader_gets_the_unsaved_claims_with_its_first_exchange() {
+    let mut network = create_network();
+    let saved = network.run_cycle();
+    let claims = find_claims(&mut network, |_| 10.0);
+    network.radars[CLAIMANT].labels.add_claims(claims);
+    network.exchange_labels();
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    // A change that is not saved yet withholds the digest, which would show the missing labels too.
+    network.radars[CLAIMANT].has_dead_head = false;
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(99, 99));
+    network.send_reports();
+    network.registry.build_picture(network.cycle);
+    network.exchange_labels_of(saved.cycle);
+    network.radars[CLAIMANT].has_dead_head = true;
+    network.send_reports();
+    let picture = network.registry.build_picture(network.cycle);
+    assert!(picture.tracks.iter().all(|track| track.sources.len() == 4));
 }
 
 #[test]

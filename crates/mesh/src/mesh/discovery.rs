@@ -109,7 +109,7 @@ impl Mesh {
                 .filter(|_| state.flags & NodeState::IS_SINK != 0)
                 .map(|record| record.candidacy);
             if arrival.peer.interface == Interface::Radio {
-                peer.load = state.load;
+                (peer.load, peer.load_time) = (state.load, self.now);
                 peer.track_load = decode_age(state.track_load_ms);
                 peer.hello_delay = (decode_age(state.hello_delay_ms)
                     + self.radio.queue.get_hello_delay(self.now))

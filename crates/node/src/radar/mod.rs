@@ -4,6 +4,7 @@ pub mod admission;
 pub mod clutter;
 pub mod correlator;
 pub mod dispatch;
+pub mod ends;
 pub mod feed;
 pub mod rate_control;
 pub mod role;

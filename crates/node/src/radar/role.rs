@@ -25,6 +25,7 @@ use crate::{
         clutter::ClutterFilter,
         correlator::Correlator,
         dispatch::{Dispatcher, withhold_report},
+        ends::EndReporter,
         feed::{CycleList, Feed},
         rate_control::{Channel, RateControl},
     },
@@ -39,8 +40,6 @@ const FEW_UNLABELLED_COUNT: usize = 10;
 const MAX_PENDING_COUNT: usize = 12;
 /// An end that is unsaved after this many lists goes ahead of tracks, before its track is a ghost.
 const LATE_END_LIST_COUNT: u32 = 3;
-/// On a saturated channel, more ends of one list than this travel only in the request.
-const MAX_REPORTED_END_COUNT: usize = 32;
 /// The reply to an urgent request is long, and is not asked for again within this time.
 const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 /// An urgent request is repeated at this time, when even the slowest cycle has been saved.
@@ -91,8 +90,7 @@ pub struct Radar {
     pub shedding: Shedding,
     /// As of the last list.
     reporting: Option<ReportingState>,
-    /// The last report left the ends of its list to the request.
-    has_bulk_ends: bool,
+    ends: EndReporter,
     /// The last cycle whose report stands in for the request.
     omitted_cycle: Cycle,
     /// The tracks that `prepare_report` has left out, of the last list and of all lists.
@@ -131,7 +129,7 @@ impl Radar {
             rate_control: RateControl::default(),
             reporting: None,
             shedding: Shedding::default(),
-            has_bulk_ends: false,
+            ends: EndReporter::default(),
             omitted_cycle: Cycle(0),
             rejected_count: 0,
             total_rejected_count: 0,
@@ -319,11 +317,9 @@ impl Radar {
             reported_count: report.tracks.len() as u32,
             withheld_count: self.shedding.clutter_count,
         });
-        // A page of the source log states many ends in a tenth of the bytes.
-        self.has_bulk_ends = level.is_saturated() && absent_tracks.len() > MAX_REPORTED_END_COUNT;
-        if self.has_bulk_ends {
-            absent_tracks.clear();
-        }
+        self.ends.select_ends(absent_tracks, level.is_saturated(), |list| {
+            self.labels.is_acknowledged(list)
+        });
         let plane = LocalPlane::new(report.origin.into());
         for (label, position_m) in withheld.coasting {
             absent_tracks.push((Absence::Coasting(label), plane.unproject(position_m)));
@@ -343,8 +339,8 @@ impl Radar {
         let level = self.rate_control.get_level();
         let period = level.get_sync_period();
         let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
-        (pending.count() <= MAX_PENDING_COUNT || (level.is_overloaded() && !self.lacks_many_labels()))
-            && !self.has_bulk_ends
+        pending.count() <= MAX_PENDING_COUNT * if level.is_overloaded() { 2 } else { 1 }
+            && !self.ends.has_bulk_ends
             // Nothing confirms an end in a report, and the radar may fail before its next request.
             && (level.is_saturated() || !self.labels.has_unsaved_ends())
             && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
@@ -542,11 +538,12 @@ impl Radar {
         }
         let has_late_end = (request.log_page.ends.iter())
             .any(|end| end.sequence + LATE_END_LIST_COUNT <= request.log_page.time.sequence);
-        let priority = if is_urgent || has_late_end || self.has_bulk_ends || is_for_open_picture {
-            Priority::Control
-        } else {
-            Priority::Background
-        };
+        let priority =
+            if is_urgent || has_late_end || self.ends.has_bulk_ends || is_for_open_picture {
+                Priority::Control
+            } else {
+                Priority::Background
+            };
         context.send_payload(
             Destination::Sink,
             priority,

@@ -50,6 +50,8 @@ pub struct RequestMessage {
     pub last_states: Vec<LastStateMessage>,
     #[prost(message, optional, tag = "17")]
     pub declared_alignment: Option<AlignmentMessage>,
+    #[prost(bool, tag = "18")]
+    pub has_unsaved_claims: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

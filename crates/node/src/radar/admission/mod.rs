@@ -47,6 +47,9 @@ const MAX_PRIMARY_CYCLES: f64 = 4.0;
 const GOAL_SHARES: [f64; 2] = [0.95, 0.85];
 /// The primary sources that a saturated neighbourhood still sends in a cycle, for each bit/s.
 const MIN_SOURCES_PER_BIT_S: f64 = 0.0003;
+/// Without a backlog, a radar sends at least this many secondary sources a cycle. They are those that
+/// matched no label, so most need a test at the root.
+const REMAINDER_RATE: f64 = 64.0;
 
 /// What limits the new tracks of one list.
 pub struct Limits {
@@ -76,7 +79,7 @@ impl Limits {
             merge_cycles: self.load.merge_cycles.into(),
             busy_share: self.busy_share,
             goal_share: GOAL_SHARES[1],
-            min_rate: if self.load.backlog_cycles == 0 { self.track_count as f64 } else { 0.0 },
+            min_rate: if self.load.backlog_cycles == 0 { REMAINDER_RATE } else { 0.0 },
         };
         let primary = Supply {
             channel_cycles: (PRIMARY_TIME_SHARE * secondary.channel_cycles).min(MAX_PRIMARY_CYCLES),

@@ -120,16 +120,14 @@ fn secondary_sources_wait_while_neighbours_announce_labels() {
 }
 
 #[test]
-fn the_last_secondary_sources_leave_together_once_there_is_no_backlog() {
+fn secondary_sources_wait_for_no_announcement_once_there_is_no_backlog() {
     let create_limits = |cycle: Cycle| Limits {
         hears_labels: true,
         busy_share: 0.9,
         ..create_limits(u8::from(cycle.0 < FIRST_CYCLE + 7), cycle)
     };
-    assert_eq!(
-        count_secondary(&admit_tracks(8, 2, create_limits))[6..],
-        [0, SECONDARY_NUMBERS.len()]
-    );
+    let counts = count_secondary(&admit_tracks(8, 2, create_limits));
+    assert!(counts[6] == 0 && counts[7] >= REMAINDER_RATE as usize, "{counts:?}");
 }
 
 #[test]
