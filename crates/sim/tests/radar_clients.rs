@@ -33,3 +33,21 @@ fn clients_with_moving_boxes_keep_every_promise_through_a_partition_and_a_restar
     .unwrap();
     assert!(box_count > 14 + 12, "box_count is {box_count}, so the boxes hardly moved");
 }
+
+#[test]
+fn twenty_clients_of_the_whole_picture_share_a_slow_channel() {
+    let text = "
+        duration_s = 40
+        warmup_s = 12
+        radio = { channel = 'shared', rate_mbit_s = 2 }
+        roots = [{ position_km = [25, 5] }]
+        radars = [{ kind = 'boat', count = 20, area_km = [0, 0, 50, 30], speed_mps = [5, 20] }]
+        targets = [{ domain = 'surface', count = 2000, area_km = [0, 0, 50, 30], speed_mps = [1, 20] }]
+        radar_clients = [{ count = 20, start_s = 12 }]";
+    let scenario = Scenario::parse(text, "test.toml".as_ref()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    simulate(&scenario, Options::default(), directory.path(), drop).unwrap();
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    assert!(report.has_passed(), "{}", report.format_summary());
+    assert!(report.afloat_age_ms.unwrap().p50 < 800, "{}", report.format_summary());
+}

@@ -70,7 +70,10 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
     // The digest would show the missing labels only after a cycle without a changed binding.
-    state.has_all_labels &= !(state.is_inherited && is_base_outdated && request.cursor.is_some());
+    // A picture of one area has only some of the tracks of a radar.
+    let track_count = request.sensor.map_or(0, |sensor| sensor.track_count as usize);
+    let lacks_labels = is_base_outdated || state.bindings.len() < track_count * 9 / 10;
+    state.has_all_labels &= !(state.is_inherited && lacks_labels && request.cursor.is_some());
     state.is_inherited = false;
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);

@@ -110,7 +110,11 @@ pub fn build_picture(
     picture.next_track_id = store.tracks.next_id;
     store.radars.values_mut().for_each(|radar| radar.prune_expired_sources(cycle));
     picture.radars.extend(store.radars.iter().filter_map(|(&id, radar)| {
-        radar.to_coverage(id, cycle, unpublished_counts.get(&id).copied().unwrap_or(0))
+        radar.to_coverage(
+            id,
+            (store.scope, cycle),
+            unpublished_counts.get(&id).copied().unwrap_or(0),
+        )
     }));
     picture.radars.sort_unstable_by_key(|radar| radar.id);
     (store.radars.iter().filter_map(|(&id, radar)| radar.alignment.to_saved_correction(id)))

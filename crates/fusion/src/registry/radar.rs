@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth,
+    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth, Scope,
     SourceState, TrackId, TrackNumber,
 };
 
@@ -256,7 +256,7 @@ impl RadarState {
     pub fn to_coverage(
         &self,
         id: NodeId,
-        cycle: Cycle,
+        (scope, cycle): (Scope, Cycle),
         unpublished_count: usize,
     ) -> Option<RadarCoverage> {
         let SensorState { position, range_m, domains, health, track_count, is_starting, .. } =
@@ -268,8 +268,11 @@ impl RadarState {
         let expired =
             self.expiry_cycles.keys().filter(|number| !self.bindings.contains_key(number));
         let unlisted_count = unbound_count.saturating_sub(expired.count()) + unpublished_count;
-        let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
-            && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
+        // The tolerance is for new tracks. What a partition lacks of a radar that has just joined is old.
+        let has_just_joined = scope != Scope::Global && cycle <= self.synced_since + 1;
+        let is_incomplete = (has_just_joined && unlisted_count > 0)
+            || (unlisted_count > MAX_UNLISTED_COUNT
+                && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count));
         Some(RadarCoverage {
             age_cycles: self.compute_age_cycles(cycle).max(
                 (is_incomplete
@@ -316,7 +319,8 @@ mod tests {
         radar.sensor.as_mut().unwrap().track_count = 27;
         let binding = Binding::new(Handle::default(), LogTime { sequence: 1, cycle }, None, cycle);
         radar.bindings.extend((0..28).map(|number| (number, binding)));
-        let ages = [2, 3].map(|count| radar.to_coverage(id, cycle, count).unwrap().age_cycles);
+        let ages = [2, 3]
+            .map(|count| radar.to_coverage(id, (Scope::Global, cycle), count).unwrap().age_cycles);
         assert_eq!(ages, [0, 1]);
     }
 }

@@ -280,3 +280,41 @@ fn a_radar_that_was_briefly_global_doubles_no_target_of_its_partition() {
         network.assert_consistent(&picture);
     }
 }
+
+#[test]
+fn a_partition_root_with_the_picture_of_one_area_asks_for_all_labels_at_once() {
+    let mut network = Network::new(1, 20);
+    let saved = network.run_cycles(5);
+    start_partition(
+        &mut network,
+        Some(&saved.filter_tracks(|track| track.id <= saved.tracks[4].id)),
+    );
+    // A reply has no digest while a binding is newer than the last picture.
+    let pictures = [30, 31].map(|target| {
+        network.radars[0].number_by_target.insert(target, target);
+        network.exchange_labels_of(network.cycle - 1);
+        network.run_cycle()
+    });
+    assert_eq!(list_ids(&pictures[1])[..20], list_ids(&saved));
+    assert_eq!(pictures[1].radars[0].age_cycles, 0);
+}
+
+#[test]
+fn a_new_partition_shows_no_radar_as_watching_while_it_lacks_one_of_its_tracks() {
+    for (extra_count, expected_age_cycles) in [(0, 0), (1, 1)] {
+        let mut network = Network::new(1, 50);
+        let saved = network.run_cycles(5);
+        let kept_ids = &list_ids(&saved)[extra_count..];
+        let mut base = saved.filter_tracks(|track| kept_ids.contains(&track.id));
+        base.radars.clear();
+        start_partition(&mut network, Some(&base));
+        network.radars[0].has_dead_head = true;
+        network.exchange_labels_of(network.cycle - 1);
+        let picture = network.registry.build_picture(network.cycle);
+        assert_eq!(picture.tracks.len(), 50 - extra_count);
+        assert_eq!(
+            picture.radars[0].age_cycles, expected_age_cycles,
+            "extra_count is {extra_count}"
+        );
+    }
+}

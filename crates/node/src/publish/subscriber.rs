@@ -214,12 +214,12 @@ impl Subscriber {
             _ if view.get_last_cycle(scope) == previous_cycle => !context.mesh.is_sink_in_doubt(),
             _ => context.mesh.is_sink_confirmed_since(context.get_cycle_start(cycle)),
         };
-        let fetch = view.fetch.take_if(|fetch| {
-            // The next input may confirm the sink.
-            relay.has_new_objects |= fetch.missing.is_empty() && !is_joined;
-            fetch.missing.is_empty() && is_joined && !self.changes.is_due_soon(now, cycle)
-        })?;
-        view.adapt_period(now, now - context.get_cycle_start(cycle));
+        let has_arrived = view.fetch.as_ref()?.missing.is_empty();
+        // The next input may confirm the sink.
+        relay.has_new_objects |= has_arrived && !is_joined;
+        let is_complete = has_arrived && is_joined && !self.changes.is_due_soon(now, cycle);
+        view.adapt_period(now, relay.get_newest_cycle(), is_complete);
+        let fetch = view.fetch.take_if(|_| is_complete)?;
         let picture =
             self.store.assemble_picture(self.store.find_summary(scope, cycle)?, &fetch.tiles);
         let picture = view.last.insert(Arc::new(picture)).clone();

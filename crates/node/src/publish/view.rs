@@ -21,12 +21,9 @@ const MAX_NEAR_DISTANCE_M: f64 = 50e3;
 const MAX_LISTED_TILE_COUNT: usize = 256;
 /// A slow view takes only the cycles that are multiples of this, which costs under half the bytes.
 const SLOW_PERIOD_CYCLES: u64 = 4;
-/// A view becomes slow once its pictures have been this late for this long, by urgency. Until then
-/// it may be catching up, through the deltas that the others take too.
-const MAX_DELAY: Duration = Duration::from_secs(2);
-const MAX_LATE_DURATIONS: [Duration; 2] = [Duration::from_secs(16), Duration::from_secs(8)];
-/// A slow view whose picture is at most this late takes every cycle again.
-const MAX_RECOVERED_DELAY: Duration = Duration::from_secs(1);
+/// A view is slow while its fetches take longer than this, by urgency. A near one rather catches up
+/// through the deltas that its neighbours take too.
+const MAX_FETCH_DURATIONS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(2)];
 
 pub struct Fetch {
     pub directory: Arc<Directory>,
@@ -35,6 +32,7 @@ pub struct Fetch {
     pub missing: Vec<Link>,
     /// `missing` has been extended by the marks and zones, which follow from the other parts.
     pub has_listed_records: bool,
+    started_at: Instant,
     /// The count of `missing` and the bytes of it that have arrived, and when those last changed.
     pub progress: ((usize, usize), Instant),
 }
@@ -47,8 +45,6 @@ pub struct View {
     /// The last picture that was complete, of any scope.
     pub last: Option<Arc<Picture>>,
     pub is_slow: bool,
-    /// Since when each picture has been late.
-    late_since: Option<Instant>,
     range: Option<TileRange>,
 }
 
@@ -62,13 +58,13 @@ impl View {
             fetch: None,
             last: None,
             is_slow: false,
-            late_since: None,
+
             range,
         }
     }
 
     pub fn reset_transfer(&mut self) {
-        (self.fetch, self.is_slow, self.late_since) = (None, false, None);
+        (self.fetch, self.is_slow) = (None, false);
     }
 
     pub fn get_last_cycle(&self, scope: Scope) -> Option<Cycle> {
@@ -115,12 +111,15 @@ impl View {
 
     /// Starts to fetch the newest picture, if that is due.
     pub fn start_fetch(&mut self, now: Instant, relay: &Relay, store: &Store) -> Option<&Fetch> {
-        let (&cycle, directory) = relay.directories.last_key_value()?;
-        let last_cycle = self.get_last_cycle(relay.scope);
-        let is_skipped = self.is_slow
-            && cycle.0 % SLOW_PERIOD_CYCLES != 0
-            && last_cycle.is_some_and(|last| cycle < last + 3 * SLOW_PERIOD_CYCLES);
-        if last_cycle >= Some(cycle) || is_skipped {
+        let (newest_cycle, last_cycle) =
+            (relay.get_newest_cycle(), self.get_last_cycle(relay.scope));
+        // A round cycle that is any older would be too late for the clients.
+        let mut recent = relay.directories.range(newest_cycle - (SLOW_PERIOD_CYCLES / 2)..).rev();
+        let takes_any = !self.is_slow
+            || last_cycle.is_none_or(|last| newest_cycle > last + 4 * SLOW_PERIOD_CYCLES);
+        let (&cycle, directory) =
+            recent.find(|(cycle, _)| takes_any || cycle.0.is_multiple_of(SLOW_PERIOD_CYCLES))?;
+        if last_cycle >= Some(cycle) {
             return None;
         }
         let tiles = self.list_tiles(directory);
@@ -131,16 +130,19 @@ impl View {
             directory: directory.clone(),
             tiles,
             has_listed_records: false,
+            started_at: now,
             progress: (Default::default(), now),
         }))
     }
 
-    /// Takes the `delay` of a complete picture since the start of its cycle.
-    pub fn adapt_period(&mut self, now: Instant, delay: Duration) {
-        self.late_since = (delay > MAX_DELAY).then(|| self.late_since.unwrap_or(now));
-        self.is_slow = match self.late_since {
-            Some(time) if now - time > MAX_LATE_DURATIONS[self.urgency as usize] => true,
-            _ => self.is_slow && delay > MAX_RECOVERED_DELAY,
+    /// Call it while a fetch runs, and before it ends if it `is_complete`.
+    pub fn adapt_period(&mut self, now: Instant, newest_cycle: Cycle, is_complete: bool) {
+        let Some(Fetch { started_at, ref directory, .. }) = self.fetch else { return };
+        let is_late = now - started_at > MAX_FETCH_DURATIONS[self.urgency as usize];
+        self.is_slow = match is_complete {
+            // A few deltas arrive sooner than the next round cycle.
+            true => is_late && newest_cycle >= directory.cycle + SLOW_PERIOD_CYCLES,
+            false => is_late || self.is_slow,
         };
     }
 }
