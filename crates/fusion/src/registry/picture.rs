@@ -234,15 +234,7 @@ fn find_end_reason(
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
             && track.sources.iter().all(could_report_restart);
         let cycle_count = if was_heard { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES };
-        // A radar that returns binds a reused number before the report that may resume `track`.
-        let is_reported_again = |&source: &Source| {
-            store.find_binding(source).is_some_and(|binding| {
-                let radar = &store.radars[&source.radar];
-                store.tracks[binding.track].data.is_some()
-                    && radar.is_active(cycle)
-                    && radar.synced_since + MIN_RESTART_CYCLES <= cycle
-            })
-        };
+        let is_reported_again = |&source: &Source| is_reported_again(store, source);
         let end_cycle = compute_end_cycle(store, track, previous_cycle);
         if end_cycle + cycle_count <= cycle || track.sources.iter().all(is_reported_again) {
             return Some(EndReason::Lost);
@@ -316,16 +308,34 @@ fn find_altitude_m(store: &Store, track: &TrackState) -> Option<f64> {
     (data.cycle <= oldest_cycle || radars.any(can_hold)).then_some(altitude.metres)
 }
 
-/// Returns the sources of an ended track whose radars have not given their numbers to others.
-fn list_unused_names(store: &Store, track: &TrackState) -> impl Iterator<Item = Source> {
-    track.sources.iter().copied().filter(|&source| store.find_binding(source).is_none())
+/// Returns whether the number of the ended `source` names another track. A radar that returns binds a
+/// reused number before the report that may resume the old track, so that takes `MIN_RESTART_CYCLES`.
+fn is_reported_again(store: &Store, source: Source) -> bool {
+    store.find_binding(source).is_some_and(|binding| {
+        let radar = &store.radars[&source.radar];
+        store.tracks[binding.track].data.is_some()
+            && radar.is_active(store.open_cycle)
+            && radar.synced_since + MIN_RESTART_CYCLES <= store.open_cycle
+    })
+}
+
+/// Returns the sources of an ended track whose radars have not given their numbers to others, or else
+/// those whose radars have only just stated that.
+fn list_unused_names(store: &Store, track: &TrackState) -> Arc<[Source]> {
+    let sources = track.sources.iter().copied();
+    let unused: Arc<[_]> = sources.clone().filter(|&s| store.find_binding(s).is_none()).collect();
+    if unused.is_empty() {
+        sources.filter(|&s| !is_reported_again(store, s)).collect()
+    } else {
+        unused
+    }
 }
 
 /// A partition cannot know whether a radar outside it has ended a source, so it lists such sources
 /// only for a track that has no other.
 fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
     let sources: Arc<[Source]> = match store.scope {
-        _ if track.has_ended => list_unused_names(store, track).collect(),
+        _ if track.has_ended => list_unused_names(store, track),
         Scope::Partial { .. } => {
             track.sources.iter().copied().filter(|&source| !store.is_outside(source)).collect()
         }
