@@ -23,4 +23,6 @@ A trace showed 400 kB a second on a channel of 250. Each heartbeat or time probe
 | the same with link tests | 21 of 40 |
 | the same, also for messages to the sink | 24 of 40 |
 
+With that limit on background messages too, radars were not watching on 14 of 104 seeds, against 3 before. Those are now exempt.
+
 `shared-channel` has the same median track age (315 and 235 ms against 308 and 236), and 4% fewer bytes. The remaining gaps come from an election of 1.3 s, and the hellos of the partition that forms meanwhile.

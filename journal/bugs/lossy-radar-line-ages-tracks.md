@@ -12,4 +12,6 @@ within 15 cycles. Radars are then also not watching, and some targets and source
 
 **Fix.** A message whose route takes over a third of its remaining lifetime gets copies like tracks without slack, and is not held. Of 24 seeds, those with a radar that is not watching fell from 23 to 1, and those with missing targets or sources from 2 to none.
 
+The root merge also repeated each detour four times, and took its head for failed, since a receipt needed 1.6 s and had 200 ms. That timeout now follows the length of the route.
+
 **Open.** Tracks were still too old on 6 of those seeds, with about 45 detours a cycle: [the heads kept changing](radar-line-changes-heads.md).

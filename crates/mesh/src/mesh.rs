@@ -307,6 +307,13 @@ impl Mesh {
         }
     }
 
+    /// Returns the least time for a message to `origin` and its answer, if a message of that node
+    /// has lately arrived here.
+    pub fn estimate_round_trip(&self, origin: NodeId) -> Option<Duration> {
+        let hop_count = self.reverse_paths.get_hop_count(origin)?;
+        Some(to_duration(2 * Micros::from(hop_count) * self.radio.get_hop_delay()))
+    }
+
     /// Returns the messages of this node that no next hop has acknowledged yet, in any order.
     pub fn list_unacknowledged(&self) -> impl Iterator<Item = &[u8]> {
         let is_own_message = |packet: &&Packet| {

@@ -84,7 +84,7 @@ fn a_constant_delay_of_220_ms_causes_no_picture_gap() {
     assert_no_picture_gap(create_scenario(50, delayed), delayed, 0..3);
 }
 
-/// Without jitter, about one seed in 30 has a gap.
+/// Three seeds in ten have a gap if only retries are sent twice.
 #[test]
 fn a_lossy_backbone_with_a_long_delay_rarely_causes_a_picture_gap() {
     let lossy = BackboneConfig { loss: 0.3, delay_ms: 150.0, ..Default::default() };

@@ -259,6 +259,7 @@ impl Router<'_> {
     /// node that is down would take the airtime of all its neighbours.
     pub(super) fn limits_detours(&self, packet: &Packet) -> bool {
         self.radio.queue.is_contended()
+            && packet.header.priority != Priority::Background
             && !matches!(packet.header.target, Target::Sink { .. })
             && matches!(packet.header.kind, PayloadKind::Message | PayloadKind::TimeProbe)
     }

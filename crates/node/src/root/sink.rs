@@ -194,6 +194,9 @@ impl Sink {
         }
         if let Some(merge) = &mut self.merge {
             merge.detours.record_contact(now, context.get_cycle(), origin, entry);
+            if let Some(round_trip) = context.mesh.estimate_round_trip(origin) {
+                merge.detours.record_round_trip(origin, round_trip);
+            }
             if payload.first() == Some(&CLUSTER_REPORT_TAG) && origin != context.id {
                 merge.detours.record_head(origin);
             }

@@ -59,6 +59,8 @@ struct Contact {
     time: Instant,
     /// The replica that heard the node, and so has a route to it.
     entry: NodeId,
+    /// The least time until it can answer, or zero if that is unknown.
+    round_trip: Duration,
 }
 
 struct PendingReport {
@@ -125,7 +127,12 @@ impl Detours {
             self.begin_cycle(now);
         }
         self.first_cycle.get_or_insert(cycle);
-        self.contacts.insert(node, Contact { cycle, time: now, entry });
+        self.contacts.insert(node, Contact { cycle, time: now, entry, round_trip: Duration::ZERO });
+    }
+
+    /// Call it after `record_contact`, if the route of that payload is known.
+    pub fn record_round_trip(&mut self, node: NodeId, round_trip: Duration) {
+        self.contacts.entry(node).and_modify(|contact| contact.round_trip = round_trip);
     }
 
     pub fn record_head(&mut self, head: NodeId) {
@@ -272,7 +279,9 @@ impl Detours {
             let is_held = !needs_substitute && substitution_time.is_some();
             let is_due = |contact: &&Contact| {
                 !is_held
-                    && report.send_time.is_none_or(|time| contact.time >= time + RECEIPT_TIMEOUT)
+                    && report
+                        .send_time
+                        .is_none_or(|time| contact.time >= time + self.get_receipt_timeout(head))
             };
             if let Some(&Contact { entry, .. }) = self.contacts.get(&head).filter(is_due) {
                 (report.attempt, report.send_time) = (Attempt::Unconfirmed, Some(now));
@@ -281,6 +290,12 @@ impl Detours {
             self.pending_reports.push(report);
         }
         detours
+    }
+
+    /// A far head is not taken for failed before its receipt can have arrived.
+    fn get_receipt_timeout(&self, head: NodeId) -> Duration {
+        let round_trip = self.contacts.get(&head).map(|contact| contact.round_trip);
+        RECEIPT_TIMEOUT.max(round_trip.unwrap_or_default() * 3 / 2)
     }
 
     fn is_on_replica(&self) -> bool {
@@ -310,7 +325,7 @@ impl Detours {
     fn compute_substitution_time(&self, report: &PendingReport) -> Option<Instant> {
         if report.is_overdue {
             let send_time = report.send_time.filter(|_| !self.is_only_working_head(report.head));
-            return Some(send_time? + RECEIPT_TIMEOUT);
+            return Some(send_time? + self.get_receipt_timeout(report.head));
         }
         let is_heard = self.contacts.contains_key(&report.head);
         let delay = match (self.failed_heads.contains(&report.head), is_heard) {
@@ -365,9 +380,10 @@ impl Detours {
         self.former_heads.clear();
         self.working_heads.retain(|_, cycle| *cycle == last_cycle);
         let reports = self.pending_reports.iter();
-        for report in reports.filter(|report| now - report.arrival_time > RECEIPT_TIMEOUT) {
-            if !self.is_only_working_head(report.head) {
-                self.failed_heads.insert(report.head);
+        let late = reports.filter(|it| now - it.arrival_time > self.get_receipt_timeout(it.head));
+        for head in late.map(|report| report.head).collect::<Vec<_>>() {
+            if !self.is_only_working_head(head) {
+                self.failed_heads.insert(head);
             }
             self.failure_cycle = self.cycle;
         }

@@ -240,3 +240,19 @@ fn substitutes_are_the_heads_that_report_first() {
         assert!(matches!(heads[..], [Some(NodeId(53..=60))]), "{heads:?}");
     }
 }
+
+#[test]
+fn a_far_head_gets_no_repeat_and_keeps_its_reports_until_its_receipt_is_due() {
+    let receive_far_summary = |driver: &mut Driver, time_ms| {
+        driver.receive(time_ms, HEADS[0], |detours, _, _| {
+            detours.record_round_trip(HEADS[0], Duration::from_secs(1));
+            detours.record_head(HEADS[0]);
+        })
+    };
+    let mut driver = create_driver(&HEADS);
+    receive_far_summary(&mut driver, 4600);
+    assert_eq!(driver.receive_report(5100, Attempt::None), [Some(HEADS[0])]);
+    assert_eq!(receive_far_summary(&mut driver, 5600), []);
+    assert_eq!(driver.receive_report(6100, Attempt::None), [Some(HEADS[0])]);
+    assert_eq!(receive_far_summary(&mut driver, 6600), [Some(HEADS[0])]);
+}
