@@ -220,10 +220,12 @@ impl Pictures {
         let scope = sink.map_or(self.relay.scope, |sink| sink.scope);
         let has_new_epoch = std::mem::replace(&mut self.epoch, epoch) != epoch;
         if scope != self.relay.scope || has_new_epoch {
-            self.relay = Relay::new(scope);
+            self.relay.frame_limit =
+                std::mem::replace(&mut self.relay, Relay::new(scope)).frame_limit;
             self.subscriber.reset_transfers(has_new_epoch);
         }
         while let Some((sender, bytes)) = context.mesh.poll_datagram() {
+            self.relay.frame_limit.record_datagram(now, bytes.len());
             self.handle_message(context, sender, &bytes);
         }
         let is_sink = sink.is_some_and(|sink| sink.is_local);

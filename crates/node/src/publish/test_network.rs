@@ -36,6 +36,8 @@ pub struct Network {
     /// Each link loses one in this many frames.
     pub loss_period: u64,
     frame_count: u64,
+    /// Longer frames are lost.
+    pub max_frame_bytes: usize,
     pub confirms_reads: bool,
 }
 
@@ -43,8 +45,14 @@ impl Network {
     /// Returns a network whose routes have formed, at the start of cycle `FIRST_CYCLE`.
     pub fn new(links: &[[usize; 2]]) -> Self {
         let (stations, loss_period) = (Vec::new(), u64::MAX);
-        let mut network =
-            Self { stations, time_us: 0, loss_period, frame_count: 0, confirms_reads: true };
+        let mut network = Self {
+            stations,
+            time_us: 0,
+            loss_period,
+            frame_count: 0,
+            max_frame_bytes: usize::MAX,
+            confirms_reads: true,
+        };
         for index in 0..=links.iter().flatten().copied().max().unwrap() {
             let (id, is_replica) = (NodeId(index as u16 + 1), index == 0);
             let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
@@ -136,6 +144,7 @@ impl Network {
             for listener in self.stations[index].listeners.clone() {
                 self.frame_count += 1;
                 if !self.frame_count.is_multiple_of(self.loss_period)
+                    && frame.bytes.len() <= self.max_frame_bytes
                     && frame.receiver.is_none_or(|id| usize::from(id.0) == listener + 1)
                 {
                     self.stations[listener].mesh.handle_frame(now, frame.interface, &frame.bytes);

@@ -242,3 +242,13 @@ fn a_partition_root_starts_from_the_newest_picture_of_any_area() {
     let base = network.stations[1].pictures.select_partition_base(saved, FIRST_CYCLE + 4).unwrap();
     assert!(base.cycle == pictures[2].cycle && !base.tracks.is_empty());
 }
+
+#[test]
+fn every_picture_passes_radios_that_drop_long_frames() {
+    let (mut network, pictures) = (Network::new(LINE), generate_pictures(16));
+    network.max_frame_bytes = 600;
+    network.stations[3].clients = vec![(None, None)];
+    network.run_cycles(&pictures);
+    let indexes = list_published_indexes(&network, 3, None, &pictures);
+    assert!(indexes.ends_with(&Vec::from_iter(3..16)), "{indexes:?}");
+}

@@ -11,6 +11,7 @@ use super::{
     Child, Relay,
     airtime::compute_airtime,
     create_whole_need,
+    frame_limit::MIN_LIMIT_BYTES,
     outbox::{MAX_NEED_COUNT, Outbox},
 };
 use crate::context::Context;
@@ -34,10 +35,17 @@ impl Relay {
             return;
         };
         let receiver = request.is_routed.then_some(sender);
+        let max_datagram_bytes = request.max_datagram_bytes.map_or(usize::MAX, |it| it as usize);
         let is_changed = self.children.get(&sender).is_none_or(|c| c.subscription != subscription);
         self.children.insert(
             sender,
-            Child { subscription, receiver, cycle: child_cycle, expiry: now + CHILD_LIFETIME },
+            Child {
+                subscription,
+                receiver,
+                max_datagram_bytes,
+                cycle: child_cycle,
+                expiry: now + CHILD_LIFETIME,
+            },
         );
         if is_changed {
             self.handle_subscription_change(now);
@@ -127,10 +135,12 @@ impl Relay {
     fn send_frame(&mut self, context: &mut Context, receiver: Option<NodeId>) {
         let (now, cycle) = (context.now.monotonic, self.get_newest_cycle());
         let Some(outbox) = self.outboxes.get_mut(&receiver) else { return };
-        let capacity = match receiver {
+        let children = self.children.values().filter(|child| child.receiver == receiver);
+        let limits = children.map(|child| child.max_datagram_bytes.max(MIN_LIMIT_BYTES));
+        let capacity = limits.fold(usize::MAX, usize::min).min(match receiver {
             None => context.mesh.get_max_datagram_bytes(),
             Some(_) => context.mesh.get_max_payload_bytes(),
-        };
+        });
         let flight = now..now + context.mesh.get_answer_timeout();
         let room = capacity.saturating_sub(MAX_HEADER_BYTES);
         let chunks = outbox.take_chunks(&self.cache, (cycle, room), flight);

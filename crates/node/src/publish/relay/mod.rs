@@ -8,6 +8,7 @@
 mod airtime;
 mod cache;
 mod downstream;
+mod frame_limit;
 mod outbox;
 mod tree;
 mod uplink;
@@ -29,6 +30,7 @@ use trackmesh_wire::messages::pictures::{
 pub use self::cache::Cache;
 use self::{
     airtime::Airtime,
+    frame_limit::FrameLimit,
     outbox::{MAX_NEED_COUNT, MergedNeed, Outbox},
     tree::Tree,
     uplink::Uplink,
@@ -50,6 +52,7 @@ struct Child {
     subscription: Subscription,
     /// The key of its outbox.
     receiver: Option<NodeId>,
+    max_datagram_bytes: usize,
     /// That of its newest directory. It requests the parts up to this cycle itself.
     cycle: Cycle,
     expiry: Instant,
@@ -73,6 +76,7 @@ pub struct Relay {
     /// A child waits for a sign that its link works.
     owes_answer: bool,
     airtime: Airtime,
+    pub frame_limit: FrameLimit,
     tree: Tree,
     uplink: Option<Uplink>,
     selection_time: Instant,
@@ -102,6 +106,7 @@ impl Relay {
             demands: BTreeMap::new(),
             owes_answer: false,
             airtime: Airtime::default(),
+            frame_limit: FrameLimit::default(),
             tree: Tree::default(),
             uplink: None,
             selection_time: Instant(0),

@@ -88,7 +88,8 @@ impl Uplink {
         self.polled_at + if is_idle { REFRESH_PERIOD } else { Duration::ZERO }
     }
 
-    pub fn is_new(&self) -> bool {
+    /// Returns whether no poll has left since the last bytes that were needed.
+    pub fn is_first_poll(&self) -> bool {
         self.fruitless_count == 0
     }
 

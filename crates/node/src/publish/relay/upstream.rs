@@ -145,6 +145,14 @@ impl Relay {
     /// in one frame waits for a later poll.
     fn send_request(&mut self, context: &mut Context, is_poll: bool) {
         let (now, capacity) = (context.now.monotonic, context.mesh.get_max_payload_bytes());
+        if is_poll
+            && !self.demands.is_empty()
+            && self.uplink.as_ref().is_some_and(|it| !it.is_first_poll())
+        {
+            self.frame_limit.record_repetition(now);
+        }
+        let limit = self.frame_limit.find_limit(now, capacity);
+        let (capacity, max_datagram_bytes) = (limit.unwrap_or(capacity), limit.map(|it| it as u32));
         let mut subscription = self.merge_subscriptions();
         if subscription.count_encoded_bytes() > capacity / 2 {
             subscription =
@@ -165,7 +173,7 @@ impl Relay {
         (uplink.requested_at, uplink.update_time) = (now, Instant::NEVER);
         uplink.subscription = Some(subscription.clone());
         // The answer to a mere refresh would be for nothing.
-        let is_first = self.directories.is_empty() && uplink.is_new();
+        let is_first = self.directories.is_empty() && uplink.is_first_poll();
         let needs_answer =
             is_poll || is_first || (!needs.is_empty() && !uplink.is_waiting_for_answer());
         if needs_answer {
@@ -178,6 +186,7 @@ impl Relay {
                 needs: needs.iter().cloned().collect(),
                 needs_answer,
                 is_routed,
+                max_datagram_bytes,
             };
             let message = self.create_message(PictureBody::Request(request));
             if needs.is_empty() || message.encode().len() <= capacity {

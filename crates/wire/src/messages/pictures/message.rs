@@ -145,6 +145,8 @@ pub struct Request {
     pub needs_answer: bool,
     /// The parent sends routed messages instead of broadcasts.
     pub is_routed: bool,
+    /// Set if longer datagrams than this seem not to reach the node.
+    pub max_datagram_bytes: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

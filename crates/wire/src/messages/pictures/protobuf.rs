@@ -52,6 +52,8 @@ struct RequestMessage {
     needs_answer: bool,
     #[prost(bool, tag = "4")]
     is_routed: bool,
+    #[prost(uint32, optional, tag = "5")]
+    max_datagram_bytes: Option<u32>,
 }
 
 #[derive(Message)]
@@ -244,6 +246,7 @@ impl PictureMessage {
                 needs: ObjectMessage::from_needs(&request.needs, cycle),
                 needs_answer: request.needs_answer,
                 is_routed: request.is_routed,
+                max_datagram_bytes: request.max_datagram_bytes,
             })),
             PictureBody::ConfirmationRequest { sequence } => {
                 Some(Control::ConfirmationRequest(sequence))
@@ -276,6 +279,7 @@ impl PictureMessage {
                 })?,
                 needs_answer: request.needs_answer,
                 is_routed: request.is_routed,
+                max_datagram_bytes: request.max_datagram_bytes,
             }),
             Some(Control::ConfirmationRequest(sequence)) => {
                 PictureBody::ConfirmationRequest { sequence }

@@ -63,7 +63,13 @@ fn any_message() -> impl Strategy<Value = PictureMessage> {
     let needs = prop::collection::btree_map(any_name(), any_need(), 0..12);
     let request = (prop::option::of(subscription), needs, any::<[bool; 2]>()).prop_map(
         |(subscription, needs, [needs_answer, is_routed])| {
-            PictureBody::Request(Request { subscription, needs, needs_answer, is_routed })
+            PictureBody::Request(Request {
+                subscription,
+                needs,
+                needs_answer,
+                is_routed,
+                max_datagram_bytes: is_routed.then_some(300),
+            })
         },
     );
     let body = prop_oneof![
@@ -126,6 +132,7 @@ fn messages_have_the_bytes_of_their_fixtures() {
         needs: [(name, need)].into(),
         needs_answer: true,
         is_routed: false,
+        max_datagram_bytes: None,
     };
     for (body, expected) in [
         (
