@@ -15,6 +15,7 @@ mod extent;
 mod founding;
 mod limits;
 mod messages;
+mod recruiting;
 mod relay_client;
 mod reporting;
 mod routing;
