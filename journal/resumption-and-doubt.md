@@ -91,6 +91,8 @@ Each row is one change, on the seeds that showed its cause.
 | A track beyond the recognition radius was ended as soon as it had a hint | It stays for its 5 cycles | a distant restart had no hint | it has one, but so had 5% of the tracks after an outage of 11 minutes |
 | The odds count only the best rival, and after minutes every track is one | Such a hint needs a share of the probability of all pairs | 5.0% of the tracks | 4.1% at a share of 0.35, 1.4% at 0.5, 0.3% at 0.7, each also without the odds of a reboot at the edge of the coverage. Only a share of 0.6 is used |
 | Two tracks that resumed after a reboot were merged, when one had resumed with a neighbour's source | The one whose prediction fits worse becomes stale again | 2,000 boats: 26 changed IDs, 10 of them moved | 4 and 2 |
+| The sources of a neighbour outvoted the one that had resumed a track, since all were equally new | For 10 cycles the ID goes to the group that fits its prediction best | 1,000 boats: 6 changed IDs | at most 4 |
+| The odds of a held target also favoured a match that needs a manoeuvre | Not above a cost of 7 nats in a short gap | `stale_ships`, 30 seeds: 40 | 37, which is no clear gain |
 
 On real processes, traces of a restart of all nodes showed two fragments of one vessel, from different radars, that
 competed for its track. That looked like the cause of the moved IDs, and three rules were built against it: defer the weaker
@@ -103,5 +105,6 @@ of 3 gave 120 ambiguous cases for 145, and 19 wrong merges for 13. A merge after
 
 ## Still open
 
+On one seed of `long_partition` with 2.0% of hints, 483 of 489 sampled hints were right. Letting them expire would only withhold true statements, so they stay.
 A lone radar that enters a dense lane of stale tracks cannot tell every ship from its neighbours within 4 cycles. Most
 other violations are clutter that joins a ship which its radar lacks, and tracks whose only plot is an outlier.
