@@ -51,6 +51,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Overdue tracks](overdue-tracks.md)
 - [Late track lists](late-lists.md)
 - [Links that drop long frames](frame-size.md)
+- [One airtime budget](airtime-budget.md)
 
 ## Clustering
 
@@ -60,6 +61,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [What a dead head costs](clustering-faults.md)
 - [Balance across marginal links, and with groups that leave and join](clustering-marginal-links.md)
 - [What becomes of a report that does not reach its head](clustering-stuck-reports.md)
+- [Head counts from one list of zones](clustering-apportionment.md)
 
 ## Root tier, partitions and time
 
@@ -74,6 +76,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Wrong clocks](wrong-clocks.md)
 - [The time of nodes that the replicas have not confirmed](unconfirmed-time.md)
 - [The roster and operator edits](roster.md)
+- [Recording what a partition saw](partition-spool.md)
 
 ## Clients and console
 
@@ -87,6 +90,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Distress alarms](distress-alarms.md)
 - [Pacing the output to a display](output-pacing.md)
 - [Cursors](cursors.md)
+- [A crew's marks, unit and console](crews.md)
 
 ## Input
 
@@ -111,3 +115,4 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An independent check of the promises](independent-promise-check.md)
 - [Import cycles, and types that span many files](module-structure.md)
 - [Rate budgets](rate-budgets.md)
+- [Judging 600 clients on radars without storing their pictures](clients-afloat-checks.md)
