@@ -106,6 +106,9 @@ A profile of the leader in a release build, over the 15 first pictures, had 6.3 
 
 Deferring every binding of a batch was rejected: ends, reused numbers and repeats read the bindings of earlier rows. Only rows whose members are all unbound are deferred.
 
+With the [last fit](simulator.md#charging-for-computing) of the costs and 13 cycles, seeds 71 to 75 at factor 1 form in cycle 5 and keep every promise. Seeds 76 to 80 at factor 1.6 form in cycle 7, and
+four keep every promise; seed 76 has a double in 2 pictures.
+
 Beyond its capacity the root is late. `field` at factor 4 had only tracks that were too old, with their true ages, until cycle 11.
 
 ## The root state on the critical path
@@ -118,5 +121,6 @@ likely cause; no run without it was made. It could follow its picture in a secon
 
 - `scale` on the real processes of one host with 32 cores does not form. The radars and clients saturate it: a node waits 160 to 340 ms a cycle for a core, the heads report
   after 200 to 400 ms, and the root's jobs take 3 times their modelled time. Only several machines can show whether the root is the limit.
-- The work after a picture is one job, so replies and late reports wait for it. It does not shrink on a slow root.
+- The work after a picture is one job, so replies and late reports wait for it. It does not shrink on a slow root. If it takes 2 s, the next close is forced before any request,
+  and the picture lists ended sources. Commit 71f89e49 gives the queue 0.5 s first, and pauses that work. With the last fit, the test of a slow root then forms in cycle 15, against its limit of 11. That is not traced.
 - Requests and claims are handled on one thread, which is now a quarter of the serial time of a cold start.

@@ -61,4 +61,10 @@ row costs 1.5 µs there, against 0.8 µs in a release build.
 |---|---|---|---|
 | factor 1 | 12 | 142,946 | 1,035 / 2,954 |
 
-Not charged: the early passes of the association, the heads, the codecs and the event loop. A crowd costs as much as open sea.
+The present costs are from a release build on an idle host, before radars claimed labels: `scale` (seeds 7 and 8) and `field`, 18,763 jobs, with an absolute error of 38%.
+The cost of a claim is an estimate, which later fits put at 660 to 990 ns. Five fits differed by up to a factor of 2 in single costs, because several units occur together.
+
+Commit 71f89e49 has the last fit, of df07881c (13,445 jobs, error 51%). It charges 13.9 µs for each tentative source with an estimate, in place of 6.7 for any, and twice as much for grouping.
+It is not in use, because `a_slow_root_or_head_is_late_and_never_wrong` [fails with it](merge-on-all-cores.md#open). That is a fault of the root merge, and not of the fit.
+
+Not charged: the early passes of the association, the other work of heads, the codecs and the event loop. A crowd costs as much as open sea.
