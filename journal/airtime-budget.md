@@ -40,6 +40,8 @@ A claim is a few bytes in the request, and needs no report. The head broadcasts 
 - The smallest page has no claims, so that a request that keeps failing can shrink until it passes.
 - A claim is in no report, so a new leader cannot rebuild it. A radar flags claims that are not saved yet, and the leader asks for its
   labels. Without the flag `radio_roots` had 3,881 unlisted sources after a failover.
+- Late in a backlog a source waited for an announcement that had already passed. With a timeout in backlogs of at most 3 cycles,
+  `cold_start` has 76 unlisted sources instead of 400. Sending ordinary births at once in any backlog changed IDs on 2 of 10 seeds.
 
 ## Tried and dropped
 

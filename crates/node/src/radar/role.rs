@@ -317,7 +317,8 @@ impl Radar {
             reported_count: report.tracks.len() as u32,
             withheld_count: self.shedding.clutter_count,
         });
-        self.ends.select_ends(absent_tracks, level.is_saturated(), |list| {
+        let busy_share = context.mesh.get_path_busy_share();
+        self.ends.select_ends(absent_tracks, level, busy_share, |list| {
             self.labels.is_acknowledged(list)
         });
         let plane = LocalPlane::new(report.origin.into());

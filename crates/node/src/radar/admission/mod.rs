@@ -37,6 +37,10 @@ const SECONDARY_LOSS_CYCLES: u64 = 2;
 const SECONDARY_TIMEOUT_CYCLES: u64 = 8;
 /// A secondary source waits for this long for an announcement of its label.
 const SECONDARY_DELAY_CYCLES: u64 = 3;
+/// In a backlog of at most this many cycles most targets have been introduced. An ordinary birth then
+/// does not wait for an announcement, and no other source for over `MAX_SECONDARY_DELAY_CYCLES`.
+const SHORT_BACKLOG_CYCLES: u8 = 3;
+const MAX_SECONDARY_DELAY_CYCLES: u64 = 5;
 /// The births of a list leave at once if they are at most so many, or this share of its tracks.
 pub const MAX_ORDINARY_COUNT: usize = 10;
 const MAX_ORDINARY_SHARE: f64 = 0.02;
@@ -47,7 +51,7 @@ const MAX_PRIMARY_CYCLES: f64 = 4.0;
 const GOAL_SHARES: [f64; 2] = [0.95, 0.85];
 /// The primary sources that a saturated neighbourhood still sends in a cycle, for each bit/s.
 const MIN_SOURCES_PER_BIT_S: f64 = 0.0003;
-/// Without a backlog, a radar sends at least this many secondary sources a cycle. They are those that
+/// In a short backlog, a radar sends at least this many secondary sources a cycle. They are those that
 /// matched no label, so most need a test at the root.
 const REMAINDER_RATE: f64 = 64.0;
 
@@ -72,6 +76,10 @@ pub struct Limits {
 }
 
 impl Limits {
+    fn is_backlog_short(&self) -> bool {
+        self.load.backlog_cycles <= SHORT_BACKLOG_CYCLES
+    }
+
     /// Returns the supplies of the primary and of the secondary sources.
     fn compute_supplies(&self) -> [Supply; 2] {
         let secondary = Supply {
@@ -79,7 +87,7 @@ impl Limits {
             merge_cycles: self.load.merge_cycles.into(),
             busy_share: self.busy_share,
             goal_share: GOAL_SHARES[1],
-            min_rate: if self.load.backlog_cycles == 0 { REMAINDER_RATE } else { 0.0 },
+            min_rate: if self.is_backlog_short() { REMAINDER_RATE } else { 0.0 },
         };
         let primary = Supply {
             channel_cycles: (PRIMARY_TIME_SHARE * secondary.channel_cycles).min(MAX_PRIMARY_CYCLES),
@@ -173,13 +181,16 @@ impl Admission {
         let max_count =
             MAX_ORDINARY_COUNT.max((MAX_ORDINARY_SHARE * limits.track_count as f64) as usize);
         // A source that precedes the primary ones of its target would form a track by itself.
-        let is_ordinary =
-            birth_count <= max_count && self.primary_cycle + LABEL_DELAY_CYCLES <= cycle;
+        let is_ordinary = birth_count <= max_count
+            && (limits.is_backlog_short() || self.primary_cycle + LABEL_DELAY_CYCLES <= cycle);
         let birth_state =
             if is_ordinary { State::SentIn(cycle) } else { State::WaitingSince(cycle) };
         let may_follow = |since: Cycle| {
-            (!limits.hears_labels || limits.load.backlog_cycles == 0)
-                && since.max(self.primary_cycle - 1) + SECONDARY_DELAY_CYCLES <= cycle
+            let is_overdue =
+                limits.is_backlog_short() && since + MAX_SECONDARY_DELAY_CYCLES <= cycle;
+            let is_announcing = limits.hears_labels && limits.load.backlog_cycles > 0;
+            let start = since.max(self.primary_cycle - 1);
+            is_overdue || (!is_announcing && start + SECONDARY_DELAY_CYCLES <= cycle)
         };
         let mut classes = <[Class; 2]>::default();
         for (number, track) in list_unlabelled(report) {

@@ -113,10 +113,17 @@ fn a_secondary_source_is_repeated_only_if_later_labels_lack_it_or_after_the_time
 fn secondary_sources_wait_while_neighbours_announce_labels() {
     let create_limits = |cycle: Cycle| Limits {
         hears_labels: cycle.0 < FIRST_CYCLE + 6,
-        ..create_limits(1, cycle)
+        ..create_limits(SHORT_BACKLOG_CYCLES + 1, cycle)
     };
     let counts = count_secondary(&admit_tracks(7, 2, create_limits));
-    assert_eq!(counts, [0, 0, 0, 0, 0, 0, SECONDARY_NUMBERS.len()]);
+    assert_eq!(counts, [0, 0, 0, 0, 0, 0, 131]);
+}
+
+#[test]
+fn the_wait_for_an_announcement_times_out_in_a_short_backlog() {
+    let create_limits = |cycle| Limits { hears_labels: true, ..create_limits(1, cycle) };
+    let counts = count_secondary(&admit_tracks(6, 2, create_limits));
+    assert_eq!(counts, [0, 0, 0, 0, 0, SECONDARY_NUMBERS.len()]);
 }
 
 #[test]
@@ -124,7 +131,7 @@ fn secondary_sources_wait_for_no_announcement_once_there_is_no_backlog() {
     let create_limits = |cycle: Cycle| Limits {
         hears_labels: true,
         busy_share: 0.9,
-        ..create_limits(u8::from(cycle.0 < FIRST_CYCLE + 7), cycle)
+        ..create_limits(if cycle.0 < FIRST_CYCLE + 7 { SHORT_BACKLOG_CYCLES + 1 } else { 0 }, cycle)
     };
     let counts = count_secondary(&admit_tracks(8, 2, create_limits));
     assert!(counts[6] == 0 && counts[7] >= REMAINDER_RATE as usize, "{counts:?}");
