@@ -248,7 +248,10 @@ fn every_picture_passes_radios_that_drop_long_frames() {
     let (mut network, pictures) = (Network::new(LINE), generate_pictures(16));
     network.max_frame_bytes = 600;
     network.stations[3].clients = vec![(None, None)];
-    network.run_cycles(&pictures);
-    let indexes = list_published_indexes(&network, 3, None, &pictures);
-    assert!(indexes.ends_with(&Vec::from_iter(3..16)), "{indexes:?}");
+    network.run_cycles(&pictures[..2]);
+    for picture in pictures[2..].chunks(1) {
+        network.run_cycles(picture);
+        assert_eq!(network.get_last_publication(3).picture.cycle, picture[0].cycle);
+    }
+    assert!(list_published_indexes(&network, 3, None, &pictures).ends_with(&[14, 15]));
 }
