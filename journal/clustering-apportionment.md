@@ -59,6 +59,8 @@ So that scenario is as bad as before. Its zones would need to agree on a cycle s
 - **Every radar may depart when its routes fade.** On `reference` a congested route looks the same. One radar founded a zone that drew 31,000 tracks, and the ratio reached 1.73.
   Limited to detached zones, outages still founded zones of one radar: 24 of 512 seeds of the fault search had an overloaded head, against 4 before. A slow
   radar therefore waits 7 cycles, and never leaves a single head or a congested network. Of 24 seeds that had failed anew, 3 then did.
+- **Fast radars may depart in any network.** In `storm`, drones founded detached zones in outages, which grew to 14,000 tracks. Both of two seeds broke `balance` within 70 cycles.
+  Among over 20 heads no radar departs.
 - **A weak route is a reason to subscribe.** That added 14% to the data bytes of `reference`. Flooding gets past such a route, so the last sign of the coordinator must be old too.
 - **Zones can post once a cycle.** A load that moves was then listed in both zones. A coordinator also posts when transfers arrive.
 

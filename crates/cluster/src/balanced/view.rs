@@ -24,6 +24,10 @@ const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
 /// No outage lets a route fade for this many cycles.
 const SLOW_FADING_CYCLES: u64 = 7;
 
+/// Among more heads, a group that fits one detached zone holds under a fifth of the load. Its loss
+/// unbalances nothing, while a departure in an outage does.
+const MAX_LEFT_HEAD_COUNT: u32 = 20;
+
 #[derive(Default)]
 pub(super) struct View {
     zones: BTreeMap<Site, Zone>,
@@ -142,6 +146,7 @@ impl View {
                 && self.get_zones().any(is_left)
         };
         local.partition_root.is_none()
+            && local.target.get_head_count() <= MAX_LEFT_HEAD_COUNT
             && (local.beacon.is_fast(local.estimate_hop_length_m()) || may_leave_slowly())
     }
 
