@@ -106,6 +106,11 @@ A profile of the leader in a release build, over the 15 first pictures, had 6.3 
 
 Deferring every binding of a batch was rejected: ends, reused numbers and repeats read the bindings of earlier rows. Only rows whose members are all unbound are deferred.
 
+With the [final costs](simulator.md#charging-for-computing) and 13 cycles, seeds 71 to 75 at factor 1 form in cycle 5 and keep every promise. Seeds 76 to 80 at factor 1.6 form in cycle 7, and
+four keep every promise; seed 76 has a double in 2 pictures.
+
+A close was first forced 2 s after the last one. When the work after a picture took that long, the root took in nothing, and listed ended sources. The reports now get 0.5 s in any case.
+
 Beyond its capacity the root is late. `field` at factor 4 had only tracks that were too old, with their true ages, until cycle 11.
 
 ## The root state on the critical path

@@ -61,4 +61,8 @@ row costs 1.5 µs there, against 0.8 µs in a release build.
 |---|---|---|---|
 | factor 1 | 12 | 142,946 | 1,035 / 2,954 |
 
-Not charged: the early passes of the association, the heads, the codecs and the event loop. A crowd costs as much as open sea.
+The present costs are from a release build of df07881c on an idle host: `scale` (seed 7) and `field` (seed 15), 10 cycles each, 13,445 jobs, with an absolute error of 51%.
+The units now include bulk intake, claims, the tentative sources that have an estimate, and the grouping of a head. Five fits on the way differed by up to a factor of 2 in single costs, because
+several units occur together. It was decided beforehand to take the last. It is harsher than the first of them, with which `scale` formed in cycle 5 at factor 1.6.
+
+Not charged: the early passes of the association, the other work of heads, the codecs and the event loop. A crowd costs as much as open sea.

@@ -80,8 +80,8 @@ fn a_slow_root_or_head_is_late_and_never_wrong() {
 
 #[test]
 fn a_head_that_dies_in_a_start_costs_no_id() {
-    // With the factor 30 the head dies in its first job, and with 20 before the labels have arrived.
-    for head_factor in [30.0, 20.0] {
+    // With the factors 30 and 20 the head dies in its first job, and with 10 just after it.
+    for head_factor in [30.0, 20.0, 10.0] {
         let fault = "[[faults]]\nat_s = 3.6\naction = 'kill'\nselect = 'head'";
         let run = run_scenario("seed = 3\nduration_s = 18", fault, [10.0, head_factor]);
         assert_eq!(run.report.faults[0].nodes.len(), 1);

@@ -17,26 +17,27 @@ pub(super) fn run_job(job: impl FnOnce() -> Work + Send, compute_factor: f64) ->
     Duration::from_micros((compute_factor * cost_ns / 1e3) as u64)
 }
 
-/// Returns the serial processor time of one `unit`, plus a seventh of its parallel time.
+/// Returns the serial processor time of one `unit`, plus a seventh of its parallel time. A unit with
+/// 0 occurs only together with others, which the fit has given its time.
 fn get_cost_ns(unit: WorkUnit) -> f64 {
     match unit {
-        WorkUnit::LabelledRow => 1560.0,
-        WorkUnit::UnlabelledRow => 1420.0,
-        WorkUnit::NumberedMember => 760.0,
-        WorkUnit::BulkLabelledRow => 490.0,
-        WorkUnit::BulkUnlabelledRow => 270.0,
-        WorkUnit::BulkNumberedMember => 660.0,
-        WorkUnit::RequestTrack => 60.0,
-        WorkUnit::LabelClaim => 700.0,
-        WorkUnit::ClosedTrack => 440.0,
-        WorkUnit::ClosedNewTrack => 4230.0,
+        WorkUnit::LabelledRow => 1896.0,
+        WorkUnit::UnlabelledRow => 4218.0,
+        WorkUnit::NumberedMember => 376.0,
+        WorkUnit::BulkLabelledRow => 549.0,
+        WorkUnit::BulkUnlabelledRow => 0.0,
+        WorkUnit::BulkNumberedMember => 1513.0,
+        WorkUnit::RequestTrack => 68.0,
+        WorkUnit::LabelClaim => 824.0,
+        WorkUnit::ClosedTrack => 556.0,
+        WorkUnit::ClosedNewTrack => 6566.0,
         WorkUnit::ClosedNewSource => 0.0,
-        WorkUnit::MaintainedTrack => 380.0,
-        WorkUnit::MovableSource => 0.0,
-        WorkUnit::TentativeSource => 6740.0,
-        WorkUnit::RestoredSource => 107.0,
-        WorkUnit::GroupedSource => 7740.0,
-        WorkUnit::GroupedLabel => 910.0,
+        WorkUnit::MaintainedTrack => 0.0,
+        WorkUnit::MovableSource => 13_883.0,
+        WorkUnit::TentativeSource => 0.0,
+        WorkUnit::RestoredSource => 141.0,
+        WorkUnit::GroupedSource => 14_355.0,
+        WorkUnit::GroupedLabel => 1438.0,
     }
 }
 

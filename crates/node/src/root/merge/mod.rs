@@ -82,6 +82,8 @@ pub struct Merge {
     closed_at: Instant,
     /// The last close took so long that the work after it would delay its labels by a cycle.
     was_close_slow: bool,
+    /// When the last close, or the work after it, has ended.
+    intake_since: Instant,
     /// When the last job that took any time has ended.
     busy_until: Instant,
     /// The newest arrival cycle of a report in a job. No earlier cycle can be closed.
@@ -152,6 +154,7 @@ impl Merge {
             completed_at: None,
             closed_at: context.now.monotonic,
             was_close_slow: false,
+            intake_since: Instant(0),
             busy_until: Instant(0),
             intake_cycle: Cycle(0),
             maintenance_deadline: Instant::NEVER,

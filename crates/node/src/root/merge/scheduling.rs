@@ -40,8 +40,10 @@ const BURST_CYCLES: u64 = 5;
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
 /// A busy merge closes a cycle up to this long after its end, and otherwise skips it.
 const MAX_OVERRUN: Duration = Duration::from_millis(500);
-/// A cycle closes after its queued reports, but at most this long after the last one.
+/// A cycle closes after its queued reports, but at most this long after the last one, unless
+/// other jobs have left less than `MIN_INTAKE_DURATION` for those reports.
 const MAX_CLOSING_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_INTAKE_DURATION: Duration = Duration::from_millis(500);
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
 /// What a finished job has for other nodes.
@@ -110,14 +112,14 @@ impl Merge {
                     results.transponder_replies.push((requester, reply))
                 }
                 Outcome::Maintained { cycle, radars, transponder_losses } => {
-                    self.transponder_losses = transponder_losses;
+                    (self.transponder_losses, self.intake_since) = (transponder_losses, now);
                     (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);
                     self.finish_cycle(context, cycle);
                 }
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
-                    self.closed_at = job.start_time;
+                    (self.closed_at, self.intake_since) = (job.start_time, now);
                     self.was_close_slow = now - job.start_time > MAX_FAST_CLOSE_DURATION;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
@@ -137,11 +139,11 @@ impl Merge {
         self.hold_deadline.take_if(|deadline| context.is_due(*deadline));
         let (cycle, is_holding) = (self.find_open_cycle(context), self.hold_deadline.is_some());
         let is_due = context.is_due(self.get_closing_deadline(context));
+        let intake_deadline =
+            (self.closed_at + MAX_CLOSING_INTERVAL).max(self.intake_since + MIN_INTAKE_DURATION);
         let mut tasks = if !is_due {
             self.queue.take_batch(is_holding, Instant::NEVER)
-        } else if self.urgent_cycle.is_none()
-            && !context.is_due(self.closed_at + MAX_CLOSING_INTERVAL)
-        {
+        } else if self.urgent_cycle.is_none() && !context.is_due(intake_deadline) {
             // Each picture costs the same, so one without its reports would only add to an overload.
             self.queue.take_batch(is_holding, context.get_cycle_start(cycle) + MAX_CLOSING_TIME)
         } else {
