@@ -82,6 +82,8 @@ pub struct Merge {
     closed_at: Instant,
     /// The last close took so long that the work after it would delay its labels by a cycle.
     was_close_slow: bool,
+    /// The work after a picture is left out until then, because it has taken longer than a cycle.
+    maintenance_pause_end: Instant,
     /// When the last close, or the work after it, has ended.
     intake_since: Instant,
     /// When the last job that took any time has ended.
@@ -154,6 +156,7 @@ impl Merge {
             completed_at: None,
             closed_at: context.now.monotonic,
             was_close_slow: false,
+            maintenance_pause_end: Instant(0),
             intake_since: Instant(0),
             busy_until: Instant(0),
             intake_cycle: Cycle(0),

@@ -27,6 +27,8 @@ const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// After a longer close, that work also waits for the requests that wait for the picture.
 const MAX_FAST_CLOSE_DURATION: Duration = Duration::from_millis(150);
+/// If that work takes longer, it pauses for as long as it has taken, which leaves time for pictures.
+const MAX_MAINTENANCE_DURATION: Duration = Duration::from_secs(1);
 /// Radars ask for labels just after the latest closing time. If the picture is not saved by then,
 /// their requests wait up to this long for it, or its labels would leave a whole cycle later.
 const MAX_REQUEST_HOLD: Duration = Duration::from_millis(450);
@@ -113,6 +115,9 @@ impl Merge {
                 }
                 Outcome::Maintained { cycle, radars, transponder_losses } => {
                     (self.transponder_losses, self.intake_since) = (transponder_losses, now);
+                    if now - job.start_time > MAX_MAINTENANCE_DURATION {
+                        self.maintenance_pause_end = now + (now - job.start_time);
+                    }
                     (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);
                     self.finish_cycle(context, cycle);
                 }
@@ -188,7 +193,9 @@ impl Merge {
 
     fn get_maintenance_deadline(&self) -> Instant {
         let hold_deadline = self.hold_deadline.filter(|_| self.was_close_slow);
-        self.maintenance_deadline.max(hold_deadline.unwrap_or_default())
+        self.maintenance_deadline
+            .max(self.maintenance_pause_end)
+            .max(hold_deadline.unwrap_or_default())
     }
 
     /// Returns the cycle of the next picture. It is the previous one if jobs have delayed its close.
