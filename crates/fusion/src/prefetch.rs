@@ -8,3 +8,11 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
         branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
     }
 }
+
+#[allow(clippy::all, missing_docs)]
+pub(crate) fn tune(name: &str, default: f64) -> f64 {
+    static V: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_string(), v.parse().ok()?))).collect()
+    });
+    V.iter().find(|e| e.0 == name).map_or(default, |e| e.1)
+}

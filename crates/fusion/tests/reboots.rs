@@ -3,6 +3,8 @@
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
 use sector::{Sector, Target};
 use trackmesh_types::EndReason;
 
@@ -162,4 +164,35 @@ fn two_boats_that_different_rebooted_radars_resume_are_not_merged() {
             assert!(has_both_ids, "seed {seed}: {:?}", picture.ended);
         }
     }
+}
+
+/// Each radar first reports each boat at a random time, as on a radio that loses long frames. Its
+/// new heading error displaces the far boats by half their distance.
+#[test]
+fn first_reports_that_arrive_over_several_cycles_rarely_change_an_id() {
+    let create_boat = |index: i32| {
+        let position_m = [index % 20 - 10, index / 20 + 5].map(|n| 350.0 * f64::from(n));
+        Target::new(position_m, [0.0; 2])
+    };
+    let mut new_count = 0;
+    for seed in 0..5 {
+        let mut sector = Sector::new(seed, 4, (0..200).map(create_boat).collect());
+        let before = sector.run_cycles(12);
+        let old_ids = sector.get_pure_ids(&before);
+        for (radar, heading_deg) in sector.radars.iter_mut().zip([0.7, -0.7, 0.4, -0.4]) {
+            radar.reboot();
+            (radar.hidden_targets, radar.true_bias.heading_deg) = ((0..200).collect(), heading_deg);
+        }
+        let mut rng = Pcg64::seed_from_u64(seed);
+        for share in [0.0, 0.2, 0.2, 0.3, 0.5, 1.0] {
+            for radar in &mut sector.radars {
+                radar.hidden_targets.retain(|_| !rng.random_bool(share));
+            }
+            sector.run_cycle();
+        }
+        let after = sector.run_cycles(15);
+        let ids = sector.get_pure_ids(&after);
+        new_count += ids.iter().zip(&old_ids).filter(|(id, old_id)| id != old_id).count();
+    }
+    assert!(new_count <= 4, "{new_count} of 1,000 boats have another ID");
 }

@@ -122,6 +122,13 @@ pub struct Group<K> {
     pub(super) summary: Option<Summary>,
 }
 
+impl<K> Group<K> {
+    /// Returns the fusion of its elements, as of the last turn of the associator.
+    pub fn get_measurement(&self) -> Option<&Measurement> {
+        self.summary.as_ref().map(|summary| &summary.fused)
+    }
+}
+
 /// The elements of a group that have current data, or else the newest prediction.
 #[derive(Clone, Copy)]
 pub struct Summary {

@@ -96,9 +96,14 @@ pub fn apply_decisions(
     // All sources leave before any arrives, because two of one radar may change places.
     moves.iter().for_each(|change| attach_element(store, change));
     for owners in owners.iter().filter(|owners| owners.len() > 1) {
-        owners[1..]
-            .iter()
-            .for_each(|&track| store.tracks.merge_track(track, owners[0], problem.cycle));
+        for &track in &owners[1..] {
+            if store.tracks[track].was_distinct_from(&store.tracks[owners[0]], problem.cycle) {
+                store.tracks[track].undo_resumption();
+                store.tracks.set_awaited(track, false);
+            } else {
+                store.tracks.merge_track(track, owners[0], problem.cycle);
+            }
+        }
     }
     record_duplicate_hints(store, &problem, &rows, &destinations);
     record_mixing_errors(store, &problem, &rows, &destinations);

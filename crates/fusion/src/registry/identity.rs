@@ -3,14 +3,14 @@
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Source, TrackId};
+use trackmesh_types::{Cycle, Source, TrackId};
 
 use super::{
     problem::{Origin, Problem},
     store::Store,
-    track::Handle,
+    track::{Handle, TrackState},
 };
-use crate::association::assignment::{Candidate, solve_assignment};
+use crate::{association::assignment::{Candidate, solve_assignment}, estimate::Measurement, model::score::compute_rough_distance};
 
 /// Returns for each group the tracks whose identity goes to it, the survivor first.
 pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Handle; 2]>> {
@@ -64,8 +64,24 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
                 handle,
             )
         });
+        select_resumed_track(store, problem.cycle, group.get_measurement(), tracks);
     }
     owners
+}
+
+/// Two tracks that were distinct before a reboot are not one, so one of their resumptions was wrong.
+/// Moves the one whose prediction fits `measurement` better to the start of `tracks`.
+fn select_resumed_track(store: &Store, cycle: Cycle, measurement: Option<&Measurement>, tracks: &mut [Handle]) {
+    let compute_distance = |track: &TrackState| {
+        let predicted = track.find_ended_state(cycle)?.data.predict_to(cycle);
+        Some(compute_rough_distance(measurement?, &predicted))
+    };
+    for index in 1..tracks.len() {
+        let [first, other] = [tracks[0], tracks[index]].map(|handle| &store.tracks[handle]);
+        if other.was_distinct_from(first, cycle) && compute_distance(other) < compute_distance(first) {
+            tracks.swap(0, index);
+        }
+    }
 }
 
 /// Each source votes with the square root of its age plus that of its binding.

@@ -19,8 +19,8 @@ pub const MIN_RESTART_CYCLES: u64 = 2;
 pub const RESUMPTION_CYCLES: u64 = 5;
 /// The limit while a restart has not been associated. One cycle more would make it a ghost.
 pub const MAX_RESUMPTION_CYCLES: u64 = 8;
-/// A radar can hold a target somewhat beyond its stated range.
-const RANGE_MARGIN_FACTOR: f64 = 1.2;
+/// A radar holds the targets within the first of these shares of its range, and none beyond the second.
+const RANGE_SHARES: [f64; 2] = [0.8, 1.2];
 
 /// Returns whether the radar of a source of the ended `track` may hold a restart that it has not stated.
 pub fn awaits_restart(store: &Store, track: &TrackState) -> bool {
@@ -67,28 +67,41 @@ fn list_awaited_sources<'a>(
     track: &'a TrackState,
 ) -> impl Iterator<Item = (Source, &'a RadarState)> {
     let sources = track.sources.iter().filter_map(|&s| Some((s, store.radars.get(&s.radar)?)));
-    sources.filter(|&(source, radar)| {
+    let cycle = store.open_cycle;
+    let has_restarted = |radar: &RadarState| radar.get_logged_cycle() >= radar.synced_since + MIN_RESTART_CYCLES;
+    // A new boot has no labels, so only a source near the prediction of `track` can resume it. None
+    // will if another rebooted radar watches that position, and has reported all its sources.
+    let is_refuted = sources.clone().any(|(source, radar)| {
+        crate::prefetch::tune("RF", 1.0) > 0.0 && radar.boot != source.boot
+            && has_restarted(radar)
+            && radar.count_unbound() == 0
+            && compute_range_share(radar, track, cycle).is_some_and(|share| share < RANGE_SHARES[0])
+    });
+    sources.filter(move |&(source, radar)| {
         let vacancy = track.vacancies.iter().find(|vacancy| vacancy.radar == source.radar);
         let window_end = vacancy.map_or(track.end_cycle, |v| v.end_cycle) + RESTART_WINDOW_CYCLES;
+        // Its log can state a birth whose first report has not arrived.
+        let has_unreported_sources = crate::prefetch::tune("UR", 1.0) > 0.0 && !radar.is_active(cycle)
+            && radar.count_unbound() > 0
+            && radar.get_logged_cycle() <= window_end;
         if radar.boot == source.boot {
             // Once the number is in use again, no track may list the ended source.
-            return radar.get_logged_cycle() < window_end && store.find_binding(source).is_none();
+            return (radar.get_logged_cycle() < window_end || has_unreported_sources)
+                && store.find_binding(source).is_none();
         }
         radar.previous_logged_cycle < window_end
-            && radar.get_logged_cycle() < radar.synced_since + MIN_RESTART_CYCLES
-            && may_cover_track(radar, track, store.open_cycle)
+            && (!has_restarted(radar) || has_unreported_sources)
+            && !is_refuted
+            && compute_range_share(radar, track, cycle).is_none_or(|share| share <= RANGE_SHARES[1])
             || is_unlocated(source, radar)
     })
 }
 
-/// A new boot has no labels, so only a source near the prediction of `track` can resume it.
-fn may_cover_track(radar: &RadarState, track: &TrackState, cycle: Cycle) -> bool {
-    let sensor = radar.sensor.filter(|sensor| sensor.range_m > 0);
-    let (Some(data), Some(sensor), Some(radar_m)) = (track.data, sensor, radar.position_m) else {
-        return true;
-    };
-    let offset_m = subtract(data.predict_to(cycle).estimate.position_m, radar_m);
-    split_vector(offset_m).0 <= RANGE_MARGIN_FACTOR * f64::from(sensor.range_m)
+/// Returns the distance of the prediction of `track` from `radar`, as a share of its range.
+fn compute_range_share(radar: &RadarState, track: &TrackState, cycle: Cycle) -> Option<f64> {
+    let range_m = radar.sensor.map(|sensor| sensor.range_m).filter(|&range_m| range_m > 0)?;
+    let offset_m = subtract(track.data?.predict_to(cycle).estimate.position_m, radar.position_m?);
+    Some(split_vector(offset_m).0 / f64::from(range_m))
 }
 
 /// A sensor keeps its track numbers while its node restarts, but the new boot may lack their positions.

@@ -10,6 +10,7 @@ use trackmesh_types::Cycle;
 
 use super::{
     decisions::{Decisions, apply_decisions},
+    fragments::{Match, remove_weaker_fragments},
     hints::{Hint, Lead},
     problem::{Granularity, Problem, create_whole_element},
     restart_window::RESUMPTION_CYCLES,
@@ -52,13 +53,6 @@ const MIN_MANOEUVRE_SHARE: f64 = 0.6;
 const REACH_SEARCH_CYCLES: u64 = 3;
 const MAX_REACH_SEARCH_COUNT: usize = 256;
 
-/// The match of a claimant, which is a track with new data, and of a track whose data has stopped.
-struct Match {
-    claimant: Handle,
-    predecessor: Handle,
-    resumption: Resumption,
-}
-
 /// Merges each of `claimants` with the track that it continues, or gives it hints. Returns those
 /// that have hints.
 pub fn resume_tracks(
@@ -74,7 +68,8 @@ pub fn resume_tracks(
     let mut claimants: Vec<_> = claimants.iter().copied().filter(is_claimant).collect();
     claimants.sort_unstable();
     claimants.dedup();
-    let matches = list_matches(store, survey, &claimants, cycle);
+    let mut matches = list_matches(store, survey, &claimants, cycle);
+    remove_weaker_fragments(store, survey, &mut matches, cycle);
     let odds = compute_match_odds(&matches);
     let mut scored = matches.iter().zip(odds).peekable();
     let (mut problem, mut merged) =
@@ -98,6 +93,9 @@ pub fn resume_tracks(
                 && handles.iter().all(|handle| !merged.contains(handle))
             {
                 merged.extend(handles);
+                {let [a, b] = handles.map(|h| store.tracks[h].data.unwrap().predict_to(cycle).estimate);
+                tracing::debug!(%cycle, claimant = ?store.tracks[claimant].sources, predecessor = ?store.tracks[pair.predecessor].sources, age = cycle.cycles_since(store.tracks[pair.predecessor].data.unwrap().cycle), odds = hint.log_odds, score = pair.resumption.score as f32, ended = store.tracks[pair.predecessor].has_ended, d = %format!("{:.0}", (a.position_m[0]-b.position_m[0]).hypot(a.position_m[1]-b.position_m[1])), v = %format!("{:.1?}{:.1?}", a.velocity_mps, b.velocity_mps), "XMERGE");} // XTMP
+                store.tracks[pair.predecessor].keep_ended_state(cycle);
                 problem.add_whole_tracks(store, survey, &handles);
             }
             store.tracks[pair.predecessor].is_superseded |= is_final;
@@ -196,8 +194,8 @@ fn score_claimant(
     let elements: Vec<_> = predecessors.iter().map(create_element).collect::<Option<_>>()?;
     let radar = store.radars.get(&store.tracks[claimant].sources[0].radar)?;
     let prior = survey.compute_prior(radar, &element.measurement.estimate);
-    let resumptions =
-        score_resumptions(&element, &prior, &elements, cycle, survey.shares.compute_shares());
+    let shares = survey.shares.compute_shares();
+    let resumptions = score_resumptions(&element, &prior, &elements, cycle, shares);
     let create_match = |resumption: Resumption| Match {
         claimant,
         predecessor: predecessors[resumption.index],

@@ -9,6 +9,7 @@ use trackmesh_types::{
 
 use super::{
     atlas::Atlas,
+    ended_state::EndedState,
     hints::{Hints, MixingError},
     pin::Pin,
 };
@@ -140,6 +141,8 @@ pub struct TrackState {
     pub data: Option<TrackData>,
     /// The data of `fresh_since`, once `data` is newer.
     pub first_data: Option<Arc<BoundaryData>>,
+    /// What it was before it last resumed after the end of its sources.
+    pub ended_state: Option<Box<EndedState>>,
     pub domain_evidence: DomainEvidence,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
     pub earlier_altitude: Option<MeasuredAltitude>,

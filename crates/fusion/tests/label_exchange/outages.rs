@@ -95,6 +95,31 @@ fn a_radar_that_is_cut_off_after_the_first_request_of_a_boot_keeps_its_ids() {
     assert_eq!(list_ids(&network.run_cycles(4)), saved_ids[..2]);
 }
 
+#[test]
+fn a_radar_that_is_cut_off_before_the_first_report_of_a_boot_keeps_its_ids() {
+    let mut network = Network::new(1, 3);
+    let saved_ids = list_ids(&network.run_cycles(15));
+    let number_by_target = [(0, 7), (1, 8), (2, 9)].into();
+    network.radars[0] = Radar { boot: 1, number_by_target, has_dead_head: true, ..Radar::default() };
+    network.run_cycles(3);
+    network.radars[0].has_dead_head = false;
+    run_outage(&mut network, 15);
+    assert_eq!(list_ids(&network.run_cycles(6)), saved_ids);
+}
+
+#[test]
+fn a_track_that_one_rebooted_radar_lacks_does_not_wait_for_another() {
+    let mut network = Network::new(2, 3);
+    let saved_ids = list_ids(&network.run_cycles(15));
+    for radar in &mut network.radars {
+        let number_by_target = [(0, 7), (1, 8)].into();
+        *radar = Radar { boot: 1, number_by_target, ..Radar::default() };
+    }
+    network.run_cycle();
+    network.radars[1].is_cut_off = true;
+    assert_eq!(list_ids(&network.run_cycles(9)), saved_ids[..2]);
+}
+
 /// Ends target 2 in a gap of 180 cycles in the global history, and starts another 1 km away after
 /// `break_cycle_count` cycles. Returns whether that one gets the ID. With `is_restore`, a root merge
 /// whose pictures are lost has confirmed the end. After a short break, it asserts a hint.
