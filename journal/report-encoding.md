@@ -85,7 +85,7 @@ On a saturated channel the next cycle's report overtakes the last one, which the
 
 A large report still ignores bases of under 12 rows, since it is lost with any of them. `reference` is unchanged: 4,811 against 4,817 kB a cycle. One run had a p99 of 138 ms against 103, which I took for lost bases. The next seed had 109 ms and no missing base at the root.
 
-**What it broke.** `saturated_channel` had ghosts on 8 of 12 seeds, against 2. More reports got through, and they starved the requests of some radars for 9 s. I first suspected the ends in undecodable messages, but the stricter mode above left the ghosts. A request with an end that is 3 lists old now goes ahead of tracks.
+**What it broke.** `saturated_channel` had ghosts on 8 of 12 seeds, against 2. More reports got through, and they starved the requests of some radars for 9 s. I first suspected the ends in undecodable messages, but the stricter mode above left the ghosts. A request with an end that is unacknowledged after 3 lists now goes ahead of tracks. At first any unsaved end counted. Without a backbone, slow saves then put all requests ahead of the replication, which slowed it further.
 
 ## Later: the fixed bytes
 

@@ -38,7 +38,7 @@ const MANY_UNLABELLED_SHARE: f64 = 0.2;
 const FEW_UNLABELLED_COUNT: usize = 10;
 /// More tentative and unlabelled tracks cost more airtime in a cycle than the request that may confirm them.
 const MAX_PENDING_COUNT: usize = 12;
-/// An end that is unsaved after this many lists goes ahead of tracks, before its track is a ghost.
+/// An end that is unacknowledged after this many lists goes ahead of tracks, before its track is a ghost.
 const LATE_END_LIST_COUNT: u32 = 3;
 /// The reply to an urgent request is long, and is not asked for again within this time.
 const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
@@ -538,6 +538,7 @@ impl Radar {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
         }
         let has_late_end = (request.log_page.ends.iter())
+            .filter(|end| !self.labels.is_acknowledged(end.sequence))
             .any(|end| end.sequence + LATE_END_LIST_COUNT <= request.log_page.time.sequence);
         let priority =
             if is_urgent || has_late_end || self.ends.has_bulk_ends || is_for_open_picture {
