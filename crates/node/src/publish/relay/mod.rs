@@ -82,6 +82,8 @@ pub struct Relay {
     selection_time: Instant,
     /// Until then, requests are routed messages.
     routed_until: Instant,
+    /// Until then, the partition root is the parent.
+    direct_until: Instant,
     send_time: Instant,
     cleanup_time: Instant,
     deadline: Instant,
@@ -111,6 +113,7 @@ impl Relay {
             uplink: None,
             selection_time: Instant(0),
             routed_until: Instant(0),
+            direct_until: Instant(0),
             send_time: Instant(0),
             cleanup_time: Instant(0),
             deadline: Instant::NEVER,

@@ -3,7 +3,7 @@
 use std::{hash::BuildHasher, time::Duration};
 
 use rustc_hash::FxBuildHasher;
-use trackmesh_types::{Instant, NodeId};
+use trackmesh_types::{Instant, NodeId, Scope};
 use trackmesh_wire::messages::pictures::{Need, PictureBody, Request, Subscription};
 
 use super::{
@@ -110,6 +110,7 @@ impl Relay {
             self.routed_until = now + ROUTED_DURATION;
         }
         let parent = (context.mesh.get_backbone_uplink().map(|id| (id, true)))
+            .or(self.select_direct_root(context).map(|id| (id, true)))
             .or(neighbour.map(|id| (id, now < self.routed_until)));
         self.replace_parent(context, parent);
         let spread = Duration::from_millis((context.id.0 % SELECTION_SPREAD_MS).into());
@@ -124,6 +125,17 @@ impl Relay {
                 time + REFRESH_PERIOD
             }
         };
+    }
+
+    /// Returns the partition root while the tree brings none of its pictures. A partition outlasts a
+    /// fading link, over which only routed messages pass, and behind which parents can form a loop.
+    fn select_direct_root(&mut self, context: &Context) -> Option<NodeId> {
+        let Scope::Partial { root, .. } = self.scope else { return None };
+        let (&newest_cycle, _) = self.directories.last_key_value()?;
+        if context.is_due(context.get_cycle_start(newest_cycle + 1) + SELECTION_PHASE) {
+            self.direct_until = context.now.monotonic + ROUTED_DURATION;
+        }
+        (!context.is_due(self.direct_until)).then_some(root)
     }
 
     /// `parent` holds the ID, and whether messages are routed.
