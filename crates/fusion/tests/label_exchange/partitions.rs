@@ -290,14 +290,15 @@ fn a_partition_root_with_the_picture_of_one_area_asks_for_all_labels_at_once() {
         Some(&saved.filter_tracks(|track| track.id <= saved.tracks[4].id)),
     );
     // A reply has no digest while a binding is newer than the last picture.
-    let ages = [30, 31, 32].map(|target| {
+    let pictures = [30, 31, 32].map(|target| {
         network.radars[0].number_by_target.insert(target, target);
         network.send_reports();
         let picture = network.registry.build_picture(network.cycle);
         network.exchange_labels_of(network.cycle - 1);
-        picture.radars[0].age_cycles
+        picture
     });
-    assert_eq!(ages[2], 0);
+    assert_eq!(list_ids(&pictures[2])[..20], list_ids(&saved));
+    assert_eq!(pictures[2].radars[0].age_cycles, 0);
 }
 
 #[test]

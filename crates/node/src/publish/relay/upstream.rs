@@ -20,6 +20,8 @@ const SELECTION_RETRY_PERIOD: Duration = Duration::from_millis(50);
 /// A node that no neighbour answers uses routed messages for this long. They take detours, and
 /// pass a link that drops long frames.
 const ROUTED_DURATION: Duration = Duration::from_secs(3);
+/// On a busier channel the picture is late for lack of airtime, and unicasts would take the rest.
+const MIN_DIRECT_SPARE_SHARE: f64 = 0.5;
 /// Further gaps in one object wait for the next poll.
 const MAX_RANGE_COUNT: usize = 32;
 
@@ -132,7 +134,9 @@ impl Relay {
     fn select_direct_root(&mut self, context: &Context) -> Option<NodeId> {
         let Scope::Partial { root, .. } = self.scope else { return None };
         let (&newest_cycle, _) = self.directories.last_key_value()?;
-        if context.is_due(context.get_cycle_start(newest_cycle + 1) + SELECTION_PHASE) {
+        if context.is_due(context.get_cycle_start(newest_cycle + 1) + SELECTION_PHASE)
+            && context.mesh.get_spare_share() > MIN_DIRECT_SPARE_SHARE
+        {
             self.direct_until = context.now.monotonic + ROUTED_DURATION;
         }
         (!context.is_due(self.direct_until)).then_some(root)
