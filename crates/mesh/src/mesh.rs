@@ -70,7 +70,7 @@ use crate::{
 const MAX_ADVERTISEMENT_OVERHEAD_BYTES: usize = 32 + 9 * MAX_SCOPE_DISCS;
 /// Above this busy share, queues last into the next cycle.
 const MAX_PLANNED_SHARE: f64 = 0.8;
-/// The load of a neighbour counts for this long after it has arrived.
+/// The load of a neighbour counts for this long after it was last heard.
 const LOAD_LIFETIME: Micros = 1500 * MILLISECOND;
 const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
 
@@ -335,7 +335,7 @@ impl Mesh {
 
     /// Returns how busy the channel around this node was in the last second. It changes twice a cycle.
     pub fn get_channel_load(&self) -> ChannelLoad {
-        let peers = self.peers.values().filter(|peer| self.now - peer.load_time < LOAD_LIFETIME);
+        let peers = self.peers.values().filter(|peer| self.now - peer.heard_at < LOAD_LIFETIME);
         let reports = peers.map(|peer| peer.load).chain([self.radio.queue.meter.report]);
         reports.fold(ChannelLoad::default(), |load, report| ChannelLoad {
             busy_share: load.busy_share.max(f32::from(report.busy_share) / 255.0),
