@@ -10,4 +10,4 @@
 
 **Cost.** The first report with the new cycles comes up to 1 s later.
 
-**After a suspend**, the network time of a radar went back by 2 s and forth again within one cycle. The feed remembered only its last reported cycle, and reported a list twice for the same one. It now remembers each cycle of the held list. The first guess, a resend of unconfirmed reports, was wrong. The tests are `a_network_time_that_steps_back_and_forth_repeats_no_report` and `suspended_radars_repeat_no_reports`. Why the time steps back was not traced.
+**After a suspend**, the network time of a radar went back by 2 s and forth again within one cycle. The feed remembered only its last reported cycle, and reported a list twice for the same one. It now remembers each cycle of the held list. The first guess, a resend of unconfirmed reports, was wrong. The tests are `a_network_time_that_steps_back_and_forth_repeats_no_report` and `suspended_radars_repeat_no_reports`. A new list could still be reported for the cycle that the time had stepped back from, on 1 seed of 120, so the feed remembers that one too. Why the time steps back was not traced.

@@ -46,6 +46,8 @@ impl HeldList {
 pub struct Feed {
     held: Option<HeldList>,
     reported_cycle: Option<Cycle>,
+    /// The cycle of the report before that, if the network time stepped back between the two.
+    later_cycle: Option<Cycle>,
     last_arrival: Option<Instant>,
     /// The first arrival of an unbroken run of late lists. The backlog after a pause is a new run.
     late_since: Option<Instant>,
@@ -140,7 +142,8 @@ impl Feed {
                 !held.reported_cycles.is_empty() && held.compute_age_s(now) <= phase_s + MAX_LEAD_S;
             reported == cycle || (has_reported_list && cycle > reported + 1)
         });
-        let is_reported = is_reported || held.reported_cycles.contains(&cycle);
+        let is_reported =
+            is_reported || held.reported_cycles.contains(&cycle) || self.later_cycle == Some(cycle);
         let cycle = if is_reported { cycle + 1 } else { cycle };
         let wait = if self.is_steadily_late() { Duration::ZERO } else { LIST_TIMEOUT };
         let remaining_us = cycle.start_time().0 + wait.as_micros() as i64 - network_time.0;
@@ -159,7 +162,10 @@ impl Feed {
     fn take_report(&mut self, now: Now, network_time: UnixTime) -> Option<CycleList> {
         let cycle = get_current_cycle(network_time);
         let is_steadily_late = self.is_steadily_late();
-        let held = self.held.as_mut().filter(|_| self.reported_cycle != Some(cycle))?;
+        let held = self
+            .held
+            .as_mut()
+            .filter(|_| ![self.reported_cycle, self.later_cycle].contains(&Some(cycle)))?;
         held.reported_cycles.push(cycle);
         let mut list = held.list.clone();
         let list_age_s = held.compute_age_s(now) - network_time.seconds_since(cycle.start_time());
@@ -170,7 +176,7 @@ impl Feed {
         }
         let is_current = list_age_s <= list.profile.compute_coasting_age_s();
         self.last_current_report = is_current.then_some(now.monotonic);
-        self.reported_cycle = Some(cycle);
+        self.later_cycle = self.reported_cycle.replace(cycle).filter(|&last| last > cycle);
         Some(CycleList { cycle, cycle_start: list.time.add_seconds(list_age_s), list })
     }
 }
