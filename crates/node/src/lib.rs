@@ -28,4 +28,4 @@ pub use message::unwrap_radar_report;
 pub use node::Node;
 pub use root::annotations::Evaluation;
 pub use root::edits::EDIT_TIMEOUT;
-pub use root::merge::{Job, Work, WorkUnit};
+pub use root::merge::{Job, RecordedTask, Replay, ReplayOutput, Work, WorkUnit};

@@ -19,6 +19,8 @@ pub struct Options {
     pub compute_factor: f64,
     /// The same for the grouping of a head, unless `compute_factor` is 0. `None` stands for 1.
     pub head_compute_factor: Option<f64>,
+    /// Writes the jobs of each leader to `merge-ID.jobs`, for the example `replay_merge`.
+    pub records_merge: bool,
 }
 
 /// A permanent change of the backbone's links. The nodes keep their configured rate, and the checker

@@ -3,6 +3,8 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::Write,
     path::{Path, PathBuf},
     rc::Rc,
     sync::{Arc, atomic::AtomicU64},
@@ -358,6 +360,12 @@ impl Simulation {
                     if let Some(officer) = &self.officer {
                         officer.borrow_mut().handle_result(request_id, result);
                     }
+                }
+                Notification::MergeJob(bytes) => {
+                    let path = self.run_directory.join(format!("merge-{node}.jobs"));
+                    let mut file = File::options().create(true).append(true).open(path)?;
+                    file.write_all(&(bytes.len() as u32).to_le_bytes())?;
+                    file.write_all(&bytes)?;
                 }
                 Notification::Disconnected => self.clients.disconnect_server(time, node),
             }

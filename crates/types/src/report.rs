@@ -183,7 +183,7 @@ pub struct ClusterReport {
 }
 
 /// Tells the root what will not arrive in the cycle of a report, so that it need not wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Absence {
     /// An event of the source log, ahead of the request. The list of this cycle is the first without the track.
     Ended { radar: NodeId, boot: Boot, end: SourceEnd },

@@ -57,7 +57,9 @@ pub struct LiveSource {
 }
 
 /// The end of the source with `number` that was born before `sequence`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct SourceEnd {
     pub number: TrackNumber,
     /// Of the first list that lacks the source.

@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Charges the root merge this multiple of its modelled computing time: 1 for 7 cores of a server, 0 for none
     #[arg(long, value_name = "FACTOR", default_value_t = 0.0, value_parser = parse_compute_factor, conflicts_with = "central")]
     compute_factor: f64,
+    /// Writes the tasks of each root leader to merge-ID.jobs, for the benchmark replay_merge
+    #[arg(long, conflicts_with = "central")]
+    record_merge: bool,
     /// The number of threads, which does not change the result [default: the cores, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -43,7 +46,8 @@ fn parse_compute_factor(text: &str) -> Result<f64, String> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    let Arguments { scenario: name, run, central, compute_factor, threads } = arguments;
+    let Arguments { scenario: name, run, central, compute_factor, record_merge, threads } =
+        arguments;
     let scenario = run.apply_overrides(Scenario::load(&name)?);
     let run_directory = run.get_run_directory(&name);
     let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
@@ -54,6 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         clustering: run.get_clustering(),
         is_central: central,
         compute_factor,
+        records_merge: record_merge,
         ..Options::default()
     };
     let report_progress = |cycle_count| {

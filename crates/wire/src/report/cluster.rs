@@ -60,7 +60,7 @@ const SIGMA_CODE_INDICES: [usize; 3] = [0, 3, ALTITUDE_CODE_INDEX];
 
 type Variance = Scale<2>;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct ClusterMessage {
     pub report: ClusterReport,
     /// Those of the radars, except for the coasting sources of labels that have other data.

@@ -5,6 +5,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{
     Backlog, BiasSolver, BiasStatistics, Progress, Registry, SyncRequest, TransponderReply,
     TransponderReport,
@@ -21,22 +22,35 @@ use crate::message::SyncReply;
 pub struct Fuser {
     registry: Registry,
     solver: BiasSolver,
-    scope: Scope,
-    stale_limit: Duration,
-    radio_rate_bit_s: f64,
-    root_position: Option<GeoPoint>,
+    pub config: FuserConfig,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FuserConfig {
+    pub scope: Scope,
+    pub stale_limit: Duration,
+    pub radio_rate_bit_s: f64,
+    pub root_position: Option<GeoPoint>,
+}
+
+impl FuserConfig {
+    fn create_registry(self, saved: Option<&Picture>) -> Registry {
+        let mut registry = Registry::new(self.scope, saved, self.stale_limit.as_secs());
+        registry.set_radio_rate(self.radio_rate_bit_s);
+        registry.set_root_position(self.root_position);
+        registry
+    }
 }
 
 /// The radar that made a request, and the node at which it reached the root tier.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Requester {
     pub radar: NodeId,
     pub entry: NodeId,
 }
 
+#[derive(Serialize, Deserialize)]
 pub enum Task {
-    /// Starts from a saved picture.
-    Restore(Arc<Picture>),
     /// The `messages` are all of one cycle.
     Reports {
         messages: Vec<ClusterMessage>,
@@ -44,15 +58,22 @@ pub enum Task {
     },
     Sync {
         requester: Requester,
-        request: SyncRequest,
+        #[serde(with = "crate::sync_messages::request")]
+        request: Box<SyncRequest>,
     },
     BiasStatistics(Vec<BiasStatistics>),
-    Transponders(Requester, TransponderReport),
+    Transponders(
+        Requester,
+        #[serde(with = "crate::transponder_messages::report")] TransponderReport,
+    ),
     /// Follows the last queued report.
     AssociateEarly,
     /// The work that follows the picture of this cycle.
     Maintain(Cycle),
     Close(Cycle),
+    /// Starts from a saved picture. It must be the last variant, because a recording skips it.
+    #[serde(skip)]
+    Restore(Arc<Picture>),
 }
 
 impl Task {
@@ -103,23 +124,8 @@ impl Job {
 }
 
 impl Fuser {
-    pub fn new(
-        scope: Scope,
-        stale_limit: Duration,
-        radio_rate_bit_s: f64,
-        root_position: Option<GeoPoint>,
-    ) -> Self {
-        let mut registry = Registry::new(scope, None, stale_limit.as_secs());
-        registry.set_radio_rate(radio_rate_bit_s);
-        registry.set_root_position(root_position);
-        Self {
-            registry,
-            solver: BiasSolver::new(),
-            scope,
-            stale_limit,
-            radio_rate_bit_s,
-            root_position,
-        }
+    pub fn new(config: FuserConfig) -> Self {
+        Self { registry: config.create_registry(None), solver: BiasSolver::new(), config }
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -135,7 +141,7 @@ impl Fuser {
     }
 
     pub fn estimate_backlog(&self, cycle: Cycle, sink_rate_bit_s: f64) -> Backlog {
-        self.registry.estimate_backlog(cycle, self.radio_rate_bit_s, sink_rate_bit_s)
+        self.registry.estimate_backlog(cycle, self.config.radio_rate_bit_s, sink_rate_bit_s)
     }
 
     pub fn set_urgent_tracks(&mut self, ids: Vec<TrackId>) {
@@ -153,7 +159,7 @@ impl Fuser {
         radars
     }
 
-    fn run_task(&mut self, task: Task, released_cycle: Cycle) -> Option<Outcome> {
+    pub fn run_task(&mut self, task: Task, released_cycle: Cycle) -> Option<Outcome> {
         match task {
             Task::Restore(saved) => self.restore_picture(&saved),
             Task::Reports { messages, arrival_cycle } => self.add_reports(&messages, arrival_cycle),
@@ -183,12 +189,10 @@ impl Fuser {
     }
 
     fn restore_picture(&mut self, saved: &Picture) {
-        self.registry = Registry::new(self.scope, Some(saved), self.stale_limit.as_secs());
-        self.registry.set_radio_rate(self.radio_rate_bit_s);
+        self.registry = self.config.create_registry(Some(saved));
         for record in &saved.roster.records {
             self.solver.restore_estimate(record.id, record.get_bias());
         }
-        self.registry.set_root_position(self.root_position);
     }
 
     fn add_reports(&mut self, messages: &[ClusterMessage], arrival_cycle: Cycle) {
@@ -226,7 +230,12 @@ mod tests {
         let mut saved = Picture::create_empty(cycle, Scope::Global);
         saved.roster.records =
             vec![RadarRecord { id, heading_bias_cdeg: 125, ..Default::default() }];
-        let mut fuser = Fuser::new(Scope::Global, Duration::from_secs(600), 1e7, None);
+        let mut fuser = Fuser::new(FuserConfig {
+            scope: Scope::Global,
+            stale_limit: Duration::from_secs(600),
+            radio_rate_bit_s: 1e7,
+            root_position: None,
+        });
         fuser.restore_picture(&saved);
         let request = LabelTable::default().create_request(cycle + 1, 2, None, Scope::Global);
         let bias = fuser.create_reply(id, &request, cycle).unwrap().unpack_bias().unwrap();

@@ -5,6 +5,7 @@ mod deferral;
 pub mod detours;
 mod job;
 mod queue;
+mod replay;
 mod scheduling;
 pub mod standby;
 mod work;
@@ -23,11 +24,12 @@ use trackmesh_types::{
 use trackmesh_wire::{ClusterMessage, MessageId};
 
 use self::{
-    job::{Fuser, Task},
+    job::{Fuser, FuserConfig, Task},
     queue::TaskQueue,
 };
 pub use self::{
     job::{Job, Requester},
+    replay::{RecordedTask, Replay, ReplayOutput},
     work::{Work, WorkUnit},
 };
 use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
@@ -115,8 +117,8 @@ impl Merge {
         let saved_cycle = saved.as_ref().map_or(Cycle(0), |picture| picture.cycle);
         // A partition root can be a radar, whose own position may be the wrong one.
         let root_position = context.mesh.get_position().filter(|_| scope == Scope::Global);
-        let fuser =
-            Fuser::new(scope, stale_limit, context.mesh.get_radio_rate_bit_s(), root_position);
+        let radio_rate_bit_s = context.mesh.get_radio_rate_bit_s();
+        let fuser = Fuser::new(FuserConfig { scope, stale_limit, radio_rate_bit_s, root_position });
         // A partition root that takes over from the global scope has clients without a picture.
         let cycle = context.get_cycle();
         let is_urgent = scope != Scope::Global
@@ -251,6 +253,7 @@ impl Merge {
         request: SyncRequest,
     ) {
         if context.get_valid_cycles().contains(&request.cycle) {
+            let request = Box::new(request);
             self.queue.push_task(context.now.monotonic, Task::Sync { requester, request });
         }
     }

@@ -155,7 +155,8 @@ mod tests {
 
     fn create_sync_task(radar: u16) -> Task {
         let request = LabelTable::default().create_request(Cycle(1), 1, None, Scope::Global);
-        Task::Sync { requester: Requester { radar: NodeId(radar), entry: NodeId(1) }, request }
+        let requester = Requester { radar: NodeId(radar), entry: NodeId(1) };
+        Task::Sync { requester, request: Box::new(request) }
     }
 
     /// Queues a report with a row of the label `head` and a row of a new source.
