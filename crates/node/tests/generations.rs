@@ -15,7 +15,7 @@ fn run_radar(generation: u16, jump_m: f64, alignment: Option<Alignment>) -> (Tra
         boot: 1,
         seed: [1; 32],
         keys: KeyRing { primary: NetworkKey([2; 32]), secondary: None },
-        radio: LinkConfig { rate_bit_s: 2e7, mtu_bytes: 1200 },
+        radio: LinkConfig::new(2e7, 1200),
         backbone: None,
         position: None,
         clustering: ClusteringPolicy::Balanced,

@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
+pub use trackmesh_types::ChannelModel;
 use trackmesh_types::{Domain, GeoPoint, LinkConfig};
 
 use crate::{Replay, projection::Area, replay_csv::ReplayColumns};
@@ -76,25 +77,8 @@ pub struct RadioConfig {
     pub mtu_bytes: usize,
     pub queue_frames: usize,
     pub channel: ChannelModel,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ChannelModel {
-    /// Pairs of nodes do not disturb each other.
-    Separate,
-    /// All radios use one frequency, with ideal carrier sense.
-    Shared,
-}
-
-impl ChannelModel {
-    /// Returns the sentence that accompanies every figure.
-    pub fn get_description(self) -> &'static str {
-        match self {
-            Self::Separate => "Separate channels: pairs of radios do not disturb each other.",
-            Self::Shared => "Shared channel: one frequency, with ideal carrier sense.",
-        }
-    }
+    pub frame_overhead_us: f64,
+    pub capture_ratio: f64,
 }
 
 impl Default for RadioConfig {
@@ -109,13 +93,19 @@ impl Default for RadioConfig {
             mtu_bytes: 1200,
             queue_frames: 256,
             channel: ChannelModel::Separate,
+            frame_overhead_us: 0.0,
+            capture_ratio: 1.78,
         }
     }
 }
 
 impl RadioConfig {
     pub fn to_link_config(&self) -> LinkConfig {
-        LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
+        LinkConfig {
+            frame_overhead_us: self.frame_overhead_us.round() as u32,
+            channel: self.channel,
+            ..LinkConfig::new(self.rate_mbit_s * 1e6, self.mtu_bytes)
+        }
     }
 }
 
@@ -146,7 +136,7 @@ impl Default for BackboneConfig {
 impl BackboneConfig {
     /// Returns `None` if the backbone is disabled.
     pub fn to_link_config(&self) -> Option<LinkConfig> {
-        let config = LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes };
+        let config = LinkConfig::new(self.rate_mbit_s * 1e6, self.mtu_bytes);
         self.enabled.then_some(config)
     }
 }

@@ -134,6 +134,13 @@ impl Network {
         self.nodes.iter().map(|node| node.id).filter(|&id| self.is_in_reach(id, listener)).collect()
     }
 
+    /// Returns whether `listener` decodes a frame of `sender` that overlaps one of `interferer`.
+    pub(crate) fn is_captured(&self, listener: NodeId, sender: NodeId, interferer: NodeId) -> bool {
+        let [sender_m, interferer_m] =
+            [sender, interferer].map(|id| self.compute_distances_m(id, listener)[0]);
+        sender_m * self.radio.capture_ratio < interferer_m
+    }
+
     fn is_in_reach(&self, sender: NodeId, listener: NodeId) -> bool {
         let reach_m = self.nodes[to_index(sender)].radio_range_m;
         sender != listener

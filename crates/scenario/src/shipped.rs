@@ -16,6 +16,7 @@ pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
     "narrowband",
     "shared-channel",
     "shared-narrowband",
+    "csma",
     "overload",
     "scale",
     "failures",

@@ -120,6 +120,8 @@ fn validate_radio(radio: &RadioConfig) -> Validation {
     table.check_values("outage_ms", [radio.outage_ms], 1.0..=1e9)?;
     table.check_values("rate_mbit_s", [radio.rate_mbit_s], RATE_MBIT_S)?;
     table.check_values("delay_ms", [radio.delay_ms], DELAY_MS)?;
+    table.check_values("frame_overhead_us", [radio.frame_overhead_us], 0.0..=1e6)?;
+    table.check_values("capture_ratio", [radio.capture_ratio], 1.0..=1e9)?;
     table.check_values("mtu_bytes", [radio.mtu_bytes as f64], MTU_BYTES)?;
     table.check_values("queue_frames", [radio.queue_frames as f64], QUEUE_FRAMES)
 }

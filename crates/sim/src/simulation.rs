@@ -181,11 +181,8 @@ impl Simulation {
                 link_faults: LinkFaults::default(),
                 world: World::new(scenario),
                 replayed_lists: BTreeMap::new(),
-                channel_table: (scenario.radio.channel == ChannelModel::Shared).then(|| {
-                    (0..SharedChannel::count_table_words(scenario))
-                        .map(|_| AtomicU64::new(0))
-                        .collect()
-                }),
+                channel_table: SharedChannel::count_table_words(scenario)
+                    .map(|word_count| (0..word_count).map(|_| AtomicU64::new(0)).collect()),
                 lookahead: compute_lookahead(scenario),
             },
             clients: Clients::create(run_directory)?,
@@ -375,7 +372,7 @@ impl Simulation {
 }
 
 fn compute_lookahead(scenario: &Scenario) -> Duration {
-    if scenario.radio.channel == ChannelModel::Shared {
+    if scenario.radio.channel != ChannelModel::Separate {
         return MIN_LOOKAHEAD;
     }
     let mut delay = Transceiver::new_radio(&scenario.radio).get_min_delay();

@@ -16,7 +16,7 @@ fn create_now(time_ms: u64) -> Now {
 }
 
 fn create_root(id: NodeId, seed: u8) -> Node {
-    let radio = LinkConfig { rate_bit_s: 1e7, mtu_bytes: 1200 };
+    let radio = LinkConfig::new(1e7, 1200);
     let config = NodeConfig {
         id,
         boot: 0,

@@ -10,7 +10,7 @@ use trackmesh_replication::{AdminRequest, Command, EpochBranch, EpochPin, Replic
 use trackmesh_types::*;
 
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
-const LINK: LinkConfig = LinkConfig { rate_bit_s: 1e9, mtu_bytes: 1200 };
+const LINK: LinkConfig = LinkConfig::new(1e9, 1200);
 const STATION_COUNT: usize = 3;
 /// The radars follow the stations. The first is on the side of an isolated station.
 const NODE_COUNT: usize = STATION_COUNT + 2;

@@ -52,7 +52,9 @@ fn small_keeps_every_promise() {
 
 #[test]
 fn a_seed_gives_the_same_report_on_any_number_of_threads() {
-    [ChannelModel::Separate, ChannelModel::Shared].into_iter().for_each(assert_deterministic);
+    [ChannelModel::Separate, ChannelModel::Shared, ChannelModel::Csma]
+        .into_iter()
+        .for_each(assert_deterministic);
 }
 
 fn assert_deterministic(channel: ChannelModel) {

@@ -75,10 +75,53 @@ pub struct KeyRing {
     pub secondary: Option<NetworkKey>,
 }
 
+/// How the radios of a network disturb each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelModel {
+    /// Pairs of nodes do not disturb each other.
+    #[default]
+    Separate,
+    /// All radios use one frequency, with ideal carrier sense.
+    Shared,
+    /// All radios use one frequency. Frames collide, and a radio does not report its queue.
+    Csma,
+}
+
+impl ChannelModel {
+    /// Returns the sentence that accompanies every figure.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Separate => "Separate channels: pairs of radios do not disturb each other.",
+            Self::Shared => "Shared channel: one frequency, with ideal carrier sense.",
+            Self::Csma => "CSMA channel: one frequency, with collisions and hidden senders.",
+        }
+    }
+}
+
 /// What the operator knows of a link from its data sheet.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkConfig {
     pub rate_bit_s: f64,
     /// The largest `Frame::bytes`.
     pub mtu_bytes: usize,
+    /// The airtime of the preamble and the interframe space of each frame.
+    pub frame_overhead_us: u32,
+    pub channel: ChannelModel,
+}
+
+impl LinkConfig {
+    /// The IP, UDP and link headers of each frame.
+    pub const HEADER_BYTES: usize = 40;
+
+    /// Returns a link on a separate channel, without `frame_overhead_us`.
+    pub const fn new(rate_bit_s: f64, mtu_bytes: usize) -> Self {
+        Self { rate_bit_s, mtu_bytes, frame_overhead_us: 0, channel: ChannelModel::Separate }
+    }
+
+    /// Returns the airtime of a frame whose `Frame::bytes` has the length `frame_bytes`.
+    pub fn compute_airtime_us(&self, frame_bytes: usize) -> f64 {
+        let bit_count = 8 * (frame_bytes + Self::HEADER_BYTES);
+        bit_count as f64 * 1e6 / self.rate_bit_s + f64::from(self.frame_overhead_us)
+    }
 }

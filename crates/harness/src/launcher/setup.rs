@@ -165,7 +165,7 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
             ensure!(host_index < host_count, "--host-index {host_index} is not below {host_count}");
             ensure!(
                 host_count == 1 || options.scenario.radio.channel == ChannelModel::Separate,
-                "radio.channel = \"shared\" needs all nodes on one host, but --hosts names {host_count}"
+                "radio.channel = \"shared\" or \"csma\" needs all nodes on one host, but --hosts names {host_count}"
             );
             let placement = Placement { hosts: share.hosts.clone(), host_index };
             let socket = placement.reserve_ports(node_count)?;

@@ -23,15 +23,16 @@ use trackmesh_runtime::{
     link::ReceivedFrame,
     socket::{BatchReceiver, bind_socket},
 };
-use trackmesh_scenario::{ChannelModel, LinkFaults, Network, Scenario, SharedChannel, Transceiver};
+use trackmesh_scenario::{LinkFaults, Network, Scenario, SharedChannel, Transceiver};
 use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId, SendQueue};
 use trackmesh_verify::recording::{Entry, RadioMeter};
 
 use self::channel_table::ChannelTable;
 use crate::plan::{Placement, Port};
 
-/// One byte for the interface, and the arrival time in microseconds as a little-endian `u64`.
-const HEADER_BYTES: usize = 9;
+/// One byte for the interface, then in little-endian order the arrival time and the start of the
+/// airtime in microseconds as `u64`, and the sender as `u16`.
+const HEADER_BYTES: usize = 19;
 const INTERFACES: [Interface; 2] = [Interface::Radio, Interface::Backbone];
 /// Together these bound the memory that datagrams from outside the run can hold.
 const MAX_IN_FLIGHT_COUNT: usize = 1 << 15;
@@ -43,6 +44,8 @@ struct InFlightFrame {
     /// Keeps the order of frames with equal arrival times.
     sequence: u64,
     is_deferrable: bool,
+    sender: NodeId,
+    departure: Instant,
     bytes: Vec<u8>,
 }
 
@@ -98,8 +101,8 @@ impl Emulator {
         let mut network = Network::with_focus(scenario, Some(id));
         network.advance_to((start_time.0 / 1_000_000) as u32);
         let seed = generate_random_bytes()?[..16].try_into()?;
-        let channel_table = (radio.channel == ChannelModel::Shared)
-            .then(|| ChannelTable::open(channel_file, SharedChannel::count_table_words(scenario)))
+        let channel_table = SharedChannel::count_table_words(scenario)
+            .map(|word_count| ChannelTable::open(channel_file, word_count))
             .transpose()
             .with_context(|| format!("cannot map {}", channel_file.display()))?;
         Ok(Self {
@@ -141,8 +144,9 @@ impl Emulator {
     /// Appends the frames whose airtime has ended by `now`.
     pub fn receive_frames(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
         self.read_sockets(now);
-        for (channel, interface) in self.channels.iter_mut().zip(INTERFACES) {
-            channel.reserve_arrivals(now);
+        for interface in INTERFACES {
+            self.reserve_arrivals(now, interface);
+            let channel = &mut self.channels[interface as usize];
             while let Some((time, frame)) = channel.queued.pop_front_if(|(time, _)| *time <= now) {
                 let arrival = frame.is_deferrable.then_some(time);
                 frames.push(ReceivedFrame { interface, bytes: frame.bytes, arrival });
@@ -155,8 +159,12 @@ impl Emulator {
         for (socket, is_deferrable) in [(&self.deferrable_socket, true), (&self.main_socket, false)]
         {
             self.receiver.receive(socket, |datagram| {
-                if let Some((&[interface, ref arrival @ ..], bytes)) =
-                    datagram.bytes.split_first_chunk::<HEADER_BYTES>()
+                if let Some((&interface, bytes)) = datagram.bytes.split_first()
+                    && let Some((arrival, bytes)) = bytes.split_first_chunk()
+                    && let Some((departure, bytes)) = bytes.split_first_chunk()
+                    && let Some((sender, bytes)) = bytes.split_first_chunk()
+                    && let sender = NodeId(u16::from_le_bytes(*sender))
+                    && self.network.get_node(sender).is_some()
                     && let Some(channel) = self.channels.get_mut(usize::from(interface))
                     && let arrival = Instant(u64::from_le_bytes(*arrival))
                     && (self.start_time..now + MAX_FLIGHT_TIME).contains(&arrival)
@@ -164,25 +172,49 @@ impl Emulator {
                 {
                     self.received_count += 1;
                     let (sequence, bytes) = (self.received_count, bytes.to_vec());
-                    let frame = InFlightFrame { arrival, sequence, is_deferrable, bytes };
+                    let departure = Instant(u64::from_le_bytes(*departure)).min(arrival);
+                    let frame = InFlightFrame {
+                        arrival,
+                        sequence,
+                        is_deferrable,
+                        sender,
+                        departure,
+                        bytes,
+                    };
                     channel.in_flight.push(Reverse(frame));
                 }
             });
         }
     }
 
+    /// Charges airtime for the frames that have arrived by `now`, at their own arrival times, so a
+    /// frame that is read late costs the same as one that is read at once.
+    fn reserve_arrivals(&mut self, now: Instant, interface: Interface) {
+        let Channel { transceiver, in_flight, queued } = &mut self.channels[interface as usize];
+        let shared_channel = (self.channel_table.as_ref())
+            .map(|table| table.get_channel(&self.network, self.id, &self.audible_senders));
+        while in_flight.peek().is_some_and(|Reverse(frame)| frame.arrival <= now)
+            && let Some(Reverse(frame)) = in_flight.pop()
+        {
+            let window = transceiver.get_collision_window(frame.departure, frame.bytes.len());
+            let has_collision = window.zip(shared_channel).is_some_and(|(airtime, channel)| {
+                channel.has_collision(&self.network, frame.sender, airtime)
+            });
+            if !has_collision
+                && let Some(time) = transceiver.receive(frame.arrival, frame.bytes.len())
+            {
+                queued.push_back((time, frame));
+            }
+        }
+    }
+
     pub fn send_frame(&mut self, now: Instant, frame: &Frame) {
-        let channel = &mut self.channels[frame.interface as usize];
-        channel.reserve_arrivals(now);
-        let transceiver = &mut channel.transceiver;
+        self.reserve_arrivals(now, frame.interface);
+        let transceiver = &mut self.channels[frame.interface as usize].transceiver;
         let previous_sent_bytes = transceiver.get_counters().sent_bytes;
         let table = self.channel_table.as_ref().filter(|_| frame.interface == Interface::Radio);
-        let shared_channel = table.map(|table| SharedChannel {
-            table: table.get_words(),
-            node_count: self.network.get_nodes().len(),
-            sender: self.id,
-            audible_senders: &self.audible_senders,
-        });
+        let shared_channel =
+            table.map(|table| table.get_channel(&self.network, self.id, &self.audible_senders));
         let Some(departure) = transceiver.send(now, frame.bytes.len(), shared_channel) else {
             return;
         };
@@ -190,15 +222,27 @@ impl Emulator {
             let bytes_on_air = transceiver.get_counters().sent_bytes - previous_sent_bytes;
             self.meter.add_sent_frame(frame.kind, bytes_on_air);
         }
-        let port = if frame.kind.is_deferrable() { Port::Deferrable } else { Port::Main };
-        let mut datagram = [&[frame.interface as u8; HEADER_BYTES], &frame.bytes[..]].concat();
-        for &receiver in frame.receiver.as_ref().map_or(&self.in_reach[..], std::slice::from_ref) {
+        let window = transceiver.get_collision_window(departure, frame.bytes.len());
+        let delay_start = window.map_or(departure, |window| window.end);
+        let mut datagram = [
+            &[frame.interface as u8][..],
+            &[0; size_of::<u64>()],
+            &departure.0.to_le_bytes(),
+            &self.id.0.to_le_bytes(),
+            &frame.bytes,
+        ]
+        .concat();
+        let only_receiver = frame.receiver.filter(|_| !transceiver.has_collisions());
+        for &receiver in only_receiver.as_ref().map_or(&self.in_reach[..], std::slice::from_ref) {
+            let is_overheard = frame.receiver.is_some_and(|id| id != receiver);
+            let is_deferrable = is_overheard || frame.kind.is_deferrable();
+            let port = if is_deferrable { Port::Deferrable } else { Port::Main };
             let faults = &self.link_faults;
             let loss =
                 self.network.compute_loss(frame.interface, self.id, receiver, departure, faults);
             if self.rng.random::<f64>() >= loss {
-                let arrival = departure + transceiver.draw_delay(&mut self.rng);
-                datagram[1..HEADER_BYTES].copy_from_slice(&arrival.0.to_le_bytes());
+                let arrival = delay_start + transceiver.draw_delay(&mut self.rng);
+                datagram[1..][..size_of::<u64>()].copy_from_slice(&arrival.0.to_le_bytes());
                 // The host of the receiver may be down, which loses the frame.
                 let _ =
                     self.main_socket.send_to(&datagram, self.placement.get_address(receiver, port));
@@ -236,18 +280,6 @@ impl Emulator {
 impl Channel {
     fn new(transceiver: Transceiver) -> Self {
         Self { transceiver, in_flight: BinaryHeap::new(), queued: VecDeque::new() }
-    }
-
-    /// Charges airtime for the frames that have arrived by `now`, at their own arrival times, so a
-    /// frame that is read late costs the same as one that is read at once.
-    fn reserve_arrivals(&mut self, now: Instant) {
-        while self.in_flight.peek().is_some_and(|Reverse(frame)| frame.arrival <= now) {
-            if let Some(Reverse(frame)) = self.in_flight.pop()
-                && let Some(time) = self.transceiver.receive(frame.arrival, frame.bytes.len())
-            {
-                self.queued.push_back((time, frame));
-            }
-        }
     }
 
     fn next_deadline(&self, is_deferrable_urgent: bool) -> Instant {

@@ -20,7 +20,7 @@ impl Trio {
                 id: NodeId(index as u16),
                 seed: [index as u8; 32],
                 keys: KeyRing { primary: NetworkKey([1; 32]), secondary: None },
-                radio: LinkConfig { rate_bit_s: 10e6, mtu_bytes: 300 },
+                radio: LinkConfig::new(10e6, 300),
                 backbone: None,
                 is_replica: index < 2,
             };

@@ -200,11 +200,9 @@ impl Network {
             id: self.stations[index].id,
             seed: self.rng.random(),
             keys: make_keys(1, None),
-            radio: LinkConfig { rate_bit_s: self.conditions.rate_bit_s, mtu_bytes: 1200 },
-            backbone: has_backbone.then_some(LinkConfig {
-                rate_bit_s: 1e9,
-                mtu_bytes: self.conditions.backbone_mtu_bytes,
-            }),
+            radio: LinkConfig::new(self.conditions.rate_bit_s, 1200),
+            backbone: has_backbone
+                .then_some(LinkConfig::new(1e9, self.conditions.backbone_mtu_bytes)),
             is_replica,
         };
         let mut mesh = Mesh::new(config, self.get_now(index));

@@ -56,7 +56,7 @@ impl Network {
         for index in 0..=links.iter().flatten().copied().max().unwrap() {
             let (id, is_replica) = (NodeId(index as u16 + 1), index == 0);
             let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
-            let radio = LinkConfig { rate_bit_s: 1e7, mtu_bytes: 1200 };
+            let radio = LinkConfig::new(1e7, 1200);
             let config =
                 MeshConfig { id, seed: [index as u8; 32], keys, radio, backbone: None, is_replica };
             let mut mesh = Mesh::new(config, network.get_now());

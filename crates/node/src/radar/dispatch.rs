@@ -262,7 +262,7 @@ mod tests {
     fn reports_that_arrive_a_cycle_late_recover_from_a_lost_base() {
         let cycle = Cycle(1_800_000_000);
         let now = Now { monotonic: Instant(0), wall: cycle.start_time().add_seconds(0.2) };
-        let radio = LinkConfig { rate_bit_s: 1e6, mtu_bytes: 1200 };
+        let radio = LinkConfig::new(1e6, 1200);
         let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
         let config =
             MeshConfig { id: NODE, seed: [0; 32], keys, radio, backbone: None, is_replica: false };

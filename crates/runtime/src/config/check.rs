@@ -116,6 +116,8 @@ fn check_transponders(config: &Config) -> anyhow::Result<()> {
 
 fn check_radio(radio: &RadioConfig) -> anyhow::Result<()> {
     check_link("radio", radio.rate_mbit_s, radio.mtu_bytes)?;
+    let overhead_us = radio.frame_overhead_us;
+    ensure!(overhead_us <= 1_000_000, "radio.frame_overhead_us {overhead_us} is over 1000000");
     ensure!((1..u16::MAX).contains(&radio.port), "radio.port {} is not in 1..=65534", radio.port);
     if let Some(group) = radio.multicast_group {
         ensure!(group.is_multicast(), "radio.multicast_group {group} is not in 224.0.0.0/4");

@@ -19,7 +19,9 @@ use std::{
 
 use ipnet::Ipv4Net;
 use serde::Deserialize;
-use trackmesh_types::{Alignment, ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
+use trackmesh_types::{
+    Alignment, ChannelModel, ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role,
+};
 use url::Url;
 
 pub use self::{api::ApiConfig, paths::resolve_path};
@@ -84,6 +86,10 @@ pub struct RadioConfig {
     pub multicast_group: Option<Ipv4Addr>,
     #[serde(default = "get_default_radio_mtu_bytes")]
     pub mtu_bytes: usize,
+    #[serde(default)]
+    pub frame_overhead_us: u32,
+    #[serde(default)]
+    pub channel: ChannelModel,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -174,7 +180,12 @@ impl Config {
 
 impl RadioConfig {
     pub fn to_link_config(&self) -> LinkConfig {
-        LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
+        let Self { frame_overhead_us, channel, .. } = *self;
+        LinkConfig {
+            frame_overhead_us,
+            channel,
+            ..LinkConfig::new(self.rate_mbit_s * 1e6, self.mtu_bytes)
+        }
     }
 
     /// Returns `None` if `subnet` has no host with the number `id`.
@@ -196,7 +207,7 @@ impl RadioConfig {
 
 impl BackboneConfig {
     pub fn to_link_config(&self) -> LinkConfig {
-        LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
+        LinkConfig::new(self.rate_mbit_s * 1e6, self.mtu_bytes)
     }
 }
 

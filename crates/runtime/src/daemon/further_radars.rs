@@ -134,7 +134,7 @@ mod tests {
             boot: 1,
             seed: [1; 32],
             keys: create_keys(2),
-            radio: LinkConfig { rate_bit_s: 2e7, mtu_bytes: 1200 },
+            radio: LinkConfig::new(2e7, 1200),
             backbone: None,
             position: None,
             clustering: ClusteringPolicy::Balanced,

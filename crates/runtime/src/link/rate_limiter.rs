@@ -2,16 +2,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use trackmesh_types::{Frame, Instant, SendQueue};
+use trackmesh_types::{Frame, Instant, LinkConfig, SendQueue};
 
-/// The IP, UDP and link headers of one frame.
-const FRAME_OVERHEAD_BYTES: usize = 40;
 /// How far the limiter may run ahead of the interface. This absorbs the lateness of wake-ups, and
 /// lets one wake-up send several frames.
 const BURST: Duration = Duration::from_millis(2);
 
 pub struct RateLimiter {
-    rate_bit_s: f64,
+    link: LinkConfig,
     capacity_frames: usize,
     queue: VecDeque<Frame>,
     /// When the interface will have sent every frame that has left `queue`.
@@ -19,8 +17,8 @@ pub struct RateLimiter {
 }
 
 impl RateLimiter {
-    pub fn new(rate_bit_s: f64, capacity_frames: usize) -> Self {
-        Self { rate_bit_s, capacity_frames, queue: VecDeque::new(), idle_time: Instant(0) }
+    pub fn new(link: LinkConfig, capacity_frames: usize) -> Self {
+        Self { link, capacity_frames, queue: VecDeque::new(), idle_time: Instant(0) }
     }
 
     /// Drops `frame` if the queue is full.
@@ -36,8 +34,8 @@ impl RateLimiter {
             return None;
         }
         let frame = self.queue.pop_front()?;
-        let bit_count = 8 * (frame.bytes.len() + FRAME_OVERHEAD_BYTES);
-        let airtime = Duration::from_secs_f64(bit_count as f64 / self.rate_bit_s);
+        let airtime =
+            Duration::from_secs_f64(self.link.compute_airtime_us(frame.bytes.len()) / 1e6);
         self.idle_time = self.idle_time.max(now) + airtime;
         Some(frame)
     }
@@ -62,8 +60,8 @@ mod tests {
 
     #[test]
     fn a_full_queue_drains_at_the_configured_rate() {
-        let mut limiter = RateLimiter::new(8e6, 100);
-        let bytes = vec![0; 1000 - FRAME_OVERHEAD_BYTES];
+        let mut limiter = RateLimiter::new(LinkConfig::new(8e6, 1200), 100);
+        let bytes = vec![0; 1000 - LinkConfig::HEADER_BYTES];
         let frame =
             Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Data, bytes };
         (0..150).for_each(|_| limiter.push_frame(frame.clone()));

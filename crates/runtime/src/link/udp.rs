@@ -212,7 +212,7 @@ impl Radio {
             beacon_socket,
             ack_socket,
             membership: config.multicast_group.map(join).transpose()?,
-            limiter: RateLimiter::new(config.to_link_config().rate_bit_s, RADIO_QUEUE_FRAMES),
+            limiter: RateLimiter::new(config.to_link_config(), RADIO_QUEUE_FRAMES),
         })
     }
 
@@ -241,7 +241,7 @@ impl Backbone {
         let own_address = config.listen.or_else(|| addresses.get(&id).copied());
         let socket = bind_socket(own_address.context("backbone.addresses lacks this node")?)
             .context("cannot open the backbone")?;
-        let limiter = RateLimiter::new(config.to_link_config().rate_bit_s, BACKBONE_QUEUE_FRAMES);
+        let limiter = RateLimiter::new(config.to_link_config(), BACKBONE_QUEUE_FRAMES);
         Ok(Self { socket, addresses, address_updates: None, limiter })
     }
 }

@@ -30,17 +30,25 @@ pub struct FrameRate {
 /// Holds only the measured steps.
 #[derive(Default)]
 pub struct AirtimeLog {
-    sent_bytes: BTreeMap<Step, Vec<(NodeId, u32)>>,
+    sent_frames: BTreeMap<Step, BTreeMap<NodeId, FrameTotals>>,
     totals: BTreeMap<FrameKind, FrameTotals>,
 }
 
 impl AirtimeLog {
     pub fn add_sent_bytes(&mut self, step: Step, node: NodeId, bytes: u64) {
-        self.sent_bytes.entry(step).or_default().push((node, bytes.try_into().unwrap_or(u32::MAX)));
+        let sent = self.sent_frames.entry(step).or_default().entry(node).or_default();
+        sent.bytes = sent.bytes.saturating_add(bytes);
     }
 
-    pub fn add_totals(&mut self, totals: &BTreeMap<FrameKind, FrameTotals>) {
+    pub fn add_totals(
+        &mut self,
+        step: Step,
+        node: NodeId,
+        totals: &BTreeMap<FrameKind, FrameTotals>,
+    ) {
+        let sent = self.sent_frames.entry(step).or_default().entry(node).or_default();
         for (&kind, added) in totals {
+            sent.frame_count = sent.frame_count.saturating_add(added.frame_count);
             let sum = self.totals.entry(kind).or_default();
             sum.frame_count = sum.frame_count.saturating_add(added.frame_count);
             sum.bytes = sum.bytes.saturating_add(added.bytes);
@@ -50,13 +58,13 @@ impl AirtimeLog {
     pub fn compute_figures(&self, scenario: &Scenario, step_count: u64) -> AirtimeFigures {
         let per_cycle = |total: u64| total as f64 / step_count.max(1) as f64;
         let busiest = self.find_busiest_listener(scenario);
-        let bytes_per_s = scenario.radio.rate_mbit_s * 1e6 / 8.0;
         let to_rate = |totals: &FrameTotals| FrameRate {
             frames: per_cycle(totals.frame_count),
             bytes: per_cycle(totals.bytes),
         };
         AirtimeFigures {
-            busiest_channel_share: busiest.map(|(_, bytes)| per_cycle(bytes) / bytes_per_s),
+            busiest_channel_share: busiest
+                .map(|(_, airtime_s)| airtime_s / step_count.max(1) as f64),
             busiest_channel: busiest.map(|(node, _)| node),
             picture_bytes_per_cycle: (self.totals.get(&FrameKind::Picture))
                 .map_or(0.0, |totals| per_cycle(totals.bytes)),
@@ -64,18 +72,21 @@ impl AirtimeLog {
         }
     }
 
-    /// Returns the node that sent and heard the most bytes, with their number.
-    fn find_busiest_listener(&self, scenario: &Scenario) -> Option<(NodeId, u64)> {
-        let mut network = Network::new(scenario);
-        let mut heard_bytes: Vec<_> = network.get_nodes().iter().map(|n| (n.id, 0)).collect();
-        for (&step, senders) in &self.sent_bytes {
+    /// Returns the node that sent and heard the most airtime, with that airtime in seconds.
+    fn find_busiest_listener(&self, scenario: &Scenario) -> Option<(NodeId, f64)> {
+        let (mut network, radio) = (Network::new(scenario), &scenario.radio);
+        let mut heard_us: Vec<_> = network.get_nodes().iter().map(|n| (n.id, 0.0)).collect();
+        for (&step, senders) in &self.sent_frames {
             network.advance_to(step);
-            for &(sender, bytes) in senders.iter().filter(|s| network.get_node(s.0).is_some()) {
+            for (&sender, sent) in senders.iter().filter(|s| network.get_node(*s.0).is_some()) {
+                let airtime_us = sent.bytes as f64 * 8.0 / radio.rate_mbit_s
+                    + sent.frame_count as f64 * radio.frame_overhead_us;
                 for listener in network.list_in_reach(sender).into_iter().chain([sender]) {
-                    heard_bytes[to_index(listener)].1 += u64::from(bytes);
+                    heard_us[to_index(listener)].1 += airtime_us;
                 }
             }
         }
-        heard_bytes.into_iter().filter(|&(_, bytes)| bytes > 0).max_by_key(|&(_, bytes)| bytes)
+        let listeners = heard_us.into_iter().filter(|&(_, airtime_us)| airtime_us > 0.0);
+        listeners.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(id, airtime_us)| (id, airtime_us / 1e6))
     }
 }

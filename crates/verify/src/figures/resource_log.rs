@@ -62,10 +62,10 @@ impl ResourceLog {
                     self.nodes.entry(node).or_default().airtime_s += f64::from(usage.airtime_s);
                 }
             }
-            Entry::RadioFrames { cycle, ref totals, .. }
-                if to_step(cycle).filter(is_measured).is_some() =>
-            {
-                self.airtime.add_totals(totals);
+            Entry::RadioFrames { node, cycle, ref totals } => {
+                if let Some(step) = to_step(cycle).filter(is_measured) {
+                    self.airtime.add_totals(step, node, totals);
+                }
             }
             Entry::ProcessUsage { node, cpu_s, peak_rss_bytes } => {
                 let (usage, step) = (self.nodes.entry(node).or_default(), time_s as Step);

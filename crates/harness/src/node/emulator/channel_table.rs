@@ -3,6 +3,8 @@
 use std::{fs::File, io, path::Path, sync::atomic::AtomicU64};
 
 use memmap2::MmapRaw;
+use trackmesh_scenario::{Network, SharedChannel};
+use trackmesh_types::NodeId;
 
 pub struct ChannelTable(MmapRaw);
 
@@ -15,8 +17,19 @@ impl ChannelTable {
         MmapRaw::map_raw(&file).map(Self)
     }
 
+    /// Returns the table as the radio of `sender` sees it.
+    pub fn get_channel<'a>(
+        &'a self,
+        network: &Network,
+        sender: NodeId,
+        audible_senders: &'a [NodeId],
+    ) -> SharedChannel<'a> {
+        let node_count = network.get_nodes().len();
+        SharedChannel { table: self.get_words(), node_count, sender, audible_senders }
+    }
+
     #[expect(unsafe_code, reason = "no safe interface shares atomics between processes")]
-    pub fn get_words(&self) -> &[AtomicU64] {
+    fn get_words(&self) -> &[AtomicU64] {
         let word_count = self.0.len() / size_of::<AtomicU64>();
         // SAFETY: The mapping is page-aligned, writable and lives as long as `self`. Every bit
         // pattern is a valid `AtomicU64`, and all processes access the file only through atomics.

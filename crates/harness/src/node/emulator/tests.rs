@@ -87,6 +87,22 @@ fn separate_pairs_take_turns_only_on_a_shared_channel() {
 }
 
 #[test]
+fn on_a_csma_channel_unicasts_are_overheard_and_those_of_one_slot_collide() {
+    let ([mut root, mut first, mut second, mut bystander], _reservation) =
+        bind_emulators_with("loss = 0\nchannel = 'csma'\ncapture_ratio = 1e9");
+    for now_us in (0..80).map(|index| index * 10_000) {
+        send_frames(&mut first, now_us, Some(1), 1);
+        send_frames(&mut second, now_us, Some(1), 1);
+    }
+    let received_count = list_delivery_times_us(&mut root).len();
+    assert!((130..160).contains(&received_count), "{received_count}");
+    assert_eq!(list_delivery_times_us(&mut bystander), [0; 0]);
+    let mut overheard_frames = Vec::new();
+    bystander.receive_frames(Instant(1_000_000), &mut overheard_frames);
+    assert_eq!(overheard_frames.len(), received_count);
+}
+
+#[test]
 fn sending_delays_receiving_and_a_full_queue_drops() {
     let ([mut root, mut relay, mut source, _], _reservation) = bind_emulators(0.0);
     send_frames(&mut relay, 0, Some(1), 120);
