@@ -119,6 +119,9 @@ pub struct Placement {
     /// The address of each launcher. The ports of its nodes follow its own.
     pub hosts: Vec<SocketAddrV4>,
     pub host_index: usize,
+    /// That many hosts run one root each, and nothing else. The others share all further nodes.
+    #[serde(default)]
+    pub root_host_count: usize,
 }
 
 impl Placement {
@@ -136,7 +139,7 @@ impl Placement {
             anyhow::ensure!(offset <= base_port_count, "offset {offset} leaves too few ports");
             let address = Ipv4Addr::new(127, 0, 0, 1 + attempt);
             let hosts = vec![SocketAddrV4::new(address, DEFAULT_BASE_PORT + offset as u16)];
-            let placement = Self { hosts, host_index: 0 };
+            let placement = Self { hosts, host_index: 0, root_host_count: 0 };
             placement.reserve_ports(node_count).map(|socket| (placement, socket))
         };
         (0..200)
@@ -146,7 +149,7 @@ impl Placement {
 
     /// Checks that the ports of this host are free, and returns the socket of its launcher.
     pub fn reserve_ports(&self, node_count: usize) -> anyhow::Result<UdpSocket> {
-        let port_count = count_ports(node_count, self.hosts.len());
+        let port_count = count_ports(node_count, self.hosts.len() - self.root_host_count);
         for host in &self.hosts {
             let is_in_range = host.port() > 0 && usize::from(host.port()) + port_count <= 1 << 16;
             anyhow::ensure!(is_in_range, "host {host} needs {port_count} ports within 1..=65535");
@@ -170,14 +173,29 @@ impl Placement {
     }
 
     pub fn is_local(&self, id: NodeId) -> bool {
-        usize::from(id.0 - 1) % self.hosts.len() == self.host_index
+        self.locate_node(id).0 == self.host_index
+    }
+
+    pub fn is_local_client(&self, client_index: usize) -> bool {
+        self.locate_shared(client_index).0 == self.host_index
+    }
+
+    /// Returns the index of the host of node `id`, and the index of the node on that host.
+    fn locate_node(&self, id: NodeId) -> (usize, usize) {
+        let index = usize::from(id.0 - 1);
+        index.checked_sub(self.root_host_count).map_or((index, 0), |it| self.locate_shared(it))
+    }
+
+    fn locate_shared(&self, index: usize) -> (usize, usize) {
+        let shared_count = self.hosts.len() - self.root_host_count;
+        (self.root_host_count + index % shared_count, index / shared_count)
     }
 
     /// Returns the address at which the other processes reach a port of node `id`.
     pub fn get_address(&self, id: NodeId, port: Port) -> SocketAddrV4 {
-        let (index, host_count) = (usize::from(id.0 - 1), self.hosts.len());
-        let host = self.hosts[index % host_count];
-        let offset = 1 + index / host_count * PORTS_PER_NODE + port as usize;
+        let (host_index, local_index) = self.locate_node(id);
+        let host = self.hosts[host_index];
+        let offset = 1 + local_index * PORTS_PER_NODE + port as usize;
         let is_host_only = matches!(port, Port::Feed) && !self.is_loopback();
         let address = if is_host_only { Ipv4Addr::LOCALHOST } else { *host.ip() };
         SocketAddrV4::new(address, host.port() + offset as u16)
@@ -218,7 +236,7 @@ mod tests {
     #[test]
     fn roots_get_separate_hosts_and_no_two_nodes_share_a_port() {
         let hosts = (1..=5).map(|index| SocketAddrV4::new([192, 0, 2, index].into(), 10_000));
-        let placement = Placement { hosts: hosts.collect(), host_index: 0 };
+        let placement = Placement { hosts: hosts.collect(), host_index: 0, root_host_count: 0 };
         let get_main_address = |id| placement.get_address(NodeId(id), Port::Main);
         let root_hosts: BTreeSet<_> = (1..=5).map(|id| *get_main_address(id).ip()).collect();
         assert_eq!(root_hosts.len(), 5);
@@ -229,6 +247,18 @@ mod tests {
             .collect();
         assert_eq!(addresses.len(), 2 * 1005);
         assert!(addresses.iter().all(|address| (10_001..10_604).contains(&address.port())));
+    }
+
+    #[test]
+    fn a_root_host_has_one_root_and_no_other_node_or_client() {
+        let hosts: Vec<_> =
+            (1..=5).map(|index| SocketAddrV4::new([192, 0, 2, index].into(), 10_000)).collect();
+        let counts = [0, 1, 2, 3, 4].map(|host_index| {
+            let placement = Placement { hosts: hosts.clone(), host_index, root_host_count: 3 };
+            let node_count = (1..=10).filter(|&id| placement.is_local(NodeId(id))).count();
+            (node_count, (0..3).filter(|&index| placement.is_local_client(index)).count())
+        });
+        assert_eq!(counts, [(1, 0), (1, 0), (1, 0), (4, 2), (3, 1)]);
     }
 
     #[test]

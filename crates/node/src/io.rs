@@ -157,6 +157,8 @@ pub enum Event {
     /// The root merge on this node took in `track_count` tracks of any kind for `cycle`. The events
     /// of one cycle add up.
     RootInput { cycle: Cycle, is_global: bool, track_count: u32 },
+    /// The root merge on this node has decoded a message of `head` for `cycle`.
+    HeadReportArrived { cycle: Cycle, head: NodeId },
     /// This node finished `stage` of `cycle`. The driver adds the time.
     Stage { cycle: Cycle, stage: Stage },
 }

@@ -23,6 +23,7 @@ pub fn convert_event(node: NodeId, event: Event, meter: &mut LoadMeter) -> Optio
         Event::RootInput { cycle, is_global, track_count } => {
             Entry::RootInput { node, cycle, is_global, track_count }
         }
+        Event::HeadReportArrived { cycle, head } => Entry::HeadReportArrived { cycle, head },
         Event::Stage { cycle, stage } => Entry::Stage { node, cycle, stage: convert_stage(stage) },
     })
 }

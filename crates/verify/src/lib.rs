@@ -17,6 +17,7 @@ pub mod recording;
 mod report;
 mod summary;
 mod tables;
+mod timing;
 mod truth;
 mod view;
 
@@ -32,6 +33,7 @@ pub use promises::{
 };
 pub use report::{CrashReport, CycleReport, FaultReport, Report};
 pub use tables::{Table, write_table};
+pub use timing::Timing;
 
 /// Checks the run that its hosts recorded in `run_directories`, on the current rayon pool, and
 /// writes `report.json` into the first directory.

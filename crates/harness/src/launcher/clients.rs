@@ -65,7 +65,8 @@ impl Clients {
             radar_clients,
             next_id: resume_count * ID_BLOCK_SIZE / host_count * host_count + host_index,
         };
-        for index in (host_index..plan.network.clients as usize).step_by(host_count) {
+        let indices = 0..plan.network.clients as usize;
+        for index in indices.filter(|&index| plan.placement.is_local_client(index)) {
             let mut replicas: Vec<_> = plan.list_replicas().collect();
             let first_index = index % replicas.len();
             replicas.rotate_left(first_index);

@@ -25,6 +25,8 @@ pub struct RunOptions {
 pub struct HostShare {
     pub hosts: Vec<SocketAddrV4>,
     pub host_index: usize,
+    /// Gives each root a host without other nodes and clients.
+    pub has_root_hosts: bool,
     pub first_cycle: Cycle,
     pub key_file: PathBuf,
 }

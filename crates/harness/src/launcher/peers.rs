@@ -199,7 +199,7 @@ mod tests {
         let addresses = sockets.iter().map(|socket| socket.local_addr().unwrap().to_string());
         let hosts: Vec<_> = addresses.map(|address| address.parse().unwrap()).collect();
         let mut peers = [0, 1].map(|host_index| {
-            let placement = Placement { hosts: hosts.clone(), host_index };
+            let placement = Placement { hosts: hosts.clone(), host_index, root_host_count: 0 };
             let socket = sockets[host_index].try_clone().unwrap();
             PeerExchange::new(socket, &placement, &NetworkKey([1; 32]), Cycle(1)).unwrap()
         });

@@ -167,7 +167,12 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
                 host_count == 1 || options.scenario.radio.channel == ChannelModel::Separate,
                 "radio.channel = \"shared\" or \"csma\" needs all nodes on one host, but --hosts names {host_count}"
             );
-            let placement = Placement { hosts: share.hosts.clone(), host_index };
+            let root_host_count = usize::from(share.has_root_hosts) * options.scenario.roots.len();
+            ensure!(
+                root_host_count < host_count,
+                "--root-hosts needs more hosts than the {root_host_count} roots, but --hosts names {host_count}"
+            );
+            let placement = Placement { hosts: share.hosts.clone(), host_index, root_host_count };
             let socket = placement.reserve_ports(node_count)?;
             (placement, socket, path::absolute(&share.key_file)?)
         }

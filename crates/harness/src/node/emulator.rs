@@ -270,6 +270,14 @@ impl Emulator {
         [&self.main_socket, &self.deferrable_socket].into_iter().take(count).map(AsFd::as_fd)
     }
 
+    /// Returns for how long the radio and the backbone have sent or received until `now`.
+    pub fn get_busy_times_s(&self, now: Instant) -> [f64; 2] {
+        self.channels.each_ref().map(|Channel { transceiver, .. }| {
+            let backlog = transceiver.get_send_queue(now).last_departure - now;
+            transceiver.get_counters().airtime_ns as f64 / 1e9 - backlog.as_secs_f64()
+        })
+    }
+
     /// Returns what the radio did since the last call.
     pub fn take_usage(&mut self, cycle: Cycle) -> [Entry; 2] {
         let airtime_ns = self.channels[0].transceiver.get_counters().airtime_ns;

@@ -1,5 +1,6 @@
 //! One radar or root as a process of a run: the product's daemon on an emulated link.
 
+mod activity;
 mod emulator;
 mod platform;
 mod usage;
@@ -120,7 +121,9 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
 
     let schedule = wait_for_schedule(plan)?;
     let start_time = schedule.get_schedule().to_unix_time(start_s).max(clock::read_wall_clock());
-    let platform = EmulatedPlatform::new(id, emulator, schedule, events.clone(), disk_faults);
+    let meter = daemon.get_activity_meter();
+    let platform =
+        EmulatedPlatform::new(id, emulator, schedule, events.clone(), disk_faults, meter);
     clock::sleep_until(start_time);
     events.append_entry_at(start_time, Entry::NodeStarted { node: id, boot });
     events.flush_events()?;

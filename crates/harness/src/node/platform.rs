@@ -6,7 +6,7 @@ use trackmesh_archive::DiskFaults;
 use trackmesh_node::{Event, Node};
 use trackmesh_runtime::{
     clock,
-    daemon::Platform,
+    daemon::{ActivityMeter, Platform},
     link::{Link, ReceivedFrame},
     socket::Descriptors,
 };
@@ -15,7 +15,7 @@ use trackmesh_sim::{entries::convert_event, load_meter::LoadMeter};
 use trackmesh_types::{Frame, Instant, NodeId, NodeStatus, Now, ReplicaState, SendQueue};
 use trackmesh_verify::recording::Entry;
 
-use super::{emulator::Emulator, usage::UsageMeter};
+use super::{activity::CycleActivity, emulator::Emulator, usage::UsageMeter};
 use crate::{
     child_channel::{ChildMessage, NodeReport, send_message},
     event_sink::EventSink,
@@ -43,6 +43,7 @@ pub struct EmulatedPlatform {
     report_step: u32,
     relayed_bytes: u64,
     usage_meter: UsageMeter,
+    activity: CycleActivity,
     priority: RadarPriority,
     load_meter: LoadMeter,
     /// A failure inside a method of `Link`, which `inspect_node` returns.
@@ -56,6 +57,7 @@ impl EmulatedPlatform {
         schedule: ScheduleReader,
         events: EventSink,
         disk_faults: Arc<DiskFaults>,
+        activity_meter: ActivityMeter,
     ) -> Self {
         Self {
             id,
@@ -70,6 +72,7 @@ impl EmulatedPlatform {
             origin_us: 0,
             relayed_bytes: 0,
             usage_meter: UsageMeter::start(),
+            activity: CycleActivity::new(activity_meter),
             priority: RadarPriority::read_initial(),
             result: Ok(()),
         }
@@ -97,6 +100,8 @@ impl EmulatedPlatform {
         let elapsed_us = clocks.wall.0 - schedule.first_cycle.start_time().0;
         self.origin_us = clocks.monotonic.0 as i64 - elapsed_us;
         let time_s = elapsed_us as f64 / 1e6;
+        let link_times_s = self.emulator.get_busy_times_s(self.to_scenario_time(now));
+        self.activity.start_cycle(clocks.wall.to_cycle(), link_times_s);
         self.emulator.advance_network(time_s as u32);
         self.emulator.link_faults = schedule.build_link_faults(time_s);
         self.clock_offset_s = schedule.get_clock_offset_s(self.id, time_s);
@@ -179,10 +184,20 @@ impl Platform for EmulatedPlatform {
     }
 
     fn record_event(&mut self, event: Event) {
-        let is_stage = matches!(event, Event::Stage { .. });
-        let Some(entry) = convert_event(self.id, event, &mut self.load_meter) else { return };
-        // The checker needs every load, also that of a head that is killed in this cycle.
-        if is_stage { self.events.append_entry(entry) } else { self.events.append_and_flush(entry) }
+        match convert_event(self.id, event, &mut self.load_meter) {
+            Some(entry @ Entry::Stage { node, cycle, stage }) => {
+                self.events.append_entry(entry);
+                let now = self.to_scenario_time(clock::read_monotonic_clock());
+                let link_times_s = self.emulator.get_busy_times_s(now);
+                if let Some(activity) = self.activity.measure_since(cycle, link_times_s) {
+                    self.events.append_entry(Entry::StageActivity { node, cycle, stage, activity });
+                }
+            }
+            Some(entry @ Entry::HeadReportArrived { .. }) => self.events.append_entry(entry),
+            // The checker needs every load, also that of a head that is killed in this cycle.
+            Some(entry) => self.events.append_and_flush(entry),
+            None => {}
+        }
     }
 
     fn inspect_node(&mut self, now: Now, node: &Node) -> anyhow::Result<()> {

@@ -11,7 +11,7 @@ use trackmesh_wire::{
 };
 
 use crate::{
-    Output, Stage,
+    Event, Output, Stage,
     context::{Context, REPORT_LIFETIME},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
@@ -216,7 +216,7 @@ impl Sink {
     }
 
     /// Decodes a head's message, and returns the request to the head if its base is missing.
-    fn take_report(&mut self, context: &Context, bytes: &[u8]) -> Option<Message> {
+    fn take_report(&mut self, context: &mut Context, bytes: &[u8]) -> Option<Message> {
         let id = read_message_id(bytes).ok()?;
         let is_admitted =
             self.merge.as_mut().map_or(self.has_backbone, |merge| merge.admit_report(context, id));
@@ -224,7 +224,11 @@ impl Sink {
             return None;
         }
         match (self.decoder.decode(bytes), &mut self.merge) {
-            (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, message),
+            (Ok(message), Some(merge)) => {
+                let event = Event::HeadReportArrived { cycle: id.cycle, head: id.sender };
+                context.outputs.push_back(Output::Event(event));
+                merge.handle_report(context, id.sender, message)
+            }
             (Ok(message), None) => self.standby.record_report(context, &message),
             (Err(DecodeError::MissingBase), None) => {
                 let is_turn =

@@ -22,6 +22,7 @@ use trackmesh_replication::JobKind;
 use trackmesh_types::{Edit, EditResult, Frame, Instant, Now, UnixTime};
 
 use super::{
+    activity::{Activity, ActivityMeter},
     further_radars::FurtherRadars,
     platform::Platform,
     spool_driver::SpoolDriver,
@@ -54,6 +55,7 @@ const BEACON_READ_PHASE_US: i64 = 965_000;
 
 /// Everything that asks the node for something, other than frames and tracks.
 pub(super) struct Services {
+    pub(super) activity_meter: ActivityMeter,
     pub(super) api: ApiServer,
     pub(super) _admin: Option<AdminServer>,
     pub(super) requests: RequestQueue,
@@ -110,7 +112,10 @@ impl<P: Platform> EventLoop<P> {
             feed_standstill: Duration::ZERO,
             feed,
             beacon_deadline: Instant::NEVER,
-            workers: Workers::new(services.requests.create_sender()),
+            workers: Workers::new(
+                services.requests.create_sender(),
+                services.activity_meter.clone(),
+            ),
             services,
             node_time: now,
             node_deadline: now,
@@ -126,53 +131,63 @@ impl<P: Platform> EventLoop<P> {
     pub fn run(mut self) -> anyhow::Result<()> {
         // The leader may remember the IDs of the previous start.
         self.last_edit_id = getrandom::u64()?;
-        let mut frames = Vec::new();
+        let (meter, mut frames) = (self.services.activity_meter.clone(), Vec::new());
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
             let readiness = self.wait_for_input()?;
-            self.wake_count += 1;
-            let wake_time = clock::read_monotonic_clock();
-            self.platform.receive(wake_time, &mut frames);
-            let is_feed_due = readiness.has_feed_input || self.feed_deadline <= wake_time;
-            let are_beacons_due = self.beacon_deadline <= wake_time;
-            if are_beacons_due {
-                self.beacon_deadline = Instant::NEVER;
-            }
-            let has_work = is_feed_due
-                || are_beacons_due
-                || readiness.has_requests
-                || self.node_deadline <= wake_time
-                || frames.iter().any(|frame| frame.arrival.is_none() || self.is_waiting_for_acks)
-                || frames.len() > MAX_DEFERRED_FRAME_COUNT;
-            // A wake-up that concerns only the link leaves the node's code and data out of the
-            // caches, whose misses are most of its cost.
-            if has_work {
-                self.handle_frames(&mut frames);
-                if is_feed_due || self.node.get_standstill_duration() != self.feed_standstill {
-                    self.poll_feed()?;
-                }
-                self.handle_timeouts(wake_time);
-                if readiness.has_requests {
-                    let requests = self.services.requests.take_requests();
-                    requests.into_iter().for_each(|request| self.handle_request(request));
-                }
-                while let Some(input) = self.workers.take_input()? {
-                    self.handle_input(input);
-                }
-                if self.services.is_reload_requested.swap(false, Ordering::Relaxed) {
-                    self.reload_keys();
-                }
-            }
-            self.drive_further_radars();
-            let now = self.platform.read_clocks();
-            self.status_log.log_stall(now, now.monotonic - wake_time);
-            self.status_log.log_changes(now, &self.node);
-            self.store_radar_state();
-            self.platform.inspect_node(now, &self.node)?;
+            meter.measure_task(Activity::Computing, || {
+                self.handle_wake_up(readiness, &mut frames)
+            })?;
         }
         self.workers.wait_until_idle(Worker::Disk);
         tracing::info!("stopped by a signal");
         Ok(())
+    }
+
+    fn handle_wake_up(
+        &mut self,
+        readiness: Readiness,
+        frames: &mut Vec<ReceivedFrame>,
+    ) -> anyhow::Result<()> {
+        self.wake_count += 1;
+        let wake_time = clock::read_monotonic_clock();
+        self.platform.receive(wake_time, frames);
+        let is_feed_due = readiness.has_feed_input || self.feed_deadline <= wake_time;
+        let are_beacons_due = self.beacon_deadline <= wake_time;
+        if are_beacons_due {
+            self.beacon_deadline = Instant::NEVER;
+        }
+        let has_work = is_feed_due
+            || are_beacons_due
+            || readiness.has_requests
+            || self.node_deadline <= wake_time
+            || frames.iter().any(|frame| frame.arrival.is_none() || self.is_waiting_for_acks)
+            || frames.len() > MAX_DEFERRED_FRAME_COUNT;
+        // A wake-up that concerns only the link leaves the node's code and data out of the
+        // caches, whose misses are most of its cost.
+        if has_work {
+            self.handle_frames(frames);
+            if is_feed_due || self.node.get_standstill_duration() != self.feed_standstill {
+                self.poll_feed()?;
+            }
+            self.handle_timeouts(wake_time);
+            if readiness.has_requests {
+                let requests = self.services.requests.take_requests();
+                requests.into_iter().for_each(|request| self.handle_request(request));
+            }
+            while let Some(input) = self.workers.take_input()? {
+                self.handle_input(input);
+            }
+            if self.services.is_reload_requested.swap(false, Ordering::Relaxed) {
+                self.reload_keys();
+            }
+        }
+        self.drive_further_radars();
+        let now = self.platform.read_clocks();
+        self.status_log.log_stall(now, now.monotonic - wake_time);
+        self.status_log.log_changes(now, &self.node);
+        self.store_radar_state();
+        self.platform.inspect_node(now, &self.node)
     }
 
     /// Sleeps in `ppoll`, which unlike `epoll_wait` takes a timeout below one millisecond.

@@ -1,5 +1,6 @@
 //! Opens the services of one [`Node`], and drives it on one thread. Workers run its jobs.
 
+mod activity;
 mod event_loop;
 mod further_radars;
 mod platform;
@@ -20,7 +21,10 @@ use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::NodeId;
 
-pub use self::platform::Platform;
+pub use self::{
+    activity::{ActivityMeter, ActivityTotals},
+    platform::Platform,
+};
 use self::{
     event_loop::{EventLoop, Services},
     further_radars::FurtherRadars,
@@ -123,6 +127,7 @@ impl Daemon {
         })
         .context("cannot start the client API")?;
         let services = Services {
+            activity_meter: ActivityMeter::default(),
             api,
             _admin,
             requests,
@@ -142,6 +147,10 @@ impl Daemon {
 
     pub fn add_input(&mut self, input: Box<dyn Feed>) {
         self.inputs.push(input);
+    }
+
+    pub fn get_activity_meter(&self) -> ActivityMeter {
+        self.services.activity_meter.clone()
     }
 
     pub fn get_api_url(&self) -> &str {

@@ -10,6 +10,7 @@ use std::{
 use anyhow::Context;
 use trackmesh_node::Input;
 
+use super::activity::{Activity, ActivityMeter};
 use crate::request::RequestSender;
 
 /// Each has one thread, which runs its tasks in order.
@@ -28,15 +29,16 @@ type TaskResult = anyhow::Result<Input<'static>>;
 /// A thread starts with its first task, because most radars never have one.
 pub struct Workers {
     waker: RequestSender,
+    meter: ActivityMeter,
     queues: BTreeMap<Worker, Sender<Task>>,
     result_sender: Sender<TaskResult>,
     results: Receiver<TaskResult>,
 }
 
 impl Workers {
-    pub fn new(waker: RequestSender) -> Self {
+    pub fn new(waker: RequestSender, meter: ActivityMeter) -> Self {
         let (result_sender, results) = mpsc::channel();
-        Self { waker, queues: Default::default(), result_sender, results }
+        Self { waker, meter, queues: Default::default(), result_sender, results }
     }
 
     /// The event loop wakes if `task` returns an input. `take_input` reports any failure.
@@ -53,7 +55,12 @@ impl Workers {
                 waker.wake_event_loop();
             })
         });
-        let _ = queue.send(Box::new(task));
+        let activity = match worker {
+            Worker::Merge | Worker::Grouping | Worker::Codec => Activity::Computing,
+            Worker::Disk | Worker::Spool => Activity::Disk,
+        };
+        let meter = self.meter.clone();
+        let _ = queue.send(Box::new(move || meter.measure_task(activity, task)));
     }
 
     pub fn take_input(&self) -> anyhow::Result<Option<Input<'static>>> {

@@ -25,6 +25,7 @@ mod simulate;
 mod status;
 mod status_keys;
 mod status_transponders;
+mod timing;
 mod truth;
 mod up;
 mod up_child;
@@ -65,6 +66,8 @@ pub enum Command {
     Compare(compare::Arguments),
     /// Check a recorded run against the promises; exits 1 if one broke
     Verify(verify::Arguments),
+    /// Show where the time of the cycles of a recorded run went
+    Timing(timing::Arguments),
     /// Write the ground truth of a recorded run as CSV
     Truth(truth::Arguments),
     /// Run one radar node
@@ -102,6 +105,7 @@ impl Command {
             Self::Compare(arguments) => compare::run(arguments),
             Self::Search(arguments) => search::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
+            Self::Timing(arguments) => timing::run(arguments),
             Self::Truth(arguments) => truth::run(arguments),
             Self::Publish(arguments) => publish::run(arguments),
             Self::Fleet(arguments) => fleet::run(arguments),

@@ -36,6 +36,9 @@ struct ShareArguments {
     /// The index of this host in --hosts, from 0
     #[arg(long, required = false, value_name = "N")]
     host_index: usize,
+    /// Run each root alone on one of the first hosts, and the radars and clients on the others
+    #[arg(long)]
+    root_hosts: bool,
     /// The first cycle, in Unix seconds. Repeat the same command to resume after a power loss
     #[arg(long, required = false, value_name = "UNIX_S")]
     start_time: u32,
@@ -54,19 +57,22 @@ pub fn run(arguments: Arguments, log: &LogArguments) -> anyhow::Result<Outcome> 
     }
     let run_directory = run.get_run_directory(name.as_deref().unwrap_or("tour".as_ref()));
     let is_whole_run = share.as_ref().is_none_or(|share| share.hosts.len() == 1);
-    let outcome =
-        run_scenario(RunOptions {
-            scenario: run.apply_overrides(scenario),
-            clustering: run.get_clustering(),
-            run_directory: run_directory.clone(),
-            data_directory: data,
-            is_endless: forever,
-            is_tour: name.is_none(),
-            log_arguments: log.to_command_line(),
-            share: share.map(|ShareArguments { hosts, host_index, start_time, key_file }| {
-                HostShare { hosts, host_index, first_cycle: Cycle(start_time.into()), key_file }
-            }),
-        })?;
+    let outcome = run_scenario(RunOptions {
+        scenario: run.apply_overrides(scenario),
+        clustering: run.get_clustering(),
+        run_directory: run_directory.clone(),
+        data_directory: data,
+        is_endless: forever,
+        is_tour: name.is_none(),
+        log_arguments: log.to_command_line(),
+        share: share.map(|share| HostShare {
+            hosts: share.hosts,
+            host_index: share.host_index,
+            has_root_hosts: share.root_hosts,
+            first_cycle: Cycle(share.start_time.into()),
+            key_file: share.key_file,
+        }),
+    })?;
     outcome.host_notices.iter().try_for_each(print_line)?;
     if forever {
         return Ok(Outcome::Success);

@@ -183,6 +183,8 @@ impl Loader {
             | Entry::ReportOffered { .. }
             | Entry::HeadlessTracks { .. }
             | Entry::RootInput { .. }
+            | Entry::HeadReportArrived { .. }
+            | Entry::StageActivity { .. }
             | Entry::Stage { .. } => {}
             Entry::FeedStarted => {}
             Entry::RadioUsage { .. }

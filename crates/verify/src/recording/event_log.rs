@@ -192,6 +192,18 @@ pub enum Entry {
         client: ClientId,
         view: Box<ViewRecord>,
     },
+    /// A root merge has decoded a message of `head` for `cycle`.
+    HeadReportArrived {
+        cycle: Cycle,
+        head: NodeId,
+    },
+    /// What a process did from the start of `cycle` until it finished `stage`.
+    StageActivity {
+        node: NodeId,
+        cycle: Cycle,
+        stage: Stage,
+        activity: Activity,
+    },
 }
 
 /// One occurrence of a fault of the scenario.
@@ -236,6 +248,34 @@ pub struct RadioUsage {
     pub data_bytes: u32,
     /// The time that the radio spent sending and receiving.
     pub airtime_s: f32,
+}
+
+/// Seconds that a node spent in an interval.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Any thread of the node logic was computing, or ready to.
+    pub computing_s: f64,
+    /// The processor time of all threads.
+    pub cpu_s: f64,
+    /// The node waited for its disk, and did not compute.
+    pub disk_s: f64,
+    /// The radio sent or received. This and `backbone_s` can overlap the other times.
+    pub radio_s: f64,
+    pub backbone_s: f64,
+}
+
+impl std::ops::Sub for Activity {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            computing_s: self.computing_s - earlier.computing_s,
+            cpu_s: self.cpu_s - earlier.cpu_s,
+            disk_s: self.disk_s - earlier.disk_s,
+            radio_s: self.radio_s - earlier.radio_s,
+            backbone_s: self.backbone_s - earlier.backbone_s,
+        }
+    }
 }
 
 /// Writes one file of records. What has been flushed survives SIGKILL of the process.
