@@ -13,10 +13,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use subtle::ConstantTimeEq;
+use trackmesh_types::{Author, AuthorKind, WRITE_TOKEN_ACCOUNT};
 
 use crate::{ApiConfig, error::ApiError, hub::Hub, message::CHECKSUM_HEADER};
 
-pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: Next) -> Response {
+pub async fn check_access(
+    State(hub): State<Arc<Hub>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let origin = request.headers().get(header::ORIGIN).cloned();
     if hub.config.token.is_none() && !is_from_loopback(request.headers()) {
         let message = "without a token, the Host and Origin headers must name a loopback address";
@@ -35,6 +40,9 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
     } else if let Err(error) = check_token(&hub.config, &request) {
         error.into_response()
     } else {
+        if !request.method().is_safe() {
+            request.extensions_mut().insert(Author::new(AuthorKind::User, WRITE_TOKEN_ACCOUNT));
+        }
         next.run(request).await
     };
     let headers = response.headers_mut();

@@ -11,23 +11,20 @@ use axum::{
     },
     http::{HeaderMap, HeaderValue, StatusCode},
     middleware::{self, Next},
-    response::{IntoResponse, Response},
+    response::Response,
     routing::{delete, get, patch, post, put},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    sync::{Semaphore, oneshot},
-    time::timeout,
-};
+use serde::{Deserialize, de::DeserializeOwned};
+use tokio::{sync::Semaphore, time::timeout};
 use trackmesh_formats::annotations_json::{AnnotationsJson, ZoneJson};
 use trackmesh_types::{
-    AnnotationEdit, BoundingBox, ChangeId, Classification, Cycle, Edit, EditError, MarkPatch,
-    TrackId,
+    AnnotationEdit, Author, BoundingBox, ChangeId, Classification, Cycle, Edit, EditError,
+    MarkPatch, TrackId,
 };
 
 use crate::{
-    EditReply, NodeRequest,
     connection::Connection,
+    edits::{self, convert_error},
     encodings::Format,
     error::ApiError,
     hub::Hub,
@@ -44,11 +41,6 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 type Body<T> = Result<Json<T>, JsonRejection>;
 type ChangeResult = Result<Response, ApiError>;
-
-#[derive(Serialize)]
-struct Confirmation {
-    cycle: Cycle,
-}
 
 pub fn build_router() -> Router<Arc<Hub>> {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CHANGES));
@@ -114,6 +106,7 @@ struct MarkRequest {
 
 async fn patch_mark(
     State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
     headers: HeaderMap,
     track: Result<Path<String>, PathRejection>,
     _: NoParameters,
@@ -124,6 +117,7 @@ async fn patch_mark(
         [MarkPatch { name, classification, note, watched }, expected].map(trim_text_fields);
     submit_edit(
         &hub,
+        author,
         &headers,
         AnnotationEdit::Mark { track: parse_track(track)?, changes, expected },
     )
@@ -143,14 +137,20 @@ struct MarkCondition {
 
 async fn delete_mark(
     State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
     headers: HeaderMap,
     track: Result<Path<String>, PathRejection>,
     _: NoParameters,
     body: Result<Bytes, BytesRejection>,
 ) -> ChangeResult {
     let expected = trim_text_fields(parse_optional_body::<MarkCondition>(body)?.expected);
-    submit_edit(&hub, &headers, AnnotationEdit::RemoveMark { track: parse_track(track)?, expected })
-        .await
+    submit_edit(
+        &hub,
+        author,
+        &headers,
+        AnnotationEdit::RemoveMark { track: parse_track(track)?, expected },
+    )
+    .await
 }
 
 fn parse_optional_body<T: Default + DeserializeOwned>(
@@ -166,6 +166,7 @@ fn parse_track(path: Result<Path<String>, PathRejection>) -> Result<TrackId, Api
 
 async fn put_zone(
     State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
     headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     query: Parameters<ZoneCondition>,
@@ -177,7 +178,8 @@ async fn put_zone(
     }
     let fields = Some(zone.to_fields().map_err(|text| convert_error(EditError::Invalid(text)))?);
     let expected_revision = combine_revisions(query, zone.revision)?;
-    submit_edit(&hub, &headers, AnnotationEdit::Zone { id, fields, expected_revision }).await
+    submit_edit(&hub, author, &headers, AnnotationEdit::Zone { id, fields, expected_revision })
+        .await
 }
 
 #[derive(Default, Deserialize)]
@@ -201,6 +203,7 @@ fn combine_revisions(
 
 async fn delete_zone(
     State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
     headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     query: Parameters<ZoneCondition>,
@@ -208,7 +211,13 @@ async fn delete_zone(
 ) -> ChangeResult {
     let body_revision = parse_optional_body::<ZoneCondition>(body)?.revision;
     let (id, expected_revision) = (id?.0, combine_revisions(query, body_revision)?);
-    submit_edit(&hub, &headers, AnnotationEdit::Zone { id, fields: None, expected_revision }).await
+    submit_edit(
+        &hub,
+        author,
+        &headers,
+        AnnotationEdit::Zone { id, fields: None, expected_revision },
+    )
+    .await
 }
 
 #[derive(Deserialize)]
@@ -219,11 +228,13 @@ struct AcknowledgementRequest {
 
 async fn post_acknowledgement(
     State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
     headers: HeaderMap,
     _: NoParameters,
     body: Body<AcknowledgementRequest>,
 ) -> ChangeResult {
-    submit_edit(&hub, &headers, AnnotationEdit::Acknowledge { alarms: body?.0.alarms }).await
+    submit_edit(&hub, author, &headers, AnnotationEdit::Acknowledge { alarms: body?.0.alarms })
+        .await
 }
 
 fn parse_change_id(value: &HeaderValue) -> Result<ChangeId, ApiError> {
@@ -236,7 +247,12 @@ fn parse_change_id(value: &HeaderValue) -> Result<ChangeId, ApiError> {
     }
 }
 
-async fn submit_edit(hub: &Arc<Hub>, headers: &HeaderMap, edit: AnnotationEdit) -> ChangeResult {
+async fn submit_edit(
+    hub: &Arc<Hub>,
+    author: Author,
+    headers: &HeaderMap,
+    edit: AnnotationEdit,
+) -> ChangeResult {
     let change_id = headers.get("change-id").map(parse_change_id).transpose()?;
     let nonce = change_id.map(|id| id.nonce);
     match edit {
@@ -256,25 +272,10 @@ async fn submit_edit(hub: &Arc<Hub>, headers: &HeaderMap, edit: AnnotationEdit) 
         Some(id) => Edit::IdentifiedAnnotation(id, edit),
         None => Edit::Annotation(edit),
     };
-    let (sender, receiver) = oneshot::channel();
-    hub.send_request(NodeRequest::Edit(edit, EditReply(sender)));
-    let result = receiver.await.unwrap_or(Err(EditError::Unconfirmed));
-    result.map(|cycle| Json(Confirmation { cycle }).into_response()).map_err(convert_error)
+    edits::submit_edit(hub, author, edit).await
 }
 
 fn has_mark(hub: &Hub, track: TrackId) -> bool {
     hub.get_newest()
         .is_some_and(|newest| newest.picture.annotations.marks.find_record(track.0).is_some())
-}
-
-fn convert_error(error: EditError) -> ApiError {
-    match error {
-        EditError::Invalid(_) => ApiError::from_bad_request(error),
-        EditError::Conflict(_) => ApiError::new(StatusCode::CONFLICT, error),
-        EditError::NoMajority => ApiError::from_unavailable(
-            "nothing was changed: this replica is cut off from the majority, so it cannot save. \
-             Use another replica, or repeat the change when the picture is global again",
-        ),
-        EditError::Unconfirmed => ApiError::new(StatusCode::GATEWAY_TIMEOUT, error),
-    }
 }

@@ -12,6 +12,7 @@ mod changes;
 mod config;
 mod connection;
 mod console;
+mod edits;
 mod encodings;
 mod error;
 mod history;

@@ -1,7 +1,9 @@
 //! The requests of the server to its node, and the channels for their replies.
 
 use tokio::sync::oneshot;
-use trackmesh_types::{BoundingBox, ChangeLog, CrewChange, Cycle, Edit, EditResult, NodeStatus};
+use trackmesh_types::{
+    Author, BoundingBox, ChangeLog, CrewChange, Cycle, Edit, EditResult, NodeStatus,
+};
 
 /// What the server needs from its node.
 #[derive(Debug)]
@@ -19,7 +21,7 @@ pub enum NodeRequest {
     },
     Status(StatusReply),
     /// An officer's change, which is valid as far as that can be told without a picture.
-    Edit(Edit, EditReply),
+    Edit(Author, Edit, EditReply),
     /// The changes of the outbox that the node is to send. Answer with [`ApiServer::record_crew_answer`].
     CrewChanges(Vec<CrewChange>),
     /// Answers [`ApiServer::read_archived_changes`] with what the archive has.

@@ -76,6 +76,7 @@ pub enum Input<'a> {
     /// answers with `Output::EditFinished` within `EDIT_TIMEOUT`.
     Edit {
         request_id: u64,
+        author: trackmesh_types::Author,
         edit: Edit,
     },
     /// Answers `Output::ReadArchivedChanges` with what the archive has.

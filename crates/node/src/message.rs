@@ -228,5 +228,6 @@ pub struct EditRequest {
     pub request_id: u64,
     /// The newest saved cycle of the requester when it took the request. Its outcome is in a later one.
     pub saved_cycle: Option<Cycle>,
+    pub author: trackmesh_types::Author,
     pub edit: Edit,
 }

@@ -169,8 +169,8 @@ impl Node {
             Input::Read { request_id, area } => {
                 roles.pictures.begin_read(&context, request_id, area)
             }
-            Input::Edit { request_id, edit } => {
-                roles.sink.submit_edit(&mut context, request_id, edit)
+            Input::Edit { request_id, author, edit } => {
+                roles.sink.submit_edit(&mut context, request_id, author, edit)
             }
             Input::SpoolPackets(packets) => spool_link::send_packets(&mut context, packets),
             Input::CrewChanges(changes) => roles.crew_link.set_changes(now.monotonic, changes),

@@ -23,11 +23,12 @@ use anyhow::{Context, ensure};
 use nix::{
     poll::{PollFd, PollFlags, PollTimeout, poll},
     sys::socket::{getsockopt, sockopt::PeerCredentials},
+    unistd::{User, getuid},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use trackmesh_node::EDIT_TIMEOUT;
 use trackmesh_replication::{AdminRequest, AdminResponse, EpochBranch};
-use trackmesh_types::{Edit, EditResult};
+use trackmesh_types::{Author, AuthorKind, Edit, EditResult};
 
 pub(crate) use self::epoch_control::{EpochControl, is_branched_epoch};
 pub use crate::roster_report::RosterReport;
@@ -36,7 +37,7 @@ use crate::{
     request::{Request, RequestSender},
 };
 
-const MAX_REQUEST_BYTES: u64 = 4096;
+const MAX_REQUEST_BYTES: u64 = 16 << 10;
 /// Each serves one command at a time, and an edit occupies it until a picture is saved.
 const THREAD_COUNT: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,7 +46,7 @@ const ANSWER_TIMEOUT: Duration = EDIT_TIMEOUT.saturating_add(Duration::from_secs
 #[derive(Serialize, Deserialize)]
 enum Operation {
     GetRoster,
-    Edit(Edit),
+    Edit(Author, Edit),
     BeginEpoch(EpochBranch),
     Restart,
     #[serde(untagged)]
@@ -107,9 +108,20 @@ pub fn fetch_roster(data_directory: &Path) -> anyhow::Result<RosterReport> {
     send_operation(data_directory, &Operation::GetRoster)
 }
 
+/// Returns the user of the operating system that runs this process, and who ran `sudo` for it.
+pub fn identify_operator() -> Author {
+    let uid = getuid();
+    let name = User::from_uid(uid).ok().flatten().map_or(format!("uid {uid}"), |user| user.name);
+    let name = match std::env::var("SUDO_USER") {
+        Ok(sudo_user) => format!("{} as {name}", sudo_user.escape_debug()),
+        Err(_) => name,
+    };
+    Author::new(AuthorKind::Operator, name)
+}
+
 /// Returns when a majority has saved `edit`, or it has failed.
 pub fn send_edit(data_directory: &Path, edit: Edit) -> anyhow::Result<EditResult> {
-    send_operation(data_directory, &Operation::Edit(edit))
+    send_operation(data_directory, &Operation::Edit(identify_operator(), edit))
 }
 
 /// Has the root begin an epoch from its log. It continues in its present one until `restart_root`.
@@ -230,7 +242,9 @@ fn serve_stream(
             ask_node(sender, |reply| Request::Admin(request, deadline, reply))
         }
         Operation::GetRoster => ask_node(sender, Request::Roster),
-        Operation::Edit(edit) => ask_node(sender, |reply| Request::Edit(edit, reply)),
+        Operation::Edit(author, edit) => {
+            ask_node(sender, |reply| Request::Edit(author, edit, reply))
+        }
         Operation::BeginEpoch(branch) => Ok(serde_json::to_string(&control.begin_epoch(&branch))?),
         Operation::Restart => {
             // The client reads to the end of the stream, which must precede that of the process.

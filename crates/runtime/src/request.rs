@@ -8,7 +8,7 @@ use std::{
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use trackmesh_api::NodeRequest;
 use trackmesh_replication::{AdminRequest, AdminResponse};
-use trackmesh_types::{Edit, EditResult, Instant};
+use trackmesh_types::{Author, Edit, EditResult, Instant};
 
 use crate::roster_report::RosterReport;
 
@@ -19,7 +19,7 @@ pub enum Request {
     /// With the time after which nobody waits for the answer, so that it must not be executed.
     Admin(AdminRequest, Instant, mpsc::Sender<AdminResponse>),
     Roster(mpsc::Sender<RosterReport>),
-    Edit(Edit, mpsc::Sender<EditResult>),
+    Edit(Author, Edit, mpsc::Sender<EditResult>),
 }
 
 pub struct RequestQueue {

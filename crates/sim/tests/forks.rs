@@ -504,11 +504,14 @@ fn a_follower_cut_only_from_the_leader_serves_pictures_and_accepts_changes() {
     });
     let edit = Edit::Annotation(AnnotationEdit::Zone { id: 1, fields, expected_revision: None });
     let now = tier.get_now();
-    tier.stations[follower]
-        .node
-        .as_mut()
-        .unwrap()
-        .handle_input(now, Input::Edit { request_id: 1, edit });
+    tier.stations[follower].node.as_mut().unwrap().handle_input(
+        now,
+        Input::Edit {
+            request_id: 1,
+            author: trackmesh_types::Author::new(trackmesh_types::AuthorKind::User, "officer"),
+            edit,
+        },
+    );
     tier.run_for_ms(3000);
     assert!(matches!(tier.stations[follower].edit_results[..], [Ok(_)]));
     assert_eq!(tier.wait_for_publication(follower).picture.annotations.zones.len(), 1);

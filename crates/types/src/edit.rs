@@ -2,11 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AnnotationEdit, Cycle, Duty, NodeId};
+use crate::{AnnotationEdit, AuditEvent, Cycle, Duty, NodeId, UserEdit};
 
 /// An edit applies wholly or not at all, and applying it twice equals applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
+    User {
+        name: String,
+        edit: UserEdit,
+    },
+    /// Only adds to the audit log what has happened outside the picture, such as an export.
+    Record {
+        event: AuditEvent,
+        event_time_ms: i64,
+    },
     Roster {
         action: RosterAction,
         radars: Vec<NodeId>,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use crate::{Cycle, LiveSource, NodeId};
+use crate::{AccessState, Cycle, LiveSource, NodeId};
 
 /// The stable codes of the tables. The module that saves a table defines its keys and fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,11 +28,12 @@ pub struct RootState {
     pub live_sources: BTreeMap<NodeId, Arc<[LiveSource]>>,
     /// By `StateTableId`. No table is empty.
     pub tables: BTreeMap<u8, Arc<StateTable>>,
+    pub access: AccessState,
 }
 
 impl RootState {
     pub fn is_empty(&self) -> bool {
-        self.live_sources.is_empty() && self.tables.is_empty()
+        self.live_sources.is_empty() && self.tables.is_empty() && self.access.is_empty()
     }
 
     pub fn get_table(&self, id: StateTableId) -> &StateTable {

@@ -10,15 +10,23 @@ use std::{collections::BTreeMap, time::Duration};
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    AnnotationEdit, ControlState, Cycle, Edit, EditError, EditOutcome, EditResult, Instant, NodeId,
-    Picture,
+    AnnotationEdit, AuditEvent, Author, ControlState, Cycle, Edit, EditError, EditOutcome,
+    EditResult, Instant, NodeId, Picture,
 };
 
 use crate::{
     Output,
     context::Context,
     message::{EditMessage, EditRequest, Message},
-    root::{annotations::apply_annotation_edit, roster::apply_action},
+    root::{
+        annotations::apply_annotation_edit,
+        audit::{
+            Issuer, append_records, describe_annotation_changes, describe_roster_changes,
+            list_duties,
+        },
+        roster::apply_action,
+        users::{apply_user_edit, check_author},
+    },
 };
 
 /// Outlasts a failover and the cycle after it.
@@ -66,11 +74,13 @@ impl Edits {
         context: &mut Context,
         replica: Option<&Replica>,
         request_id: u64,
+        author: Author,
         edit: Edit,
     ) {
         let now = context.now.monotonic;
         if let Some(replica) = replica.filter(|replica| replica.has_majority(now)) {
-            let request = EditRequest { request_id, saved_cycle: get_saved_cycle(replica), edit };
+            let request =
+                EditRequest { request_id, saved_cycle: get_saved_cycle(replica), author, edit };
             let expiry = now + EDIT_TIMEOUT;
             self.submitted
                 .insert(request_id, Submitted { request, answer: None, retry_time: now, expiry });
@@ -103,6 +113,7 @@ impl Edits {
     pub fn apply_edits(&self, picture: &mut Picture, base: Option<&Picture>) {
         if let Some(base) = base {
             continue_outcomes(&mut picture.control_state, base);
+            picture.root_state.access = base.root_state.access.clone();
         }
         let is_new = |received: &&Received| received.is_new(&picture.control_state);
         let new_requests: Vec<_> =
@@ -113,7 +124,7 @@ impl Edits {
                 continue;
             }
             let (origin, request_id) = get_outcome_key(received.origin, &received.request);
-            let error = apply_edit(picture, &received.request.edit).err();
+            let error = received.apply_to(picture).err();
             let (outcomes, cycle) = (&mut picture.control_state.outcomes, picture.cycle);
             let sequence = outcomes.last().map_or(0, |last| last.sequence + 1);
             outcomes.insert_record(EditOutcome { sequence, cycle, origin, request_id, error });
@@ -159,6 +170,20 @@ impl Edits {
 }
 
 impl Received {
+    /// Applies the edit, and records its effects in the audit log.
+    fn apply_to(&self, picture: &mut Picture) -> Result<(), EditError> {
+        let EditRequest { author, edit, .. } = &self.request;
+        let event_time_ms = match *edit {
+            Edit::Record { event_time_ms, .. } => Some(event_time_ms),
+            _ => check_author(picture, author).map(|()| None)?,
+        };
+        let old_annotations = picture.annotations.clone();
+        let mut events = apply_edit(picture, edit)?;
+        events.extend(describe_annotation_changes(&old_annotations, &picture.annotations));
+        append_records(picture, Issuer { author, node: self.origin, event_time_ms }, events);
+        Ok(())
+    }
+
     /// Returns whether the request has certainly had no outcome.
     fn is_new(&self, state: &ControlState) -> bool {
         let (origin, request_id) = get_outcome_key(self.origin, &self.request);
@@ -184,10 +209,15 @@ fn find_answer(state: &ControlState, origin: NodeId, request: &EditRequest) -> O
         .filter(|result| result.is_ok() || !predates_expired_outcome(state, request))
 }
 
-fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<(), EditError> {
+/// Returns the effects of `edit`, other than those on marks, zones and alarms.
+fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<Vec<AuditEvent>, EditError> {
     match edit {
+        Edit::User { name, edit } => apply_user_edit(picture, name, edit),
+        Edit::Record { event, .. } => Ok(vec![event.clone()]),
         Edit::Roster { action, radars } => {
-            apply_action(picture, *action, radars).map_err(EditError::Invalid)
+            let old_duties = list_duties(picture);
+            apply_action(picture, *action, radars).map_err(EditError::Invalid)?;
+            Ok(describe_roster_changes(&old_duties, picture))
         }
         // The cancelled change shares this outcome, so a success would report it as saved.
         Edit::IdentifiedAnnotation(_, AnnotationEdit::Acknowledge { alarms })
@@ -196,7 +226,7 @@ fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<(), EditError> {
             Err(EditError::Conflict("a later request cancelled this change".to_owned()))
         }
         Edit::Annotation(edit) | Edit::IdentifiedAnnotation(_, edit) => {
-            apply_annotation_edit(picture, edit)
+            apply_annotation_edit(picture, edit).map(|()| Vec::new())
         }
     }
 }
@@ -233,14 +263,19 @@ fn get_saved_cycle(replica: &Replica) -> Option<Cycle> {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{ChangeId, Scope};
+    use trackmesh_types::{AuthorKind, ChangeId, Scope};
 
     use super::*;
+
+    fn create_request(request_id: u64, saved_cycle: Cycle, edit: Edit) -> EditRequest {
+        let author = Author::new(AuthorKind::User, "anna");
+        EditRequest { request_id, saved_cycle: Some(saved_cycle), author, edit }
+    }
 
     /// Returns the picture that a new leader builds after `base`, with one request.
     fn apply_request(base: &Picture, request_id: u64, saved_cycle: Cycle) -> Picture {
         let edit = Edit::Annotation(AnnotationEdit::Acknowledge { alarms: Vec::new() });
-        let request = EditRequest { request_id, saved_cycle: Some(saved_cycle), edit };
+        let request = create_request(request_id, saved_cycle, edit);
         let mut edits = Edits::default();
         edits.handle_message(Instant::default(), NodeId(2), EditMessage::Request(request));
         let mut picture = Picture::create_empty(base.cycle + 1, Scope::Global);
@@ -255,7 +290,7 @@ mod tests {
             let mut edits = Edits::default();
             for (request_id, alarms) in (0..).zip(alarm_lists) {
                 let edit = Edit::IdentifiedAnnotation(id, AnnotationEdit::Acknowledge { alarms });
-                let request = EditRequest { request_id, saved_cycle: Some(Cycle(100)), edit };
+                let request = create_request(request_id, Cycle(100), edit);
                 edits.handle_message(Instant::default(), NodeId(2), EditMessage::Request(request));
             }
             let mut picture = Picture::create_empty(Cycle(101), Scope::Global);
@@ -269,7 +304,7 @@ mod tests {
     fn a_late_cancellation_does_not_refuse_a_change_that_may_have_been_saved() {
         let id = ChangeId { saved_cycle: Cycle(100), nonce: 7 };
         let edit = Edit::IdentifiedAnnotation(id, AnnotationEdit::Acknowledge { alarms: vec![0] });
-        let request = EditRequest { request_id: 1, saved_cycle: Some(Cycle(130)), edit };
+        let request = create_request(1, Cycle(130), edit);
         let error = EditError::Conflict("cancelled".to_owned());
         let mut state = ControlState::default();
         state.outcomes.insert_record(EditOutcome {

@@ -1,6 +1,7 @@
 //! What the root leader and a partition root do.
 
 pub mod annotations;
+pub mod audit;
 pub mod continuity;
 pub mod crew_changes;
 pub mod downlink;
@@ -8,4 +9,5 @@ pub mod edits;
 pub mod merge;
 pub mod roster;
 pub mod sink;
+pub mod users;
 pub mod zone_relay;

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
-use trackmesh_types::{CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{Author, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
     CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
 };
@@ -113,8 +113,14 @@ impl Sink {
         self.replica.as_mut()
     }
 
-    pub fn submit_edit(&mut self, context: &mut Context, request_id: u64, edit: Edit) {
-        self.edits.submit_edit(context, self.replica.as_ref(), request_id, edit);
+    pub fn submit_edit(
+        &mut self,
+        context: &mut Context,
+        request_id: u64,
+        author: Author,
+        edit: Edit,
+    ) {
+        self.edits.submit_edit(context, self.replica.as_ref(), request_id, author, edit);
     }
 
     pub fn handle_crew_request(

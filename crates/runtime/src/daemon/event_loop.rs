@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use trackmesh_api::{ApiServer, NodeRequest};
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
-use trackmesh_types::{Edit, EditResult, Frame, Instant, Now, UnixTime};
+use trackmesh_types::{Author, Edit, EditResult, Frame, Instant, Now, UnixTime};
 
 use super::{
     activity::{Activity, ActivityMeter},
@@ -397,12 +397,12 @@ impl<P: Platform> EventLoop<P> {
                     let _ = reply.send(RosterReport::from_replica(replica, now.monotonic));
                 }
             }
-            Request::Api(NodeRequest::Edit(edit, reply)) => {
-                self.submit_edit(edit, Box::new(|result| reply.send_result(result)));
+            Request::Api(NodeRequest::Edit(author, edit, reply)) => {
+                self.submit_edit(author, edit, Box::new(|result| reply.send_result(result)));
             }
-            Request::Edit(edit, reply) => {
+            Request::Edit(author, edit, reply) => {
                 // The operator may have disconnected.
-                self.submit_edit(edit, Box::new(move |result| drop(reply.send(result))));
+                self.submit_edit(author, edit, Box::new(move |result| drop(reply.send(result))));
             }
             Request::Admin(request, deadline, reply) => {
                 if clock::read_monotonic_clock() < deadline
@@ -416,10 +416,10 @@ impl<P: Platform> EventLoop<P> {
         }
     }
 
-    fn submit_edit(&mut self, edit: Edit, reply: Box<dyn FnOnce(EditResult)>) {
+    fn submit_edit(&mut self, author: Author, edit: Edit, reply: Box<dyn FnOnce(EditResult)>) {
         self.last_edit_id = self.last_edit_id.wrapping_add(1);
         self.edit_replies.insert(self.last_edit_id, reply);
-        self.handle_input(Input::Edit { request_id: self.last_edit_id, edit });
+        self.handle_input(Input::Edit { request_id: self.last_edit_id, author, edit });
     }
 
     fn store_radar_state(&mut self) {

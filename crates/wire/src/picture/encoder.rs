@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use trackmesh_types::{Picture, RootState, Track, TrackId};
 
 use super::{
+    access_state::write_access_state,
     alignment::Provenance,
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
@@ -62,6 +63,10 @@ pub fn encode_log_entry(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
     if !picture.root_state.is_empty() {
         let base = base.map_or(&empty_state, |base| &base.root_state);
         append_section(&mut bytes, |writer| write_root_state(writer, &picture.root_state, base));
+        let access = &picture.root_state.access;
+        if !access.is_empty() {
+            append_section(&mut bytes, |writer| write_access_state(writer, access, &base.access));
+        }
     }
     bytes
 }

@@ -3,6 +3,7 @@
 //! A version byte precedes length-prefixed sections: the outline, the radars, one section for each
 //! block of tracks, and tagged optional sections. `docs/archive-format.md` specifies them.
 
+mod access_state;
 mod alignment;
 mod annotations;
 mod block;

@@ -5,6 +5,7 @@
 use trackmesh_types::{Annotations, ControlState, Cycle, Picture, RootState, Roster, TrackId};
 
 use super::{
+    access_state::read_access_state,
     alignment::read_list_length,
     annotations::{
         read_annotations, read_control_state, write_annotations, write_control_state,
@@ -110,6 +111,10 @@ pub fn read_optional_sections(
     if is_tagged && !sections.is_empty() {
         let reader = &mut BitReader::new(sections.take_section()?);
         picture.root_state = read_root_state(reader, base_root_state, picture.cycle)?;
+        if !sections.is_empty() {
+            let bytes = sections.take_section()?;
+            picture.root_state.access = read_access_state(bytes, &base_root_state.access)?;
+        }
     }
     if !sections.is_empty() {
         return Err(DecodeError::InvalidField("section count"));

@@ -48,7 +48,7 @@ pub fn read_root_state(
         Ok((code, if reader.reader.read_bool()? { reader.read_table(&base)?.into() } else { base }))
     };
     let tables = edit.trace_items().map(read_item).collect::<Result<_, DecodeError>>()?;
-    Ok(RootState { cycle, live_sources, tables })
+    Ok(RootState { cycle, live_sources, tables, ..RootState::default() })
 }
 
 fn find_base_index(provenance: Provenance) -> Option<usize> {

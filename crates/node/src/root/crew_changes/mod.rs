@@ -13,13 +13,18 @@ use std::{collections::BTreeMap, time::Duration};
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, CrewRequest, Cycle,
-    Instant, MAX_CREW_CHANGE_ID, NodeId, Picture, StateTableId,
+    Author, AuthorKind, CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome,
+    CrewRequest, Cycle, Instant, MAX_CREW_CHANGE_ID, NodeId, Picture, StateTableId,
+    WRITE_TOKEN_ACCOUNT,
 };
 use trackmesh_wire::messages::crew_changes::CrewMessage;
 
 use self::application::apply_change;
-use crate::{context::Context, crew_link::send_crew_message};
+use crate::{
+    context::Context,
+    crew_link::send_crew_message,
+    root::audit::{Issuer, append_records, describe_annotation_changes},
+};
 
 /// Of each radar. More than a window, so that the outcome of every change in flight is kept.
 const RETAINED_COUNT: usize = 2 * CREW_CHANGE_WINDOW;
@@ -73,11 +78,16 @@ impl CrewChanges {
                 {
                     continue;
                 }
+                let old_annotations = picture.annotations.clone();
                 let Some(outcome) = apply_change(picture, change, request.is_settled) else {
                     waiting_tracks.push(change.track);
                     continue;
                 };
                 applied_count += 1;
+                let author = &Author::new(AuthorKind::Crew, WRITE_TOKEN_ACCOUNT);
+                let issuer = Issuer { author, node: radar, event_time_ms: Some(change.id as i64) };
+                let events = describe_annotation_changes(&old_annotations, &picture.annotations);
+                append_records(picture, issuer, events);
                 outcomes.insert_outcome(radar, change.id, outcome);
             }
         }
