@@ -5,3 +5,134 @@
 On one host of 32 cores, the radars, five roots and the clients of `scale` take each other's cores, so
 its track age measures the host. What are the phases of `reference`, `scale` and `capacity` when each
 root has a machine of its own, and which phase is furthest from its limit?
+
+## Method
+
+16 virtual machines of 8 cores (AMD EPYC), with `up --root-hosts`: five for the roots, and eleven for
+the radars, the generator and the clients. Tunnels with a round trip of about 2 ms join them, and use
+their cores. The MTU is 60,000, which only the clients' TCP uses. chrony kept the clocks within 0.1 ms
+RMS. Each run has 50 cycles, on the default disk. Speeds differ between such machines and between runs.
+
+`trackmesh timing` makes the tables. Each process measures the time in which its event loop or a worker
+runs (`computing`, which includes waiting for a core), its processor time, the time in which only a disk
+task runs, and the airtime of its links. `waiting` is the rest, and a lower bound, since the links
+overlap the computing.
+
+## The limit
+
+Calculated, for one source a target at 1.7 bytes a row, 10% loss, and no control traffic.
+
+| ms | `reference` | `scale` | `capacity` | how |
+|---|---|---|---|---|
+| radio | 47 | 47 | 100 | 1.8% of the targets are 8 hops of 5.9 ms from a root. At 300,000 targets the five root radios of 10 Mbit/s need 90 ms, after two hops |
+| root merge | 1 | 3 | 9 | 0.23 µs a row, on 8 cores |
+| replication | 6 | 13 | 30 | a round trip of 4 ms, and 5.5 bytes a track to two followers at 1 Gbit/s |
+| sync, and decoding at the client | 1 | 2 | 4 | 90 ns a track, on 8 cores |
+| **limit** | **55** | **65** | **143** | |
+
+## First table: commit c6d2650f
+
+| | `reference` | `scale` | `capacity` |
+|---|---|---|---|
+| radars, targets, clients | 600; 20,000; 5 | 1,000; 100,000; 200 | 1,000; 300,000; 20 |
+| seed | 31001 | 31002 | 31003 |
+| track age p50 / p99, ms | 136 / 219 | 345 / 691 | a picture every 3.5 s, 2.7 s late, all stale |
+| p99 over the limit | 4.0 | 10.6 | never forms |
+| promises | held | formed in cycle 7; 1,764 sources unlisted in cycle 10 | not checked |
+
+The run used this commit's change on top of 720449a9.
+
+### `reference`
+
+Milliseconds from the start of a cycle, as the median over the cycles:
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 600 | 4 | 9 | 26 | 87 | 488, in 11 of 40 cycles |
+| head_reported | 53 | 36 | 49 | 60 | 152 | 141, in 8 of 40 cycles |
+| head_report_arrived | 54 | 67 | 86 | 99 | 166 | 421, in 7 of 40 cycles |
+| root_closed | 1 | 108 | 108 | 108 | 181 | 2, in 40 of 40 cycles |
+| root_fused | 1 | 118 | 118 | 118 | 193 | 2, in 40 of 40 cycles |
+| synced | 5 | 129 | 132 | 132 | 207 | 3, in 20 of 40 cycles |
+| saved | 5 | 132 | 132 | 132 | 219 | 3, in 29 of 40 cycles |
+| client_decoded | 5 | 136 | 137 | 137 | 223 | 7, in 22 of 40 cycles |
+
+Mean milliseconds of one node:
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 4.1 | 0.9 | 0.6 | 0.5 | 0.0 | 0.0 | 2.7 |
+| radar_reported | last 10% | 0.0 | 14.6 | 5.6 | 3.0 | 1.4 | 0.0 | 0.0 | 8.1 |
+| head_reported | first 90% | 0.0 | 36.5 | 12.8 | 10.6 | 14.1 | 0.0 | 2.2 | 8.7 |
+| head_reported | last 10% | 0.0 | 59.1 | 22.1 | 15.0 | 20.8 | 0.0 | 3.7 | 15.5 |
+| head_report_arrived | first 90% | 37.2 | 28.6 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 52.6 | 43.5 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 114.6 | 51.5 | 82.0 | 15.4 | 1.1 | 0.0 | 47.7 |
+| root_fused | first 90% | 114.6 | 8.4 | 8.3 | 22.2 | 0.6 | 0.0 | 0.0 | 0.0 |
+| saved | first 90% | 123.0 | 13.5 | 9.0 | 15.3 | 0.3 | 2.4 | 1.1 | 1.0 |
+
+### `scale`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 23 | 41 | 85 | 134 | 510, in 5 of 40 cycles |
+| head_reported | 85 | 77 | 107 | 139 | 275 | 785, in 8 of 40 cycles |
+| head_report_arrived | 86 | 111 | 148 | 187 | 316 | 323, in 13 of 40 cycles |
+| root_closed | 1 | 232 | 232 | 232 | 397 | 2, in 40 of 40 cycles |
+| root_fused | 1 | 251 | 251 | 251 | 534 | 2, in 40 of 40 cycles |
+| synced | 5 | 283 | 305 | 305 | 613 | 3, in 34 of 40 cycles |
+| saved | 5 | 306 | 332 | 332 | 662 | 3, in 30 of 40 cycles |
+| client_decoded | 200 | 338 | 382 | 497 | 747 | 127, in 4 of 40 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 21.3 | 8.2 | 2.1 | 2.1 | 0.0 | 0.0 | 11.2 |
+| radar_reported | last 10% | 0.0 | 53.8 | 25.8 | 3.3 | 3.0 | 0.0 | 0.0 | 25.2 |
+| head_reported | first 90% | 0.0 | 80.2 | 46.1 | 20.8 | 39.7 | 0.0 | 1.4 | 4.5 |
+| head_reported | last 10% | 0.0 | 134.6 | 99.7 | 26.3 | 65.5 | 0.0 | 0.4 | 4.4 |
+| head_report_arrived | first 90% | 81.0 | 30.6 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 127.3 | 47.5 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 239.5 | 159.4 | 492.1 | 94.6 | 6.6 | 0.0 | 4.0 |
+| root_fused | first 90% | 239.5 | 33.3 | 33.3 | 103.8 | 5.5 | 0.2 | 0.0 | 0.0 |
+| saved | first 90% | 272.8 | 38.0 | 36.7 | 65.4 | 5.6 | 13.6 | 0.0 | 0.0 |
+
+### `capacity`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 78 | 136 | 285 | 662 | 1005, in 6 of 30 cycles |
+| head_reported | 86 | 220 | 306 | 378 | 717 | 200, in 4 of 30 cycles |
+| head_report_arrived | 91 | 292 | 424 | 577 | 903 | 2, in 7 of 30 cycles |
+| root_closed | 1 | 1072 | 1072 | 1072 | 1501 | 2, in 9 of 9 cycles |
+| root_fused | 1 | 2029 | 2029 | 2029 | 2720 | 2, in 9 of 9 cycles |
+| synced | 5 | 2482 | 2510 | 2510 | 3065 | 5, in 5 of 9 cycles |
+| saved | 5 | 2719 | 2904 | 2904 | 3338 | 3, in 6 of 9 cycles |
+| client_decoded | 20 | 2641 | 2698 | 2729 | 3570 | 15, in 1 of 7 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 91.3 | 62.7 | 7.7 | 3.5 | 0.0 | 0.1 | 25.1 |
+| radar_reported | last 10% | 0.0 | 213.5 | 161.1 | 15.3 | 4.8 | 0.0 | 0.1 | 47.7 |
+| head_reported | first 90% | 0.0 | 237.4 | 155.2 | 42.2 | 72.2 | 0.0 | 2.2 | 26.7 |
+| head_reported | last 10% | 0.0 | 366.8 | 264.5 | 57.0 | 111.5 | 0.0 | 1.0 | 32.3 |
+| head_report_arrived | first 90% | 239.5 | 76.8 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 349.6 | 144.7 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 1130.1 | 1129.6 | 4917.1 | 485.3 | 34.2 | 0.0 | 0.0 |
+| root_fused | first 90% | 1130.1 | 1043.6 | 1043.6 | 4370.1 | 483.8 | 32.3 | 0.0 | 0.0 |
+| saved | first 90% | 2173.8 | 316.4 | 316.4 | 886.1 | 110.2 | 93.6 | 0.0 | 0.0 |
+
+### Why the last were last
+
+- **Radars:** on `reference`, more work: the last tenth needs five times the processor time. On `scale` and
+  `capacity` they wait for a core (26 ms computing for 3 ms of CPU time), because 91 radars share a
+  machine. That is the test bed, and the next run needs more machines.
+- **Heads** wait for the last of their radars, and the last tenth receives for half as long again.
+- **Reports** travel for 29 ms, and the last tenth for 44: more hops, and retries. Those also left 15 ms later.
+  Nothing computes for long on that way, so only fewer hops or earlier retries shorten it.
+- **The root** is busy, and does not wait. On `scale` it closes 45 ms after the last report, and from there
+  to the client take another 106 ms. On `capacity` one cycle costs it 10 s of CPU time on 8 cores.
+- **The slowest cycles** of `reference` are 15 to 17 and 35 to 37, in which radars and heads are late. All radars
+  synced a file at the start of every fifth cycle, and the event logs are on the same disks.
+
+So the root has to do less, and the mesh has to coordinate differently. A profile of the radars and heads is flat:
+no function has over 6% of the samples in the first 140 ms, and a head needs 7 to 11 ms of CPU time in all.
