@@ -13,13 +13,18 @@ use crate::{
 };
 
 /// The stored cycle is a multiple of this.
-const STORAGE_PERIOD_CYCLES: u64 = 5;
+const STORAGE_PERIOD_CYCLES: u64 = 4;
+/// A cycle is stored this long after its start, so the disk is idle while the tracks travel.
+const STORAGE_DELAY: Micros = SECOND * 7 / 10;
+/// The last cycle of a node exceeds its stored cycle by less than this.
+const MAX_STORAGE_LAG_CYCLES: i64 = STORAGE_PERIOD_CYCLES as i64 + 1;
 /// Nearer nodes elect one root and follow it. The margin covers their errors of measurement.
 const MIN_JOIN_STEP: Micros = MAX_REWIND * 3 / 4;
 
 impl NetworkClock {
     pub fn get_stored_cycle(&self, now: Micros) -> Cycle {
-        let cycle = (self.to_network_time(now).max(0) / SECOND) as u64;
+        let cycle =
+            (self.to_network_time(now).saturating_sub(STORAGE_DELAY).max(0) / SECOND) as u64;
         Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES)
     }
 
@@ -48,8 +53,7 @@ impl NetworkClock {
         let mut cycle_offset = self.saved_cycle_offset;
         if !self.fits_stored_cycle(now, unix_offset) {
             let lag_s = self.min_offset.saturating_sub(unix_offset).div_euclid(SECOND);
-            cycle_offset =
-                convert_cycle_offset(lag_s + STORAGE_PERIOD_CYCLES as i64).max(cycle_offset);
+            cycle_offset = convert_cycle_offset(lag_s + MAX_STORAGE_LAG_CYCLES).max(cycle_offset);
         }
         self.set_own_cycle_offset(cycle_offset);
         self.offset = unix_offset.saturating_add(self.cycle_offset);
