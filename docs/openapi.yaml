@@ -339,6 +339,30 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Confirmation" }
         default: { $ref: "#/components/responses/ChangeError" }
+  /v1/corrections/{id}:
+    parameters:
+      - $ref: "#/components/parameters/change_id"
+      - name: id
+        in: path
+        required: true
+        schema: { type: integer, minimum: 0, maximum: 9007199254740991 }
+    put:
+      operationId: putCorrection
+      summary: Corrects the association by hand. The next picture shows the effect. Roots only
+      security: [{ writeToken: [] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/CorrectionRequest" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+    delete:
+      operationId: undoCorrection
+      summary: Undoes a correction, if it is in force. Roots only
+      security: [{ writeToken: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
   /v1/acknowledgements:
     parameters:
       - $ref: "#/components/parameters/change_id"
@@ -525,10 +549,35 @@ components:
         cycle: { $ref: "#/components/schemas/Cycle" }
         time: { $ref: "#/components/schemas/Time" }
         scope: { type: string, enum: [global, partial] }
-        revision: { type: integer, description: Increases with each change of the three lists. }
+        revision: { type: integer, description: Increases with each change of the lists. }
         marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
         zones: { type: array, items: { $ref: "#/components/schemas/Zone" } }
         alarms: { type: array, items: { $ref: "#/components/schemas/Alarm" } }
+        corrections:
+          type: array
+          description: Absent if there are none.
+          items: { $ref: "#/components/schemas/Correction" }
+    CorrectionRequest:
+      type: object
+      required: [action, track]
+      properties:
+        action: { type: string, enum: [merge, split, drop, rebind, accept, reject] }
+        track: { $ref: "#/components/schemas/TrackId" }
+        other: { $ref: "#/components/schemas/TrackId" }
+        sources:
+          type: array
+          description: For `split`, those that leave, each as radar, boot and track number.
+          items: { type: array, items: { type: integer }, minItems: 3, maxItems: 3 }
+        mmsi: { type: string }
+        icao: { type: string }
+    Correction:
+      allOf: [{ $ref: "#/components/schemas/CorrectionRequest" }]
+      required: [id, state, edit_time, tracks]
+      properties:
+        id: { type: integer }
+        state: { type: string, enum: [pending, active, undoing] }
+        edit_time: { $ref: "#/components/schemas/Time" }
+        tracks: { type: array, items: { $ref: "#/components/schemas/TrackId" } }
     MarkFields:
       type: object
       properties:
@@ -616,6 +665,9 @@ components:
         unit:
           type: integer
           description: The radar whose platform this friendly track is. Absent in the history of a track.
+        suppressed:
+          type: boolean
+          description: An officer has dropped it. Absent if false, and in the history of a track.
         possibly:
           type: array
           description: The other tracks whose target this may be, the most likely first.

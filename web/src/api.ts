@@ -54,6 +54,8 @@ export interface Track extends Position {
   identity?: Identity;
   /** The radar whose platform this is. */
   unit?: number;
+  /** Only in JSON. The console reads `Annotations.corrections`. */
+  suppressed?: boolean;
 }
 
 export interface TrackEnd {

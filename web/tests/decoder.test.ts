@@ -10,7 +10,7 @@ import type { Annotations } from "../src/marks/api";
 import { HEARTBEAT_FRAME } from "./support/encoder";
 
 /** The console does not read these members, or reads them in another form. */
-const IGNORED_MEMBERS = ["stale", "reset", "partition", "feed_fault", "feed_fault_code"];
+const IGNORED_MEMBERS = ["stale", "reset", "partition", "feed_fault", "feed_fault_code", "suppressed"];
 
 const binaryPath = process.env.TRACKMESH ?? "../target/debug/trackmesh";
 const examplePath = resolve(binaryPath, "../examples/sample_stream");
@@ -38,8 +38,8 @@ for (const chunkLength of [3, 5000, stream.length]) {
     }
     assert.ok(samples.length > 10 && frames.length === samples.length);
     frames.forEach(({ picture, encoded, cursor }, index) => {
-      const { revision, marks, zones, alarms } = samples[index].annotations;
-      const annotations = { revision, marks, zones, alarms };
+      const { revision, marks, zones, alarms, corrections } = samples[index].annotations;
+      const annotations = { revision, marks, zones, alarms, ...(corrections && { corrections }) };
       const expected = { unlocated_radars: [], annotations, ...samples[index].picture };
       assert.deepEqual(parseJson(JSON.stringify({ ...picture, cursor })), expected);
       assert.equal(encoded.scopeName, samples[index].scope_name);

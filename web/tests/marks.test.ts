@@ -264,6 +264,45 @@ void test("a zone across the antimeridian raises alarms, whose rows stay in plac
   });
 });
 
+void test("a split, a merge and a drop show on the other console, which undoes them", async () => {
+  const fetchTracks = async () => (await fetchPath<Picture>("/v1/picture")).tracks;
+  const fetchCorrections = async () => (await fetchAnnotations()).corrections ?? [];
+  const { id, sources } = await waitUntil(async () =>
+    (await fetchTracks()).findLast(
+      (track) => track.domain === "surface" && track.sources.length > 3 && !track.possibly,
+    ),
+  );
+  const undoOnTablet = async (name: RegExp) => {
+    await waitForHeadline(tablet, "GLOBAL");
+    await getPanel(tablet, "Corrections").getByRole("button", { name }).click();
+    await waitUntil(async () => (await fetchCorrections()).length === 0);
+  };
+  await searchFor(desktop, id);
+  await pressButton(desktop, "Correct");
+  await desktop.getByRole("checkbox", { name: `R${sources[0][0]}`, exact: true }).check();
+  await sendChange(desktop, "Split off");
+  const newId = await waitUntil(async () => (await fetchCorrections()).at(0)?.tracks.at(1));
+  const part = (await fetchTracks()).find((track) => track.id === newId);
+  assert.deepEqual(part?.sources, [sources[0]]);
+
+  await getPanel(desktop, "Track").getByText(`Split of R${sources[0][0]}`).waitFor();
+  await pressButton(desktop, "Correct");
+  await pressButton(desktop, "Correct");
+  await sendChange(desktop, `Merge with track ${newId}`);
+  const notice = await waitForOutcome(desktop, () => Promise.resolve(false));
+  assert.match(notice, /Not saved.*undo correction \d+ \(split/);
+  await pressButton(tablet, "Corrections: 1");
+  await undoOnTablet(/Undo: Split/);
+  assert.ok((await fetchTracks()).every((track) => track.id !== newId));
+
+  await sendChange(desktop, "Drop");
+  await waitUntil(async () => (await fetchTracks()).find((track) => track.id === id)?.suppressed);
+  await tablet.getByRole("button", { name: "1 masked · show" }).waitFor();
+  await getPanel(desktop, "Track").getByText("Dropped:").waitFor();
+  await undoOnTablet(/Undo: Drop/);
+  await getPanel(tablet, "Corrections").getByLabel("Close").click();
+});
+
 void test("a mask hides and counts the unmarked ships, and deletes nothing", async () => {
   const countShipPixels = () => browser.countPixels(desktop, COLOR.surface);
   await desktop.evaluate(() => (location.hash = "at=-19.955,180&scale=25&hide=air"));

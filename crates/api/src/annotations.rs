@@ -16,7 +16,10 @@ use axum::{
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, time::timeout};
-use trackmesh_formats::annotations_json::{AnnotationsJson, ZoneJson};
+use trackmesh_formats::{
+    annotations_json::{AnnotationsJson, ZoneJson},
+    correction_json::RequestJson,
+};
 use trackmesh_types::{
     AnnotationEdit, Author, BoundingBox, ChangeId, Classification, Cycle, Edit, EditError,
     MarkPatch, TrackId,
@@ -47,6 +50,7 @@ pub fn build_router() -> Router<Arc<Hub>> {
     Router::new()
         .route("/v1/marks/{track}", patch(patch_mark).delete(delete_mark))
         .route("/v1/zones/{id}", put(put_zone).delete(delete_zone))
+        .route("/v1/corrections/{id}", put(put_correction).delete(delete_correction))
         .route("/v1/acknowledgements", post(post_acknowledgement))
         .route("/v1/outbox/{id}", delete(outbox::delete_entry))
         .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -218,6 +222,28 @@ async fn delete_zone(
         AnnotationEdit::Zone { id, fields: None, expected_revision },
     )
     .await
+}
+
+async fn put_correction(
+    State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
+    headers: HeaderMap,
+    id: Result<Path<u64>, PathRejection>,
+    _: NoParameters,
+    body: Body<RequestJson>,
+) -> ChangeResult {
+    let request = body?.0.to_request().map_err(|text| convert_error(EditError::Invalid(text)))?;
+    submit_edit(&hub, author, &headers, AnnotationEdit::Correct { id: id?.0, request }).await
+}
+
+async fn delete_correction(
+    State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
+    headers: HeaderMap,
+    id: Result<Path<u64>, PathRejection>,
+    _: NoParameters,
+) -> ChangeResult {
+    submit_edit(&hub, author, &headers, AnnotationEdit::UndoCorrection { id: id?.0 }).await
 }
 
 #[derive(Deserialize)]

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use trackmesh_formats::json::TrackConverter;
 use trackmesh_formats::text::{PICTURE_SUFFIX, TextFormat};
 use trackmesh_types::{Area, Changes, Cycle, Picture, Track};
 use trackmesh_wire::{
@@ -214,9 +215,10 @@ impl Encodings {
     fn get_tile_text(&self, format: TextFormat, tile_index: usize) -> &TileText {
         self.get_text_parts(format).tiles[tile_index].get_or_init(|| {
             let (picture, mut bytes, mut offsets) = (&self.tiled.picture, Vec::new(), vec![0]);
+            let converter = TrackConverter::new(picture);
             for &(track_index, _) in self.tiled.get_tiles().get_entries(tile_index) {
                 let track = &picture.tracks[track_index as usize];
-                format.append_track(&mut bytes, picture, track, track.origin);
+                format.append_track(&mut bytes, &converter, track, track.origin);
                 offsets.push(bytes.len() as u32);
             }
             // The copy has no spare capacity.
@@ -242,6 +244,7 @@ impl Encodings {
         let cycle = view.changes.get_cursor(picture).cycle;
         let renumbered = (format == TextFormat::GeoJson && cycle != picture.cycle)
             .then(|| Picture { cycle, ..picture.filter_tracks(|_| false) });
+        let converter = TrackConverter::new(renumbered.as_ref().unwrap_or(picture));
         let mut buffer_indexes = vec![None; parts.tiles.len()];
         for track_index in tiles.select_tracks(view.area) {
             let track = &picture.tracks[track_index as usize];
@@ -250,7 +253,7 @@ impl Encodings {
                 if has_own_origins { track.origin } else { view.changes.find_origin(track.id) };
             if origin != track.origin || renumbered.is_some() {
                 segments.push(append_private(&|text| {
-                    format.append_track(text, renumbered.as_ref().unwrap_or(picture), track, origin)
+                    format.append_track(text, &converter, track, origin)
                 }));
                 continue;
             }

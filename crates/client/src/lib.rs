@@ -14,6 +14,7 @@
 
 mod client;
 mod config;
+mod corrections;
 mod decoding;
 mod driver;
 mod failover;

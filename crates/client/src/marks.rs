@@ -53,7 +53,7 @@ impl NodeClient {
         self.send_change(Method::DELETE, &format!("/v1/outbox/{id}"), None).map(drop)
     }
 
-    fn send_change(
+    pub(crate) fn send_change(
         &self,
         method: Method,
         path: &str,

@@ -7,7 +7,10 @@ use trackmesh_types::{
     ZoneKind, convert_to_cm_s,
 };
 
-use crate::json::{EndJson, IdText, get_scope_name};
+use crate::{
+    correction_json::CorrectionJson,
+    json::{EndJson, IdText, get_scope_name},
+};
 
 #[derive(Serialize)]
 pub struct AnnotationsJson<'a> {
@@ -18,6 +21,8 @@ pub struct AnnotationsJson<'a> {
     marks: Vec<MarkJson<'a>>,
     zones: Vec<ZoneJson>,
     alarms: Vec<AlarmJson>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    corrections: Vec<CorrectionJson>,
 }
 
 impl<'a> AnnotationsJson<'a> {
@@ -31,6 +36,7 @@ impl<'a> AnnotationsJson<'a> {
             marks: annotations.marks.iter().map(|mark| MarkJson::new(mark)).collect(),
             zones: annotations.zones.iter().map(|zone| ZoneJson::new(zone)).collect(),
             alarms: annotations.alarms.iter().map(AlarmJson::new).collect(),
+            corrections: annotations.corrections.iter().map(|it| it.as_ref().into()).collect(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use serde::Serialize;
 use trackmesh_types::{Changes, Cycle, Picture};
 
-use crate::json::{PictureHeader, RadarLists, Sequence, TrackJson, get_scope_name};
+use crate::json::{PictureHeader, RadarLists, Sequence, TrackConverter, TrackJson, get_scope_name};
 
 /// Writes one feature collection. The other members of the picture become foreign members.
 pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -> io::Result<()> {
@@ -96,7 +96,8 @@ fn iterate_features<'a>(
     picture: &'a Picture,
     changes: &'a Changes,
 ) -> impl Iterator<Item = Feature<'a>> + Clone {
-    let convert = |track| TrackJson::from_picture(picture, track, changes.find_origin(track.id));
+    let converter = TrackConverter::new(picture);
+    let convert = move |track| converter.convert_track(track, changes.find_origin(track.id));
     picture.tracks.iter().map(move |track| Feature::new(picture, convert(track)))
 }
 

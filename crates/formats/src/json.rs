@@ -1,6 +1,9 @@
 //! The JSON form of a picture.
 
-use std::io::{self, Write};
+use std::{
+    collections::BTreeSet,
+    io::{self, Write},
+};
 
 use serde::{Serialize, Serializer};
 use trackmesh_types::{
@@ -20,7 +23,8 @@ pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -
         radars: RadarLists,
         tracks: T,
     }
-    let convert = |track| TrackJson::from_picture(picture, track, changes.find_origin(track.id));
+    let converter = TrackConverter::new(picture);
+    let convert = |track| converter.convert_track(track, changes.find_origin(track.id));
     let tracks = Sequence(picture.tracks.iter().map(convert));
     let (header, radars) = (PictureHeader::new(picture, changes), RadarLists::new(picture));
     Ok(serde_json::to_writer(writer, &PictureJson { header, radars, tracks })?)
@@ -141,6 +145,9 @@ pub struct TrackJson<'a> {
     /// The radar whose platform this is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unit: Option<trackmesh_types::NodeId>,
+    /// An officer has dropped it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub suppressed: bool,
 }
 
 impl<'a> TrackJson<'a> {
@@ -169,11 +176,33 @@ impl<'a> TrackJson<'a> {
             possibly: &track.possibly,
             identity: track.identity.as_deref().map(IdentityJson::from),
             unit: None,
+            suppressed: false,
         }
     }
+}
 
-    pub fn from_picture(picture: &Picture, track: &'a Track, origin: Option<TrackOrigin>) -> Self {
-        Self { unit: picture.find_unit(track), ..Self::new(track, origin) }
+/// Adds to a track what only its picture states of it.
+#[derive(Clone)]
+pub struct TrackConverter<'a> {
+    pub picture: &'a Picture,
+    suppressed_ids: BTreeSet<TrackId>,
+}
+
+impl<'a> TrackConverter<'a> {
+    pub fn new(picture: &'a Picture) -> Self {
+        Self { picture, suppressed_ids: picture.annotations.list_suppressed_ids() }
+    }
+
+    pub fn convert_track<'t>(
+        &self,
+        track: &'t Track,
+        origin: Option<TrackOrigin>,
+    ) -> TrackJson<'t> {
+        TrackJson {
+            unit: self.picture.find_unit(track),
+            suppressed: self.suppressed_ids.contains(&track.id),
+            ..TrackJson::new(track, origin)
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 
 pub mod annotations_json;
 pub mod asterix;
+pub mod correction_json;
 pub mod cot;
 pub mod csv_table;
 pub mod geojson;

@@ -8,7 +8,7 @@ use trackmesh_types::{Changes, Picture, Track, TrackOrigin};
 
 use crate::{
     geojson::{CollectionHeader, Feature},
-    json::{PictureHeader, RadarLists, TrackJson},
+    json::{PictureHeader, RadarLists, TrackConverter},
 };
 
 pub const PICTURE_SUFFIX: &[u8] = b"]}";
@@ -46,15 +46,15 @@ impl TextFormat {
     pub fn append_track(
         self,
         bytes: &mut Vec<u8>,
-        picture: &Picture,
+        converter: &TrackConverter,
         track: &Track,
         origin: Option<TrackOrigin>,
     ) {
         bytes.push(b',');
-        let track = TrackJson::from_picture(picture, track, origin);
+        let track = converter.convert_track(track, origin);
         match self {
             Self::Json => append_value(bytes, &track),
-            Self::GeoJson => append_value(bytes, &Feature::new(picture, track)),
+            Self::GeoJson => append_value(bytes, &Feature::new(converter.picture, track)),
         }
     }
 }

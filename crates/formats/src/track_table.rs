@@ -4,10 +4,10 @@ use std::io::{self, Write};
 
 use trackmesh_types::Picture;
 
-use crate::json::{TrackJson, get_scope_name};
+use crate::json::{TrackConverter, get_scope_name};
 
 /// The name of each column, and its type in GDAL.
-const COLUMNS: [(&str, &str); 32] = [
+const COLUMNS: [(&str, &str); 33] = [
     ("cycle", "Integer64"),
     ("time", "DateTime"),
     ("scope", "String"),
@@ -40,6 +40,7 @@ const COLUMNS: [(&str, &str); 32] = [
     ("distress", "String"),
     ("on_ground", "Integer(Boolean)"),
     ("epoch", "String"),
+    ("suppressed", "Integer(Boolean)"),
 ];
 
 /// Returns the `.csvt` file of the table. Without it, GDAL reads the address `400E12` as a number.
@@ -61,9 +62,9 @@ impl<W: Write> TableWriter<W> {
         let time = jiff::Timestamp::from_microsecond(picture.time.0)
             .map_err(io::Error::other)?
             .to_string();
-        let epoch = picture.epoch.to_string();
+        let (epoch, converter) = (picture.epoch.to_string(), TrackConverter::new(picture));
         for track in &picture.tracks {
-            let row = TrackJson::new(track, track.origin);
+            let row = converter.convert_track(track, track.origin);
             let sources: Vec<_> = (row.sources.iter())
                 .map(|source| format!("{}/{}/{}", source.radar, source.boot, source.number))
                 .collect();
@@ -84,6 +85,7 @@ impl<W: Write> TableWriter<W> {
                     identity.radar_squawk.then_some(true),
                 ),
                 (possibly.join(" "), identity.distress, identity.on_ground.then_some(true), &epoch),
+                row.suppressed.then_some(true),
             ))?;
         }
         Ok(())

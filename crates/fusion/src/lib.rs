@@ -7,6 +7,7 @@ mod association;
 mod bias;
 mod claims;
 mod combiner;
+mod correction_edits;
 mod estimate;
 mod labels;
 mod manoeuvres;
@@ -26,6 +27,7 @@ pub use bias::{
     reset_alignment_bias, widen_ranges,
 };
 pub use combiner::{Combiner, Grouping, correlate_tracks};
+pub use correction_edits::{add_correction, undo_correction};
 pub use estimate::CovarianceExt;
 pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;

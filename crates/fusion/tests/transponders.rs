@@ -7,6 +7,8 @@ mod sector;
 mod beacons;
 #[path = "transponders/bindings.rs"]
 mod bindings;
+#[path = "transponders/corrections.rs"]
+mod corrections;
 #[path = "transponders/descriptions.rs"]
 mod descriptions;
 #[path = "transponders/encounters.rs"]

@@ -115,6 +115,7 @@ fn check_edits(officer: &BusyOfficer) {
                 AnnotationEdit::Acknowledge { alarms: ids } => (ids.iter())
                     .filter_map(|&id| alarms.find_record(id))
                     .all(|alarm| alarm.acknowledgement_time.is_some()),
+                AnnotationEdit::Correct { .. } | AnnotationEdit::UndoCorrection { .. } => false,
             }
         };
         match result {

@@ -1,6 +1,8 @@
 //! Each request takes effect at most once, and its answer is true.
 
 mod common;
+#[path = "edits/track_corrections.rs"]
+mod track_corrections;
 
 use std::{cell::RefCell, collections::BTreeMap, path::Path, rc::Rc, sync::Arc};
 

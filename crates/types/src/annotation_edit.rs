@@ -2,14 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Classification, Domain, MarkFields, Polygon, TrackId, ZoneFields};
+use crate::{Classification, CorrectionRequest, Domain, MarkFields, Polygon, TrackId, ZoneFields};
 
 const MAX_NAME_LENGTH: usize = 64;
 const MAX_NOTE_LENGTH: usize = 500;
 const MAX_VERTEX_COUNT: usize = 100;
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1000;
 /// A JavaScript number holds it exactly.
-const MAX_ZONE_ID: u64 = (1 << 53) - 1;
+const MAX_RECORD_ID: u64 = (1 << 53) - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AnnotationEdit {
@@ -33,6 +33,14 @@ pub enum AnnotationEdit {
     RemoveMark {
         track: TrackId,
         expected: MarkPatch,
+    },
+    /// Conflicts if the correction `id` exists with another request.
+    Correct {
+        id: u64,
+        request: CorrectionRequest,
+    },
+    UndoCorrection {
+        id: u64,
     },
 }
 
@@ -73,10 +81,15 @@ impl AnnotationEdit {
             }
             Self::Mark { changes, expected, .. } => check_patch(changes).and(check_patch(expected)),
             Self::RemoveMark { expected, .. } => check_patch(expected),
-            Self::Zone { id, .. } if *id > MAX_ZONE_ID => {
-                Err(format!("zone ID {id} is above the limit of {MAX_ZONE_ID}"))
+            Self::Zone { id, .. } if *id > MAX_RECORD_ID => {
+                Err(format!("zone ID {id} is above the limit of {MAX_RECORD_ID}"))
             }
             Self::Zone { fields, .. } => fields.iter().try_for_each(check_zone),
+            Self::Correct { id, .. } if *id > MAX_RECORD_ID => {
+                Err(format!("correction ID {id} is above the limit of {MAX_RECORD_ID}"))
+            }
+            Self::Correct { request, .. } => request.validate(),
+            Self::UndoCorrection { .. } => Ok(()),
             Self::Acknowledge { alarms } => {
                 check_count("alarms", alarms.len(), "IDs", MAX_ACKNOWLEDGEMENT_COUNT)
             }

@@ -1,12 +1,12 @@
 //! What officers add to the picture: marks on tracks, zones, and the alarms that these raise.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     BoundingBox, Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track,
-    TrackId, UnlocatedBeacon, meets_bounds,
+    TrackCorrection, TrackId, UnlocatedBeacon, meets_bounds,
 };
 
 /// Part of every picture, so it is saved, replayed and backed up with it.
@@ -14,12 +14,15 @@ use crate::{
 /// The picture encoding holds the records in postcard: a new field changes the archive format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Annotations {
-    /// Increases with each change of `marks`, `zones` or `alarms`.
+    /// Increases with each change of `marks`, `zones`, `alarms` or `corrections`.
     pub revision: u64,
     pub marks: Table<Arc<Mark>>,
     pub zones: Table<Arc<Zone>>,
     pub alarms: Table<Alarm>,
     pub occupants: Table<Occupant>,
+    /// Only the picture encoding carries them. A checksum covers them through `revision`.
+    #[serde(skip)]
+    pub corrections: Table<Arc<TrackCorrection>>,
 }
 
 impl Annotations {
@@ -59,7 +62,14 @@ impl Annotations {
                 || alarms.iter().any(|alarm| alarm.cause == AlarmCause::Entry { zone: zone.id })
         });
         cropped.occupants.retain_records(|occupant| has_track(occupant.track));
+        (cropped.corrections)
+            .retain_records(|correction| correction.parts.iter().any(|part| has_track(part.track)));
         cropped
+    }
+
+    /// Returns the tracks that officers have dropped.
+    pub fn list_suppressed_ids(&self) -> BTreeSet<TrackId> {
+        self.corrections.iter().filter_map(|correction| correction.find_dropped_track()).collect()
     }
 
     /// Returns the cycle of the last change.

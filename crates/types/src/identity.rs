@@ -19,9 +19,22 @@ pub enum TransponderId {
 }
 
 impl TransponderId {
+    pub fn get_kind_name(self) -> &'static str {
+        match self {
+            Self::Mmsi(_) => "MMSI",
+            Self::Icao(_) => "ICAO address",
+        }
+    }
+
     /// Returns whether it is that of a SART, MOB or EPIRB device.
     pub fn is_distress_beacon(self) -> bool {
         matches!(self, Self::Mmsi(970_000_000..975_000_000))
+    }
+}
+
+impl Transponder {
+    pub fn has_address(self, address: TransponderId) -> bool {
+        self.id == address || self.other_address == Some(address)
     }
 }
 

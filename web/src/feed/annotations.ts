@@ -1,9 +1,19 @@
 /** Decodes the section of the annotations of docs/archive-format.md, which is in postcard. */
 
-import type { Alarm, Annotations, Mark, Sighting, Vertex, Zone } from "../marks/api";
+import type { Alarm, Annotations, Correction, Mark, Sighting, Vertex, Zone } from "../marks/api";
 import { CLASSIFICATIONS, DISTRESS_SIGNALS, NO_ANNOTATIONS } from "../marks/api";
 import type { BitReader } from "./bits";
-import { formatTrackId, parseTrackId } from "./track-id";
+import { readCorrection } from "./corrections";
+import {
+  readBoolean,
+  readList,
+  readOption,
+  readSigned,
+  readText,
+  readTrackId,
+  readUnsigned,
+} from "./postcard";
+import { parseTrackId } from "./track-id";
 
 const ANNOTATIONS_TAG = 3;
 const END_REASONS = ["merged", "lost", "expired"] as const;
@@ -18,20 +28,25 @@ const BEACON_SIGNALS: Partial<Record<string, Alarm["signal"]>> = {
 };
 const ALARM_CAUSES = ["entry", "stale", "ended", "distress", "unlocated_distress"] as const;
 
-const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
-
 /** `reader` is at the count of the optional sections. */
 export function decodeAnnotations(reader: BitReader, base = NO_ANNOTATIONS): Annotations {
   for (let count = reader.readBits(8); count > 0; count--) {
     const [tag, section] = [reader.readBits(8), reader.readSection()];
     if (tag !== ANNOTATIONS_TAG) continue;
-    // The occupants follow, which only the replicas need.
-    return {
+    const annotations = {
       revision: readUnsigned(section),
       marks: readTable(section, base.marks, readMark, (mark) => parseTrackId(mark.track)),
       zones: readTable(section, base.zones, readZone, (zone) => BigInt(zone.id)),
       alarms: readTable(section, base.alarms, readAlarm, (alarm) => BigInt(alarm.id)),
     };
+    if (section.isAtEnd()) return annotations;
+    // Only the replicas need the occupants.
+    readList(section, readUnsigned);
+    readList(section, () => [readUnsigned(section), readUnsigned(section)]);
+    if (section.isAtEnd()) return annotations;
+    const getKey = ({ id }: Correction) => BigInt(id);
+    const corrections = readTable(section, base.corrections ?? [], readCorrection, getKey);
+    return { ...annotations, corrections };
   }
   return NO_ANNOTATIONS;
 }
@@ -127,33 +142,4 @@ function readVertex(reader: BitReader): Vertex {
 
 function readSpeed(reader: BitReader): number {
   return readUnsigned(reader) / 100;
-}
-
-function readTrackId(reader: BitReader): string {
-  return formatTrackId(reader.readVarint());
-}
-
-function readText(reader: BitReader): string {
-  return textDecoder.decode(Uint8Array.from(readList(reader, () => reader.readBits(8))));
-}
-
-function readList<T>(reader: BitReader, readItem: (reader: BitReader) => T): T[] {
-  return reader.readList(() => readItem(reader), readUnsigned(reader));
-}
-
-function readOption<T>(reader: BitReader, readValue: (reader: BitReader) => T): T | null {
-  return readBoolean(reader) ? readValue(reader) : null;
-}
-
-function readBoolean(reader: BitReader): boolean {
-  return reader.readBits(8) !== 0;
-}
-
-function readUnsigned(reader: BitReader): number {
-  return Number(reader.readVarint());
-}
-
-function readSigned(reader: BitReader): number {
-  const value = readUnsigned(reader);
-  return value % 2 ? -(value + 1) / 2 : value / 2;
 }

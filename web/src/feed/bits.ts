@@ -10,6 +10,10 @@ export class BitReader {
 
   constructor(private readonly bytes: Uint8Array) {}
 
+  isAtEnd(): boolean {
+    return this.bitOffset >= 8 * this.bytes.length;
+  }
+
   readBit(): number {
     const offset = this.bitOffset++;
     if (offset >= 8 * this.bytes.length) throw new RangeError("the frame is truncated");

@@ -76,10 +76,13 @@ function combineAnnotations(
   const isOfOtherBox = ({ track, signal, sighting }: Alarm) =>
     !signal && isElsewhere(track, sighting);
   const alarms = addMissing(main.alarms, other.alarms.filter(isOfOtherBox), ({ id }) => id);
+  const others = other.corrections?.filter(({ tracks }) => tracks.every((id) => isElsewhere(id)));
+  const corrections = addMissing(main.corrections ?? [], others ?? [], ({ id }) => id);
   return {
     revision: main.revision,
     marks: addMissing(main.marks, marks, ({ track }) => track),
     zones: addMissing(main.zones, other.zones, ({ id }) => id),
     alarms: alarms.sort((first, second) => first.id - second.id),
+    ...(corrections.length > 0 && { corrections }),
   };
 }

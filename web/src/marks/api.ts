@@ -70,12 +70,30 @@ export function hasTrack(alarm: Alarm): alarm is Alarm & { track: string; sighti
   return alarm.track !== null;
 }
 
+/** See docs/corrections.md. */
+export type CorrectionRequest = { track: string } & (
+  | { action: "merge" | "accept" | "reject"; other: string }
+  | { action: "split"; sources: [radar: number, boot: number, number: number][] }
+  | { action: "drop" }
+  | { action: "rebind"; mmsi?: string; icao?: string }
+);
+
+export type Correction = CorrectionRequest & {
+  id: number;
+  state: "pending" | "active" | "undoing";
+  edit_time: number;
+  /** The tracks that it binds now. */
+  tracks: string[];
+};
+
 export interface Annotations {
   revision: number;
   marks: Mark[];
   zones: Zone[];
   /** In the order in which they were raised. */
   alarms: Alarm[];
+  /** Absent if there are none. */
+  corrections?: Correction[];
 }
 
 export const NO_ANNOTATIONS: Annotations = { revision: 0, marks: [], zones: [], alarms: [] };

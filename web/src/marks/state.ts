@@ -26,6 +26,7 @@ export interface ZoneDraft extends Zone {
 
 export const showsWatch = signal(false);
 export const showsZones = signal(false);
+export const showsCorrections = signal(false);
 export const appliesMasks = signal(true);
 /** The track that the officer has asked for, if only a sighting of it is known. */
 export const selectedSighting = signal<{ id: string; sighting: Sighting }>();

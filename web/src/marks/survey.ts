@@ -9,7 +9,7 @@ import { type Annotations, isOpen, type Vertex, type Zone } from "./api";
 export interface Survey {
   /** The index of each track that has a mark or an alarm, by its ID. */
   notableIndexes: Map<string, number>;
-  /** For each track, 1 if a mask zone hides it. */
+  /** For each track, 1 if a mask zone hides it, or an officer has dropped it. */
   maskFlags: Uint8Array;
   maskedCount: number;
   /** By the ID of a zone, the number of tracks inside that pass its filter. */
@@ -22,7 +22,7 @@ export interface Survey {
  */
 export function surveyTracks(
   tracks: Track[],
-  { marks, zones, alarms }: Annotations,
+  { marks, zones, alarms, corrections = [] }: Annotations,
   isPartial = false,
 ): Survey {
   const notableIds = new Set([...marks, ...alarms.filter(isOpen)].map(({ track }) => track));
@@ -30,6 +30,10 @@ export function surveyTracks(
   const listedIds = new Set([...marks, ...alarms].map(({ track }) => track));
   tracks.forEach(({ id }, index) => listedIds.has(id) && notableIndexes.set(id, index));
   const [maskFlags, zoneCounts] = [new Uint8Array(tracks.length), new Map<number, number>()];
+  const dropped = corrections.filter(({ action }) => action === "drop" && !isPartial);
+  const droppedIds = new Set(dropped.map(({ tracks }) => tracks[0]));
+  if (droppedIds.size > 0)
+    tracks.forEach(({ id }, index) => (maskFlags[index] = Number(droppedIds.has(id))));
   for (const zone of zones) {
     const isInside = buildContainmentTest(zone.vertices);
     let count = 0;

@@ -179,7 +179,7 @@ addEventListener("beforeunload", (event) => {
 });
 
 /** Waits for this tab's earlier changes of the same mark or zone. */
-function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
+export function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   const predecessors = [...pendingPaths]
     .filter(
       ([, earlierPath]) =>

@@ -4,10 +4,17 @@ import type { HeadStatus, Radar, RadarState, RadarStatus } from "../api";
 import { describeReplica, FULL_LOAD_RATIO, getHeadColor } from "../chart/network";
 import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
 import { isHeard } from "../radar-state";
-import { selectedSighting, showsWatch, showsZones, zoneDraft } from "../marks/state";
+import {
+  selectedSighting,
+  showsCorrections,
+  showsWatch,
+  showsZones,
+  zoneDraft,
+} from "../marks/state";
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
+import { CorrectionsPanel } from "./corrections";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { SightingPanel } from "./sighting-panel";
 import { RulerPanel, TrackPanel } from "./track-panels";
@@ -35,6 +42,7 @@ export function Panels() {
           <RadarProblems />
         </Panel>
       )}
+      {showsCorrections.value && <CorrectionsPanel />}
       {state.ruler.value && <RulerPanel ends={state.ruler.value} />}
       {state.selection.value && <TrackPanel selection={state.selection.value} frame={frame} />}
       {selectedSighting.value && <SightingPanel {...selectedSighting.value} />}

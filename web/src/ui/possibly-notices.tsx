@@ -6,6 +6,7 @@ import { getIdentityLabel } from "../identity";
 import { marksByTrack } from "../marks/state";
 import { showTrack } from "../search";
 import { formatTrackId } from "../units";
+import { CorrectionButton } from "./corrections";
 
 export function PossiblyNotices({ track, frame }: { track: Track; frame: Frame }) {
   const referringIndexes = [...frame.possiblyLists].filter(([, ids]) => ids.includes(track.id));
@@ -27,6 +28,14 @@ export function PossiblyNotices({ track, frame }: { track: Track; frame: Frame }
             (<bdi>{words.join(", ")}</bdi>?)
           </>
         )}
+        <span class="actions">
+          <CorrectionButton request={{ action: "accept", track: track.id, other: id }}>
+            One target
+          </CorrectionButton>
+          <CorrectionButton request={{ action: "reject", track: track.id, other: id }}>
+            Two targets
+          </CorrectionButton>
+        </span>
       </p>
     );
   });

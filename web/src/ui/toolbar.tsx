@@ -94,14 +94,27 @@ export function ChartButtons() {
           {formatCount(hiddenCount)} hidden · show all
         </button>
       )}
+      <CorrectionsButton />
       <MaskButton />
     </div>
   );
 }
 
+function CorrectionsButton() {
+  const count = marks.annotations.value.corrections?.length;
+  if (!count) return null;
+  const toggleList = () => (marks.showsCorrections.value = !marks.showsCorrections.value);
+  return (
+    <button aria-pressed={marks.showsCorrections.value} onClick={toggleList}>
+      Corrections: {formatCount(count)}
+    </button>
+  );
+}
+
 function MaskButton() {
   const [frame, isOn] = [state.picture.value?.frame, marks.appliesMasks.value];
-  if (!frame?.annotations.zones.some(({ kind }) => kind === "mask")) return null;
+  const hasMask = frame?.annotations.zones.some(({ kind }) => kind === "mask");
+  if (!frame || (!hasMask && frame.maskedCount === 0)) return null;
   if (frame.scope === "partial")
     return (
       <button disabled title="The marks and zones that this station knows can be outdated">
@@ -111,7 +124,7 @@ function MaskButton() {
   return (
     <button
       class={isOn && frame.maskedCount > 0 ? "is-warning" : ""}
-      title="Mask zones hide tracks from the chart, and delete nothing"
+      title="Mask zones and drops hide tracks from the chart, and delete nothing"
       onClick={() => (marks.appliesMasks.value = !isOn)}
     >
       {isOn ? `${formatCount(frame.maskedCount)} masked · show` : "Masks off · apply"}

@@ -10,6 +10,7 @@ import { computeClosestApproach, findRulerProblem, getEndPosition } from "../rul
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
+import { CorrectionSection, TrackCorrections } from "./corrections";
 import { IdentitySection } from "./identity-section";
 import { MarkSection } from "./mark-form";
 import { PossiblyNotices } from "./possibly-notices";
@@ -65,6 +66,7 @@ export function TrackPanel({
         <p class="notice">Continues track {formerIds.map(units.formatTrackId).join(", ")}.</p>
       )}
       {!absence && frame && <PossiblyNotices {...{ track, frame }} />}
+      {!absence && <TrackCorrections id={track.id} />}
       <IdentitySection identity={track.identity} />
       <Facts
         facts={{
@@ -93,6 +95,7 @@ export function TrackPanel({
           />
         ))}
       </ul>
+      {!absence && frame && <CorrectionSection key={track.id} {...{ track, frame }} />}
     </Panel>
   );
 }

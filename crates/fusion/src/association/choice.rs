@@ -110,6 +110,9 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             {
                 return None;
             }
+            if members.clone().any(|member| element.is_separated_from(member)) {
+                return None;
+            }
             let compatibility = summary.find_compatibility(element, members.clone());
             let domain_cost = compute_domain_cost(element, &summary.fused, members.clone())?;
             let is_coasting = element.is_coasting || summary.is_coasting;

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, NodeId, TransponderId};
+use trackmesh_types::{Cycle, NodeId, TrackId, TransponderId};
 
+use super::constraint::Constraint;
 use crate::{
     estimate::Measurement,
     model::{motion::predict_straight, score::MAX_MANOEUVRE_GAP_S},
@@ -95,6 +96,9 @@ pub struct Element {
     pub is_whole_track: bool,
     /// The transponder that confirms its track, if `is_whole_track`.
     pub transponder: Option<TransponderId>,
+    /// The ID of its track, and what the officers' corrections forbid that track.
+    pub track_id: Option<TrackId>,
+    pub constraint: Option<Arc<Constraint>>,
     /// Those of its track, if `is_whole_track`.
     pub vacancies: SmallVec<[Vacancy; 1]>,
 }
@@ -117,6 +121,15 @@ impl Element {
     /// Returns whether its target can have manoeuvred unseen for so long that it is like a newcomer.
     pub fn has_long_gap(&self) -> bool {
         self.measurement.estimate.observation_age_s > MAX_MANOEUVRE_GAP_S
+    }
+
+    /// Returns whether an officer's correction keeps the two in different groups.
+    pub fn is_separated_from(&self, other: &Self) -> bool {
+        [(self, other), (other, self)].iter().any(|(own, other)| {
+            (own.constraint.as_ref()).is_some_and(|constraint| {
+                constraint.excludes_sources(other.track_id, &other.radars)
+            })
+        })
     }
 
     pub fn shares_radar(&self, other: &Self) -> bool {
@@ -224,6 +237,8 @@ pub(crate) mod tests {
             is_domain_uncertain: false,
             is_whole_track: false,
             transponder: None,
+            track_id: None,
+            constraint: None,
             vacancies: SmallVec::new(),
         }
     }

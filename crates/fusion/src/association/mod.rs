@@ -4,6 +4,7 @@
 pub mod assignment;
 pub mod associator;
 pub mod choice;
+pub mod constraint;
 pub mod element;
 pub mod evidence;
 pub mod gater;

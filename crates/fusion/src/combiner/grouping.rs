@@ -118,6 +118,8 @@ fn create_element(item: &Item, cycle: Cycle) -> Element {
         is_domain_uncertain: false,
         is_whole_track: false,
         transponder: None,
+        track_id: None,
+        constraint: None,
         vacancies: SmallVec::new(),
         is_predecessor: false,
     }

@@ -138,6 +138,14 @@ pub fn apply_decisions(
     changed
 }
 
+/// Moves some of the live sources of `track` to `destination`. Without estimates of their own, they
+/// take a copy of its data.
+pub fn move_sources(store: &mut Store, track: Handle, sources: &[Source], destination: Handle) {
+    let origin = Origin { track, sources: sources.into(), tentative: sources.first().copied() };
+    let change = detach_element(store, &origin, destination);
+    attach_element(store, &change);
+}
+
 /// The live sources of an element and their data, between two tracks.
 #[derive(Default)]
 struct Move {

@@ -13,6 +13,8 @@ mod bias_reply;
 mod binding;
 mod claims;
 mod common_bias;
+mod constraint_queries;
+mod constraints;
 mod corrections;
 mod decisions;
 mod detections;
@@ -48,6 +50,7 @@ mod store;
 mod survey;
 mod suspected_duplicates;
 mod track;
+mod track_corrections;
 mod track_table;
 mod tracks;
 mod transponders;
@@ -55,10 +58,12 @@ mod uncorrected_bias;
 mod witnesses;
 mod workload;
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashSet;
 use trackmesh_types::{
     Absence, BiasEstimate, ClusterReport, Cycle, Duty, Ecef, GeoPoint, LoadLevel, NetworkTotals,
-    NodeId, Picture, RadarStatus, Scope, Source, TrackId, TransponderLoss,
+    NodeId, Picture, RadarStatus, Scope, Source, Table, TrackCorrection, TrackId, TransponderLoss,
 };
 
 pub use self::{
@@ -77,6 +82,7 @@ use self::{
     store::Store,
     survey::Survey,
     track::Handle,
+    track_corrections::TrackCorrections,
     transponders::Transponders,
 };
 use crate::{
@@ -99,6 +105,7 @@ pub struct Registry {
     overdue: OverdueTracks,
     responsibility: Responsibility,
     transponders: Transponders,
+    track_corrections: TrackCorrections,
     expiry_clock: ExpiryClock,
     max_tentative_count: usize,
     root_position: Option<Ecef>,
@@ -139,6 +146,7 @@ impl Registry {
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
             transponders,
+            track_corrections: TrackCorrections::default(),
             expiry_clock: ExpiryClock::new(stale_limit_cycles),
             max_tentative_count: usize::MAX,
             root_position: None,
@@ -148,6 +156,9 @@ impl Registry {
             sources_per_track: 1,
             forming_cycle: Cycle(0),
         };
+        registry.set_track_corrections(
+            saved.map(|picture| picture.annotations.corrections.clone()).unwrap_or_default(),
+        );
         registry.update_sources_per_track();
         registry
     }
@@ -160,6 +171,11 @@ impl Registry {
     /// Sets the configured position of the root, near which the position of a radar is plausible.
     pub fn set_root_position(&mut self, position: Option<GeoPoint>) {
         self.root_position = position.map(|position| position.to_ecef());
+    }
+
+    /// Takes the corrections of the last picture, with the edits that its proposal has added.
+    pub fn set_track_corrections(&mut self, records: Table<Arc<TrackCorrection>>) {
+        self.track_corrections.set_records(&mut self.store, records);
     }
 
     /// Confirms no source, for a caller that can send every source singly in every cycle.
@@ -235,6 +251,7 @@ impl Registry {
         }
         repairs::detect_repairs(&mut self.store, cycle);
         jumps::resolve_jumps(&mut self.store, cycle);
+        self.apply_track_corrections();
         let tracks = &self.store.tracks;
         let is_new = |&&handle: &&Handle| tracks.states.get(handle).is_some_and(|t| t.id.is_none());
         let selected: Vec<_> =
@@ -245,12 +262,14 @@ impl Registry {
         self.expiry_clock.record_picture(cycle);
         let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
         self.transponders.update_tracks(&mut self.store, &mut self.survey, expiry_cycle);
+        self.track_corrections.fuse_merged_tracks(&mut self.store);
         let mut picture =
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
         self.transponders.describe_tracks(&mut self.store, &mut picture);
         saved_state::save_state(&mut self.store, &mut picture);
         frame_errors::add_frame_errors(&self.store, &mut picture);
         possibly::remove_absent_hints(&mut picture);
+        self.track_corrections.complete_picture(&mut self.store, &mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
         self.last_picture_cycle = Some(cycle);
@@ -262,6 +281,7 @@ impl Registry {
         self.remove_obsolete_state();
         self.store.centre_atlas();
         jumps::accept_isolated_jumps(&mut self.store);
+        self.apply_track_corrections();
         self.survey.examine_tracks(&mut self.store, cycle);
         let selected = passes::select_doubtful_tracks(&self.store, &self.survey, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
@@ -406,6 +426,11 @@ impl Registry {
         let mut statuses: Vec<_> = statuses.collect();
         statuses.sort_unstable_by_key(|status| status.id);
         statuses
+    }
+
+    fn apply_track_corrections(&mut self) {
+        let Self { store, survey, transponders, .. } = self;
+        self.track_corrections.apply_changes(store, survey, transponders);
     }
 
     /// Returns whether so many sources are unbound, as on a cold start, that they congest the radios.

@@ -297,6 +297,8 @@ fn create_element(
             || (survey.has_uncertain_domain && sources.iter().any(lacks_air)),
         is_whole_track,
         transponder: track.find_veto_address().filter(|_| is_whole_track),
+        track_id: track.id,
+        constraint: store.create_constraint(track, sources, cycle),
         vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
         is_predecessor: track.is_predecessor(cycle),
         is_inside_coverage: false,
@@ -317,7 +319,8 @@ fn split_track(
     let Some(data) = track.data.filter(|_| track.is_associable(cycle)) else { return smallvec![] };
     let find_tentative = |input: &Input| {
         let source = input.source.filter(|source| track.sources.contains(source))?;
-        let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number);
+        let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number)
+            && !store.is_locked(source);
         (is_tentative && granularity == Granularity::Sources && !track.is_coasting(cycle))
             .then_some(source)
     };

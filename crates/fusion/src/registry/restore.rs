@@ -185,15 +185,20 @@ fn restore_bindings(
 
 /// Gives a track that has no data the state that its only source had in its last `cycle`.
 pub fn restore_last_state(store: &mut Store, cycle: Cycle, track: &Track) {
-    store.cover_position(track.position.into());
-    let quality = read_row_quality(track, track.observation_age_s, cycle);
-    let data = restore_data(&store.atlas, track, cycle, quality);
+    let data = restore_row_data(store, cycle, track);
     let handle = store.tracks.adopt_label(track.id, cycle);
     let state = &mut store.tracks[handle];
     if state.data.is_none() && state.get_live_sources().is_empty() && track.sources.len() == 1 {
         (state.data, state.sources) = (Some(data), track.sources.clone());
         (state.has_ended, state.end_cycle) = (true, cycle + 1);
     }
+}
+
+/// Returns the data behind the row `track` in the picture of `cycle`.
+pub fn restore_row_data(store: &mut Store, cycle: Cycle, track: &Track) -> TrackData {
+    store.cover_position(track.position.into());
+    let quality = read_row_quality(track, track.observation_age_s, cycle);
+    restore_data(&store.atlas, track, cycle, quality)
 }
 
 /// Returns what the row `track` in the picture of `cycle` shows of its radar data.

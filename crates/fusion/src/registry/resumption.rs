@@ -183,6 +183,7 @@ fn list_predecessors(
     }
     handles.retain(|&mut handle| {
         count_common_radars(store, [claimant, handle], cycle) < MIN_DISTINCT_COUNT
+            && !store.are_distinct([claimant, handle])
     });
     handles.sort_unstable();
     handles.dedup();

@@ -5,6 +5,7 @@ use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, SourceState, 
 
 use super::{
     atlas::Atlas,
+    constraints::Constraints,
     log_prefix::LogPrefix,
     radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
@@ -33,6 +34,7 @@ pub struct Store {
     pub has_new_coordinates: bool,
     pub tracks: TrackManager,
     pub radars: FxHashMap<NodeId, RadarState>,
+    pub constraints: Constraints,
     /// No source is ever confirmed, so each keeps its evidence.
     pub keeps_sources_tentative: bool,
     /// The tracks whose inputs have changed since they were fused.
@@ -49,6 +51,7 @@ impl Store {
             has_new_coordinates: false,
             tracks: TrackManager::new(scope, next_id),
             radars: FxHashMap::default(),
+            constraints: Constraints::default(),
             keeps_sources_tentative: false,
             changed_tracks: Vec::new(),
         }

@@ -164,6 +164,9 @@ pub struct Sector {
     pub tentative_count: usize,
     /// The report of the east head arrives after the picture.
     pub is_east_head_late: bool,
+    /// The correction that the next picture saves, or undoes if it has no request, and the last result.
+    pub correction_edit: Option<(u64, Option<CorrectionRequest>)>,
+    pub correction_result: Result<(), EditError>,
     heads: [Combiner; 2],
     pub registry: Registry,
     pub plane: LocalPlane,
@@ -202,6 +205,8 @@ impl Sector {
             solver: BiasSolver::new(),
             tentative_count: 0,
             is_east_head_late: false,
+            correction_edit: None,
+            correction_result: Ok(()),
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
             // On the equator the axes of the plane point east and north everywhere nearby.
@@ -233,7 +238,14 @@ impl Sector {
             }
             self.solver.add_statistics(&head.take_bias_statistics(cycle));
         }
-        let picture = self.registry.build_picture(cycle);
+        let mut picture = self.registry.build_picture(cycle);
+        if let Some((id, request)) = self.correction_edit.take() {
+            self.correction_result = match request {
+                Some(request) => add_correction(&mut picture, id, &request),
+                None => undo_correction(&mut picture, id),
+            };
+            self.registry.set_track_corrections(picture.annotations.corrections.clone());
+        }
         late_report.iter().for_each(|report| self.registry.add_report(report));
         self.registry.reassociate(cycle);
         self.registry.correct_radars(&mut self.solver, cycle);

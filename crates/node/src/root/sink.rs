@@ -333,6 +333,7 @@ impl Sink {
                 self.edits.apply_edits(Arc::make_mut(&mut picture), base.as_deref());
                 let (now, base) = (context.now.monotonic, base.as_deref());
                 self.crew_changes.apply_changes(now, Arc::make_mut(&mut picture), base);
+                merge.set_track_corrections(&picture.annotations.corrections);
                 let cycle = picture.cycle;
                 if replica.propose(context.now.monotonic, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.
@@ -344,6 +345,7 @@ impl Sink {
             }
             None => {
                 Arc::make_mut(&mut picture).epoch = context.mesh.get_epoch().unwrap_or_default();
+                merge.set_track_corrections(&picture.annotations.corrections);
                 merge.release_picture(context.now.monotonic, picture.cycle);
                 if self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope) {
                     pictures.add_local_picture(context, picture);

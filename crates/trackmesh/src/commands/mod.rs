@@ -3,6 +3,7 @@
 mod certificate;
 mod compare;
 mod connection;
+mod correct;
 mod export;
 mod export_partial;
 mod export_range;
@@ -52,6 +53,8 @@ pub enum Command {
     Mark(mark::Arguments),
     /// List the changes of marks that a radar has taken; exits 1 if one is refused or unmatched
     Outbox(mark::OutboxArguments),
+    /// Merge, split or drop tracks by hand, rebind an identity, or undo that; exits 1 without effect
+    Correct(correct::Arguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
     /// Send the live picture to a display as ASTERIX CAT062 or Cursor on Target
@@ -100,6 +103,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Mark(arguments) => mark::run(arguments),
             Self::Outbox(arguments) => mark::run_outbox(arguments),
+            Self::Correct(arguments) => correct::run(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
             Self::Compare(arguments) => compare::run(arguments),

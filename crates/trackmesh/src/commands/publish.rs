@@ -98,7 +98,11 @@ impl Encoder {
         Ok(Self::Asterix(PictureEncoder::new(to_source(arguments.sic), to_source(partial_sic))))
     }
 
+    /// A display ends a dropped track, like any other that the picture lacks.
     fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
+        let ids = picture.annotations.list_suppressed_ids();
+        let filtered = (!ids.is_empty()).then(|| picture.filter_tracks(|t| !ids.contains(&t.id)));
+        let picture = filtered.as_ref().unwrap_or(picture);
         match self {
             Self::Asterix(encoder) => encoder.encode_picture(picture),
             Self::Cot(encoder) => encoder.encode_picture(picture),

@@ -66,6 +66,9 @@ pub fn write_annotations(writer: &mut BitWriter, annotations: &Annotations, base
         compute_delta(&annotations.occupants, &base.occupants),
     );
     write_postcard(writer, &deltas);
+    if !annotations.corrections.is_empty() {
+        write_postcard(writer, &compute_delta(&annotations.corrections, &base.corrections));
+    }
 }
 
 pub fn write_postcard(writer: &mut BitWriter, value: &impl Serialize) {
@@ -74,14 +77,20 @@ pub fn write_postcard(writer: &mut BitWriter, value: &impl Serialize) {
 }
 
 pub fn read_annotations(bytes: &[u8], base: &Annotations) -> Result<Annotations, DecodeError> {
-    let (revision, marks, zones, alarms, occupants) =
-        postcard::from_bytes(bytes).map_err(|_| DecodeError::InvalidField("annotations"))?;
+    let convert_error = |_| DecodeError::InvalidField("annotations");
+    let ((revision, marks, zones, alarms, occupants), rest) =
+        postcard::take_from_bytes(bytes).map_err(convert_error)?;
+    let corrections = match rest {
+        [] => Table::default(),
+        _ => apply_delta(postcard::from_bytes(rest).map_err(convert_error)?, &base.corrections)?,
+    };
     Ok(Annotations {
         revision,
         marks: apply_delta(marks, &base.marks)?,
         zones: apply_delta(zones, &base.zones)?,
         alarms: apply_delta(alarms, &base.alarms)?,
         occupants: apply_delta(occupants, &base.occupants)?,
+        corrections,
     })
 }
 

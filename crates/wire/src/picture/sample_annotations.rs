@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use trackmesh_types::{
-    Alarm, AlarmCause, Annotations, Classification, Cycle, Domain, EndReason, FixedPoint, Mark,
-    MarkFields, Occupant, Sighting, TrackId, Zone, ZoneFields, ZoneFilter, ZoneKind,
+    Alarm, AlarmCause, Annotations, Classification, CorrectionPart, CorrectionRequest,
+    CorrectionState, Cycle, Domain, EndReason, FixedPoint, Mark, MarkFields, NodeId, Occupant,
+    Sighting, Source, StaleRow, TrackCorrection, TrackId, TransponderId, Zone, ZoneFields,
+    ZoneFilter, ZoneKind,
 };
 
 /// Successive cycles replace the records with this many keys in turn.
@@ -44,6 +46,8 @@ pub fn generate_sample_annotations(previous: &Annotations, cycle: Cycle) -> Anno
     annotations.alarms.remove_record(removed_key);
     annotations.occupants.insert_record(Occupant { track, zone_bits: u64::MAX - cycle.0 });
     annotations.occupants.remove_record(removed_key);
+    annotations.corrections.insert_record(Arc::new(build_correction(key, cycle, position)));
+    annotations.corrections.remove_record(removed_key);
     annotations
 }
 
@@ -62,4 +66,40 @@ fn build_zone(id: u64, revision: u64, variant: usize) -> Zone {
         },
     };
     Zone { id, revision, fields, bit_index: (!is_mask).then_some(63) }
+}
+
+fn build_correction(id: u64, cycle: Cycle, position: FixedPoint) -> TrackCorrection {
+    use {CorrectionRequest::*, CorrectionState::*};
+    let (track, other, variant) = (TrackId(id), TrackId(1 << 50), cycle.0 as usize);
+    let sources = vec![Source { radar: NodeId(300), boot: 70_000, number: u16::MAX }];
+    let address = [TransponderId::Mmsi(2_570_001), TransponderId::Icao(0x4C_A2D6)][variant / 6 % 2];
+    let requests = [
+        Merge { track, other },
+        Split { track, sources: sources.clone() },
+        Drop { track },
+        Rebind { track, address },
+        Accept { track, other },
+        Reject { track, other },
+    ];
+    let stale_row = Some(StaleRow {
+        domain: Domain::Air,
+        position,
+        velocity_dm_s: [-300, 7],
+        altitude_m: variant.is_multiple_of(2).then_some(900),
+        accuracy_m: 500,
+        age_cycles: 200,
+        observation_age_s: u32::MAX,
+    });
+    let first = CorrectionPart { first_track: other, track, sources, address: None, stale_row };
+    let second =
+        CorrectionPart { track: other, address: Some(address), stale_row: None, ..first.clone() };
+    TrackCorrection {
+        id,
+        request: requests[variant % 6].clone(),
+        state: [Pending, Active, Undoing, Active][variant % 4],
+        cycle,
+        edit_time: cycle.0 as i64,
+        parts: vec![first, second],
+        distance_m: 390,
+    }
 }

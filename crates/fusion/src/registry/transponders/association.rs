@@ -109,7 +109,7 @@ impl Transponders {
         self.bind_candidates(store, survey, &steps, cycle);
         for &(key, step) in &steps {
             if has_lost_bond(&self.transmitters[key], step)
-                && find_echo(store, key, cycle).is_some()
+                && find_echo(store, key, cycle).is_some_and(|echo| !store.is_bonded(echo))
             {
                 self.dissolve_bond(store, survey, key);
             }

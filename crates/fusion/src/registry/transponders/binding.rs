@@ -11,6 +11,7 @@ use super::{
     comparer::has_radar_data,
     comparison::FixKind,
     evidence::{Bond, Pairing, Step},
+    manual::is_binding_forbidden,
 };
 use crate::{
     association::{
@@ -89,6 +90,7 @@ impl Transponders {
         let (transmitter, track) = (&self.transmitters[key], pairing.last.track);
         if !has_radar_data(store, track, cycle)
             || !pairing.fits(step.kind)
+            || is_binding_forbidden(store, key, track)
             || self.may_be_escorted_vessel(store, pairing)
             || !self.may_displace_holder(store, pairing)
         {

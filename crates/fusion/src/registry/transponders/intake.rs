@@ -283,7 +283,8 @@ impl Transponders {
         let nearest = keys.iter().filter_map(measure_distance).min_by(|a, b| a.0.total_cmp(&b.0));
         // A picture holds the position of the radars, and not the one that disagrees with it.
         let is_restored = |key: &TransmitterKey| {
-            self.transmitters[*key].fix_count == 0 && self.transmitters[*key].disagrees()
+            let transmitter = &self.transmitters[*key];
+            transmitter.fix_count == 0 && (transmitter.disagrees() || transmitter.is_bound_by_hand)
         };
         if let Some(key) = nearest.map(|(_, key)| key).or(keys.iter().copied().find(is_restored)) {
             return Some(key);

@@ -11,6 +11,7 @@ mod comparison;
 mod evidence;
 mod intake;
 mod lifecycle;
+mod manual;
 mod neighbours;
 mod picture;
 mod prediction;

@@ -26,6 +26,7 @@ const MAX_UNSAVED_FIX_AGE_S: f64 = 3.0;
 /// for each plausible one. A track without a record has neither.
 const LACKS_OWN_ID: i64 = 1;
 const HAS_DRIFTED: i64 = 2;
+const IS_BOUND_BY_HAND: i64 = 4;
 /// A balance is saved in these steps, so that it rarely changes.
 const BALANCE_STEP_S: f64 = 20.0;
 
@@ -64,8 +65,9 @@ impl ShownTransmitter {
 
 fn encode_state(transmitter: &Transmitter, store: &Store) -> Vec<i64> {
     let has_drifted = transmitter.disagrees() && !transmitter.has_jumped;
-    let bits =
-        LACKS_OWN_ID * i64::from(!transmitter.owns_id) + HAS_DRIFTED * i64::from(has_drifted);
+    let bits = LACKS_OWN_ID * i64::from(!transmitter.owns_id)
+        + HAS_DRIFTED * i64::from(has_drifted)
+        + IS_BOUND_BY_HAND * i64::from(transmitter.is_bound_by_hand);
     let candidates = transmitter.evidence.candidates.iter().filter(|pairing| {
         pairing.is_plausible() && (transmitter.is_position_shown || pairing.is_neighbour)
     });
@@ -84,6 +86,7 @@ fn encode_state(transmitter: &Transmitter, store: &Store) -> Vec<i64> {
 fn restore_state(transmitter: &mut Transmitter, record: StateRecord, store: &Store) {
     transmitter.owns_id = record.get(0) & LACKS_OWN_ID == 0;
     transmitter.has_jumped &= record.get(0) & HAS_DRIFTED == 0;
+    transmitter.is_bound_by_hand = record.get(0) & IS_BOUND_BY_HAND != 0;
     let (candidates, _) = record.fields.get(1..).unwrap_or_default().as_chunks();
     let decode_candidate = |&[id, step_count, is_neighbour]: &[i64; 3]| {
         Some(SavedCandidate {

@@ -81,6 +81,8 @@ pub struct Transmitter {
     pub receiver: Option<NodeId>,
     /// The ID of its track stays with it. Otherwise it is only `probable` on an older track.
     pub owns_id: bool,
+    /// An officer has changed its radar sources, so their position may be far from its fixes.
+    pub is_bound_by_hand: bool,
     /// Of the track that it will get.
     pub origin: Option<TrackOrigin>,
     /// Its fixes have left its radar track by a jump, so they are false, and not that track.
@@ -121,6 +123,7 @@ impl Transmitter {
             request: (Cycle(0), 0),
             receiver: None,
             owns_id: false,
+            is_bound_by_hand: false,
             origin: None,
             has_jumped: false,
             evidence: Evidence::default(),

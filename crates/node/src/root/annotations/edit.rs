@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use trackmesh_fusion::{add_correction, undo_correction};
 use trackmesh_types::{
     AlarmCause, AnnotationEdit, Annotations, EditError, EndReason, Mark, MarkFields, MarkPatch,
     Occupant, Picture, Sighting, Table, TrackEvent, TrackId, Zone, ZoneFields, ZoneFilter,
@@ -48,6 +49,8 @@ pub fn apply_annotation_edit(
         AnnotationEdit::Zone { id, fields, expected_revision } => {
             edit_zone(picture, *id, fields.as_ref(), *expected_revision)
         }
+        AnnotationEdit::Correct { id, request } => add_correction(picture, *id, request),
+        AnnotationEdit::UndoCorrection { id } => undo_correction(picture, *id),
         AnnotationEdit::Acknowledge { alarms } => {
             // An older ID that is not listed has been acknowledged, or has overflowed.
             if let Some(id) = alarms.iter().find(|&&id| id > picture.annotations.revision) {

@@ -61,9 +61,14 @@ impl Evaluation {
         })
     }
 
-    /// Gives `picture`, which follows the evaluated one in the log, its annotations.
+    /// Gives `picture`, which follows the evaluated one in the log, its annotations. It has its
+    /// corrections from the root merge.
     pub fn continue_annotations(&self, picture: &mut Picture) {
         let mut annotations = self.run().clone();
+        if annotations.corrections != picture.annotations.corrections {
+            annotations.corrections = picture.annotations.corrections.clone();
+            annotations.advance_revision(picture.cycle);
+        }
         marks::follow_tracks(&mut annotations, &self.picture, picture);
         picture.annotations = annotations;
         marks::record_skipped_cycles(&self.picture, picture);

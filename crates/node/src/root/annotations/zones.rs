@@ -111,7 +111,8 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
     // The tracks inside a zone that is new or has changed have not entered it.
     let edited_zone_bits = new_zone_bits | state.changed_zone_bits;
     let mut occupants = Vec::new();
-    for track in &picture.tracks {
+    let suppressed_ids = annotations.list_suppressed_ids();
+    for track in picture.tracks.iter().filter(|track| !suppressed_ids.contains(&track.id)) {
         let point = project_to_chart(track.position.into());
         // A new zone can have the bit of one that was deleted in this picture.
         let [old_bits, crossed_bits] = [

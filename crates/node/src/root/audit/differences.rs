@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
     Alarm, AlarmCause, Annotations, AuditEvent, Duty, GeoPoint, MarkFields, NodeId, Picture,
-    Record, Table, TrackId, ZoneFields,
+    Record, Table, TrackCorrection, TrackId, ZoneFields,
 };
 
 type Fields = Vec<(&'static str, String)>;
@@ -19,6 +19,13 @@ pub fn describe_annotation_changes(old: &Annotations, new: &Annotations) -> Vec<
         let name = zones.iter().flatten().last().map_or("", |zone| &zone.fields.name);
         let fields = zones.map(|zone| zone.map(|zone| list_zone_fields(&zone.fields)));
         events.extend(describe_change("zone", format!("zone {key} ({name})"), fields));
+    }
+    for (id, [before, after]) in list_changed_records(&old.corrections, &new.corrections) {
+        let subject = format!("correction {id}");
+        events.extend(match before {
+            Some(correction) => Some(describe_correction("undo", subject, correction)),
+            None => after.map(|it| describe_correction(it.request.get_action_name(), subject, it)),
+        });
     }
     // An acknowledged alarm can leave the list in the same edit.
     let is_open = |alarm: Option<&Alarm>| alarm.is_some_and(|it| it.acknowledgement_time.is_none());
@@ -55,6 +62,26 @@ fn describe_change(noun: &str, subject: String, sides: [Option<Fields>; 2]) -> O
         event = event.with_field(name, old, new);
     }
     (!event.fields.is_empty()).then_some(event)
+}
+
+/// States the request, and each of its tracks as it was when the correction was made.
+fn describe_correction(verb: &str, subject: String, correction: &TrackCorrection) -> AuditEvent {
+    let (action, (track, _)) =
+        (correction.request.get_action_name(), correction.request.get_tracks());
+    let subject = format!("{subject} ({action} of track {track})");
+    let mut event = AuditEvent::new(format!("track.{verb}"), subject);
+    for (part, name) in correction.parts.iter().zip(["first_part", "second_part"]) {
+        let sources = part.sources.iter().map(|s| format!(" {}/{}/{}", s.radar, s.boot, s.number));
+        let address = part.address.map(|it| format!(", {} {it}", it.get_kind_name()));
+        let text = format!(
+            "track {}, sources{}{}",
+            part.first_track,
+            String::from_iter(sources),
+            address.unwrap_or_default()
+        );
+        event = event.with_parameter(name, Some(text));
+    }
+    event
 }
 
 fn format_variant(value: impl std::fmt::Debug) -> String {

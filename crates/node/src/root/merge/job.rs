@@ -11,8 +11,8 @@ use trackmesh_fusion::{
     TransponderReport,
 };
 use trackmesh_types::{
-    Cycle, GeoPoint, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope, TrackId,
-    TransponderLoss,
+    Cycle, GeoPoint, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope, Table,
+    TrackCorrection, TrackId, TransponderLoss,
 };
 use trackmesh_wire::ClusterMessage;
 
@@ -146,6 +146,10 @@ impl Fuser {
 
     pub fn set_urgent_tracks(&mut self, ids: Vec<TrackId>) {
         self.registry.set_urgent_tracks(ids);
+    }
+
+    pub fn set_track_corrections(&mut self, records: Table<Arc<TrackCorrection>>) {
+        self.registry.set_track_corrections(records);
     }
 
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {

@@ -19,7 +19,7 @@ use std::{
 use trackmesh_fusion::{Backlog, Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
     Annotations, ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture,
-    RadarStatus, Scope, TrackId, TransponderLoss,
+    RadarStatus, Scope, Table, TrackCorrection, TrackId, TransponderLoss,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -294,6 +294,11 @@ impl Merge {
         let in_distress =
             annotations.alarms.iter().filter(|alarm| alarm.is_ongoing()).map(|alarm| alarm.track);
         self.urgent_ids = Some(watched.chain(in_distress).collect());
+    }
+
+    /// Takes the corrections of the picture of the job that has just finished.
+    pub fn set_track_corrections(&mut self, records: &Table<Arc<TrackCorrection>>) {
+        self.fuser.iter_mut().for_each(|fuser| fuser.set_track_corrections(records.clone()));
     }
 
     pub fn release_picture(&mut self, now: Instant, cycle: Cycle) {

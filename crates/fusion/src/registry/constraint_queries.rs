@@ -1,0 +1,90 @@
+//! What the association asks of the officers' corrections.
+
+use std::sync::Arc;
+
+use trackmesh_types::{Cycle, NodeId, Source, TrackId};
+
+use super::{
+    store::Store,
+    track::{Handle, TrackState},
+};
+use crate::association::{constraint::Constraint, group::MAX_BREAK_CYCLES};
+
+impl Store {
+    /// Returns whether `source` is bound, and has had its track number since `cycle`.
+    pub fn is_held_since(&self, source: Source, cycle: Cycle) -> bool {
+        self.find_binding(source).is_some_and(|binding| binding.get_earliest_cycle() <= cycle)
+    }
+
+    /// Returns whether `source` moves only with the confirmed sources of its track.
+    pub fn is_locked(&self, source: Source) -> bool {
+        (self.constraints.locked_sources.get(&source))
+            .is_some_and(|&c| self.is_held_since(source, c))
+    }
+
+    /// Returns whether the transponder of the track of `handle` must keep its radar sources.
+    pub fn is_bonded(&self, handle: Handle) -> bool {
+        let track = &self.tracks[handle];
+        !track.get_live_sources().is_empty()
+            && iterate_labels(track).any(|id| self.constraints.bonded_ids.contains(&id))
+    }
+
+    /// Returns whether the tracks of `handles` must not merge.
+    pub fn are_distinct(&self, [first, second]: [Handle; 2]) -> bool {
+        let excludes_track = |(own, other): (Handle, Handle)| {
+            let own = &self.tracks[own];
+            (self.is_dropped(own) && self.tracks[other].id.is_some())
+                || self.iterate_distinct_tracks(own, &own.sources).any(|handle| handle == other)
+        };
+        self.constraints.has_exclusions()
+            && [(first, second), (second, first)].into_iter().any(excludes_track)
+    }
+
+    /// Returns `None` if no correction limits the association of `sources` of `track` in `cycle`.
+    pub fn create_constraint(
+        &self,
+        track: &TrackState,
+        sources: &[Source],
+        cycle: Cycle,
+    ) -> Option<Arc<Constraint>> {
+        self.constraints.has_exclusions().then_some(())?;
+        let others =
+            self.iterate_distinct_tracks(track, sources).map(|handle| &self.tracks[handle]);
+        let is_contested = |radar: &NodeId| iterate_lost_radars(track, cycle).any(|r| r == *radar);
+        let lost_radars = others.clone().flat_map(|other| iterate_lost_radars(other, cycle));
+        let constraint = Constraint {
+            track_id: track.id,
+            is_isolated: self.is_dropped(track),
+            distinct_ids: others.filter_map(|other| other.id).collect(),
+            reserved_radars: lost_radars.filter(|radar| !is_contested(radar)).collect(),
+        };
+        (constraint.is_isolated || !constraint.distinct_ids.is_empty()).then(|| constraint.into())
+    }
+
+    fn is_dropped(&self, track: &TrackState) -> bool {
+        iterate_labels(track).any(|id| self.constraints.dropped_ids.contains(&id))
+    }
+
+    fn iterate_distinct_tracks(
+        &self,
+        track: &TrackState,
+        sources: &[Source],
+    ) -> impl Iterator<Item = Handle> + Clone {
+        let ids = iterate_labels(track).filter_map(|id| self.constraints.distinct_ids.get(&id));
+        let forbidden_ids = sources.iter().flat_map(move |&source| {
+            let entries = self.constraints.forbidden_ids.get(&source).into_iter().flatten();
+            entries.filter(move |entry| self.is_held_since(source, entry.1)).map(|entry| &entry.0)
+        });
+        ids.flatten().chain(forbidden_ids).filter_map(|&id| self.tracks.resolve_label(id))
+    }
+}
+
+fn iterate_labels(track: &TrackState) -> impl Iterator<Item = TrackId> + Clone {
+    track.id.into_iter().chain(track.aliases.iter().map(|&(id, _)| id))
+}
+
+/// Returns the radars that have ended their source of `track`, and can still restart it in `cycle`.
+fn iterate_lost_radars(track: &TrackState, cycle: Cycle) -> impl Iterator<Item = NodeId> {
+    let recent = track.vacancies.iter().filter(move |v| v.end_cycle + MAX_BREAK_CYCLES > cycle);
+    recent.map(|vacancy| vacancy.radar).filter(|&radar| track.find_live_source(radar).is_none())
+}

@@ -1,0 +1,48 @@
+# Corrections by hand
+
+## The problem
+
+Two boats 33 m apart, each seen by another radar, were one track, and two reports of one ship 390 m apart were two.
+An officer could see that and not change it. A correction has to take effect within 3 cycles, hold against an
+associator that retests every binding, survive a failover, and be reversible.
+
+## Where it is applied
+
+Only the kept option was built.
+
+| option | verdict |
+|---|---|
+| Rewrite the finished picture, as marks do | The registry and the labels of the radars would disagree with it, and heads would go on fusing the split sources. |
+| Send the request to the root merge, and confirm its effect | A second write path, whose outcome depends on a worker thread. A failover between effect and outcome could apply it twice. |
+| A record in the annotations that the registry carries out (kept) | The edit path is unchanged. Picture N saves the record as pending, the registry applies it in the idle half, and picture N+1 saves the effect together with the new state of the record. |
+
+The registry gets the records at the proposal of N, not when N is saved. Otherwise `reassociate` could change the
+tracks first. If N is never saved, the merge restarts from the log anyway.
+
+## What binds the associator
+
+| design | result |
+|---|---|
+| Lock every source of both parts of a split in its track | Not built. A source that its radar moves to another target could never leave, and a restarted one had no lock. |
+| The two IDs exchange no source | Failed on seed 2 of the simulated failovers. A split source joined a neighbour, left that for a new track without an ID, and returned from there. |
+| The IDs, and each listed source against the other ID (kept) | Holds. Sources are still free to go to any third track. |
+
+A restart of a split source fits the other part best, which is why the two were one. So a radar that has just lost one
+part is reserved for it, for the 10 cycles of a break.
+
+A merge needs the opposite, so its sources count as confirmed whatever the heads find. The usual fusion then excludes
+one of two inputs that disagree. A merged track fuses all, and half of their spread is added to its error.
+
+An officer can be wrong, and a merge of two targets hides one. It therefore lapses once its parts have diverged by 500 m.
+A drop lapses for the same reason when its track begins to transmit.
+
+## Found by random corrections
+
+40 seeds of 250 cycles, with one correction or undo in each cycle, restarts of sources, and a failover in 5% of the cycles:
+
+- A new leader knows only the radar position of a bound transmitter. After a rebinding to a distant echo, the next fix
+  was out of reach and started a second transmitter. The root state now says that an officer has bound it.
+- A track that a correction creates can merge before any picture has shown it, and `ended` then named an unknown ID.
+
+**Wrong guess:** that two single sources 390 m apart stay two in the test sector. In open sea the associator merges them,
+so the first tests of a merge asserted nothing. They use 700 m.
