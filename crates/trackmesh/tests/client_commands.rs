@@ -99,3 +99,44 @@ fn a_radar_knows_the_changes_of_pictures_that_it_never_pulled() {
         assert_eq!(poll_node(radar_index, first_cycle)["reset"], false);
     }
 }
+
+#[test]
+fn corrections_take_effect_in_the_exports_and_are_undone() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| run_command(directory.path(), arguments);
+    fs::write(directory.path().join("tiny.toml"), SCENARIO).unwrap();
+    let _launcher = Program::start(directory.path(), "up tiny.toml --forever --out run");
+    let fetch_tracks = || {
+        let line = run("watch run --count 1 --format json --timeout-s 5").ok()?;
+        serde_json::from_str::<Value>(&line).unwrap()["tracks"].as_array().cloned()
+    };
+    let track = wait_until("a track has three sources", || {
+        fetch_tracks()?.into_iter().find(|track| track["sources"][2].is_array())
+    });
+    let launch: Value =
+        serde_json::from_slice(&fs::read(directory.path().join("run/launch.json")).unwrap()).unwrap();
+    fs::write(directory.path().join("write.token"), launch["api_write_token"].as_str().unwrap()).unwrap();
+    let correct = |arguments: &str| run(&format!("correct {arguments} run --token-file write.token"));
+    // A loaded host can lose its majority for a moment.
+    let save = |arguments: &str| wait_until(arguments, || correct(arguments).ok());
+    let undo = |output: &str| save(&format!("undo {}", output.split_whitespace().nth(6).unwrap()));
+    let id = track["id"].as_str().unwrap();
+    let find_track = || fetch_tracks()?.into_iter().find(|track| track["id"] == id);
+
+    let dropped = save(&format!("drop {id}"));
+    wait_until("the track is suppressed", || find_track().filter(|it| it["suppressed"] == true));
+    assert!(save("list").contains(&format!("drop {id}  active")));
+    let (code, message) = correct(&format!("drop {id}")).unwrap_err();
+    assert!(code == Some(2) && message.contains("undo correction"), "{message}");
+    undo(&dropped);
+
+    let split = wait_until("a source is split off", || {
+        let source = find_track()?["sources"][0].clone();
+        correct(&format!("split {id} --sources {}/{}/{}", source[0], source[1], source[2])).ok()
+    });
+    let new_id = split.split_whitespace().last().unwrap();
+    assert!(split.contains(&format!("now track {id} and {new_id}")), "{split}");
+    undo(&split);
+    assert_eq!(save("list").trim(), "No correction is in force.");
+    assert!(find_track().is_some_and(|track| track["suppressed"].is_null()));
+}
