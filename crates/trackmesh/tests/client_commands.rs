@@ -114,9 +114,12 @@ fn corrections_take_effect_in_the_exports_and_are_undone() {
         fetch_tracks()?.into_iter().find(|track| track["sources"][2].is_array())
     });
     let launch: Value =
-        serde_json::from_slice(&fs::read(directory.path().join("run/launch.json")).unwrap()).unwrap();
-    fs::write(directory.path().join("write.token"), launch["api_write_token"].as_str().unwrap()).unwrap();
-    let correct = |arguments: &str| run(&format!("correct {arguments} run --token-file write.token"));
+        serde_json::from_slice(&fs::read(directory.path().join("run/launch.json")).unwrap())
+            .unwrap();
+    fs::write(directory.path().join("write.token"), launch["api_write_token"].as_str().unwrap())
+        .unwrap();
+    let correct =
+        |arguments: &str| run(&format!("correct {arguments} run --token-file write.token"));
     // A loaded host can lose its majority for a moment.
     let save = |arguments: &str| wait_until(arguments, || correct(arguments).ok());
     let undo = |output: &str| save(&format!("undo {}", output.split_whitespace().nth(6).unwrap()));

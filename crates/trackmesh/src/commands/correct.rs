@@ -106,7 +106,7 @@ pub fn run(Arguments { action }: Arguments) -> anyhow::Result<Outcome> {
         Action::List(connection) => return list_corrections(&mut connect_client(&connection)?),
     };
     // A JavaScript number holds 53 bits, and fewer are easier to type.
-    let (mut client, id) = (connect_client(&connection)?, rand::random_range(1..1 << 40));
+    let (mut client, id) = (connect_client(&connection)?, getrandom::u64()? >> 24);
     let body = serde_json::to_value(RequestJson::from(&request))?;
     let cycle = client.save_correction(id, body).with_context(|| format!("correction {id}"))?;
     match wait_until_settled(&mut client, id, cycle)? {

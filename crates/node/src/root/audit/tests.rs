@@ -42,13 +42,22 @@ fn a_repeated_event_with_its_own_time_is_recorded_once() {
 fn a_correction_and_its_undo_are_described_with_the_sources_of_their_track() {
     let mut picture = trackmesh_wire::generate_sample_picture(None, Cycle(100), 20, 1);
     let track = picture.tracks.iter().find(|track| track.identity.is_none()).unwrap().clone();
-    let (before, request) = (picture.annotations.clone(), CorrectionRequest::Drop { track: track.id });
+    let (before, request) =
+        (picture.annotations.clone(), CorrectionRequest::Drop { track: track.id });
     trackmesh_fusion::add_correction(&mut picture, 7, &request).unwrap();
-    for (old, new, action) in
-        [(&before, &picture.annotations, "track.drop"), (&picture.annotations, &before, "track.undo")]
-    {
-        let [event] = &differences::describe_annotation_changes(old, new)[..] else { panic!("expected one event") };
-        assert_eq!((&*event.action, &event.subject), (action, &format!("correction 7 (drop of track {})", track.id)));
-        assert!(event.fields[0].new.ends_with(&format!("/{}", track.sources.last().unwrap().number)));
+    for (old, new, action) in [
+        (&before, &picture.annotations, "track.drop"),
+        (&picture.annotations, &before, "track.undo"),
+    ] {
+        let [event] = &differences::describe_annotation_changes(old, new)[..] else {
+            panic!("expected one event")
+        };
+        assert_eq!(
+            (&*event.action, &event.subject),
+            (action, &format!("correction 7 (drop of track {})", track.id))
+        );
+        assert!(
+            event.fields[0].new.ends_with(&format!("/{}", track.sources.last().unwrap().number))
+        );
     }
 }
