@@ -10,7 +10,14 @@ import type { Annotations } from "../src/marks/api";
 import { HEARTBEAT_FRAME } from "./support/encoder";
 
 /** The console does not read these members, or reads them in another form. */
-const IGNORED_MEMBERS = ["stale", "reset", "partition", "feed_fault", "feed_fault_code", "suppressed"];
+const IGNORED_MEMBERS = [
+  "stale",
+  "reset",
+  "partition",
+  "feed_fault",
+  "feed_fault_code",
+  "suppressed",
+];
 
 const binaryPath = process.env.TRACKMESH ?? "../target/debug/trackmesh";
 const examplePath = resolve(binaryPath, "../examples/sample_stream");

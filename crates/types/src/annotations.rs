@@ -20,7 +20,7 @@ pub struct Annotations {
     pub zones: Table<Arc<Zone>>,
     pub alarms: Table<Alarm>,
     pub occupants: Table<Occupant>,
-    /// Only the picture encoding carries them. A checksum covers them through `revision`.
+    /// The picture encoding and its checksum append them, unless there are none.
     #[serde(skip)]
     pub corrections: Table<Arc<TrackCorrection>>,
 }

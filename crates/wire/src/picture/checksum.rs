@@ -9,7 +9,10 @@ pub fn compute_picture_checksum(picture: &Picture) -> u32 {
     }
     // The serialization of a track skips `identity`.
     let identities: Vec<_> = picture.tracks.iter().map(|track| track.identity.as_deref()).collect();
-    let bytes = postcard::to_stdvec(&(picture, identities));
+    // That of the annotations skips `corrections`, which add no byte if there are none.
+    let mut corrections = picture.annotations.corrections.iter();
+    let bytes = postcard::to_stdvec(&(picture, identities))
+        .and_then(|bytes| corrections.try_fold(bytes, |bytes, it| postcard::to_extend(it, bytes)));
     crc32fast::hash(&bytes.expect("a picture has no unsized sequence"))
 }
 
