@@ -41,6 +41,8 @@ pub struct Plan {
     /// Set in the launcher only, which passes them to each child process.
     #[serde(skip)]
     pub log_arguments: Vec<String>,
+    #[serde(skip)]
+    pub restart_program: Option<PathBuf>,
     /// The scenario without its targets, which spares each node from loading replay files.
     pub network: Scenario,
     /// The nodes that hear transponders.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::NodeId;
+use trackmesh_types::{Interface, NodeId};
 
 use crate::time::{Micros, SECOND};
 
@@ -13,7 +13,11 @@ const MIN_FRAME_COUNT: u32 = 3;
 const ENTRY_LIFETIME: Micros = 10 * SECOND;
 
 #[derive(Default)]
-pub struct KeyMismatches(BTreeMap<NodeId, Entry>);
+pub struct KeyMismatches {
+    entries: BTreeMap<NodeId, Entry>,
+    /// The last sender that has entered the table.
+    pub new_sender: Option<(Interface, NodeId)>,
+}
 
 #[derive(Default)]
 struct Entry {
@@ -22,17 +26,20 @@ struct Entry {
 }
 
 impl KeyMismatches {
-    pub fn record_frame(&mut self, now: Micros, sender: NodeId) {
-        self.0.retain(|_, entry| entry.expiry > now);
-        if self.0.len() < MAX_SENDER_COUNT || self.0.contains_key(&sender) {
-            let entry = self.0.entry(sender).or_default();
+    pub fn record_frame(&mut self, now: Micros, interface: Interface, sender: NodeId) {
+        self.entries.retain(|_, entry| entry.expiry > now);
+        if self.entries.len() < MAX_SENDER_COUNT || self.entries.contains_key(&sender) {
+            let entry = self.entries.entry(sender).or_default();
+            if entry.frame_count == 0 {
+                self.new_sender = Some((interface, sender));
+            }
             entry.frame_count = entry.frame_count.saturating_add(1);
             entry.expiry = now + ENTRY_LIFETIME;
         }
     }
 
     pub fn list_senders(&self, now: Micros) -> impl Iterator<Item = NodeId> {
-        (self.0.iter())
+        (self.entries.iter())
             .filter(move |(_, entry)| entry.frame_count >= MIN_FRAME_COUNT && entry.expiry > now)
             .map(|(&id, _)| id)
     }

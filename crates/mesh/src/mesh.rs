@@ -33,7 +33,8 @@ use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha256};
 use trackmesh_types::{
-    ChannelLoad, Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, SendQueue, UnixTime,
+    ChannelLoad, Frame, GeoPoint, Instant, Interface, NetworkKey, NodeId, Now, SUPPORTED_PROTOCOLS,
+    SendQueue, UnixTime,
 };
 
 use self::{
@@ -97,6 +98,7 @@ pub struct Mesh {
     wall_votes: WallVotes,
 
     sealer: Sealer,
+    protocol: Option<u16>,
     key_mismatches: KeyMismatches,
     session: SessionId,
     last_stamp: Micros,
@@ -158,7 +160,8 @@ impl Mesh {
             now: time,
             clock: NetworkClock::new(now.wall.0.saturating_sub(time)),
             wall_votes: WallVotes::new(time),
-            sealer: Sealer::new(&config.keys),
+            sealer: Sealer::new(config.keys),
+            protocol: Some(SUPPORTED_PROTOCOLS.min),
             key_mismatches: KeyMismatches::default(),
             session: rng.random(),
             last_stamp: 0,
@@ -467,8 +470,32 @@ impl Mesh {
         self.local_clock.to_instant(time.0.saturating_sub(self.clock.offset))
     }
 
-    pub fn set_keys(&mut self, keys: KeyRing) {
-        self.sealer = Sealer::new(&keys);
+    /// All of `keys` open frames, and the first one seals.
+    pub fn set_keys(&mut self, keys: impl IntoIterator<Item = NetworkKey>) {
+        self.sealer = Sealer::new(keys);
+    }
+
+    /// Returns the version of the frames and messages to send, or `None` if this build lacks that
+    /// of the fleet.
+    pub fn get_protocol(&self) -> Option<u16> {
+        self.protocol
+    }
+
+    pub fn set_protocol(&mut self, protocol: Option<u16>) {
+        self.protocol = protocol;
+    }
+
+    /// Queues a frame of the key exchange like a control frame.
+    pub fn send_unsealed_frame(&mut self, frame: Frame) {
+        let has_interface = frame.interface == Interface::Radio || self.backbone.is_some();
+        if has_interface && self.outbox.len() < transmit::MAX_OUTBOX_FRAMES {
+            self.outbox.push_back(frame);
+        }
+    }
+
+    /// Returns a node that has begun to send frames which no key of this one opens.
+    pub fn take_new_key_mismatch(&mut self) -> Option<(Interface, NodeId)> {
+        self.key_mismatches.new_sender.take()
     }
 
     /// Returns a fingerprint of the key that this node seals with.

@@ -2,7 +2,7 @@
 
 use aes_gcm::{AeadInOut, AesGcm, KeyInit, aead::consts::U12, aes::Aes256};
 use sha2::{Digest, Sha256};
-use trackmesh_types::{Interface, KeyRing, NetworkKey, NodeId};
+use trackmesh_types::{Interface, NetworkKey, NodeId};
 
 use crate::time::Micros;
 
@@ -64,12 +64,14 @@ impl Key {
 
 pub struct Sealer {
     primary: Key,
-    secondary: Option<Key>,
+    others: Vec<Key>,
 }
 
 impl Sealer {
-    pub fn new(keys: &KeyRing) -> Self {
-        Self { primary: Key::new(&keys.primary), secondary: keys.secondary.as_ref().map(Key::new) }
+    /// All of `keys` open frames, and the first one seals.
+    pub fn new(keys: impl IntoIterator<Item = NetworkKey>) -> Self {
+        let mut keys = keys.into_iter().map(|key| Key::new(&key));
+        Self { primary: keys.next().expect("a node has a key"), others: keys.collect() }
     }
 
     pub fn get_fingerprint(&self) -> u32 {
@@ -77,7 +79,7 @@ impl Sealer {
     }
 
     pub fn has_secondary_key(&self) -> bool {
-        self.secondary.is_some()
+        !self.others.is_empty()
     }
 
     pub fn seal(&self, header: &Header, body: &[u8]) -> Vec<u8> {
@@ -122,8 +124,8 @@ impl Sealer {
         }
         let nonce = head[NONCE_OFFSET..].try_into().expect("the header ends in 12 nonce bytes");
         let mut error = OpenError::UnknownKey(header.sender);
-        // Both keys can have the same first fingerprint byte.
-        let keys = std::iter::once(&self.primary).chain(&self.secondary);
+        // Two keys can have the same first fingerprint byte.
+        let keys = std::iter::once(&self.primary).chain(&self.others);
         for key in keys.filter(|key| key.fingerprint as u8 == head[1]) {
             let mut body = ciphertext.to_vec();
             let buffer = body.as_mut_slice().into();

@@ -2,7 +2,7 @@
 
 use trackmesh_mesh::MeshEvent;
 use trackmesh_types::NodeId;
-use trackmesh_wire::messages::crew_changes::CrewMessage;
+use trackmesh_wire::messages::{WireMessage, crew_changes::CrewMessage, fleet::ReportMessage};
 
 use crate::{
     Event, Output, SpoolInput,
@@ -117,6 +117,13 @@ impl Roles {
                     context.outputs.push_back(Output::CrewAnswer(answer))
                 }
                 Err(error) => tracing::debug!(%origin, %error, "undecodable change"),
+            },
+            Payload::Fleet => match (ReportMessage::from_bytes(&bytes), &mut self.fleet) {
+                (Ok(ReportMessage::Saved(report)), Some(fleet)) => {
+                    fleet.record_saved_report(context, report)
+                }
+                (Ok(message), _) => self.sink.handle_fleet_message(context, origin, message),
+                (Err(error), _) => tracing::debug!(%origin, %error, "undecodable fleet message"),
             },
             Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
             Payload::Message(Message::ZoneRelayReply(reply)) => {

@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use trackmesh_fleet::Sealing;
 use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
     Alignment, Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault,
     GeoPoint, Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
-    SpoolContact, SpoolPacket, TrackDescription, TrackList, TrackNumber,
+    SettingsReport, SpoolContact, SpoolPacket, TrackDescription, TrackList, TrackNumber,
 };
 
 use crate::{Evaluation, GroupingJob, Job};
@@ -89,6 +90,12 @@ pub enum Input<'a> {
     /// The oldest pending changes in the outbox of a radar. They replace the last such input.
     CrewChanges(Vec<trackmesh_types::CrewChange>),
     SetKeys(KeyRing),
+    /// For a node without a fleet agent: the `Output::Sealing` of the node in whose process it runs.
+    SetSealing(Sealing),
+    /// What has become of the settings in the fleet state.
+    SettingsReport(SettingsReport),
+    /// A further radar has started in the process of this node.
+    HostedRadar(NodeId),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
     /// A job of `Output::GroupingJob` has run.
@@ -121,6 +128,9 @@ pub enum Output {
     /// The driver may call `Evaluation::run` on another thread, which spares the next picture that.
     Evaluation(Arc<Evaluation>),
     Spool(SpoolInput),
+    Sealing(Sealing),
+    /// For `AgentConfig::stored_state` at the next start. It holds the group key.
+    StoreFleetState(Vec<u8>),
     Event(Event),
     /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.
     Job(Job),

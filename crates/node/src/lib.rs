@@ -9,6 +9,7 @@ mod clustering;
 mod context;
 mod crew_link;
 mod demultiplexer;
+mod fleet_link;
 mod head;
 mod io;
 mod message;

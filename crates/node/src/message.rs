@@ -6,7 +6,9 @@ use trackmesh_mesh::Priority;
 use trackmesh_types::{BoundingBox, Cycle, Edit, EditResult, NodeId};
 use trackmesh_wire::{
     CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG,
-    messages::{pictures::PICTURE_MESSAGE_TAG, report_receipt::ReportReceipt},
+    messages::{
+        fleet::FLEET_MESSAGE_TAG, pictures::PICTURE_MESSAGE_TAG, report_receipt::ReportReceipt,
+    },
 };
 
 pub use crate::sync_messages::reply::SyncReply;
@@ -28,6 +30,7 @@ pub enum Payload<'a> {
     Replication(&'a [u8]),
     Spool(&'a [u8]),
     Crew(&'a [u8]),
+    Fleet,
     /// Between replicas: a payload that `origin` sent to the sink, and that `entry` received.
     Forwarded {
         entry: NodeId,
@@ -58,6 +61,7 @@ impl<'a> Payload<'a> {
             CLUSTER_MESSAGE_TAG => Some(Self::Clustering),
             PICTURE_MESSAGE_TAG => Some(Self::Picture),
             REPLICATION_TAG => Some(Self::Replication(body)),
+            FLEET_MESSAGE_TAG => Some(Self::Fleet),
             CREW_TAG => Some(Self::Crew(body)),
             SPOOL_TAG => Some(Self::Spool(body)),
             FORWARDED_TAG => {

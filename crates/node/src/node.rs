@@ -2,18 +2,21 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use trackmesh_fleet::{Agent, AgentConfig};
 use trackmesh_mesh::{Mesh, MeshConfig};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    Cycle, Frame, GeoPoint, Instant, MemberFault, MemberFaultKind, NeighbourStatus, NodeId,
-    NodeStatus, Now, ReplicaStatus, Role, SendQueue, UnixTime,
+    Cycle, FleetState, Frame, GeoPoint, Instant, MemberFault, MemberFaultKind, NeighbourStatus,
+    NodeId, NodeStatus, Now, ReplicaStatus, Role, SendQueue, UnixTime,
 };
+use trackmesh_wire::messages::fleet::is_fleet_frame;
 
 use crate::{
     Input, NodeConfig, Output,
     backlog::Backlog,
     clustering::Clustering,
     context::Context,
+    fleet_link::{FleetLink, apply_sealing},
     head::{intake::Intake, role::Head},
     publish::Pictures,
     radar::{role::Radar, transponders::TransponderReceiver},
@@ -81,6 +84,7 @@ impl Node {
             transponders: TransponderReceiver::new(boot, is_replica),
             backlog: Backlog::default(),
             crew_link: Default::default(),
+            fleet: None,
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
             own_picture_deadline: Instant::NEVER,
@@ -111,6 +115,22 @@ impl Node {
         self.mesh.restore_cycle(cycle);
     }
 
+    /// Makes the node follow the fleet state. Call it before the first input.
+    pub fn start_fleet_agent(&mut self, config: AgentConfig) {
+        let agent = Agent::new(config, self.now.monotonic);
+        self.roles.fleet = Some(Box::new(FleetLink::new(agent)));
+        self.advance();
+    }
+
+    pub fn get_fleet_state(&self) -> Option<&FleetState> {
+        self.roles.fleet.as_ref().map(|fleet| fleet.agent.get_state())
+    }
+
+    /// Returns whether the node reaches the roots, and they have saved its present `UnitReport`.
+    pub fn is_unit_report_saved(&self) -> bool {
+        self.roles.fleet.as_ref().is_some_and(|fleet| fleet.is_report_saved(self.id, &self.mesh))
+    }
+
     /// Returns the time that the monotonic clock has not counted, as in a paused virtual machine.
     pub fn get_standstill_duration(&self) -> Duration {
         self.mesh.get_standstill_duration()
@@ -125,6 +145,12 @@ impl Node {
         self.now = now;
         let (mut context, roles) = self.split();
         match input {
+            Input::Frame { interface, bytes } if is_fleet_frame(bytes) => {
+                if let Some(fleet) = &mut roles.fleet {
+                    fleet.agent.handle_frame(now.monotonic, interface, bytes);
+                }
+            }
+            Input::Frame { .. } if context.mesh.get_protocol().is_none() => {}
             Input::Frame { interface, bytes } => context.mesh.handle_frame(now, interface, bytes),
             Input::TrackList(list) => roles.drive_feed(&mut context, |feed, network_time| {
                 feed.add_list(now, network_time, list)
@@ -174,7 +200,19 @@ impl Node {
             }
             Input::SpoolPackets(packets) => spool_link::send_packets(&mut context, packets),
             Input::CrewChanges(changes) => roles.crew_link.set_changes(now.monotonic, changes),
-            Input::SetKeys(keys) => context.mesh.set_keys(keys),
+            Input::SetKeys(keys) => match &mut roles.fleet {
+                Some(fleet) => fleet.agent.set_configured_keys(now.monotonic, keys),
+                None => context.mesh.set_keys(keys),
+            },
+            Input::SetSealing(sealing) => apply_sealing(context.mesh, sealing),
+            Input::SettingsReport(report) => {
+                if let Some(fleet) = &mut roles.fleet {
+                    fleet.settings = report;
+                }
+            }
+            Input::HostedRadar(id) => {
+                roles.fleet.iter_mut().for_each(|fleet| fleet.hosted_radars.push(id))
+            }
             Input::ReplicaJobFinished(job) => {
                 if let Some(replica) = roles.sink.replica_mut() {
                     replica.finish_job(now.monotonic, job);
@@ -196,7 +234,10 @@ impl Node {
         self.now = now;
         loop {
             if let Some(frame) = self.mesh.poll_transmit(now, radio_queue) {
-                return Some(frame);
+                if self.mesh.get_protocol().is_some() || is_fleet_frame(&frame.bytes) {
+                    return Some(frame);
+                }
+                continue;
             }
             // Looking for a next hop can turn a message into an event.
             let event = self.mesh.poll_event()?;
@@ -249,13 +290,14 @@ impl Node {
             }
             None => status.heads = self.roles.clustering.get_head_statuses(),
         }
+        status.fleet = self.roles.fleet.as_ref().map(|it| it.get_status(self.id, &self.roles.sink));
         for radar in &mut status.radars {
             radar.duplicate_id |= self.mesh.is_duplicate_id(radar.id);
         }
         status
     }
 
-    /// Leaves `neighbours`, `heads` and `radars` empty, so its cost does not grow with the picture.
+    /// Leaves `neighbours`, `heads`, `radars` and `fleet` empty, so its cost does not grow with the picture.
     pub fn get_brief_status(&self, now: Now) -> NodeStatus {
         let Roles { radar, head, sink, .. } = &self.roles;
         let network_time = self.mesh.get_network_time(now);
@@ -288,6 +330,7 @@ impl Node {
             heads: Vec::new(),
             radars: Vec::new(),
             replica,
+            fleet: None,
             counters: self
                 .mesh
                 .get_counters()

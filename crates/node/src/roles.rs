@@ -12,6 +12,7 @@ use crate::{
     clustering::Clustering,
     context::Context,
     crew_link::CrewLink,
+    fleet_link::FleetLink,
     head::{intake::Intake, role::Head},
     publish::Pictures,
     radar::{
@@ -45,6 +46,7 @@ pub(crate) struct Roles {
     pub(crate) transponders: TransponderReceiver,
     pub(crate) backlog: Backlog,
     pub(crate) crew_link: CrewLink,
+    pub(crate) fleet: Option<Box<FleetLink>>,
     /// A track list, and when to handle it.
     pub(crate) deferred_list: Option<(Instant, CycleList)>,
     pub(crate) idle_phase_deadline: Instant,
@@ -69,6 +71,7 @@ impl Roles {
             self.own_picture_deadline,
             self.backlog.next_deadline(),
             self.crew_link.next_deadline(),
+            self.fleet.as_ref().map_or(Instant::NEVER, |fleet| fleet.agent.next_deadline()),
             self.deferred_list.as_ref().map_or(Instant::NEVER, |(time, _)| *time),
         ];
         deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
@@ -169,6 +172,7 @@ impl Roles {
         if context.is_due(self.idle_phase_deadline) {
             self.run_idle_phase(context);
         }
+        self.fleet.iter_mut().for_each(|fleet| fleet.advance(context));
         if context.is_due(self.own_picture_deadline) {
             self.own_picture_deadline = Instant::NEVER;
             if let Some(radar) = &self.radar
@@ -202,6 +206,7 @@ impl Roles {
         let level = self.radar.as_ref().map(|radar| radar.rate_control.get_level());
         let merge_node = self.sink.find_merge_node(context);
         self.transponders.send_reports(context, merge_node, level.unwrap_or_default());
+        self.fleet.iter_mut().for_each(|fleet| fleet.handle_cycle(context, &mut self.sink));
         let contact = spool_link::describe_contact(context, self.sink.get_replica());
         context.outputs.push_back(Output::Spool(SpoolInput::Contact(contact)));
         self.own_picture_deadline = if self.pictures.is_receiving(context.now.monotonic) {

@@ -31,6 +31,8 @@ use crate::{
     daemon::{Daemon, DaemonSetup, Platform, RoleSetup, register_reload_signal},
     feed, keys,
     link::UdpLink,
+    settings::SettingsKeeper,
+    unit_keys::load_credentials,
 };
 
 /// A read error that ends within this time costs no log.
@@ -71,10 +73,13 @@ fn open_archive(directory: &Path, pin: EpochPin, has_peers: bool) -> Result<Arch
 /// Runs the node that `config_path` configures, until SIGINT or SIGTERM.
 pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
     let is_reload_requested = register_reload_signal()?;
-    let config = &Config::load(config_path, role)?;
+    let config = Config::load(config_path, role)?;
     let _span = tracing::info_span!("node", id = config.id.0).entered();
+    let settings = (role == Role::Radar).then(|| SettingsKeeper::open(config_path, config.clone()));
+    let config = &settings.as_ref().map_or(config, |settings| settings.get_config().clone());
     config.list_warnings().into_iter().for_each(|warning| tracing::warn!("{warning}"));
     let keys = keys::read_key_file(&config.key_file)?;
+    let credentials = load_credentials(config)?;
     let api = load_api_config(config)?;
     // The ports also keep a second process from opening the data directory of this node.
     let mut link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
@@ -139,6 +144,8 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
     if config.get_role() == Role::Radar {
         daemon.keep_radar_state(&config.data_directory);
     }
+    daemon.set_credentials(credentials);
+    daemon.keep_settings(settings);
     for receiver in &config.transponders {
         daemon.add_input(feed::open_transponder_feed(receiver)?);
     }
@@ -187,6 +194,7 @@ fn deny_other_users(directory: &Path) -> io::Result<()> {
 /// Checks the files that `config` names, without opening a socket or writing.
 pub fn check_files(config: &Config) -> anyhow::Result<()> {
     keys::read_key_file(&config.key_file)?;
+    load_credentials(config)?;
     if config.get_role() == Role::Root {
         config.read_pin()?;
     }

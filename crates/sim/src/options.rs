@@ -1,7 +1,7 @@
 //! What a run depends on besides its scenario.
 
 use trackmesh_scenario::BackboneConfig;
-use trackmesh_types::{ClusteringPolicy, Cycle, Instant, NodeId, UnixTime};
+use trackmesh_types::{Build, ClusteringPolicy, Cycle, Instant, NodeId, UnixTime};
 
 pub(crate) const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 
@@ -13,6 +13,9 @@ pub struct Options {
     /// Runs the central reference associator in place of the nodes.
     pub is_central: bool,
     pub backbone_change: Option<BackboneChange>,
+    /// Gives each node a unit key and a fleet agent, and returns its build at a start at this many
+    /// seconds. Without an operator's command that adds 0.02% to the bytes on air (journal/fleet-state.md).
+    pub select_build: Option<fn(NodeId, f64) -> Build>,
     /// A job of the root merge takes this multiple of its modelled computing time. That shows an
     /// overloaded root. It is 0 by default, because a small network computes for under 1 ms, and the
     /// standby merges cost processor time. Set it from 10,000 targets on (journal/simulator.md).

@@ -1,6 +1,8 @@
 //! Each request takes effect at most once, and its answer is true.
 
 mod common;
+#[path = "edits/fleet.rs"]
+mod fleet;
 #[path = "edits/track_corrections.rs"]
 mod track_corrections;
 

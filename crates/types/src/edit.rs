@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AnnotationEdit, AuditEvent, Cycle, Duty, NodeId, UserEdit};
+use crate::{AnnotationEdit, AuditEvent, Cycle, Duty, FleetEdit, NodeId, UserEdit};
 
 /// An edit applies wholly or not at all, and applying it twice equals applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub enum Edit {
     Annotation(AnnotationEdit),
     /// An edit that a client may send to several replicas. All copies have one outcome.
     IdentifiedAnnotation(ChangeId, AnnotationEdit),
+    Fleet(FleetEdit),
 }
 
 /// Chosen by a client, and equal in all copies of one change.

@@ -75,6 +75,15 @@ pub struct KeyRing {
     pub secondary: Option<NetworkKey>,
 }
 
+impl IntoIterator for KeyRing {
+    type Item = NetworkKey;
+    type IntoIter = std::vec::IntoIter<NetworkKey>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        Vec::from_iter([self.primary].into_iter().chain(self.secondary)).into_iter()
+    }
+}
+
 /// How the radios of a network disturb each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

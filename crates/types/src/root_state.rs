@@ -16,6 +16,8 @@ pub enum StateTableId {
     CrewChanges = 20,
     Transmitters = 7,
     FrameErrors = 12,
+    FleetState = 30,
+    UnitReports = 31,
 }
 
 /// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Alignment, BiasEstimate, BoundingBox, Cycle, Duty, EpochId, FeedFault, GeoPoint, NodeId,
-    RadarCoverage, Scope, SpoolStatus,
+    Alignment, BiasEstimate, BoundingBox, Cycle, Duty, EpochId, FeedFault, FleetStatus, GeoPoint,
+    NodeId, RadarCoverage, Scope, SpoolStatus,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,8 @@ pub struct NodeStatus {
     /// On the node that runs the root merge: every radar. Elsewhere: empty.
     pub radars: Vec<RadarStatus>,
     pub replica: Option<ReplicaStatus>,
+    #[serde(default)]
+    pub fleet: Option<FleetStatus>,
     /// Totals since the start of the process, such as `frames_replayed` or `relayed_bytes`.
     pub counters: BTreeMap<String, u64>,
 }

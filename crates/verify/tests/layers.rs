@@ -20,7 +20,7 @@ const IMPURE_LIBRARIES: [&str; 7] =
 fn get_layer(name: &str) -> Layer {
     match name {
         "types" | "wire" => Layer::Vocabulary,
-        "fusion" | "mesh" | "cluster" | "replication" => Layer::Logic,
+        "fusion" | "mesh" | "cluster" | "replication" | "fleet" => Layer::Logic,
         "node" => Layer::Roles,
         "archive" | "spool" | "formats" | "ingest" | "api" | "client" | "runtime" => Layer::Edges,
         "scenario" | "sim" | "harness" | "verify" | "tier-tests" => Layer::TestBed,

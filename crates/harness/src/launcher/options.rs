@@ -17,6 +17,8 @@ pub struct RunOptions {
     pub is_tour: bool,
     /// The logging options for the command line of each child process.
     pub log_arguments: Vec<String>,
+    /// Starts each node after a kill, in place of the program of the launcher.
+    pub restart_program: Option<PathBuf>,
     /// `None` runs every node on loopback.
     pub share: Option<HostShare>,
 }

@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::{self, PipeWriter},
     os::unix::process::CommandExt,
+    path::PathBuf,
     process::{Child, Command, Stdio},
     thread,
     time::{Duration, Instant},
@@ -46,6 +47,8 @@ struct Spawner {
     plan: Plan,
     message_pipe: PipeWriter,
     log_file: File,
+    /// `None` stands for the program of the launcher.
+    program: Option<PathBuf>,
 }
 
 struct LocalNode {
@@ -102,7 +105,7 @@ impl Supervisor {
             has_crashed: false,
         };
         let supervisor = Self {
-            spawner: Spawner { plan: plan.clone(), message_pipe, log_file },
+            spawner: Spawner { plan: plan.clone(), message_pipe, log_file, program: None },
             events,
             generator: None,
             nodes: specs
@@ -151,6 +154,7 @@ impl Supervisor {
     /// Lets the processes read the schedule file.
     pub fn release_processes(&mut self, schedule: &Schedule) -> anyhow::Result<()> {
         self.start_gate = None;
+        self.spawner.program = self.spawner.plan.restart_program.clone();
         self.write_node_list(schedule)
     }
 
@@ -276,7 +280,7 @@ impl Spawner {
         let run_directory = self.plan.run_directory.clone();
         let spec = ChildSpec { task, run_directory, launcher_pid: std::process::id() };
         // This path still names the same program after a rebuild has replaced the file.
-        Command::new("/proc/self/exe")
+        Command::new(self.program.as_deref().unwrap_or("/proc/self/exe".as_ref()))
             .arg0("trackmesh")
             .args([CHILD_SUBCOMMAND, &serde_json::to_string(&spec)?])
             .args(&self.plan.log_arguments)

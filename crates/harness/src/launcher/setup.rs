@@ -187,6 +187,7 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         api_write_token: String::new(),
         root_heap_bytes: ROOT_BYTES_PER_TARGET * count_targets(&options.scenario),
         log_arguments: options.log_arguments.clone(),
+        restart_program: options.restart_program.clone(),
         placement,
         receivers: (options.scenario.list_nodes().iter())
             .filter(|node| options.scenario.has_receiver(node))

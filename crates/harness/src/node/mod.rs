@@ -8,8 +8,10 @@ mod usage;
 use std::sync::Arc;
 
 use anyhow::Context;
+use hmac::Mac;
 use trackmesh_api::ApiConfig;
 use trackmesh_archive::{Archive, DiskFaults, DiskFileSystem};
+use trackmesh_fleet::{Credentials, FleetKey};
 use trackmesh_node::NodeConfig;
 use trackmesh_runtime::{
     clock,
@@ -27,7 +29,7 @@ use self::{emulator::Emulator, platform::EmulatedPlatform};
 use crate::{
     child_channel::wait_for_schedule,
     event_sink::EventSink,
-    plan::{Plan, Port},
+    plan::{Plan, Port, create_mac},
     receivers::{FORMATS, get_receiver_address},
 };
 
@@ -62,6 +64,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     };
     let is_reload_requested = register_reload_signal()?;
     let keys = keys::read_key_file(&plan.key_file)?;
+    let fleet_key = FleetKey(create_mac(&keys.primary, "fleet key").finalize().into_bytes().into());
     let api = ApiConfig {
         address: plan.placement.get_bind_address(id, Port::Main).into(),
         token: plan.api_token.clone(),
@@ -98,6 +101,10 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         key_file,
         is_reload_requested,
     })?;
+    daemon.set_credentials(match is_root {
+        true => Credentials::Root(fleet_key),
+        false => Credentials::Radar(fleet_key.issue_unit_key(id)),
+    });
     for format in FORMATS.into_iter().filter(|_| plan.receivers.contains(&id)) {
         let input = Endpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
         let config = TransponderConfig {

@@ -72,12 +72,12 @@ impl Mesh {
             Err(OpenError::Truncated) => return self.counters.frames_truncated += 1,
             Err(OpenError::UnknownSession) => return self.counters.frames_unverified += 1,
             Err(OpenError::UnknownKey(sender)) => {
-                self.key_mismatches.record_frame(self.now, sender);
+                self.key_mismatches.record_frame(self.now, interface, sender);
                 return self.counters.frames_foreign += 1;
             }
             // One in 256 other keys has the same fingerprint byte.
             Err(OpenError::Forged(sender)) => {
-                self.key_mismatches.record_frame(self.now, sender);
+                self.key_mismatches.record_frame(self.now, interface, sender);
                 return self.counters.frames_forged += 1;
             }
         };

@@ -1,7 +1,7 @@
 //! Authentic frames with damaged bodies, which only a test inside the crate can seal.
 
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
-use trackmesh_types::{FrameKind, LinkConfig, NetworkKey};
+use trackmesh_types::{FrameKind, KeyRing, LinkConfig};
 
 use super::*;
 

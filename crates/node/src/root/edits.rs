@@ -219,6 +219,7 @@ fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<Vec<AuditEvent>, Edi
             apply_action(picture, *action, radars).map_err(EditError::Invalid)?;
             Ok(describe_roster_changes(&old_duties, picture))
         }
+        Edit::Fleet(edit) => super::fleet_tables::apply_edit(picture, edit),
         // The cancelled change shares this outcome, so a success would report it as saved.
         Edit::IdentifiedAnnotation(_, AnnotationEdit::Acknowledge { alarms })
             if alarms.is_empty() =>

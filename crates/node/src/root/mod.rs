@@ -6,6 +6,8 @@ pub mod continuity;
 pub mod crew_changes;
 pub mod downlink;
 pub mod edits;
+pub mod fleet_ledger;
+pub mod fleet_tables;
 pub mod merge;
 pub mod roster;
 pub mod sink;

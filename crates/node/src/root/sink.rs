@@ -7,7 +7,8 @@ use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Author, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
-    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
+    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder,
+    messages::fleet::ReportMessage, read_message_id,
 };
 
 use crate::{
@@ -23,6 +24,7 @@ use crate::{
         crew_changes::CrewChanges,
         downlink::{Downlink, send_reply},
         edits::Edits,
+        fleet_ledger::FleetLedger,
         merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
         zone_relay::SinkRelay,
     },
@@ -59,6 +61,7 @@ pub struct Sink {
     downlink: Downlink,
     pub edits: Edits,
     pub crew_changes: CrewChanges,
+    pub fleet_ledger: FleetLedger,
     zone_relay: SinkRelay,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
@@ -95,6 +98,7 @@ impl Sink {
             downlink: Downlink::default(),
             edits: Edits::default(),
             crew_changes: CrewChanges::default(),
+            fleet_ledger: FleetLedger::default(),
             zone_relay: SinkRelay::default(),
             has_worker: false,
             suspended_merge: None,
@@ -132,6 +136,22 @@ impl Sink {
         if let Some(replica) = &self.replica {
             CrewChanges::handle_request(context, replica, radar, request);
         }
+    }
+
+    pub fn handle_fleet_message(
+        &mut self,
+        context: &mut Context,
+        origin: NodeId,
+        message: ReportMessage,
+    ) {
+        let Some(replica) = &self.replica else { return };
+        let is_forwarded = origin != context.id && self.members.contains(&origin);
+        let leader = replica.get_leader().filter(|&leader| leader != context.id && !is_forwarded);
+        self.fleet_ledger.handle_message(context, leader, origin, message);
+    }
+
+    pub fn list_backbone_peers(&self, own_id: NodeId) -> Vec<NodeId> {
+        self.members.iter().copied().filter(|&id| self.has_backbone && id != own_id).collect()
     }
 
     pub fn get_merge(&self) -> Option<&Merge> {
@@ -330,6 +350,11 @@ impl Sink {
                 let network_id = base.as_ref().map(|base| base.network_id).filter(|&id| id != 0);
                 Arc::make_mut(&mut picture).network_id = network_id.unwrap_or(self.new_network_id);
                 self.continuity.link_picture(context, replica, &mut picture);
+                self.fleet_ledger.complete_picture(
+                    Arc::make_mut(&mut picture),
+                    base.as_deref(),
+                    &self.members,
+                );
                 self.edits.apply_edits(Arc::make_mut(&mut picture), base.as_deref());
                 let (now, base) = (context.now.monotonic, base.as_deref());
                 self.crew_changes.apply_changes(now, Arc::make_mut(&mut picture), base);

@@ -4,8 +4,6 @@
 
 use std::{
     env,
-    os::unix::process::CommandExt,
-    process::Command,
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering},
@@ -16,6 +14,8 @@ use anyhow::Context;
 use trackmesh_archive::{Archive, StoredEpochs};
 use trackmesh_replication::EpochBranch;
 use trackmesh_types::EpochId;
+
+use crate::restart::restart_program;
 
 /// Names the epoch that the previous program of this process has begun. No disk image replays it.
 const BRANCHED_EPOCH_VARIABLE: &str = "TRACKMESH_BRANCHED_EPOCH";
@@ -64,14 +64,8 @@ impl EpochControl {
             return Ok(());
         }
         let branched_epoch = *self.branched_epoch.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut arguments = env::args_os();
-        let error = Command::new(arguments.next().context("the program has no name")?)
-            .args(arguments)
-            .env(
-                BRANCHED_EPOCH_VARIABLE,
-                branched_epoch.map(|id| id.to_string()).unwrap_or_default(),
-            )
-            .exec();
-        Err(error).context("cannot restart on the new epoch")
+        let epoch_text = branched_epoch.map(|id| id.to_string()).unwrap_or_default();
+        restart_program(&[(BRANCHED_EPOCH_VARIABLE, epoch_text)])
+            .context("cannot restart on the new epoch")
     }
 }

@@ -27,8 +27,10 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
     check_alignment(config)?;
     if config.get_role() == Role::Root {
         ensure!(config.unit.is_none(), "a root, which has no [feed], takes no [unit]");
+        ensure!(config.unit_key_file.is_none(), "a root takes fleet_key_file, not unit_key_file");
         return check_root(config);
     }
+    ensure!(config.fleet_key_file.is_none(), "a radar takes unit_key_file, not fleet_key_file");
     ensure!(
         config.replicas.is_empty()
             && config.radars.is_empty()

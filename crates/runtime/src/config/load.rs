@@ -4,7 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::Deserialize;
-use toml::de::{DeTable, DeValue};
+use toml::{
+    Spanned,
+    de::{DeTable, DeValue},
+};
 use trackmesh_formats::toml_document::parse_document;
 use trackmesh_types::Role;
 
@@ -35,9 +38,7 @@ impl Config {
     }
 
     pub(super) fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
-        let mut document =
-            parse_document(text).map_err(|(line, message)| anyhow!("line {line}: {message}"))?;
-        lowercase_keywords(document.get_mut());
+        let document = parse_keywords(text)?;
         let config = Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
             error.set_input(Some(text));
             error
@@ -50,7 +51,9 @@ impl Config {
         check::check_config(&self)?;
         let api = &mut self.api;
         api.set_default_tls_files(self.id);
-        let api_paths = [
+        let optional_paths = [
+            &mut self.unit_key_file,
+            &mut self.fleet_key_file,
             &mut api.token_file,
             &mut api.write_token_file,
             &mut api.tls_certificate_file,
@@ -58,11 +61,19 @@ impl Config {
             &mut api.coastline_file,
         ];
         let paths = [&mut self.key_file, &mut self.data_directory];
-        for path in paths.into_iter().chain(api_paths.into_iter().flatten()) {
+        for path in paths.into_iter().chain(optional_paths.into_iter().flatten()) {
             *path = directory.join(&path);
         }
         Ok(self)
     }
+}
+
+/// Parses TOML, and converts the values of `KEYWORD_KEYS` to lower case.
+pub(super) fn parse_keywords(text: &str) -> anyhow::Result<Spanned<DeTable<'_>>> {
+    let mut document =
+        parse_document(text).map_err(|(line, message)| anyhow!("line {line}: {message}"))?;
+    lowercase_keywords(document.get_mut());
+    Ok(document)
 }
 
 /// The keys, in any table, whose value is a keyword in any letter case.

@@ -5,6 +5,7 @@ mod check;
 pub mod fleet;
 mod host;
 mod load;
+pub mod overrides;
 mod paths;
 mod pin;
 #[cfg(test)]
@@ -37,6 +38,10 @@ pub const SPOOL_DIRECTORY: &str = "partitions";
 pub struct Config {
     pub id: NodeId,
     pub key_file: PathBuf,
+    /// Only on a radar.
+    pub unit_key_file: Option<PathBuf>,
+    /// Only on a root.
+    pub fleet_key_file: Option<PathBuf>,
     pub data_directory: PathBuf,
     #[serde(default)]
     pub clustering: ClusteringPolicy,

@@ -23,6 +23,7 @@ use trackmesh_types::{Author, Edit, EditResult, Frame, Instant, Now, UnixTime};
 
 use super::{
     activity::{Activity, ActivityMeter},
+    fleet_driver::FleetDriver,
     further_radars::FurtherRadars,
     platform::Platform,
     spool_driver::SpoolDriver,
@@ -61,6 +62,7 @@ pub(super) struct Services {
     pub(super) requests: RequestQueue,
     pub(super) radar_state_file: Option<RadarStateFile>,
     pub(super) spool: Arc<SpoolDriver>,
+    pub(super) fleet: FleetDriver,
     pub(super) key_file: PathBuf,
     pub(super) is_stop_requested: Arc<AtomicBool>,
     pub(super) is_reload_requested: Arc<AtomicBool>,
@@ -86,6 +88,12 @@ pub(super) struct EventLoop<P> {
     last_edit_id: u64,
     wake_count: u64,
     timeout_count: u64,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Exit {
+    Stop,
+    Restart,
 }
 
 #[derive(Default)]
@@ -128,12 +136,17 @@ impl<P: Platform> EventLoop<P> {
         }
     }
 
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run(mut self) -> anyhow::Result<Exit> {
         // The leader may remember the IDs of the previous start.
         self.last_edit_id = getrandom::u64()?;
         let (meter, mut frames) = (self.services.activity_meter.clone(), Vec::new());
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
+            if self.services.fleet.is_restart_requested {
+                self.workers.wait_until_idle(Worker::Disk);
+                tracing::info!("restarting to apply or revert the settings from shore");
+                return Ok(Exit::Restart);
+            }
             let readiness = self.wait_for_input()?;
             meter.measure_task(Activity::Computing, || {
                 self.handle_wake_up(readiness, &mut frames)
@@ -141,7 +154,7 @@ impl<P: Platform> EventLoop<P> {
         }
         self.workers.wait_until_idle(Worker::Disk);
         tracing::info!("stopped by a signal");
-        Ok(())
+        Ok(Exit::Stop)
     }
 
     fn handle_wake_up(
@@ -187,6 +200,9 @@ impl<P: Platform> EventLoop<P> {
         self.status_log.log_stall(now, now.monotonic - wake_time);
         self.status_log.log_changes(now, &self.node);
         self.store_radar_state();
+        if let Some(input) = self.services.fleet.poll_settings(now.monotonic, &self.node) {
+            self.handle_input(input);
+        }
         self.platform.inspect_node(now, &self.node)
     }
 
@@ -249,6 +265,9 @@ impl<P: Platform> EventLoop<P> {
         let inputs = feed.poll_inputs(Now { monotonic, ..now }, self.node.get_network_time(now));
         self.feed_deadline = now.monotonic + (feed.next_deadline() - monotonic);
         for (id, input) in feed.take_further_inputs() {
+            if !self.further_radars.has_radar(id) {
+                self.node.handle_input(now, Input::HostedRadar(id));
+            }
             self.further_radars.handle_input(now, self.node.get_stored_cycle(), id, input)?;
         }
         if !inputs.is_empty() {
@@ -292,9 +311,6 @@ impl<P: Platform> EventLoop<P> {
 
     fn handle_input(&mut self, input: Input<'_>) {
         let now = self.read_clocks();
-        if let Input::SetKeys(keys) = &input {
-            self.further_radars.set_keys(now, keys);
-        }
         self.node.handle_input(now, input);
         self.drain_node();
     }
@@ -350,6 +366,12 @@ impl<P: Platform> EventLoop<P> {
                 if let Some(task) = self.services.spool.prepare_task(input) {
                     self.workers.start_task(Worker::Spool, task);
                 }
+            }
+            Output::Sealing(sealing) => {
+                self.further_radars.set_sealing(self.platform.read_clocks(), sealing)
+            }
+            Output::StoreFleetState(state) => {
+                self.workers.start_task(Worker::Disk, self.services.fleet.prepare_write(state))
             }
             Output::Event(event) => self.platform.record_event(event),
         }

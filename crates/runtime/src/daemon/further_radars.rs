@@ -2,21 +2,27 @@
 //!
 //! The root merge then associates its tracks and estimates its bias like those of any other radar.
 
+use trackmesh_fleet::Sealing;
 use trackmesh_node::{Input, Node, NodeConfig};
-use trackmesh_types::{Cycle, Frame, Instant, Interface, KeyRing, NodeId, Now, SendQueue};
+use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId, Now, SendQueue};
 
 use crate::keys;
 
 pub struct FurtherRadars {
     /// That of this node.
     config: NodeConfig,
+    sealing: Option<Sealing>,
     /// In the order in which their senders appeared.
     radars: Vec<(NodeId, Node)>,
 }
 
 impl FurtherRadars {
     pub fn new(config: NodeConfig) -> Self {
-        Self { config, radars: Vec::new() }
+        Self { config, sealing: None, radars: Vec::new() }
+    }
+
+    pub fn has_radar(&self, id: NodeId) -> bool {
+        self.radars.iter().any(|radar| radar.0 == id)
     }
 
     /// Starts the radar `id` with its first input.
@@ -27,7 +33,7 @@ impl FurtherRadars {
         id: NodeId,
         input: Input<'_>,
     ) -> anyhow::Result<()> {
-        if self.radars.iter().all(|radar| radar.0 != id) {
+        if !self.has_radar(id) {
             tracing::info!(radar = id.0, "a further sender of targets runs as a radar of its own");
             let config = NodeConfig {
                 id,
@@ -37,6 +43,9 @@ impl FurtherRadars {
             };
             let mut node = Node::new_radar(config, now);
             node.restore_cycle(stored_cycle);
+            if let Some(sealing) = self.sealing.clone() {
+                node.handle_input(now, Input::SetSealing(sealing));
+            }
             self.radars.push((id, node));
         }
         if let Some((_, node)) = self.radars.iter_mut().find(|radar| radar.0 == id) {
@@ -45,11 +54,11 @@ impl FurtherRadars {
         Ok(())
     }
 
-    pub fn set_keys(&mut self, now: Now, keys: &KeyRing) {
-        self.config.keys = keys.clone();
+    pub fn set_sealing(&mut self, now: Now, sealing: Sealing) {
         for (_, node) in &mut self.radars {
-            node.handle_input(now, Input::SetKeys(keys.clone()));
+            node.handle_input(now, Input::SetSealing(sealing.clone()));
         }
+        self.sealing = Some(sealing);
     }
 
     /// Delivers a `frame` of this node to the radars that it is for. Returns whether the link must
@@ -149,7 +158,10 @@ mod tests {
             let now = read_clocks(time_ms);
             if time_ms == 20_500 {
                 node.handle_input(now, Input::SetKeys(create_keys(3)));
-                further.set_keys(now, &create_keys(3));
+                further.set_sealing(
+                    now,
+                    Sealing { keys: Vec::from_iter(create_keys(3)), protocol: Some(1) },
+                );
             }
             if time_ms % 1000 == 0 {
                 node.handle_input(now, Input::Subscribe { area: None, after: None });

@@ -2,6 +2,7 @@
 
 mod activity;
 mod event_loop;
+mod fleet_driver;
 mod further_radars;
 mod platform;
 mod spool_driver;
@@ -17,6 +18,7 @@ use anyhow::Context;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use trackmesh_api::{ApiConfig, ApiServer, ArchiveHistory, History};
 use trackmesh_archive::Archive;
+use trackmesh_fleet::Credentials;
 use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::NodeId;
@@ -26,7 +28,8 @@ pub use self::{
     platform::Platform,
 };
 use self::{
-    event_loop::{EventLoop, Services},
+    event_loop::{EventLoop, Exit, Services},
+    fleet_driver::FleetDriver,
     further_radars::FurtherRadars,
     spool_driver::SpoolDriver,
 };
@@ -36,10 +39,13 @@ use crate::{
     memory,
     radar_state::RadarStateFile,
     request::{Request, RequestQueue},
+    restart::restart_program,
+    settings::SettingsKeeper,
 };
 
 /// In the data directory of a radar, beside its spool.
 const OUTBOX_FILE: &str = "outbox.json";
+const FLEET_STATE_FILE: &str = "fleet_state";
 const TIMER_SLACK_NS: u64 = 1000;
 
 pub enum RoleSetup {
@@ -120,6 +126,7 @@ impl Daemon {
         api.spool_directory = archive.is_some().then(|| spool_directory.clone());
         api.radar = archive.is_none().then_some(node.id);
         api.outbox_file = api.radar.map(|_| spool_directory.with_file_name(OUTBOX_FILE));
+        let fleet = FleetDriver::new(spool_directory.with_file_name(FLEET_STATE_FILE));
         let spool = SpoolDriver::new(node.id, spool_directory, spool_limit_bytes, archive);
         let sender = requests.create_sender();
         let api = ApiServer::start(api, history, move |request| {
@@ -133,6 +140,7 @@ impl Daemon {
             requests,
             radar_state_file: None,
             spool,
+            fleet,
             key_file,
             is_stop_requested,
             is_reload_requested,
@@ -143,6 +151,14 @@ impl Daemon {
     /// For a radar. A root has its cycle in its archive.
     pub fn keep_radar_state(&mut self, data_directory: &Path) {
         self.services.radar_state_file = Some(RadarStateFile::open(data_directory));
+    }
+
+    pub fn set_credentials(&mut self, credentials: Credentials) {
+        self.services.fleet.credentials = credentials;
+    }
+
+    pub(crate) fn keep_settings(&mut self, settings: Option<SettingsKeeper>) {
+        self.services.fleet.settings = settings;
     }
 
     pub fn add_input(&mut self, input: Box<dyn Feed>) {
@@ -157,11 +173,12 @@ impl Daemon {
         self.services.api.get_base_url()
     }
 
-    /// Starts the node, and runs it until SIGINT or SIGTERM. A new pin restarts the program.
+    /// Starts the node, and runs it until SIGINT or SIGTERM. A new pin or setting restarts the program.
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
         let Self { node: config, role, services, inputs, epoch_control } = self;
         let now = platform.read_clocks();
         let further_radars = FurtherRadars::new(config.clone());
+        let agent_config = services.fleet.create_agent_config(&config);
         let (mut node, feed) = match role {
             RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
             RoleSetup::Root { archive, replicas, .. } => {
@@ -179,11 +196,16 @@ impl Daemon {
         if let Some(file) = &services.radar_state_file {
             node.restore_cycle(file.cycle);
         }
+        node.start_fleet_agent(agent_config);
         let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
         let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);
         // By default the kernel ends each sleep up to 50 µs late. A failure costs only that time.
         let _ = nix::sys::prctl::set_timerslack(TIMER_SLACK_NS);
-        EventLoop::new(node, further_radars, platform, feed, services, now.monotonic).run()?;
+        let event_loop =
+            EventLoop::new(node, further_radars, platform, feed, services, now.monotonic);
+        if event_loop.run()? == Exit::Restart {
+            return restart_program(&[]).context("cannot restart for the settings from shore");
+        }
         epoch_control.map_or(Ok(()), |control| control.restart_if_requested())
     }
 }

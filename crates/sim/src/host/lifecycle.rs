@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rand::Rng;
+use trackmesh_fleet::{AgentConfig, Credentials, FleetKey};
 use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::{Boot, Instant, KeyRing, NetworkKey, NodeId, Role};
@@ -12,6 +13,7 @@ use trackmesh_verify::recording::Entry;
 use super::{Host, HostEvent, Notification, environment::Environment, queue::EventQueue};
 
 const NETWORK_KEY: NetworkKey = NetworkKey([0x5A; 32]);
+const FLEET_KEY: FleetKey = FleetKey([0xA5; 32]);
 const STALE_LIMIT: Duration = Duration::from_secs(600);
 const FIRST_BOOT: Boot = 32_774_400;
 
@@ -37,6 +39,18 @@ impl Host {
             declared_radars: Vec::new(),
             alignment: None,
         };
+        let agent_config = options.select_build.map(|select_build| AgentConfig {
+            id,
+            seed: config.seed,
+            build: select_build(id, now.0 as f64 / 1e6),
+            credentials: match is_root {
+                true => Credentials::Root(FLEET_KEY),
+                false => Credentials::Radar(FLEET_KEY.issue_unit_key(id)),
+            },
+            configured_keys: config.keys.clone(),
+            radio: config.radio,
+            stored_state: self.stored_fleet_state.clone(),
+        });
         let clocks = self.read_clocks(now);
         let mut node = match &mut self.disk {
             None => {
@@ -58,6 +72,7 @@ impl Host {
                 Node::new_root(config, replica, clocks)
             }
         };
+        agent_config.into_iter().for_each(|config| node.start_fleet_agent(config));
         // This also turns on the standby merge, which restores each picture on every follower, and
         // changes no result unless computing is charged.
         if options.compute_factor > 0.0 || (is_root && scenario.stress.is_some()) {

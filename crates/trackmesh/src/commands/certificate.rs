@@ -12,11 +12,16 @@ use trackmesh_runtime::{
     config::{Config, resolve_path},
 };
 
-use super::{outcome::Outcome, output::print_line};
+use super::{
+    outcome::Outcome,
+    output::print_line,
+    unit_key_files::{issue_unit_keys, names_unit_keys},
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Node configurations. Each that serves TLS and has no certificate gets one
+    /// Node configurations. Each that serves TLS and has no certificate gets one, and each
+    /// that names a missing unit_key_file gets that
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// A further host name or IP address under which clients reach the nodes. Can be repeated
@@ -51,8 +56,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     // Nodes that name one certificate file get one certificate with the names of all.
     let mut requests = BTreeMap::new();
     let mut earlier_paths = Vec::<[PathBuf; 2]>::new();
-    for path in &arguments.files {
-        let config = Config::load_any_role(path)?;
+    let configs = arguments.files.iter().map(|path| Config::load_any_role(path));
+    let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
+    for (path, config) in arguments.files.iter().zip(&configs) {
         let Some(files) = config.api.get_tls_files() else { continue };
         let paths = [&files.certificate_file, &files.key_file].map(|path| resolve_path(path));
         ensure!(
@@ -66,9 +72,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         entry.or_insert((files, arguments.names.clone())).1.extend(config.list_api_names());
     }
     ensure!(
-        !requests.is_empty(),
+        !requests.is_empty() || configs.iter().any(names_unit_keys),
         "no FILE serves TLS: each has api.listen on loopback or an api.tls_proxy, and no \
-         api.tls_certificate_file"
+         api.tls_certificate_file. None names a unit_key_file or a fleet_key_file"
     );
     for (files, _) in requests.values() {
         let path = &files.certificate_file;
@@ -99,6 +105,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         }
         open_authority(&directory, &permitted_names)?;
     }
+    issue_unit_keys(&configs, &directory)?;
     for (files, mut names) in requests.into_values() {
         let path = &files.certificate_file;
         if path.exists() && !arguments.overwrite {

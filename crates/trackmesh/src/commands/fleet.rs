@@ -3,9 +3,12 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use trackmesh_runtime::config::fleet::{Fleet, FleetSettings};
+use trackmesh_runtime::config::{
+    Config,
+    fleet::{Fleet, FleetSettings},
+};
 
-use super::{outcome::Outcome, output::print_line};
+use super::{outcome::Outcome, output::print_line, unit_key_files::issue_unit_keys};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,11 +32,20 @@ pub struct Arguments {
     /// The rate between roots that have a backbone address
     #[arg(long, default_value_t = 1000.0)]
     backbone_rate_mbit_s: f64,
+    /// Give each radar a key of its own, so that `units revoke` can lock it out
+    #[arg(long)]
+    unit_keys: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let Arguments { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s, .. } = arguments;
-    let settings = FleetSettings { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s };
+    let settings = FleetSettings {
+        subnet,
+        rate_mbit_s,
+        multicast_group,
+        backbone_rate_mbit_s,
+        has_unit_keys: arguments.unit_keys,
+    };
     let fleet = Fleet::load(&arguments.file, &settings)?;
     fleet.warnings.iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
     let Some(directory) = arguments.out else {
@@ -59,5 +71,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         fleet.files.len(),
         directory.display()
     ))?;
+    if arguments.unit_keys {
+        let configs = fleet.files.keys().map(|name| Config::load_any_role(&directory.join(name)));
+        issue_unit_keys(&configs.collect::<anyhow::Result<Vec<_>>>()?, &directory)?;
+    }
     Ok(Outcome::Success)
 }

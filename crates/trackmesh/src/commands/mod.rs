@@ -26,8 +26,11 @@ mod simulate;
 mod status;
 mod status_keys;
 mod status_transponders;
+mod status_units;
 mod timing;
 mod truth;
+mod unit_key_files;
+mod units;
 mod up;
 mod up_child;
 mod validate;
@@ -79,13 +82,15 @@ pub enum Command {
     Root(root::Arguments),
     /// Show the roster of radars, mark radars as off duty, or retire them
     Roster(roster::Arguments),
+    /// Revoke radars, change the group key or their settings, or finalize an upgrade
+    Units(units::Arguments),
     /// Generate the configuration of every node from one CSV file
     Fleet(fleet::Arguments),
     /// Check node configurations and scenarios without running them
     Validate(validate::Arguments),
     /// Write a new network key to a file
     Keygen(keygen::Arguments),
-    /// Write the TLS certificates that node configurations need, signed by one authority
+    /// Write the TLS certificates and the unit keys that node configurations need
     Certificate(certificate::Arguments),
 }
 
@@ -97,6 +102,7 @@ impl Command {
             Self::Radar(arguments) => radar::run(arguments),
             Self::Root(arguments) => root::run(arguments),
             Self::Roster(arguments) => roster::run(arguments),
+            Self::Units(arguments) => units::run(arguments),
             Self::Validate(arguments) => validate::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Load(arguments) => load::run(arguments),

@@ -9,6 +9,7 @@ use std::{
 
 use tabwriter::TabWriter;
 use trackmesh_client::{ClientConfig, ClientError, NodeClient};
+use trackmesh_fleet::join_node_ids;
 use trackmesh_formats::json::get_scope_name;
 use trackmesh_types::{
     Alignment, MemberFault, MemberFaultKind, NodeStatus, RadarHealth, RadarStatus, ReplicaState,
@@ -20,8 +21,9 @@ use super::{
     outcome::Outcome,
     output::write_stdout,
     roster::describe_age,
-    status_keys::{compare_keys, join_ids, list_key_alarms},
+    status_keys::{compare_keys, list_key_alarms},
     status_transponders::list_transponder_alarms,
+    status_units::UnitOverview,
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -126,13 +128,24 @@ fn list_alarms(answers: &[Answer]) -> Vec<String> {
         .filter(|radar| !radar.is_silent())
         .map(|radar| (radar.id, radar.health.key_id));
     let node_keys = statuses.clone().map(|status| (status.id, status.key_id));
-    alarms.extend(compare_keys(radar_keys.chain(node_keys)));
-    alarms.extend(compare_key_counts(statuses, find_fleet_view(answers)));
+    let overview = create_overview(answers);
+    if !overview.as_ref().is_some_and(UnitOverview::has_group_key) {
+        alarms.extend(compare_keys(radar_keys.chain(node_keys)));
+        alarms.extend(compare_key_counts(statuses, find_fleet_view(answers)));
+    }
+    alarms.extend(overview.iter().flat_map(UnitOverview::list_alarms));
     alarms.extend(list_transponder_alarms(
         answers.iter().filter_map(|(_, status)| status.as_ref().ok()),
     ));
-    alarms.extend(find_fleet_view(answers).into_iter().flat_map(|s| list_fleet_alarms(&s.radars)));
+    let mut radars = find_fleet_view(answers).map_or(Vec::new(), |status| status.radars.clone());
+    radars.retain(|radar| !overview.as_ref().is_some_and(|it| it.explains_silence(radar.id)));
+    alarms.extend(list_fleet_alarms(&radars));
     alarms
+}
+
+fn create_overview(answers: &[Answer]) -> Option<UnitOverview<'_>> {
+    let statuses = Vec::from_iter(answers.iter().filter_map(|(_, status)| status.as_ref().ok()));
+    UnitOverview::new(&statuses, find_fleet_view(answers))
 }
 
 /// Steps 1 and 3 of a key change alter only how many keys a node has, not which it seals with.
@@ -147,7 +160,7 @@ fn compare_key_counts<'a>(
         radars.chain(statuses.map(|status| (status.id, status.has_secondary_key))).collect();
     let [one_key_ids, two_key_ids] = [false, true].map(|expected| {
         let group = nodes.iter().filter(|&(_, &has_secondary_key)| has_secondary_key == expected);
-        join_ids(group.map(|(id, _)| id.to_string()).collect())
+        join_node_ids(group.map(|(id, _)| id))
     });
     Some(format!(
         "unfinished key change, nodes with two keys: {}; with one key: {}",
@@ -269,8 +282,8 @@ fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
         }
     };
     let describe = |(title, condition): (&str, Condition)| {
-        let ids = radars.iter().filter(|radar| condition(radar)).map(name_radar).collect();
-        Some(format!("{title}: {}", join_ids(ids)?))
+        let ids = radars.iter().filter(|radar| condition(radar)).map(name_radar);
+        Some(format!("{title}: {}", join_node_ids(ids)?))
     };
     conditions.into_iter().filter_map(describe).collect()
 }
@@ -296,6 +309,7 @@ fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io
     if let Some(status) = find_fleet_view(answers) {
         write_fleet(&mut table, status)?;
     }
+    create_overview(answers).map_or(Ok(()), |overview| overview.write_report(&mut table))?;
     writeln!(
         table,
         "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tCHANNEL\tSHEDS\tHOLDS\tURL"

@@ -2,20 +2,25 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use trackmesh_fleet::join_node_ids;
 use trackmesh_types::{NodeId, NodeStatus, RadarStatus};
-
-const MAX_LISTED_IDS: usize = 12;
 
 /// Names the nodes that `status` hears under an unknown key, and the radars out of its reach that
 /// are silent and last sealed with another key than its own.
 pub fn list_key_alarms(status: &NodeStatus, is_silent: fn(&RadarStatus) -> bool) -> Vec<String> {
-    let heard_alarms = status.key_mismatches.iter().map(|id| {
+    let state = status.fleet.as_ref().map(|fleet| &fleet.state);
+    let is_member = |id: &&NodeId| state.is_none_or(|state| !state.revoked.contains(id));
+    let heard_alarms = status.key_mismatches.iter().filter(is_member).map(|id| {
         format!("hears node {id} under a key that it lacks: one of them has missed a key change")
     });
     // A key ID of 0 is unknown: the radar was never heard, or the node is of version 0.1.0.
     let has_missed_change = |radar: &&RadarStatus| {
         let key_ids = [radar.health.key_id, status.key_id];
-        is_silent(radar) && key_ids[0] != key_ids[1] && !key_ids.contains(&0)
+        // A radar that has missed a group key gets it when it returns.
+        state.is_none_or(|state| state.key_change.is_none())
+            && is_silent(radar)
+            && key_ids[0] != key_ids[1]
+            && !key_ids.contains(&0)
     };
     let silent_alarms = (status.radars.iter().filter(has_missed_change))
         .filter(|radar| !status.key_mismatches.contains(&radar.id))
@@ -38,19 +43,10 @@ pub fn compare_keys(nodes: impl Iterator<Item = (NodeId, u32)>) -> Option<String
     }
     let mut groups: Vec<_> = nodes_by_key.into_values().collect();
     groups.sort_by_key(|group| Reverse(group.len()));
-    let keys: Vec<_> = groups.into_iter().filter_map(join_ids).collect();
+    let keys: Vec<_> = groups.into_iter().filter_map(join_node_ids).collect();
     (keys.len() > 1).then(|| {
         format!("unfinished key change, nodes seal with different keys: {}", keys.join(", "))
     })
-}
-
-/// Lists up to `MAX_LISTED_IDS` of `ids`, or returns `None` if it is empty.
-pub fn join_ids(mut ids: Vec<String>) -> Option<String> {
-    if ids.len() > MAX_LISTED_IDS {
-        let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
-        ids.push(format!("and {omitted_count} more"));
-    }
-    (!ids.is_empty()).then(|| ids.join(", "))
 }
 
 #[cfg(test)]

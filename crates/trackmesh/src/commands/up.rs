@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Where the replicas keep their archives [default: data in the output directory]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// The program that starts a node again after a kill, to rehearse an upgrade
+    #[arg(long, value_name = "FILE")]
+    restart_program: Option<PathBuf>,
     #[command(flatten)]
     share: Option<ShareArguments>,
 }
@@ -48,7 +51,7 @@ struct ShareArguments {
 }
 
 pub fn run(arguments: Arguments, log: &LogArguments) -> anyhow::Result<Outcome> {
-    let Arguments { scenario: name, run, forever, data, share } = arguments;
+    let Arguments { scenario: name, run, forever, data, restart_program, share } = arguments;
     let scenario = name.as_ref().map_or_else(build_tour, |name| Ok(Scenario::load(name)?))?;
     if scenario.stress.is_some() {
         print_diagnostic!(
@@ -65,6 +68,7 @@ pub fn run(arguments: Arguments, log: &LogArguments) -> anyhow::Result<Outcome> 
         is_endless: forever,
         is_tour: name.is_none(),
         log_arguments: log.to_command_line(),
+        restart_program,
         share: share.map(|share| HostShare {
             hosts: share.hosts,
             host_index: share.host_index,

@@ -5,6 +5,7 @@ mod common;
 mod epochs;
 mod released_tier;
 mod rig;
+mod units;
 
 use std::{
     fs,

@@ -1,6 +1,7 @@
 //! The explicit messages between nodes, in protobuf. A receiver skips the fields that it does not know.
 
 pub mod crew_changes;
+pub mod fleet;
 pub mod pictures;
 pub mod report_receipt;
 pub mod slow_links;

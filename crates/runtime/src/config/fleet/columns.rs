@@ -110,6 +110,12 @@ impl KeyColumn {
     }
 }
 
+/// Reads `text` like a cell of the column `name`. Returns the dotted path of the key, and the value.
+pub fn parse_key_value(name: &str, text: &str) -> Result<(String, Value), &'static str> {
+    let column = KeyColumn::from_name(name).ok_or("the key is unknown")?;
+    column.parse_value(text).map(|value| (column.path, value))
+}
+
 /// A dotted name that starts with a table is always a key, so a misspelled one is an error.
 fn find_key_path(name: &str) -> Option<String> {
     let top_level_keys = serde_introspect::<Config>();

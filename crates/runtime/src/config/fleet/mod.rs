@@ -10,9 +10,11 @@ use anyhow::{Context, anyhow, bail, ensure};
 use toml::{Table, Value};
 use trackmesh_formats::csv_table::{self, Header, Row, parse_number};
 
+pub(super) use self::columns::parse_key_value;
 use self::columns::{BACKBONE, ID, INPUT, KeyColumn, LATITUDE, LONGITUDE, NAME, ROLE};
 use super::Config;
 
+pub const FLEET_KEY_FILE: &str = "fleet.key";
 const MAX_FILE_BYTES: u64 = 8 << 20;
 
 /// The settings of the nodes whose rows do not state them.
@@ -21,6 +23,7 @@ pub struct FleetSettings {
     pub rate_mbit_s: Option<f64>,
     pub multicast_group: Option<String>,
     pub backbone_rate_mbit_s: f64,
+    pub has_unit_keys: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -192,6 +195,11 @@ fn build_node(
     }
     set_default(&mut table, "id", i64::from(id));
     set_shared_defaults(&mut table, settings);
+    if settings.has_unit_keys && is_root {
+        set_default(&mut table, "fleet_key_file", FLEET_KEY_FILE);
+    } else if settings.has_unit_keys {
+        set_default(&mut table, "unit_key_file", format!("unit-{id}.key"));
+    }
     set_transponder_inputs(&mut table, cells);
     let format = table.get("feed").and_then(|feed| feed.get("format")?.as_str());
     let is_native = format == Some("native");

@@ -14,6 +14,7 @@ fn parse_fleet(text: &str) -> anyhow::Result<Fleet> {
         subnet: Some("198.18.0.0/16".into()),
         rate_mbit_s: Some(10.0),
         multicast_group: None,
+        has_unit_keys: false,
         backbone_rate_mbit_s: 1000.0,
     };
     Fleet::parse(text, &settings)

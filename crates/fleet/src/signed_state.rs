@@ -1,0 +1,55 @@
+//! A fleet state with the signature of the roots.
+
+use trackmesh_types::{FleetState, NetworkKey};
+use trackmesh_wire::messages::{
+    WireMessage,
+    fleet::{Grant, ScheduledKey},
+};
+
+use crate::{FleetKey, UnitKey, credentials::compute_digest};
+
+/// The revision and the digest. Of two states, nodes keep the one with the greater rank.
+pub type Rank = (u32, u32);
+
+/// The default, revision 0, has no signature and is never sent.
+#[derive(Default)]
+pub struct SignedState {
+    pub state: FleetState,
+    /// Also holds the fields of `state` that this build does not know.
+    pub bytes: Vec<u8>,
+    /// The group key of `state.key_change`. The signature covers it, so no relay can replace it.
+    pub group_key: Option<NetworkKey>,
+    pub rank: Rank,
+    signature: Vec<u8>,
+}
+
+impl SignedState {
+    /// Returns `None` if `bytes` are no encoded state.
+    pub fn sign(fleet_key: &FleetKey, bytes: &[u8]) -> Option<Self> {
+        let group_key = fleet_key.derive_group_key(&FleetState::from_bytes(bytes).ok()?);
+        let signature = fleet_key.sign_message(&encode_statement(bytes, group_key.as_ref()));
+        Self::decode(bytes, group_key, &signature)
+    }
+
+    pub fn verify(unit_key: &UnitKey, grant: &Grant) -> Option<Self> {
+        let group_key = grant.keys.last()?.key[..].try_into().ok().map(NetworkKey);
+        let statement = encode_statement(&grant.state, group_key.as_ref());
+        (unit_key.verify_signature(&statement, &grant.signature))
+            .then(|| Self::decode(&grant.state, group_key, &grant.signature))?
+    }
+
+    fn decode(bytes: &[u8], group_key: Option<NetworkKey>, signature: &[u8]) -> Option<Self> {
+        let state = FleetState::from_bytes(bytes).ok()?;
+        let rank = (state.revision, compute_digest(bytes));
+        Some(Self { state, bytes: bytes.into(), group_key, rank, signature: signature.into() })
+    }
+
+    pub fn to_grant(&self, keys: Vec<ScheduledKey>) -> Grant {
+        let (state, signature) = (self.bytes.clone(), self.signature.clone());
+        Grant { certificate: Vec::new(), state, signature, keys }
+    }
+}
+
+fn encode_statement(state: &[u8], group_key: Option<&NetworkKey>) -> Vec<u8> {
+    [b"trackmesh state\0", &group_key.map_or([0; 32], |key| key.0)[..], state].concat()
+}

@@ -1,0 +1,103 @@
+//! Takes the reports of the nodes to the leader and into the next picture, and confirms them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use trackmesh_fleet::{merge_states, renew_group_key};
+use trackmesh_mesh::{Destination, Priority};
+use trackmesh_types::{Build, FleetState, Instant, NodeId, Picture, UnitReport};
+use trackmesh_wire::messages::{WireMessage, fleet::ReportMessage};
+
+use super::fleet_tables::*;
+use crate::context::Context;
+
+/// Outlasts the next picture. The node repeats its report.
+const REPORT_LIFETIME: Duration = Duration::from_millis(2500);
+/// Outlasts several announcements of an incompatible node.
+const NOTICE_LIFETIME: Duration = Duration::from_secs(30);
+/// Bounds the root state.
+const MAX_MESSAGE_BYTES: usize = 512;
+
+struct PendingReport {
+    report: UnitReport,
+    /// Another replica has passed it on, and confirms it.
+    is_forwarded: bool,
+    expiry: Instant,
+}
+
+#[derive(Default)]
+pub struct FleetLedger {
+    reports: BTreeMap<NodeId, PendingReport>,
+    /// No picture holds these, because their source is an unsealed frame.
+    incompatible_units: BTreeMap<NodeId, (Build, Instant)>,
+    /// The state that the agent of this root has. `None` without an agent.
+    distributed_state: Option<FleetState>,
+}
+
+impl FleetLedger {
+    /// Passes `message` on to `next_replica`, if there is one.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        next_replica: Option<NodeId>,
+        origin: NodeId,
+        message: ReportMessage,
+    ) {
+        let (now, bytes) = (context.now.monotonic, message.to_bytes());
+        match message {
+            _ if bytes.len() > MAX_MESSAGE_BYTES => return,
+            ReportMessage::Saved(_) => return,
+            ReportMessage::Report(report) => {
+                let (is_forwarded, expiry) = (origin != report.id, now + REPORT_LIFETIME);
+                self.reports.insert(report.id, PendingReport { report, is_forwarded, expiry });
+            }
+            ReportMessage::Incompatible(id, build) => {
+                self.incompatible_units.insert(id, (build, now + NOTICE_LIFETIME));
+            }
+        }
+        if let Some(replica) = next_replica {
+            context.send_payload(Destination::Node(replica), Priority::Background, bytes);
+        }
+    }
+
+    /// Call it once a cycle.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        saved: Option<&Picture>,
+        distributed: &FleetState,
+    ) {
+        let now = context.now.monotonic;
+        self.distributed_state = Some(distributed.clone());
+        self.incompatible_units.retain(|_, (_, expiry)| *expiry > now);
+        self.reports.retain(|&id, pending| {
+            let is_saved = saved.is_some_and(|saved| has_report(saved, &pending.report));
+            if is_saved && !pending.is_forwarded {
+                let answer = ReportMessage::Saved(pending.report.clone()).to_bytes();
+                context.send_payload(Destination::Node(id), Priority::Background, answer);
+            }
+            !is_saved && pending.expiry > now
+        });
+    }
+
+    /// Continues the fleet tables of `base`, the last picture in the log, in the next `picture`.
+    pub fn complete_picture(
+        &self,
+        picture: &mut Picture,
+        base: Option<&Picture>,
+        roots: &[NodeId],
+    ) {
+        base.into_iter().for_each(|base| copy_tables(picture, base));
+        let Some(distributed) = &self.distributed_state else { return };
+        write_roots(picture, roots);
+        write_reports(picture, self.reports.values().map(|pending| &pending.report));
+        let (state, cycle) = (read_state(picture), picture.cycle);
+        let merged = merge_states(&state, distributed, cycle);
+        if let Some(next) = merged.or_else(|| renew_group_key(&state, cycle)) {
+            write_state(picture, &next);
+        }
+    }
+
+    pub fn list_incompatible_units(&self) -> Vec<(NodeId, Build)> {
+        self.incompatible_units.iter().map(|(&id, &(build, _))| (id, build)).collect()
+    }
+}

@@ -1,0 +1,119 @@
+use tempfile::TempDir;
+use trackmesh_types::{NodeId, Role};
+
+use super::*;
+use crate::config::overrides::parse_settings;
+
+const CONFIG: &str = "id = 17\nkey_file = 'key'\ndata_directory = '.'\n\
+    radio = { subnet = '198.18.0.0/16', rate_mbit_s = 10 }\n\
+    feed = { format = 'NATIVE', listen = '127.0.0.1:7410' }";
+
+fn create_directory() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("radar.toml"), CONFIG).unwrap();
+    directory
+}
+
+fn start_radar(directory: &TempDir) -> SettingsKeeper {
+    let path = directory.path().join("radar.toml");
+    SettingsKeeper::open(&path, Config::load(&path, Role::Radar).unwrap())
+}
+
+fn create_state(revision: u32, settings: &[(Option<u16>, &str, &str)]) -> FleetState {
+    let create_setting = |&(unit, key, value): &(Option<u16>, &str, &str)| Setting {
+        unit: unit.map(NodeId),
+        key: key.into(),
+        value: value.into(),
+        revision,
+        revert_timeout_s: 60,
+    };
+    FleetState {
+        revision,
+        settings: settings.iter().map(create_setting).collect(),
+        ..Default::default()
+    }
+}
+
+/// Runs for 100 s, with the restarts that the keeper requests. Returns their count.
+fn run_radar(directory: &TempDir, keeper: &mut SettingsKeeper, state: &FleetState) -> usize {
+    let restarts = (0..100).filter(|time_s| {
+        let has_contact = keeper.get_config().radio.rate_mbit_s >= 1.0;
+        let needs_restart = keeper.advance(Instant(time_s * 1_000_000), state, has_contact);
+        needs_restart.then(|| *keeper = start_radar(directory)).is_some()
+    });
+    restarts.count()
+}
+
+#[test]
+fn a_setting_stays_only_if_the_radar_regains_contact() {
+    const RATE: &str = "radio.rate_mbit_s";
+    let directory = create_directory();
+    let mut keeper = start_radar(&directory);
+    let all_and_own = [(None, RATE, "4"), (Some(17), RATE, "5"), (Some(18), RATE, "6")];
+    for (state, expected) in [
+        (create_state(1, &all_and_own), (1, 5.0, SettingsOutcome::Applied)),
+        (create_state(2, &[(None, RATE, "0.5")]), (2, 5.0, SettingsOutcome::Reverted)),
+        (create_state(2, &[(None, RATE, "0.5")]), (0, 5.0, SettingsOutcome::Reverted)),
+        (create_state(3, &[(None, RATE, "5.0")]), (0, 5.0, SettingsOutcome::Applied)),
+        (create_state(0, &[]), (0, 5.0, SettingsOutcome::Applied)),
+        (create_state(4, &[]), (1, 10.0, SettingsOutcome::Applied)),
+    ] {
+        let restart_count = run_radar(&directory, &mut keeper, &state);
+        for keeper in [&keeper, &start_radar(&directory)] {
+            let (rate_mbit_s, report) =
+                (keeper.get_config().radio.rate_mbit_s, keeper.get_report());
+            assert_eq!((restart_count, rate_mbit_s, report.outcome.clone()), expected, "{state:?}");
+        }
+    }
+}
+
+#[test]
+fn a_crash_during_a_trial_reverts() {
+    let directory = create_directory();
+    let (mut keeper, state) =
+        (start_radar(&directory), create_state(1, &[(None, "spool_limit_mb", "7")]));
+    assert!((0..60).any(|time_s| keeper.advance(Instant(time_s * 1_000_000), &state, true)));
+    let limits = [(); 2].map(|()| start_radar(&directory).get_config().get_spool_limit_bytes());
+    assert_eq!(limits, [7_000_000, 1_000_000_000]);
+}
+
+#[test]
+fn a_setting_that_is_invalid_on_this_radar_is_rejected_without_a_restart() {
+    let directory = create_directory();
+    for (key, value, expected) in [
+        ("feed.sensor.range_km", "20", "unknown field `range_km`"),
+        ("key_file", "'other'", "cannot be set from shore"),
+        ("radio.rate_mbit_s", "-1", "rate_mbit_s"),
+    ] {
+        let mut keeper = start_radar(&directory);
+        assert_eq!(run_radar(&directory, &mut keeper, &create_state(1, &[(None, key, value)])), 0);
+        let outcome = &keeper.get_report().outcome;
+        assert!(
+            matches!(outcome, SettingsOutcome::Rejected(reason) if reason.contains(expected)),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn assignments_are_read_like_the_cells_of_a_fleet_file() {
+    let parse =
+        |text: &str| parse_settings(&[text.to_owned()]).map_err(|error| format!("{error:#}"));
+    for (text, key, value) in [
+        ("Radio.Rate_Mbit_S = 2,5", "radio.rate_mbit_s", "2.5"),
+        ("range_km=40", "feed.sensor.range_km", "40.0"),
+        ("alignment.offset_m=[30, 0]", "alignment.offset_m", "[30, 0]"),
+        ("unit.name=Tern", "unit.name", "\"Tern\""),
+    ] {
+        assert_eq!(parse(text), Ok(vec![(key.into(), value.into())]));
+    }
+    for (text, expected) in [
+        ("radio.rate_mbit_s", "is not KEY=VALUE"),
+        ("radio.port=7500", "cannot be set from shore"),
+        ("radio.rate_mbit_s=fast", "invalid type"),
+        ("stale_limit_s=3", "stale_limit_s is below 10"),
+        ("feed.sensor.rnage_km=3", "unknown field `rnage_km`"),
+    ] {
+        assert!(parse(text).unwrap_err().contains(expected), "{:?}", parse(text));
+    }
+}
