@@ -136,6 +136,8 @@ export interface Settings {
   replica_urls: string[];
   narration: string | null;
   has_coastline: boolean;
+  /** The named user that the token belongs to. */
+  user?: { name: string; role: string } | null;
   /** The ID of the node if it is a radar. */
   radar?: number | null;
   /** The description of each `feed_fault_code`. */

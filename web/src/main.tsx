@@ -14,10 +14,9 @@ import { takeTokenFromUrl } from "./marks/write";
 import { startReplay } from "./replay";
 import { followPicks } from "./selection";
 import * as state from "./state";
-import { tabStore } from "./storage";
+import { CredentialForms } from "./ui/account";
 import { Banner, HEADLINES } from "./ui/banner";
-import { ChangeNotices, WriteTokenForm } from "./ui/change";
-import { TokenForm } from "./ui/panel";
+import { ChangeNotices } from "./ui/change";
 import { StatusLine } from "./ui/status-line";
 import { AbsenceNotice, Timeline } from "./ui/timeline";
 import { Panels, WatchColumn } from "./ui/panels";
@@ -33,17 +32,6 @@ function Narration() {
   ) : null;
 }
 
-function ReadTokenForm() {
-  const setToken = (token: string) => tabStore.setItem("token", (state.token.value = token));
-  // A radar on loopback needs no token, although its replicas do.
-  const isReplayRefused = state.replayResult.value?.absence?.reason === "refused";
-  if (state.refusedToken.value !== state.token.value && !isReplayRefused) return null;
-  const title = state.token.value
-    ? "The node has not accepted the token"
-    : "This node needs a token";
-  return <TokenForm {...{ title, label: "API token", action: "Connect" }} onSubmit={setToken} />;
-}
-
 takeTokenFromUrl();
 addEventListener("hashchange", takeTokenFromUrl);
 render(
@@ -57,8 +45,7 @@ render(
       <Panels />
       <ChangeNotices />
       <AbsenceNotice />
-      <ReadTokenForm />
-      <WriteTokenForm />
+      <CredentialForms />
     </main>
     <Narration />
     <Timeline />

@@ -1,29 +1,37 @@
 //! Decides which requests and which web pages may use the API.
 //!
-//! With a token, the token alone decides. Without one, the server is on loopback, and it refuses
-//! other host names and origins, so that no web page from elsewhere can read the picture.
-//! Every request that changes something needs the write token, also on loopback.
+//! On a node that requires credentials, they alone decide. Any other node is on loopback, and
+//! refuses other host names and origins, so that no web page from elsewhere can read the picture.
+//! Every request that changes something needs credentials, also on loopback.
 
 use std::{net::IpAddr, sync::Arc};
 
 use axum::{
+    Extension,
     extract::{Request, State},
     http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use subtle::ConstantTimeEq;
-use trackmesh_types::{Author, AuthorKind, WRITE_TOKEN_ACCOUNT};
+use trackmesh_types::{Scope, UserRole};
 
-use crate::{ApiConfig, error::ApiError, hub::Hub, message::CHECKSUM_HEADER};
+use crate::{
+    accounts::{Account, Credential, SavedAccess},
+    connection::Connection,
+    credentials::{PERSONAL_TOKEN_PREFIX, SESSION_TOKEN_PREFIX},
+    error::ApiError,
+    hub::Hub,
+    message::CHECKSUM_HEADER,
+};
 
 pub async fn check_access(
     State(hub): State<Arc<Hub>>,
-    mut request: Request,
+    Extension(connection): Extension<Connection>,
+    request: Request,
     next: Next,
 ) -> Response {
     let origin = request.headers().get(header::ORIGIN).cloned();
-    if hub.config.token.is_none() && !is_from_loopback(request.headers()) {
+    if !hub.config.requires_credentials() && !is_from_loopback(request.headers()) {
         let message = "without a token, the Host and Origin headers must name a loopback address";
         return ApiError::new(StatusCode::FORBIDDEN, message).into_response();
     }
@@ -34,16 +42,8 @@ pub async fn check_access(
             (header::ACCESS_CONTROL_MAX_AGE, "7200"),
         ];
         (StatusCode::NO_CONTENT, headers).into_response()
-    } else if !request.method().is_safe() && !takes_change(&hub, request.uri().path()) {
-        ApiError::from_not_found("nothing was changed: only a root replica takes this change")
-            .into_response()
-    } else if let Err(error) = check_token(&hub.config, &request) {
-        error.into_response()
     } else {
-        if !request.method().is_safe() {
-            request.extensions_mut().insert(Author::new(AuthorKind::User, WRITE_TOKEN_ACCOUNT));
-        }
-        next.run(request).await
+        run_authorized(&hub, &connection, request, next).await.into_response()
     };
     let headers = response.headers_mut();
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -57,35 +57,109 @@ pub async fn check_access(
     response
 }
 
+/// Gives the request the extensions `Account` and `Author`.
+async fn run_authorized(
+    hub: &Arc<Hub>,
+    connection: &Connection,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (is_read, path) = (request.method().is_safe(), request.uri().path());
+    hub.accounts.set_reader(&connection.closing, None);
+    if !is_read && !takes_change(hub, path) {
+        let message = "nothing was changed: only a root replica takes this change";
+        return Err(ApiError::from_not_found(message));
+    }
+    let Some(role) = find_required_role(is_read, path) else { return Ok(next.run(request).await) };
+    let account = authorize_request(hub, &request, role)?;
+    // A change gets its answer even if it revokes its own credential.
+    if is_read && hub.history.is_some() {
+        hub.accounts.set_reader(&connection.closing, Some(account.credential.clone()));
+    }
+    request.extensions_mut().insert(account.author.clone());
+    request.extensions_mut().insert(account);
+    Ok(next.run(request).await)
+}
+
 fn takes_change(hub: &Hub, path: &str) -> bool {
     let is_of_crew = ["/v1/marks/", "/v1/outbox/"].iter().any(|prefix| path.starts_with(prefix));
     hub.history.is_some() || is_of_crew && hub.outbox.is_some()
 }
 
-fn check_token(config: &ApiConfig, request: &Request) -> Result<(), ApiError> {
-    let is_sent = |token: &Option<String>| {
-        token.as_ref().is_some_and(|token| has_token(request.headers(), token))
-    };
-    let is_read = request.method().is_safe();
-    if is_sent(&config.write_token)
-        || (is_read && (config.token.is_none() || is_sent(&config.token)))
-    {
-        return Ok(());
-    }
-    if !is_read && config.write_token.is_none() {
-        let message = "this node takes no changes, because it has no api.write_token_file";
-        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
-    }
-    let name = if is_read { "token" } else { "write token" };
-    let message = format!("the header `Authorization: Bearer <{name}>` is missing or wrong");
-    Err(ApiError::new(StatusCode::UNAUTHORIZED, message))
+fn find_required_role(is_read: bool, path: &str) -> Option<UserRole> {
+    Some(match path {
+        "/v1/login" => return None,
+        "/v1/users" => UserRole::Administrator,
+        "/v1/audit" => UserRole::Officer,
+        "/v1/logout" | "/v1/exports" => UserRole::Viewer,
+        // Their handlers require an administrator, except for a user's own credentials.
+        _ if path.starts_with("/v1/users/") => UserRole::Viewer,
+        _ if path.starts_with("/v1/admin/") => UserRole::Administrator,
+        _ if is_read => UserRole::Viewer,
+        _ => UserRole::Officer,
+    })
 }
 
-fn has_token(headers: &HeaderMap, expected: &str) -> bool {
-    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    credentials.and_then(|text| text.split_once(' ')).is_some_and(|(scheme, token)| {
-        scheme.eq_ignore_ascii_case("bearer") && token.as_bytes().ct_eq(expected.as_bytes()).into()
-    })
+fn authorize_request(hub: &Hub, request: &Request, role: UserRole) -> Result<Account, ApiError> {
+    let (config, token) = (&hub.config, find_bearer_token(request.headers()));
+    let is_personal = token.is_some_and(|token| {
+        token.starts_with(PERSONAL_TOKEN_PREFIX) || token.starts_with(SESSION_TOKEN_PREFIX)
+    });
+    let is_personal = is_personal && hub.history.is_some();
+    let saved = if is_personal { get_current_access(hub)? } else { hub.accounts.get_saved() };
+    let credential = token.and_then(|token| saved.find_credential(config, token));
+    let is_open = !config.requires_credentials() && !is_personal;
+    let credential = credential.or(is_open.then_some(Credential::Anonymous));
+    let is_read = request.method().is_safe();
+    let (status, message) = match credential.as_ref().map(|it| saved.find_account(it)) {
+        Some(Some(account)) if account.role >= role => return Ok(account),
+        // Whoever can read an open node can read its audit log.
+        Some(Some(account @ Account { credential: Credential::Anonymous, .. }))
+            if is_read && role == UserRole::Officer =>
+        {
+            return Ok(account);
+        }
+        Some(Some(account)) if account.is_named_user() || role == UserRole::Administrator => {
+            return Err(refuse_role(&account, role));
+        }
+        Some(None) => (StatusCode::UNAUTHORIZED, "the token is revoked, or has expired".into()),
+        None if is_personal => (
+            StatusCode::UNAUTHORIZED,
+            "the token is wrong or deleted, or the roots differ in api.user_key_file".into(),
+        ),
+        _ if !is_read && role == UserRole::Officer && !config.has_writer() => (
+            StatusCode::FORBIDDEN,
+            "this node takes no changes, because it has no api.write_token_file".into(),
+        ),
+        _ => {
+            let name = if role == UserRole::Officer { "write token" } else { "token" };
+            let message =
+                format!("the header `Authorization: Bearer <{name}>` is missing or wrong");
+            (StatusCode::UNAUTHORIZED, message)
+        }
+    };
+    Err(ApiError::new(status, message))
+}
+
+pub fn refuse_role(Account { author, role, .. }: &Account, required_role: UserRole) -> ApiError {
+    let message =
+        format!("this request needs the role {required_role}, and {} has {role}", author.name);
+    ApiError::new(StatusCode::FORBIDDEN, message)
+}
+
+/// Fails while the disk of this root may lack a user or a revocation that it is about to learn.
+pub fn get_current_access(hub: &Hub) -> Result<SavedAccess, ApiError> {
+    let has_global_picture =
+        || hub.get_newest().is_some_and(|it| it.picture.scope == Scope::Global);
+    let is_ready = !hub.accounts.is_starting() || has_global_picture();
+    Some(hub.accounts.get_saved()).filter(|saved| is_ready && saved.cycle.is_some()).ok_or_else(
+        || ApiError::from_unavailable("this root does not have the users yet; try another"),
+    )
+}
+
+fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 fn is_from_loopback(headers: &HeaderMap) -> bool {

@@ -1,21 +1,19 @@
 //! The request handlers that read and change marks, zones and alarms.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
     body::Bytes,
     extract::{
-        DefaultBodyLimit, Path, Request, State,
+        Path, State,
         rejection::{BytesRejection, JsonRejection, PathRejection},
     },
-    http::{HeaderMap, HeaderValue, StatusCode},
-    middleware::{self, Next},
+    http::{HeaderMap, HeaderValue},
     response::Response,
     routing::{delete, get, patch, post, put},
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::{sync::Semaphore, time::timeout};
 use trackmesh_formats::{
     annotations_json::{AnnotationsJson, ZoneJson},
     correction_json::RequestJson,
@@ -36,43 +34,22 @@ use crate::{
     saved::read_saved_picture,
 };
 
-const MAX_BODY_BYTES: usize = 32 << 10;
 /// A change takes about a cycle, so this also limits their rate.
 const MAX_CONCURRENT_CHANGES: usize = 16;
-/// For the body of a request and the answer of the node, which gives up sooner.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 type Body<T> = Result<Json<T>, JsonRejection>;
 type ChangeResult = Result<Response, ApiError>;
 
 pub fn build_router() -> Router<Arc<Hub>> {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CHANGES));
-    Router::new()
+    let changes = Router::new()
         .route("/v1/marks/{track}", patch(patch_mark).delete(delete_mark))
         .route("/v1/zones/{id}", put(put_zone).delete(delete_zone))
         .route("/v1/corrections/{id}", put(put_correction).delete(delete_correction))
         .route("/v1/acknowledgements", post(post_acknowledgement))
-        .route("/v1/outbox/{id}", delete(outbox::delete_entry))
-        .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .route_layer(middleware::from_fn_with_state(permits, limit_changes))
+        .route("/v1/outbox/{id}", delete(outbox::delete_entry));
+    edits::limit_changes(changes, MAX_CONCURRENT_CHANGES)
         .route("/v1/outbox", get(outbox::get_entries))
         .route("/v1/annotations", get(get_annotations))
-}
-
-async fn limit_changes(
-    State(permits): State<Arc<Semaphore>>,
-    Extension(connection): Extension<Connection>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let _permit = permits.try_acquire().map_err(|_| {
-        let message =
-            format!("nothing was changed: {MAX_CONCURRENT_CHANGES} changes are in progress");
-        ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
-    })?;
-    connection.lower_priority().await;
-    let response = timeout(CHANGE_TIMEOUT, next.run(request)).await;
-    response.map_err(|_| convert_error(EditError::Unconfirmed))
 }
 
 #[derive(Deserialize)]
@@ -283,10 +260,11 @@ async fn submit_edit(
     let nonce = change_id.map(|id| id.nonce);
     match edit {
         AnnotationEdit::Mark { track, changes, expected } if hub.outbox.is_some() => {
-            return outbox::submit_change(hub, nonce, (track, Some(changes), expected)).await;
+            return outbox::submit_change(hub, author, nonce, (track, Some(changes), expected))
+                .await;
         }
         AnnotationEdit::RemoveMark { track, expected } if hub.outbox.is_some() => {
-            return outbox::submit_change(hub, nonce, (track, None, expected)).await;
+            return outbox::submit_change(hub, author, nonce, (track, None, expected)).await;
         }
         AnnotationEdit::Mark { track, .. } if track.is_partial() && !has_mark(hub, track) => {
             let text = format!("track {track} has the ID of a partition, which only a radar marks");

@@ -7,11 +7,7 @@ use trackmesh_types::{
     ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, PartialHistory, Picture, Publication, Scope,
 };
 
-use crate::{
-    History, NodeRequest,
-    error::ApiError,
-    hub::{Hub, run_job},
-};
+use crate::{History, NodeRequest, error::ApiError, hub::Hub, job::run_job};
 
 /// How long a client with `after` waits for the archive to get the pictures that it skipped.
 const CLIENT_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);

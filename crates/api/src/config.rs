@@ -1,6 +1,7 @@
 //! The settings of the server.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
 };
@@ -8,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    StartError,
+    StartError, UserKey,
     tls::{TlsConfig, load_tls_acceptor},
 };
 
@@ -18,10 +19,16 @@ const MIN_TOKEN_LENGTH: usize = 16;
 pub struct ApiConfig {
     /// The default is a free port on loopback.
     pub address: SocketAddr,
-    /// The bearer token that clients must send. Required unless `address` is on loopback.
+    /// The bearer token that clients must send. Required beyond loopback, unless `user_key` is set.
     pub token: Option<String>,
     /// The bearer token that changes marks, zones and alarms. It also reads.
     pub write_token: Option<String>,
+    /// On a radar: the personal tokens of its crew, by name. Each does what `write_token` does.
+    pub crew_tokens: BTreeMap<String, String>,
+    /// On a root: enables passwords and sessions.
+    pub user_key: Option<UserKey>,
+    /// On a root: where events wait for the audit log.
+    pub audit_directory: Option<PathBuf>,
     /// Required unless `address` is on loopback or `tls_proxy` is set.
     pub tls: Option<TlsConfig>,
     /// A proxy that terminates TLS. Connections from other addresses beyond loopback are closed.
@@ -59,6 +66,9 @@ impl Default for ApiConfig {
             address: (Ipv4Addr::LOCALHOST, 0).into(),
             token: None,
             write_token: None,
+            crew_tokens: BTreeMap::new(),
+            user_key: None,
+            audit_directory: None,
             tls: None,
             tls_proxy: None,
             thread_count: 1,
@@ -73,21 +83,32 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
+    pub(crate) fn requires_credentials(&self) -> bool {
+        self.token.is_some() || self.user_key.is_some()
+    }
+
+    pub(crate) fn has_writer(&self) -> bool {
+        self.write_token.is_some() || self.user_key.is_some() || !self.crew_tokens.is_empty()
+    }
+
     /// Checks everything that needs no socket, including the TLS files.
     pub fn validate(&self) -> Result<(), StartError> {
         let is_well_formed = |token: &str| {
             token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic())
         };
         let is_protected = self.tls.is_some() || self.tls_proxy.is_some();
-        let has_weak_token = self.token.iter().chain(&self.write_token).any(|t| !is_well_formed(t));
-        match &self.token {
-            None if !self.address.ip().is_loopback() => Err(StartError::NoToken(self.address)),
-            _ if has_weak_token => Err(StartError::WeakToken(MIN_TOKEN_LENGTH)),
-            Some(_) if self.token == self.write_token => Err(StartError::SameTokens),
-            _ if !self.address.ip().is_loopback() && !is_protected => {
-                Err(StartError::NoTls(self.address))
-            }
-            _ => self.tls.as_ref().map(load_tls_acceptor).transpose().map(drop),
+        let is_loopback = self.address.ip().is_loopback();
+        let tokens = self.token.iter().chain(&self.write_token).chain(self.crew_tokens.values());
+        if !is_loopback && !self.requires_credentials() {
+            Err(StartError::NoToken(self.address))
+        } else if tokens.clone().any(|token| !is_well_formed(token)) {
+            Err(StartError::WeakToken(MIN_TOKEN_LENGTH))
+        } else if BTreeSet::from_iter(tokens.clone()).len() < tokens.count() {
+            Err(StartError::SameTokens)
+        } else if !is_loopback && !is_protected {
+            Err(StartError::NoTls(self.address))
+        } else {
+            self.tls.as_ref().map(load_tls_acceptor).transpose().map(drop)
         }
     }
 }

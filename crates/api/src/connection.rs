@@ -38,6 +38,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connection of a request, as an extension of it.
 #[derive(Clone)]
 pub struct Connection {
+    /// Ends the connection, also in the middle of an answer.
+    pub closing: Arc<Notify>,
     demotion: Arc<Notify>,
     low_priority_runtime: Handle,
 }
@@ -78,7 +80,8 @@ pub async fn accept_connections(
         }
         let (tls, router) = (tls.clone(), router.clone());
         let low_priority_runtime = low_priority_runtime.clone();
-        let connection = Connection { demotion: Arc::default(), low_priority_runtime };
+        let connection =
+            Connection { closing: Arc::default(), demotion: Arc::default(), low_priority_runtime };
         tokio::spawn(async move {
             if let Err(error) = serve_socket(socket, connection, tls, router).await {
                 tracing::debug!(%error, "an API connection failed");
@@ -135,7 +138,7 @@ async fn serve_http(
     connection: Connection,
     router: Router,
 ) -> io::Result<()> {
-    let Connection { demotion, low_priority_runtime, .. } = connection.clone();
+    let Connection { closing, demotion, low_priority_runtime } = connection.clone();
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(connection.clone());
@@ -146,7 +149,13 @@ async fn serve_http(
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service);
-    let mut serve = Box::pin(serve);
+    let mut serve = Box::pin(async move {
+        tokio::select! {
+            biased;
+            () = closing.notified() => Ok(()),
+            result = serve => result,
+        }
+    });
     let result = tokio::select! {
         biased;
         () = demotion.notified() => low_priority_runtime.spawn(serve).await?,

@@ -3,19 +3,16 @@
 use std::{collections::HashMap, sync::Arc};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::{Uri, header},
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use trackmesh_types::{FeedFault, NodeId};
+use trackmesh_types::{FeedFault, NodeId, UserRole};
 
 use crate::{
-    Tour,
-    encodings::Format,
-    error::ApiError,
-    hub::{Hub, run_job},
+    Tour, accounts::Account, encodings::Format, error::ApiError, hub::Hub, job::run_job,
     message::build_job_response,
 };
 
@@ -29,17 +26,28 @@ static ASSETS: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/assets.rs"
 static ASSETS: &[(&str, &[u8])] = &[];
 
 #[derive(Serialize)]
+struct UserSettings {
+    name: String,
+    role: UserRole,
+}
+
+#[derive(Serialize)]
 pub struct Settings {
     #[serde(flatten)]
     tour: Tour,
     has_coastline: bool,
+    /// The sender of the request, if that is a named user.
+    user: Option<UserSettings>,
     /// The ID of this node if it is a radar, whose pictures cross the radio.
     radar: Option<NodeId>,
     /// The description of each cause that a binary picture can name, by its code.
     feed_faults: HashMap<u8, String>,
 }
 
-pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>, ApiError> {
+pub async fn get_settings(
+    State(hub): State<Arc<Hub>>,
+    Extension(account): Extension<Account>,
+) -> Result<Json<Settings>, ApiError> {
     let mut tour = Tour::default();
     if let Some(path) = hub.config.tour_file.clone() {
         let read = move || Ok(serde_json::from_slice(&std::fs::read(path)?)?);
@@ -50,6 +58,8 @@ pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>,
         FeedFault::ALL.into_iter().map(|fault| (fault.to_code(), fault.to_string())).collect();
     Ok(Json(Settings {
         tour,
+        user: (account.is_named_user())
+            .then_some(UserSettings { name: account.author.name, role: account.role }),
         radar: hub.config.radar,
         has_coastline: hub.config.coastline_file.is_some(),
         feed_faults,

@@ -1,14 +1,47 @@
 //! Passes a change to the node, and turns its result into a response.
 
+use std::{sync::Arc, time::Duration};
+
 use axum::{
-    Json,
+    Extension, Json, Router,
+    extract::{DefaultBodyLimit, Request, State},
     http::StatusCode,
+    middleware::{self, Next},
     response::{IntoResponse, Response},
 };
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
 use trackmesh_types::{Author, Edit, EditError, EditResult};
 
-use crate::{EditReply, NodeRequest, error::ApiError, hub::Hub};
+use crate::{EditReply, NodeRequest, connection::Connection, error::ApiError, hub::Hub};
+
+const MAX_BODY_BYTES: usize = 32 << 10;
+/// For the body of a request and the answer of the node, which gives up sooner.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Limits the size and the duration of the requests of `routes`, and their count at one time.
+pub fn limit_changes(routes: Router<Arc<Hub>>, max_count: usize) -> Router<Arc<Hub>> {
+    let state = (Arc::new(Semaphore::new(max_count)), max_count);
+    (routes.route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
+        .route_layer(middleware::from_fn_with_state(state, run_limited))
+}
+
+async fn run_limited(
+    State((permits, max_count)): State<(Arc<Semaphore>, usize)>,
+    Extension(connection): Extension<Connection>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let _permit = permits.try_acquire().map_err(|_| {
+        let message = format!("nothing was changed: {max_count} changes are in progress");
+        ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
+    })?;
+    connection.lower_priority().await;
+    let response = timeout(CHANGE_TIMEOUT, next.run(request)).await;
+    response.map_err(|_| convert_error(EditError::Unconfirmed))
+}
 
 pub async fn send_edit(hub: &Hub, author: Author, edit: Edit) -> EditResult {
     let (sender, receiver) = oneshot::channel();

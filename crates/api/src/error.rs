@@ -17,7 +17,9 @@ pub enum StartError {
     NoTls(SocketAddr),
     #[error("each API token must have at least {0} printable ASCII characters and no spaces")]
     WeakToken(usize),
-    #[error("the write token must differ from the API token, or every reader could write")]
+    #[error(
+        "the API token, the write token and each crew token must differ, since each is an account"
+    )]
     SameTokens,
     #[error("cannot use the TLS file {}: {reason}", path.display())]
     Tls { path: PathBuf, reason: String },

@@ -21,10 +21,13 @@ use trackmesh_types::{
 
 use crate::{
     ApiConfig, History, NodeRequest, StatusReply,
+    accounts::Accounts,
     backlog::{Backlog, lock_mutex},
     encodings::TiledPicture,
     error::ApiError,
+    job::run_job,
     outbox_store::Outbox,
+    passwords::Passwords,
     position::ServedNumbers,
     snapshot::Snapshot,
 };
@@ -57,6 +60,8 @@ type ReadAnswer = watch::Sender<Option<Arc<Snapshot>>>;
 
 pub struct Hub {
     pub config: ApiConfig,
+    pub accounts: Accounts,
+    pub passwords: Passwords,
     pub history: Option<Arc<dyn History>>,
     pub outbox: Option<Arc<Outbox>>,
     pub served_numbers: Mutex<ServedNumbers>,
@@ -90,6 +95,8 @@ impl Hub {
     ) -> Self {
         Self {
             outbox: config.outbox_file.clone().map(|path| Arc::new(Outbox::open(path))),
+            accounts: Accounts::new(),
+            passwords: Passwords::new(&config),
             config,
             history,
             served_numbers: Mutex::default(),
@@ -252,12 +259,6 @@ impl Hub {
         })
         .await
     }
-}
-
-pub async fn run_job<T: Send + 'static>(
-    job: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> Result<T, ApiError> {
-    Ok(tokio::task::spawn_blocking(job).await.map_err(io::Error::other)??)
 }
 
 /// Unregisters a read when it ends or its client disconnects.

@@ -1,6 +1,6 @@
 //! `GET /metrics`: the status of the node in the OpenMetrics text format of Prometheus.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use axum::{extract::State, http::header, response::IntoResponse};
 use prometheus_client::{
@@ -11,11 +11,11 @@ use prometheus_client::{
 use trackmesh_types::{Duty, NodeStatus, ReplicaState, Scope};
 
 use crate::{
-    error::ApiError,
-    hub::{Hub, run_job},
-    snapshot::Snapshot,
+    error::ApiError, hub::Hub, job::run_job, radar_metrics::add_radar_metrics, snapshot::Snapshot,
 };
 
+/// No failover leaves a longer gap between two saved pictures.
+const MAX_PICTURE_AGE: Duration = Duration::from_secs(3);
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub async fn get_metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResponse, ApiError> {
@@ -34,6 +34,13 @@ pub async fn get_metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoRespons
     gauges.add_replica(&status);
     if let Some(snapshot) = hub.get_newest() {
         gauges.add_picture(&snapshot);
+        // A root that is cut off would report its old values beside the present ones of the others.
+        if hub.history.is_some()
+            && snapshot.picture.scope == Scope::Global
+            && snapshot.get_age() <= MAX_PICTURE_AGE
+        {
+            add_radar_metrics(gauges.0, &snapshot.picture, &status.radars);
+        }
     }
     if let Some(history) = hub.history.clone() {
         let summary = run_job(move || Ok(history.read_summary())).await?;
@@ -45,7 +52,8 @@ pub async fn get_metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoRespons
     let help = "Size of the recorded pictures of partitions";
     Gauges(&mut registry).add_value("spool_bytes", help, status.spool.byte_count as f64);
     let lost_counter = ("partial_pictures_lost".to_owned(), status.spool.lost_picture_count);
-    for (name, value) in status.counters.clone().into_iter().chain([lost_counter]) {
+    let login_counter = ("refused_passwords".to_owned(), hub.passwords.get_failure_count());
+    for (name, value) in status.counters.clone().into_iter().chain([lost_counter, login_counter]) {
         registry.register(name, "Total since the start of the process", ConstCounter::new(value));
     }
     let mut text = String::new();
@@ -108,6 +116,14 @@ impl Gauges<'_> {
         self.add_value("history_complete", "1 if the archive has every saved cycle", is_complete);
         let has_conflict = replica.epoch.conflicts_with.is_some();
         self.add_value("epoch_conflict", "1 if another epoch saves too", has_conflict);
+        let days = replica.disk_full_in_days.unwrap_or(f64::INFINITY);
+        self.add_value("disk_full_days", "Days until the disk is full, given the retention", days);
+        let fault_count = replica.member_faults.iter().flatten().count() + replica.slow_links.len();
+        self.add_count(
+            "replica_faults",
+            "Faults that the replica sees in the members",
+            fault_count,
+        );
         if let Some(cycle) = replica.newest_saved_cycle {
             self.add_value("newest_saved_cycle", "The newest saved cycle", cycle.0 as f64);
         }

@@ -14,13 +14,14 @@ use axum::{
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use trackmesh_types::{
-    BoundingBox, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, MarkPatch, Picture, Scope,
-    TrackId, TrackReference,
+    Author, BoundingBox, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, MarkPatch, Picture,
+    Scope, TrackId, TrackReference, WRITE_TOKEN_ACCOUNT,
 };
 
 use crate::{
     error::ApiError,
-    hub::{Hub, run_job},
+    hub::Hub,
+    job::run_job,
     message::NoParameters,
     outbox_store::{Contents, Entry, MAX_PENDING_COUNT, Outbox},
 };
@@ -51,10 +52,12 @@ pub async fn record_answer(hub: Arc<Hub>, answer: CrewAnswer) {
 /// `changes` of `None` removes the mark. Requests with one `nonce` are one change.
 pub async fn submit_change(
     hub: &Arc<Hub>,
+    author: Author,
     nonce: Option<u64>,
     (track, changes, expected): (TrackId, Option<MarkPatch>, MarkPatch),
 ) -> Result<Response, ApiError> {
-    let mut change = CrewChange { id: 0, track, changes, expected, reference: None };
+    let author = Some(author.name).filter(|name| name != WRITE_TOKEN_ACCOUNT);
+    let mut change = CrewChange { id: 0, author, track, changes, expected, reference: None };
     change.to_edit(track).validate().map_err(describe_invalid_change)?;
     let picture = find_picture(hub, track).await;
     change.reference = picture
@@ -145,6 +148,7 @@ pub async fn get_entries(
         let mut value = describe_outcome(change.id, Option::as_ref(&outcome));
         value["time"] = json!(time);
         value["nonce"] = json!(Option::map(nonce, |nonce: u64| nonce.to_string()));
+        value["author"] = json!(change.get_author_name());
         value["track"] = json!(change.track.to_string());
         value["changes"] = json!(change.changes);
         value

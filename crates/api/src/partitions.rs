@@ -21,7 +21,8 @@ use trackmesh_wire::{
 use crate::{
     encodings::Format,
     error::ApiError,
-    hub::{Hub, run_job},
+    hub::Hub,
+    job::run_job,
     message::{Parameters, build_job_response, parse_area},
 };
 

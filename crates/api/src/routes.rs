@@ -16,6 +16,8 @@ use trackmesh_types::{Cursor, Cycle, NodeStatus, Scope};
 
 use crate::{
     access, annotations,
+    archive_reads::{ArchiveReads, record_read},
+    audit,
     connection::Connection,
     console,
     encodings::{Format, View},
@@ -26,6 +28,7 @@ use crate::{
     position::Position,
     saved,
     stream::{PictureStream, Selection, build_heartbeat_body},
+    users,
 };
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,17 +36,21 @@ const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_EPOCH_LEAD_CYCLES: u64 = 5;
 
 pub fn build_router(hub: Arc<Hub>) -> Router {
+    let record_read = middleware::from_fn_with_state(ArchiveReads::new(hub.clone()), record_read);
     Router::new()
+        .route("/v1/pictures/{cycle}", get(saved::get_saved_picture))
+        .route("/v1/tracks/{id}", get(saved::get_track_history))
+        .route("/v1/partitions/{id}", get(partitions::get_segment))
+        .route_layer(record_read)
         .route("/v1/picture", get(get_picture))
         .route("/v1/stream", get(get_stream))
         .route("/v1/heartbeats", get(get_heartbeats))
         .route("/v1/pictures", get(saved::get_saved_range))
-        .route("/v1/pictures/{cycle}", get(saved::get_saved_picture))
         .route("/v1/timeline", get(saved::get_timeline))
         .route("/v1/timeline/{time}", get(saved::get_time_lookup))
-        .route("/v1/tracks/{id}", get(saved::get_track_history))
         .route("/v1/partitions", get(partitions::get_segments))
-        .route("/v1/partitions/{id}", get(partitions::get_segment))
+        .merge(users::build_router())
+        .merge(audit::build_router())
         .merge(annotations::build_router())
         .route("/v1/status", get(get_status))
         .route("/v1/console", get(console::get_settings))

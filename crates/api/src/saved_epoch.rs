@@ -7,11 +7,7 @@ use trackmesh_types::{
     Cycle, EpochId, PartialHistory, ReplicaState, ReplicaStatus, Scope, Timeline,
 };
 
-use crate::{
-    History, HistorySummary,
-    error::ApiError,
-    hub::{Hub, run_job},
-};
+use crate::{History, HistorySummary, error::ApiError, hub::Hub, job::run_job};
 
 /// A replica can learn that a picture is saved before its own archive has it.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -5,10 +5,10 @@ use std::{net::TcpListener, sync::Arc, thread};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
-use trackmesh_types::{CrewAnswer, Cycle, Picture, Publication};
+use trackmesh_types::{AccessState, CrewAnswer, Cycle, Picture, Publication};
 
 use crate::{
-    ApiConfig, History, StartError, changes, connection,
+    ApiConfig, History, StartError, audit, changes, connection,
     hub::{Hub, Priority},
     node_request::NodeRequest,
     outbox, routes,
@@ -17,6 +17,7 @@ use crate::{
 };
 
 const LISTEN_BACKLOG: i32 = 1024;
+const READER_CHECK_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
 const MAX_BLOCKING_THREADS: usize = 16;
 
 /// A running server. Dropping it closes the listener and all connections.
@@ -76,6 +77,11 @@ impl ApiServer {
             outbox.send_window(|request| hub.send_request(request));
             handle.spawn(crate::outbox_follower::follow_tracks(hub.clone(), outbox));
         }
+        if hub.history.is_some() {
+            handle.spawn(audit::submit_pending_events(hub.clone()));
+            // The threads of low priority can be seconds behind.
+            runtime.spawn(close_invalid_readers(hub.clone()));
+        }
         let router = routes::build_router(hub.clone());
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         handle.spawn(hub.clone().forward_wake_ups(hub.watch_pictures(Priority::High)));
@@ -127,6 +133,11 @@ impl ApiServer {
         self.runtime.spawn(outbox::record_answer(self.hub.clone(), answer));
     }
 
+    /// On a root, call it for each saved picture, before its publication.
+    pub fn set_access_state(&self, cycle: Cycle, state: AccessState) {
+        self.hub.accounts.set_saved(cycle, state);
+    }
+
     /// Answers [`NodeRequest::Read`] with the last published picture.
     pub fn confirm_read(&self, request_id: u64) {
         self.hub.confirm_read(request_id);
@@ -139,6 +150,16 @@ impl Drop for ApiServer {
             drop(shutdown_sender);
             let _ = thread.join();
         }
+    }
+}
+
+async fn close_invalid_readers(hub: Arc<Hub>) {
+    // A check in the middle of a cycle delays no picture.
+    let mut pictures = hub.watch_pictures(Priority::High);
+    loop {
+        let _ = tokio::time::timeout(2 * READER_CHECK_DELAY, pictures.changed()).await;
+        tokio::time::sleep(READER_CHECK_DELAY).await;
+        hub.accounts.close_invalid_readers();
     }
 }
 

@@ -32,4 +32,5 @@ pub use load::{LoadGenerator, LoadResult, LoadStream};
 pub use mailbox::Update;
 pub use marks::MarkResult;
 pub use query::NodeClient;
+pub use reqwest::Method;
 pub use trackmesh_wire::stream::Announcement;

@@ -53,6 +53,16 @@ impl NodeClient {
         self.send_change(Method::DELETE, &format!("/v1/outbox/{id}"), None).map(drop)
     }
 
+    /// Sends any request as `change_mark` does, and returns the JSON of its answer.
+    pub fn send_json(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<Value, ClientError> {
+        Ok(serde_json::from_slice(&self.send_change(method, path, body)?)?)
+    }
+
     pub(crate) fn send_change(
         &self,
         method: Method,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use reqwest::StatusCode;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use tokio::runtime::Runtime;
 use trackmesh_types::{
     BoundingBox, Cycle, EpochId, NodeStatus, Picture, SegmentId, Timeline, TrackId,
@@ -77,6 +77,19 @@ impl NodeClient {
         let query =
             [("local", is_local.then(|| "true".into())), ("approximate", Some("true".into()))];
         Ok(serde_json::from_slice(&self.fetch_saved("/v1/timeline", &query)?)?)
+    }
+
+    /// Returns the newest page of the audit log, or that of `cycle`, or `None` if that has expired.
+    pub fn fetch_audit_page<T: DeserializeOwned>(
+        &mut self,
+        cycle: Option<Cycle>,
+    ) -> Result<Option<T>, ClientError> {
+        match self.fetch_saved("/v1/audit", &[("cycle", cycle.map(|cycle| cycle.to_string()))]) {
+            Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) if cycle.is_some() => {
+                Ok(None)
+            }
+            body => Ok(Some(serde_json::from_slice(&body?)?)),
+        }
     }
 
     /// Returns `None` if no picture was saved for `cycle`.

@@ -4,6 +4,7 @@
 
 pub mod annotations_json;
 pub mod asterix;
+pub mod audit_json;
 pub mod correction_json;
 pub mod cot;
 pub mod csv_table;
@@ -17,3 +18,4 @@ pub mod text;
 pub mod toml_document;
 pub mod track_table;
 pub mod transponder;
+pub mod users_json;

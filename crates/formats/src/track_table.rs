@@ -97,7 +97,7 @@ impl<W: Write> TableWriter<W> {
 }
 
 /// A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
-fn escape_formula(text: &str) -> String {
+pub(crate) fn escape_formula(text: &str) -> String {
     let prefix = if text.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
     format!("{prefix}{text}")
 }

@@ -26,6 +26,7 @@ use nix::{
     unistd::{User, getuid},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use trackmesh_api::{PendingEvent, SESSION_TOKEN_PREFIX, generate_personal_token};
 use trackmesh_node::EDIT_TIMEOUT;
 use trackmesh_replication::{AdminRequest, AdminResponse, EpochBranch};
 use trackmesh_types::{Author, AuthorKind, Edit, EditResult};

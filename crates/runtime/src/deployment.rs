@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use signal_hook::{consts::SIGHUP, iterator::Signals};
-use trackmesh_api::ApiConfig;
+use trackmesh_api::{ApiConfig, UserKey};
 use trackmesh_archive::{
     Archive, ArchiveError, DiskFileSystem, FileSystem, StoredEpochs, open_epoch_directory,
     reserve_pending_retention,
@@ -228,10 +228,20 @@ fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
             path.display()
         );
     }
+    let read_crew_token = |(name, path): (String, PathBuf)| {
+        let token = read_token(&format!("crew_token_files.{name}"), Some(path))?;
+        anyhow::Ok((name.trim().to_lowercase(), token.unwrap_or_default()))
+    };
     let api_config = ApiConfig {
         address: api.listen,
         token: read_token("token_file", api.token_file)?,
         write_token: read_token("write_token_file", api.write_token_file)?,
+        crew_tokens: api
+            .crew_token_files
+            .into_iter()
+            .map(read_crew_token)
+            .collect::<Result<_, _>>()?,
+        user_key: config.api.read_user_key()?,
         tls: config.api.get_tls_files(),
         tls_proxy: api.tls_proxy,
         thread_count: get_api_thread_count(config.get_role()),
@@ -240,6 +250,18 @@ fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
         ..ApiConfig::default()
     };
     api_config.validate()?;
+    if let Some(key) = &api_config.user_key {
+        let network_key = keys::read_text_file(&config.key_file).ok();
+        let mut secrets =
+            [&api_config.token, &api_config.write_token, &network_key].into_iter().flatten();
+        if secrets
+            .any(|it| UserKey::new(it.trim().as_bytes()).get_fingerprint() == key.get_fingerprint())
+        {
+            bail!(
+                "api.user_key_file must differ from key_file and the tokens, which others hold too"
+            );
+        }
+    }
     Ok(api_config)
 }
 

@@ -1,6 +1,7 @@
-//! The roster as one replica knows it.
+//! The roster and the users as one replica knows them.
 
 use serde::{Deserialize, Serialize};
+use trackmesh_formats::users_json::{UserJson, list_users};
 use trackmesh_replication::Replica;
 use trackmesh_types::{Cycle, Instant, RadarCoverage};
 
@@ -11,6 +12,7 @@ pub struct RosterReport {
     pub has_majority: bool,
     pub listed: Vec<RadarCoverage>,
     pub retired: Vec<RadarCoverage>,
+    pub users: Vec<UserJson>,
 }
 
 impl RosterReport {
@@ -20,6 +22,7 @@ impl RosterReport {
             has_majority: replica.has_majority(now),
             listed: picture.radars.clone(),
             retired: picture.roster.retired.clone(),
+            users: list_users(&picture.root_state.access.users),
         })
     }
 }

@@ -126,14 +126,20 @@ impl Sector {
                 _ => feed,
             };
             let group = get_address(1).replacen("127", "239", 1);
+            let crew = if id == BOAT_ID { ", crew_token_files.Kari = 'kari.token'" } else { "" };
             let text = format!(
                 "id = {id}\nkey_file = 'network.key'\ndata_directory = 'data-{id}'\n{role}\n\
                  radio = {{ subnet = '{subnet}/24', multicast_group = '{group}', rate_mbit_s = 10, port = {port} }}\n\
-                 api = {{ listen = '{address}:{port}', write_token_file = 'write.token' }}"
+                 api = {{ listen = '{address}:{port}', write_token_file = 'write.token'{crew} }}"
             );
             fs::write(directory.path().join(format!("{id}.toml")), text).unwrap();
         }
-        for arguments in ["keygen network.key", "keygen write.token", "root init --config 1.toml"] {
+        for arguments in [
+            "keygen network.key",
+            "keygen write.token",
+            "keygen kari.token",
+            "root init --config 1.toml",
+        ] {
             run_command(directory.path(), arguments).unwrap();
         }
         let numbers = Arc::new(Mutex::new(vec![10, 20]));
@@ -225,6 +231,9 @@ fn a_mark_waits_through_a_partition_and_a_restart_and_overwrites_no_change_made_
 
     drop(root);
     sector.wait_for_track(BOAT_ID, 10, false);
+    let arguments =
+        format!("mark {first} --note nets --token-file kari.token {}", sector.get_url(BOAT_ID));
+    run_command(sector.get_path(), &arguments).unwrap();
     for (track, name) in [(first, "Dredger"), (second, "Skiff"), (second, "Launch")] {
         let text = sector.run_command(BOAT_ID, &format!("mark {track} --name {name}"));
         assert!(text.starts_with("Pending as change"), "{text}");
@@ -254,6 +263,17 @@ fn a_mark_waits_through_a_partition_and_a_restart_and_overwrites_no_change_made_
     let _boat = sector.start_node(BOAT_ID);
     assert_eq!(sector.wait_for_outcomes(), text);
     sector.wait_for_names(&[(first, "Ferry")]);
+    let log = sector.run_command(ROOT_ID, "audit --action mark --format csv");
+    let rows = Vec::from_iter(log.lines().filter_map(|line| line.splitn(5, ',').last()));
+    for expected in [
+        format!("kari,crew,2,mark.change,track {first},note,,nets"),
+        format!("write-token-file,crew,2,mark.change,track {second},name,Skiff,Launch"),
+        format!("write-token-file,user,1,mark.change,track {first},name,Trawler,Ferry"),
+        format!("write-token-file,user,1,mark.delete,track {second},name,Launch,"),
+    ] {
+        assert_eq!(rows.iter().filter(|row| **row == expected).count(), 1, "{expected}: {log}");
+    }
+    assert!(!log.contains("Dredger"), "{log}");
     let refused_id = text.lines().find(|line| line.contains("REFUSED")).unwrap().split(' ').next();
     let text = sector.run_command(BOAT_ID, &format!("outbox --dismiss {}", refused_id.unwrap()));
     assert!(text.contains("Launch") && !text.contains("REFUSED"), "{text}");

@@ -15,6 +15,8 @@ pub const MAX_CREW_CHANGE_ID: CrewChangeId = (1 << 48) - 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrewChange {
     pub id: CrewChangeId,
+    /// The name of a personal token. `None` stands for the radar's write token.
+    pub author: Option<String>,
     pub track: TrackId,
     /// `None` removes the mark.
     pub changes: Option<MarkPatch>,
@@ -24,6 +26,10 @@ pub struct CrewChange {
 }
 
 impl CrewChange {
+    pub fn get_author_name(&self) -> &str {
+        self.author.as_deref().unwrap_or(crate::WRITE_TOKEN_ACCOUNT)
+    }
+
     /// Returns the edit of the mark of `track`, which continues `self.track`.
     pub fn to_edit(&self, track: TrackId) -> AnnotationEdit {
         let expected = self.expected.clone();

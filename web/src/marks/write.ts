@@ -2,6 +2,7 @@
 
 import { signal } from "@preact/signals";
 
+import { getWriteToken, isPersonalToken, setToken, WRITE_TOKEN_NAME } from "../account/session";
 import { findTrack, type Frame } from "../feed/frame";
 import { parseFragment } from "../parse";
 import { requestAny } from "../request";
@@ -12,7 +13,6 @@ import { isSameZone, listMarkDifferences } from "./compare";
 import { hasListedNonce, outbox, pollOutbox } from "./outbox";
 import { getAlarmName, getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
 
-const TOKEN_NAME = "write_token";
 const KEY_PREFIX = "unconfirmed_";
 /** A change takes up to a cycle, and a replica gives up after 8 s. */
 const HEDGE_DELAY_MS = 2500;
@@ -73,11 +73,11 @@ export const tokenPrompt = signal<{
 
 /** `trackmesh up` prints a link with the write token, which must not stay in the address. */
 export function takeTokenFromUrl() {
-  const token = parseFragment(location.hash).get(TOKEN_NAME);
+  const token = parseFragment(location.hash).get(WRITE_TOKEN_NAME);
   if (token === null) return;
-  if (/^[!-~]+$/.test(token)) tabStore.setItem(TOKEN_NAME, token);
+  if (/^[!-~]+$/.test(token)) tabStore.setItem(WRITE_TOKEN_NAME, token);
   const parts = location.hash.slice(1).split("&");
-  const fragment = parts.filter((part) => !part.startsWith(TOKEN_NAME)).join("&");
+  const fragment = parts.filter((part) => !part.startsWith(WRITE_TOKEN_NAME)).join("&");
   history.replaceState(null, "", Object.assign(new URL(location.href), { hash: fragment }));
 }
 
@@ -290,7 +290,7 @@ async function sendRequest(
   body?: object,
   radarUrl?: string,
 ): Promise<Answer> {
-  const token = tabStore.getItem(TOKEN_NAME) ?? "";
+  const token = getWriteToken();
   const headers = {
     authorization: `Bearer ${token}`,
     "content-type": "application/json",
@@ -318,7 +318,6 @@ async function sendRequest(
   if (answer.status !== 401) return answer;
   const newToken = await askForToken(token !== "");
   if (newToken === undefined) return new Answer(401, "a change needs the write token");
-  tabStore.setItem(TOKEN_NAME, newToken);
   return sendRequest(nonce, method, path, body, radarUrl);
 }
 
@@ -335,10 +334,16 @@ function selectRefusal({ errors }: AggregateError): Answer {
   );
 }
 
-function askForToken(isRetry: boolean): Promise<string | undefined> {
+export function askForToken(isRetry: boolean): Promise<string | undefined> {
   if (tokenPrompt.value) return tokenPrompt.value.answer;
   let resolve: (token?: string) => void = () => undefined;
-  const answer = new Promise<string | undefined>((resolveAnswer) => (resolve = resolveAnswer));
+  const input = new Promise<string | undefined>((resolveInput) => (resolve = resolveInput));
+  const answer = input.then((token) => {
+    // It replaces a session that has ended.
+    if (token !== undefined && isPersonalToken(state.token.value)) setToken(token);
+    else if (token !== undefined) tabStore.setItem(WRITE_TOKEN_NAME, token);
+    return token;
+  });
   tokenPrompt.value = { isRetry, answer, resolve };
   void answer.then(() => (tokenPrompt.value = undefined));
   return answer;

@@ -3,9 +3,8 @@
 import { type ChangeNotice, changeNotices, removeNotices } from "../marks/changes";
 import { getChangedFields, outbox, type OutboxEntry, pendingEntries } from "../marks/outbox";
 import { getTrackName, writeObstacle, zoneDraft } from "../marks/state";
-import { dismissEntry, tokenPrompt } from "../marks/write";
+import { dismissEntry } from "../marks/write";
 import { formatTime } from "../units";
-import { TokenForm } from "./panel";
 
 const UNMATCHED_TEXT =
   "The track was not found, so the mark is saved at its last position. Mark it again.";
@@ -75,18 +74,5 @@ function NoticeRow({ notice }: { notice: ChangeNotice }) {
         ×
       </button>
     </p>
-  );
-}
-
-export function WriteTokenForm() {
-  const prompt = tokenPrompt.value;
-  if (!prompt) return null;
-  const title = prompt.isRetry ? "The write token is wrong" : "A change needs the write token";
-  return (
-    <TokenForm {...{ title, label: "Write token", action: "Save" }} onSubmit={prompt.resolve}>
-      <button type="button" onClick={() => prompt.resolve()}>
-        Cancel
-      </button>
-    </TokenForm>
   );
 }

@@ -14,6 +14,8 @@ import {
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
+import { AccountPanel } from "./account";
+import { AuditPanel, showsAuditLog } from "./audit-panel";
 import { CorrectionsPanel } from "./corrections";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { SightingPanel } from "./sighting-panel";
@@ -36,6 +38,7 @@ export function Panels() {
       {frame && state.feedState.value === "frozen" && (
         <p class="panel is-alarm">Everything shown is as of {units.formatTime(frame.time)}.</p>
       )}
+      <AccountPanel />
       {(showsZones.value || zoneDraft.value) && <ZonePanel />}
       {state.showsRoster.value && (
         <Panel name="Radars" title="Radars" onClose={() => (state.showsRoster.value = false)}>
@@ -48,6 +51,7 @@ export function Panels() {
       {selectedSighting.value && <SightingPanel {...selectedSighting.value} />}
       {radar && <RadarPanel radar={radar} />}
       {showsNetwork && <NetworkPanel />}
+      {showsAuditLog.value && <AuditPanel />}
       {state.showsNetwork.value && state.replay.value && (
         <p class="panel">The network is not saved, so a replay does not show it.</p>
       )}

@@ -2,6 +2,7 @@
 
 import * as state from "../state";
 import { formatDuration, formatPosition } from "../units";
+import { AccountButtons } from "./account";
 
 export function StatusLine() {
   const { airVectorS, surfaceVectorS } = state.chartSummary.value;
@@ -42,6 +43,7 @@ export function StatusLine() {
         />
         This node only
       </label>
+      <AccountButtons />
     </footer>
   );
 }

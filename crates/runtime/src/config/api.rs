@@ -1,15 +1,20 @@
 //! The `[api]` table.
 
 use std::{
+    collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
 };
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use trackmesh_api::TlsConfig;
-use trackmesh_types::NodeId;
+use trackmesh_api::{TlsConfig, UserKey};
+use trackmesh_types::{NodeId, Role, find_token_file_role, parse_account_name};
 use url::Url;
+
+use crate::keys::read_text_file;
+
+const MIN_USER_KEY_LENGTH: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -21,6 +26,10 @@ pub struct ApiConfig {
     pub token_file: Option<PathBuf>,
     /// Without it, this node refuses to change marks, zones and alarms.
     pub write_token_file: Option<PathBuf>,
+    /// On a radar: a personal write token for each member of its crew, by name.
+    pub crew_token_files: BTreeMap<String, PathBuf>,
+    /// On a root: the secret behind passwords and sessions. With it, every request needs credentials.
+    pub user_key_file: Option<PathBuf>,
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,
     /// The address of a proxy that terminates TLS. Beyond loopback, only it may connect.
@@ -37,6 +46,8 @@ impl Default for ApiConfig {
             url: None,
             token_file: None,
             write_token_file: None,
+            crew_token_files: BTreeMap::new(),
+            user_key_file: None,
             tls_certificate_file: None,
             tls_key_file: None,
             tls_proxy: None,
@@ -53,14 +64,44 @@ impl ApiConfig {
         Some(TlsConfig { certificate_file, key_file })
     }
 
-    pub(super) fn check_rules(&self) -> anyhow::Result<()> {
+    pub fn read_user_key(&self) -> anyhow::Result<Option<UserKey>> {
+        let Some(path) = &self.user_key_file else { return Ok(None) };
+        let describe_failure = || format!("cannot read api.user_key_file {}", path.display());
+        let text = read_text_file(path).with_context(describe_failure)?;
         ensure!(
-            self.listen.ip().is_loopback() || self.token_file.is_some(),
+            text.trim().len() >= MIN_USER_KEY_LENGTH,
+            "{}: it has under {MIN_USER_KEY_LENGTH} characters; create it with `trackmesh keygen`",
+            describe_failure()
+        );
+        Ok(Some(UserKey::new(text.trim().as_bytes())))
+    }
+
+    pub(super) fn check_rules(&self, role: Role) -> anyhow::Result<()> {
+        ensure!(
+            role == Role::Root || self.user_key_file.is_none(),
+            "api.user_key_file is only for a root: whoever takes the radar could log in as anyone"
+        );
+        ensure!(
+            role == Role::Radar || self.crew_token_files.is_empty(),
+            "api.crew_token_files is only for a radar; on a root, use `trackmesh user add-token`"
+        );
+        for name in self.crew_token_files.keys() {
+            let name = parse_account_name(name)
+                .map_err(anyhow::Error::msg)
+                .context("api.crew_token_files")?;
+            ensure!(
+                find_token_file_role(&name).is_none(),
+                "api.crew_token_files: the name {name} is reserved"
+            );
+        }
+        let requires_credentials = self.token_file.is_some() || self.user_key_file.is_some();
+        ensure!(
+            self.listen.ip().is_loopback() || requires_credentials,
             "api.listen {} is beyond loopback, which needs api.token_file",
             self.listen
         );
         ensure!(
-            self.tls_proxy.is_none() || self.token_file.is_some(),
+            self.tls_proxy.is_none() || requires_credentials,
             "api.tls_proxy needs api.token_file"
         );
         ensure!(

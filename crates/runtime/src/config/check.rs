@@ -15,7 +15,7 @@ const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
 
 pub fn check_config(config: &Config) -> anyhow::Result<()> {
     check_radio(&config.radio)?;
-    config.api.check_rules()?;
+    config.api.check_rules(config.get_role())?;
     for &id in config.replicas.iter().chain(&config.radars).chain([&config.id]) {
         let subnet = config.radio.subnet;
         let address = config.radio.get_node_address(id);

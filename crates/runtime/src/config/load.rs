@@ -56,12 +56,15 @@ impl Config {
             &mut self.fleet_key_file,
             &mut api.token_file,
             &mut api.write_token_file,
+            &mut api.user_key_file,
             &mut api.tls_certificate_file,
             &mut api.tls_key_file,
             &mut api.coastline_file,
         ];
+        let optional_paths =
+            optional_paths.into_iter().flatten().chain(api.crew_token_files.values_mut());
         let paths = [&mut self.key_file, &mut self.data_directory];
-        for path in paths.into_iter().chain(optional_paths.into_iter().flatten()) {
+        for path in paths.into_iter().chain(optional_paths) {
             *path = directory.join(&path);
         }
         Ok(self)

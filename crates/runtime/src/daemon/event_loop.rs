@@ -86,6 +86,8 @@ pub(super) struct EventLoop<P> {
     status_log: StatusLog,
     edit_replies: BTreeMap<u64, Box<dyn FnOnce(EditResult)>>,
     last_edit_id: u64,
+    /// Of the saved picture whose users the API has.
+    access_cycle: Option<trackmesh_types::Cycle>,
     wake_count: u64,
     timeout_count: u64,
 }
@@ -131,6 +133,7 @@ impl<P: Platform> EventLoop<P> {
             status_log: StatusLog::default(),
             edit_replies: BTreeMap::new(),
             last_edit_id: 0,
+            access_cycle: None,
             wake_count: 0,
             timeout_count: 0,
         }
@@ -317,6 +320,7 @@ impl<P: Platform> EventLoop<P> {
 
     fn drain_node(&mut self) {
         let has_unsent_frames = self.send_frames();
+        self.update_access_state();
         while let Some(output) = self.node.poll_output() {
             self.handle_output(output);
         }
@@ -325,6 +329,14 @@ impl<P: Platform> EventLoop<P> {
             if has_unsent_frames { self.node_time } else { self.node.next_deadline() };
         self.is_waiting_for_acks = self.node.is_waiting_for_acks();
         self.platform.set_deferrable_urgent(self.is_waiting_for_acks);
+    }
+
+    fn update_access_state(&mut self) {
+        if let Some(saved) = self.node.replica_mut().and_then(|replica| replica.get_newest_saved())
+            && self.access_cycle.replace(saved.cycle) != Some(saved.cycle)
+        {
+            self.services.api.set_access_state(saved.cycle, saved.root_state.access.clone());
+        }
     }
 
     fn handle_output(&mut self, output: Output) {

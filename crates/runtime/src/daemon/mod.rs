@@ -105,6 +105,7 @@ impl Daemon {
                 (None, None, None)
             }
             RoleSetup::Root { archive, data_directory, .. } => {
+                api.audit_directory = Some(data_directory.clone());
                 raise_file_limit();
                 memory::allow_huge_pages(true);
                 memory::set_purge_period(memory::ROOT_PURGE_PERIOD);

@@ -18,10 +18,10 @@ pub struct ConnectionArguments {
     pub nodes: Vec<String>,
     /// A file that holds the API token
     #[arg(long, value_name = "FILE")]
-    token_file: Option<PathBuf>,
+    pub token_file: Option<PathBuf>,
     /// PEM certificates to trust for https URLs, instead of those of the system
     #[arg(long, value_name = "FILE")]
-    ca_file: Option<PathBuf>,
+    pub ca_file: Option<PathBuf>,
 }
 
 impl ConnectionArguments {

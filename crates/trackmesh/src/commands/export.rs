@@ -10,8 +10,9 @@ use std::{
 
 use anyhow::Context;
 use clap::ValueEnum;
-use trackmesh_client::NodeClient;
+use trackmesh_client::{Method, NodeClient};
 use trackmesh_formats::{
+    audit_json::format_unix_second,
     geojson::CollectionWriter,
     track_table::{TableWriter, format_column_types},
 };
@@ -26,6 +27,7 @@ use super::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RECORDED_ID_COUNT: usize = 50;
 const TRACK_CYCLES_PER_REQUEST: u64 = 3600;
 
 #[derive(clap::Args)]
@@ -100,6 +102,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
             check_history_start(&mut client, &timeline, arguments.from)?;
         }
+        record_export(&client, &arguments, format, &ranges);
         write_export(output, format, &arguments, &mut client, &ranges)
     };
     match &arguments.out {
@@ -120,6 +123,37 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         );
     }
     Ok(Outcome::Success)
+}
+
+/// The roots also record the reads themselves, so a failure here hides no export.
+fn record_export(
+    client: &NodeClient,
+    arguments: &Arguments,
+    format: Format,
+    ranges: &[RangeInclusive<Cycle>],
+) {
+    let Arguments { from, to, bbox, ids, epoch, partial, .. } = arguments;
+    let format_bound = |bound: &Option<Bound>| match bound {
+        Some(Bound::Cycle(cycle)) => cycle.to_string(),
+        Some(Bound::Time(time)) => format_unix_second(*time),
+        None => "any".to_owned(),
+    };
+    let cycles =
+        ranges.iter().map(|it| it.start()).min().zip(ranges.iter().map(|it| it.end()).max());
+    let parts = [
+        Some(format!("{format:?}").to_lowercase()),
+        cycles.map(|(first, last)| format!("cycles {first} to {last}")),
+        partial.then(|| format!("partitions from {} to {}", format_bound(from), format_bound(to))),
+        epoch.map(|epoch| format!("epoch {epoch}")),
+        bbox.map(|area| format!("area {area}")),
+        (ids.len() > MAX_RECORDED_ID_COUNT).then(|| format!("{} tracks", ids.len())),
+    ];
+    let tracks = ids.iter().take(MAX_RECORDED_ID_COUNT).map(|id| format!("track {id}"));
+    let selection = Vec::from_iter(parts.into_iter().flatten().chain(tracks)).join("; ");
+    let body = serde_json::json!({ "selection": selection });
+    if let Err(error) = client.send_json(Method::POST, "/v1/exports", Some(body)) {
+        print_diagnostic!("warning: cannot record the export in the audit log: {error}");
+    }
 }
 
 fn write_export(

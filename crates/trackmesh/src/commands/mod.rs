@@ -1,5 +1,6 @@
 //! One module for each subcommand. Each has an `Arguments` type and a `run` function.
 
+mod audit;
 mod certificate;
 mod compare;
 mod connection;
@@ -17,6 +18,7 @@ mod publish;
 mod radar;
 mod root;
 mod root_admin;
+mod root_audit;
 mod root_epochs;
 mod root_requests;
 mod roster;
@@ -33,6 +35,7 @@ mod unit_key_files;
 mod units;
 mod up;
 mod up_child;
+mod user;
 mod validate;
 mod verify;
 mod watch;
@@ -84,6 +87,12 @@ pub enum Command {
     Roster(roster::Arguments),
     /// Revoke radars, change the group key or their settings, or finalize an upgrade
     Units(units::Arguments),
+    /// List, add, change or revoke the named users of the API
+    User(user::Arguments),
+    /// Exchange a password for a session, which the other commands take as --token-file
+    Login(user::LoginArguments),
+    /// Show who changed or exported what, and when
+    Audit(audit::Arguments),
     /// Generate the configuration of every node from one CSV file
     Fleet(fleet::Arguments),
     /// Check node configurations and scenarios without running them
@@ -103,6 +112,9 @@ impl Command {
             Self::Root(arguments) => root::run(arguments),
             Self::Roster(arguments) => roster::run(arguments),
             Self::Units(arguments) => units::run(arguments),
+            Self::User(arguments) => user::run(arguments),
+            Self::Login(arguments) => user::run_login(arguments),
+            Self::Audit(arguments) => audit::run(arguments),
             Self::Validate(arguments) => validate::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Load(arguments) => load::run(arguments),

@@ -16,11 +16,12 @@ use trackmesh_runtime::{
     config::{Config, SPOOL_DIRECTORY},
 };
 use trackmesh_spool::copy_segments;
-use trackmesh_types::{Cycle, EpochId, NodeId, UnixTime};
+use trackmesh_types::{AuditEvent, Cycle, EpochId, NodeId, UnixTime};
 
 use super::{
     outcome::Outcome,
     output::print_line,
+    root_audit::run_recorded,
     root_epochs::{
         RecoverArguments, begin_restored_epoch, join_epoch, print_epochs, recover_tier,
         resize_tier, retire_epoch,
@@ -94,6 +95,36 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, config: &Config) -> anyhow::Result<Outcome> {
+        match self.describe_change(config) {
+            Some(event) => run_recorded(config, event, || self.execute_command(config)),
+            None => self.execute_command(config),
+        }
+    }
+
+    /// Returns `None` for a command that only shows something.
+    fn describe_change(&self, config: &Config) -> Option<AuditEvent> {
+        let (verb, argument) = match self {
+            Self::Epochs | Self::Retention { days: None, off: false } => return None,
+            Self::Recover(arguments) if !arguments.accept_data_loss => return None,
+            Self::Init => ("init", None),
+            Self::Replace { old, new } => ("replace", Some(format!("--old {old} --new {new}"))),
+            Self::Recover(arguments) => {
+                ("recover", arguments.min_cycle.map(|cycle| format!("--min-cycle {cycle}")))
+            }
+            Self::Resize { replicas } => ("resize", Some(format!("--replicas {replicas:?}"))),
+            Self::Join { epoch } => ("join", Some(format!("--epoch {epoch}"))),
+            Self::Retire { epoch } => ("retire", Some(format!("--epoch {epoch}"))),
+            Self::Retention { days, .. } => {
+                ("retention", Some(days.map_or("--off".into(), |days| format!("--days {days}"))))
+            }
+            Self::Backup { to } => ("backup", Some(format!("--to {}", to.display()))),
+            Self::Restore { from } => ("restore", Some(format!("--from {}", from.display()))),
+        };
+        let event = AuditEvent::new(format!("root.{verb}"), format!("root {}", config.id));
+        Some(event.with_parameter("arguments", argument))
+    }
+
+    fn execute_command(self, config: &Config) -> anyhow::Result<Outcome> {
         let directory = config.get_archive_directory();
         match self {
             Self::Init => initialize_archive(config, &directory)?,

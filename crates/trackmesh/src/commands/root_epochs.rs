@@ -37,14 +37,14 @@ const MAX_CYCLE_LEAD: u64 = 100 * 365 * 86_400;
 pub struct RecoverArguments {
     /// Carry out the recovery; without this, the command only states the risks
     #[arg(long)]
-    accept_data_loss: bool,
+    pub accept_data_loss: bool,
     /// The members of the new epoch [default: the present ones if a majority of them is reachable,
     /// and otherwise the reachable ones]
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     replicas: Option<Vec<u16>>,
     /// Save no lower cycle; set it above the last cycle that any client has had
     #[arg(long, value_name = "CYCLE")]
-    min_cycle: Option<u64>,
+    pub min_cycle: Option<u64>,
 }
 
 /// Returns the newest cycle of each epoch in the archive directory.

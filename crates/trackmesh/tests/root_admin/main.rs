@@ -6,6 +6,7 @@ mod epochs;
 mod released_tier;
 mod rig;
 mod units;
+mod users;
 
 use std::{
     fs,

@@ -4,7 +4,7 @@ use prost::{Message, Oneof};
 use trackmesh_types::{
     CREW_CHANGE_WINDOW, Classification, CrewAnswer, CrewChange, CrewOutcome, CrewRequest, Cycle,
     FixedPoint, GeoPoint, MAX_CREW_CHANGE_ID, MarkPatch, NodeId, Sighting, Source, TrackId,
-    TrackReference,
+    TrackReference, parse_account_name,
 };
 
 use crate::DecodeError;
@@ -63,6 +63,8 @@ struct ChangeMessage {
     expected: Option<PatchMessage>,
     #[prost(message, optional, tag = "5")]
     reference: Option<ReferenceMessage>,
+    #[prost(string, optional, tag = "6")]
+    author: Option<String>,
 }
 
 #[derive(Message)]
@@ -170,7 +172,7 @@ impl CrewMessage {
 }
 
 fn write_change(
-    CrewChange { id, track, changes, expected, reference }: CrewChange,
+    CrewChange { id, author, track, changes, expected, reference }: CrewChange,
 ) -> ChangeMessage {
     let write_patch = |MarkPatch { name, classification, note, watched }| {
         let code = CLASSIFICATIONS.iter().position(|&known| Some(known) == classification);
@@ -187,6 +189,7 @@ fn write_change(
     };
     ChangeMessage {
         id,
+        author,
         track: track.0,
         changes: changes.map(write_patch),
         expected: Some(write_patch(expected)),
@@ -195,9 +198,12 @@ fn write_change(
 }
 
 fn read_change(message: ChangeMessage) -> Option<CrewChange> {
-    let ChangeMessage { id, track, changes, expected, reference } = message;
+    let ChangeMessage { id, author, track, changes, expected, reference } = message;
     (id <= MAX_CREW_CHANGE_ID).then_some(CrewChange {
         id,
+        author: read_optional(author, |name| {
+            parse_account_name(&name).ok().filter(|it| *it == name)
+        })?,
         track: TrackId(track),
         changes: read_optional(changes, read_patch)?,
         expected: read_patch(expected?)?,
@@ -247,6 +253,7 @@ mod tests {
         let position = FixedPoint { lat_e5: 3, lon_e5: -3 };
         let change = CrewChange {
             id: 5,
+            author: None,
             track: TrackId(9),
             changes: Some(MarkPatch {
                 name: Some("A".into()),
@@ -262,12 +269,17 @@ mod tests {
             }),
         };
         let removal = CrewChange { changes: None, reference: None, ..change.clone() };
+        let personal = CrewChange { author: Some("bo".into()), ..removal.clone() };
         let outcomes = vec![
             (5, CrewOutcome::Saved(Cycle(7))),
             (6, CrewOutcome::Refused("no".to_owned())),
             (7, CrewOutcome::Unmatched(Cycle(8))),
         ];
         vec![
+            (
+                CrewMessage::Request(CrewRequest { changes: vec![personal], is_settled: false }),
+                vec![10, 14, 10, 12, 8, 5, 16, 9, 34, 2, 32, 0, 50, 2, 98, 111],
+            ),
             (
                 CrewMessage::Request(CrewRequest { changes: vec![change], is_settled: true }),
                 vec![

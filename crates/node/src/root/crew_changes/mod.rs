@@ -15,7 +15,6 @@ use trackmesh_replication::Replica;
 use trackmesh_types::{
     Author, AuthorKind, CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome,
     CrewRequest, Cycle, Instant, MAX_CREW_CHANGE_ID, NodeId, Picture, StateTableId,
-    WRITE_TOKEN_ACCOUNT,
 };
 use trackmesh_wire::messages::crew_changes::CrewMessage;
 
@@ -84,7 +83,7 @@ impl CrewChanges {
                     continue;
                 };
                 applied_count += 1;
-                let author = &Author::new(AuthorKind::Crew, WRITE_TOKEN_ACCOUNT);
+                let author = &Author::new(AuthorKind::Crew, change.get_author_name());
                 let issuer = Issuer { author, node: radar, event_time_ms: Some(change.id as i64) };
                 let events = describe_annotation_changes(&old_annotations, &picture.annotations);
                 append_records(picture, issuer, events);

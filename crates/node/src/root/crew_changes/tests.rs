@@ -43,7 +43,7 @@ fn build_name_patch(name: &str) -> MarkPatch {
 
 fn build_renaming(id: CrewChangeId, old_name: &str, name: &str) -> CrewChange {
     let (changes, expected) = (Some(build_name_patch(name)), build_name_patch(old_name));
-    CrewChange { id, track: TRACK, changes, expected, reference: None }
+    CrewChange { id, author: None, track: TRACK, changes, expected, reference: None }
 }
 
 /// Returns the picture that a new leader builds from the log entry of `base`.

@@ -1,0 +1,158 @@
+//! Serves the audit log, and adds to it the events that are not changes of the picture.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{State, rejection::JsonRejection},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::json;
+use trackmesh_formats::audit_json::AuditPageJson;
+use trackmesh_types::{AuditEvent, AuditPage, Author, BoundingBox, Cycle, Scope};
+
+use crate::{
+    accounts::SavedAccess,
+    connection::Connection,
+    edits::{limit_changes, send_edit},
+    error::ApiError,
+    hub::Hub,
+    job::run_job,
+    message::{NoParameters, Parameters},
+    pending_events::{PendingEvent, read_event_files},
+    saved_epoch::{SavedEpoch, create_refill_error},
+};
+
+const MAX_CONCURRENT_EXPORTS: usize = 16;
+const MAX_SELECTION_LENGTH: usize = 2000;
+const SUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
+/// Leaves most of the edits of a picture to officers.
+const MAX_SUBMISSION_COUNT: usize = 32;
+
+pub fn build_router() -> Router<Arc<Hub>> {
+    let exports = Router::new().route("/v1/exports", post(post_export));
+    limit_changes(exports, MAX_CONCURRENT_EXPORTS).route("/v1/audit", get(get_audit_page))
+}
+
+/// Also returns whether the majority has confirmed that no newer state exists.
+pub async fn read_saved_access(hub: &Hub) -> Result<(SavedAccess, bool), ApiError> {
+    if hub.history.is_none() {
+        return Err(ApiError::from_not_found("only a root replica keeps users and the audit log"));
+    }
+    let newest = hub.read_newest(Some(BoundingBox::EMPTY)).await.ok();
+    let saved = hub.accounts.get_saved();
+    let cycle = saved.cycle.ok_or_else(create_refill_error)?;
+    let is_confirmed = newest.is_some_and(|newest| {
+        newest.picture.scope == Scope::Global && newest.picture.cycle <= cycle
+    });
+    Ok((saved, is_confirmed))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AuditQuery {
+    cycle: Option<u64>,
+    epoch: Option<String>,
+}
+
+async fn get_audit_page(
+    State(hub): State<Arc<Hub>>,
+    Extension(connection): Extension<Connection>,
+    query: Parameters<AuditQuery>,
+) -> Result<Json<AuditPageJson>, ApiError> {
+    let AuditQuery { cycle, epoch } = query?.0;
+    connection.lower_priority().await;
+    let archive = SavedEpoch::open(&hub, epoch.as_deref()).await?;
+    let (page, is_confirmed) = if cycle.is_none() && archive.is_current {
+        let (saved, is_confirmed) = read_saved_access(&hub).await?;
+        (saved.state.audit, is_confirmed)
+    } else {
+        (read_archived_page(archive, cycle.map(Cycle)).await?, true)
+    };
+    Ok(Json(AuditPageJson::new(&page, is_confirmed)))
+}
+
+/// Without `cycle`, reads the newest picture. A picture that the node has pulled has no page, so
+/// this never takes one from memory.
+async fn read_archived_page(
+    archive: SavedEpoch,
+    cycle: Option<Cycle>,
+) -> Result<AuditPage, ApiError> {
+    let summary = archive.read_range_up_to(cycle.unwrap_or_default()).await?.summary;
+    let cycle = cycle.or(summary.cycles.map(|cycles| *cycles.end())).unwrap_or_default();
+    let SavedEpoch { hub, history, .. } = archive;
+    let read_page = move || {
+        let mut page = None;
+        history.visit_pictures(cycle..=cycle, &mut |picture| {
+            page = Some(picture.root_state.access.audit.clone());
+        })?;
+        Ok(page)
+    };
+    hub.run_slow_job(read_page).await?.ok_or_else(|| {
+        ApiError::from_not_found(format!("cycle {cycle} was not saved, or has expired"))
+    })
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ExportRequest {
+    selection: String,
+}
+
+async fn post_export(
+    State(hub): State<Arc<Hub>>,
+    Extension(author): Extension<Author>,
+    _: NoParameters,
+    body: Result<Json<ExportRequest>, JsonRejection>,
+) -> Result<Response, ApiError> {
+    let selection = body?.0.selection;
+    if selection.chars().count() > MAX_SELECTION_LENGTH || selection.contains(char::is_control) {
+        return Err(ApiError::from_bad_request(format!(
+            "selection must have at most {MAX_SELECTION_LENGTH} characters, and no control character"
+        )));
+    }
+    let event = AuditEvent::new("archive.export", "archive").with_field("selection", "", selection);
+    // A client that disconnects does not cancel the record.
+    let cycle =
+        tokio::spawn(record_event(hub, author, event)).await.map_err(std::io::Error::other)??;
+    let status = if cycle.is_some() { StatusCode::OK } else { StatusCode::ACCEPTED };
+    Ok((status, Json(json!({ "cycle": cycle }))).into_response())
+}
+
+/// Returns the cycle that holds `event`, or `None` if it waits on the disk for a majority.
+pub async fn record_event(
+    hub: Arc<Hub>,
+    author: Author,
+    event: AuditEvent,
+) -> Result<Option<Cycle>, ApiError> {
+    let pending = PendingEvent::new(author.clone(), event.clone());
+    if let Ok(cycle) = send_edit(&hub, author.clone(), pending.to_edit()).await {
+        return Ok(Some(cycle));
+    }
+    let directory = hub.config.audit_directory.clone();
+    let write_file = move || pending.write_file(&directory.ok_or(std::io::ErrorKind::NotFound)?);
+    run_job(write_file).await.map(|_| None).map_err(|error| {
+        tracing::error!(?error, ?author, ?event, "cannot keep an event for the audit log");
+        ApiError::from_unavailable("this root has no majority, and cannot keep the audit event")
+    })
+}
+
+/// Runs on a root for as long as the server.
+pub async fn submit_pending_events(hub: Arc<Hub>) {
+    while let Some(directory) = hub.config.audit_directory.clone() {
+        let events = run_job(move || read_event_files(&directory, MAX_SUBMISSION_COUNT)).await;
+        let submit_event = async |(path, event): (_, PendingEvent)| {
+            let edit = event.to_edit();
+            if send_edit(&hub, event.author, edit).await.is_ok() {
+                // After a failure the event is submitted again, and the leader ignores it.
+                let _ = run_job(move || fs::remove_file::<std::path::PathBuf>(path)).await;
+            }
+        };
+        join_all(events.unwrap_or_default().into_iter().map(submit_event)).await;
+        tokio::time::sleep(SUBMISSION_INTERVAL).await;
+    }
+}
