@@ -294,6 +294,7 @@ paths:
                         changes:
                           type: [object, "null"]
                           description: The fields of a mark, null where unchanged. Null for a removal.
+                        author: { type: string }
                         nonce: { type: [string, "null"], description: Of its Change-Id. }
                         state: { enum: [pending, saved, unmatched, refused] }
                         cycle: { type: [integer, "null"] }
@@ -381,6 +382,219 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Confirmation" }
         default: { $ref: "#/components/responses/ChangeError" }
+  /v1/login:
+    get:
+      operationId: getLogin
+      summary: Whether this node takes passwords
+      security: []
+      responses:
+        "200":
+          description: The answer
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [enabled]
+                properties:
+                  enabled: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: logIn
+      summary: Opens a session, also without a majority. 429 after too many wrong passwords
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, password]
+              properties:
+                name: { type: string }
+                password: { type: string }
+      responses:
+        "200":
+          description: The session
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, name, role, expiry_cycle]
+                properties:
+                  token: { type: string }
+                  name: { type: string }
+                  role: { $ref: "#/components/schemas/Role" }
+                  expiry_cycle: { $ref: "#/components/schemas/Cycle" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/logout:
+    post:
+      operationId: logOut
+      summary: Ends the session of the request
+      security: [{ token: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/users:
+    get:
+      operationId: getUsers
+      summary: The users. Administrators only
+      security: [{ token: [] }]
+      responses:
+        "200":
+          description: The users
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [users, cycle, confirmed]
+                properties:
+                  users: { type: array, items: { $ref: "#/components/schemas/User" } }
+                  cycle: { $ref: "#/components/schemas/Cycle" }
+                  confirmed: { type: boolean, description: False if no majority confirms that this is the newest. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/users/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    put:
+      operationId: addUser
+      summary: Adds a user; 409 if the name exists. Administrators only
+      security: [{ token: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role]
+              properties:
+                role: { $ref: "#/components/schemas/Role" }
+                password: { type: string, minLength: 12, maxLength: 256 }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/users/{name}/role:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    put:
+      operationId: setRole
+      summary: Changes the role. Administrators only
+      security: [{ token: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role]
+              properties:
+                role: { $ref: "#/components/schemas/Role" }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/users/{name}/password:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    put:
+      operationId: setPassword
+      summary: Sets the password and ends the sessions. That user or an administrator
+      security: [{ token: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [password]
+              properties:
+                password: { type: string, minLength: 12, maxLength: 256 }
+                current_password: { type: string, description: Required for your own. }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/users/{name}/revocation:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    put:
+      operationId: revokeUser
+      summary: Revokes the user. Administrators only
+      security: [{ token: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+    delete:
+      operationId: reinstateUser
+      summary: Reinstates the user. Administrators only
+      security: [{ token: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/users/{name}/tokens/{label}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+      - { name: label, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    put:
+      operationId: addToken
+      summary: Creates a personal token. A session of that user, or an administrator
+      security: [{ token: [] }]
+      responses:
+        "200":
+          description: The only copy of the token
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, cycle]
+                properties:
+                  token: { type: string }
+                  cycle: { $ref: "#/components/schemas/Cycle" }
+        default: { $ref: "#/components/responses/ChangeError" }
+    delete:
+      operationId: deleteToken
+      summary: Deletes a personal token. That user or an administrator
+      security: [{ token: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/audit:
+    get:
+      operationId: getAuditPage
+      summary: A page of the audit log. Officers, on roots only
+      parameters:
+        - name: cycle
+          in: query
+          description: The page that ends at this saved cycle, by default the newest. 404 if it has expired.
+          schema: { $ref: "#/components/schemas/Cycle" }
+        - $ref: "#/components/parameters/epoch"
+      responses:
+        "200":
+          description: The records, newest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, earlier_cycle, confirmed]
+                properties:
+                  records: { type: array, items: { $ref: "#/components/schemas/AuditRecord" } }
+                  earlier_cycle: { type: [integer, "null"], description: The `cycle` of the preceding page. }
+                  confirmed: { type: boolean, description: False if no majority confirms that this is the newest. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/exports:
+    post:
+      operationId: recordExport
+      summary: Adds an export to the audit log. Roots only
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [selection]
+              properties:
+                selection: { type: string, maxLength: 2000 }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        "202": { description: The record waits on this root for a majority }
+        default: { $ref: "#/components/responses/ChangeError" }
   /v1/status:
     get:
       operationId: getStatus
@@ -411,6 +625,7 @@ paths:
                   replica_urls: { type: array, items: { type: string } }
                   narration: { type: [string, "null"] }
                   has_coastline: { type: boolean }
+                  user: { type: [object, "null"], description: The `name` and `role` of a named user. }
                   radar: { type: [integer, "null"], description: The ID of this node if it is a radar. }
                   feed_faults:
                     type: object
@@ -435,7 +650,7 @@ paths:
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }
-    writeToken: { type: http, scheme: bearer }
+    writeToken: { type: http, scheme: bearer, description: The write token or that of an officer. }
   parameters:
     change_id:
       name: Change-Id
@@ -519,6 +734,36 @@ components:
         400, 413 and 415 bad input, 401 and 403 write token, 404 not a root, 409 conflict or limit, 429 too
         many changes, 503 no majority, 504 unconfirmed and safe to repeat
   schemas:
+    Role: { enum: [viewer, officer, administrator] }
+    User:
+      type: object
+      required: [name, role, revoked, has_password, tokens]
+      properties:
+        name: { type: string }
+        role: { $ref: "#/components/schemas/Role" }
+        revoked: { type: boolean }
+        has_password: { type: boolean }
+        tokens: { type: array, items: { type: string }, description: Their labels. }
+    AuditRecord:
+      type: object
+      required: [sequence, cycle, time, event_time, author, author_kind, node, action, subject, fields]
+      properties:
+        sequence: { type: integer, description: Counts from 1 without gaps. }
+        cycle: { $ref: "#/components/schemas/Cycle" }
+        time: { type: integer, description: The Unix second of that cycle. }
+        event_time: { type: [integer, "null"], description: By the clock of `node`; set if it can precede `time`. }
+        author: { type: string }
+        author_kind: { enum: [user, operator, crew, anonymous] }
+        node: { type: integer, description: The root or radar that took the command. }
+        action: { type: string }
+        subject: { type: string }
+        fields:
+          type: array
+          items:
+            type: object
+            description: An empty text is an absent value.
+            required: [name, old, new]
+            properties: { name: { type: string }, old: { type: string }, new: { type: string } }
     Cycle: { type: integer, minimum: 0, description: The number of a picture. It always increases. }
     Time: { type: integer, description: Seconds since the Unix epoch. }
     TrackId:

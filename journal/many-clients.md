@@ -57,3 +57,13 @@ From publishing to decoded at one client, median of 30 pictures in ms, in three 
 
 The gain at 20,000 is within the noise. The list is edited in a serial pass first, which is a second pass
 over the memory, so a process with many clients keeps decoding serially once the pool is busy.
+
+## The mechanisms that were kept
+
+| mechanism | effect |
+|---|---|
+| A picture is split into tiles of 128 neighbouring tracks. A tile is encoded as JSON or GeoJSON at its first use | each track is encoded once a format, and an answer copies exactly the tracks of its `bbox`, in order of ID |
+| The whole picture in binary is the entry of the replica's log | no encoding for a client in step |
+| A binary area is a delta of its own tracks, with the shared sections of the radars | the cost follows the area, not the picture |
+| On a root, heartbeats and the whole picture in binary have their own threads | areas, text and replays do not queue before them. Binary areas precede text |
+| An answer leaves in chunks of 128 KiB | a client that does not read holds one chunk, and a share of the [limit](../docs/api.md#access) |
