@@ -87,14 +87,14 @@ fn takes_change(hub: &Hub, path: &str) -> bool {
 }
 
 fn find_required_role(is_read: bool, path: &str) -> Option<UserRole> {
-    Some(match path {
-        "/v1/login" => return None,
-        "/v1/users" => UserRole::Administrator,
-        "/v1/audit" => UserRole::Officer,
-        "/v1/logout" | "/v1/exports" => UserRole::Viewer,
-        // Their handlers require an administrator, except for a user's own credentials.
-        _ if path.starts_with("/v1/users/") => UserRole::Viewer,
-        _ if path.starts_with("/v1/admin/") => UserRole::Administrator,
+    let mut segments = path.split('/').skip(2);
+    Some(match (segments.next().unwrap_or_default(), segments.nth(1)) {
+        ("login", _) => return None,
+        // The handlers require an administrator, except for a user's own.
+        ("users", Some("password" | "tokens")) => UserRole::Viewer,
+        ("users" | "admin", _) => UserRole::Administrator,
+        ("audit", _) => UserRole::Officer,
+        ("logout" | "exports", _) => UserRole::Viewer,
         _ if is_read => UserRole::Viewer,
         _ => UserRole::Officer,
     })

@@ -44,8 +44,11 @@ impl PendingEvent {
         let path = directory.join(format!("{FILE_PREFIX}{}-{nonce}.json", self.time_ms));
         replace_file(&path, &serde_json::to_vec(self)?)?;
         // The root must be able to read the file of a command that ran under `sudo`.
-        fs::set_permissions(&path, Permissions::from_mode(0o644))?;
-        Ok(path)
+        match fs::set_permissions(&path, Permissions::from_mode(0o644)) {
+            // The root may already have saved the event.
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(path),
+        }
     }
 }
 

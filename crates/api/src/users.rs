@@ -42,14 +42,17 @@ type ChangeResult = Result<Response, ApiError>;
 
 pub fn build_router() -> Router<Arc<Hub>> {
     let changes = Router::new()
-        .route("/v1/logout", post(post_logout))
         .route("/v1/users/{name}", put(put_user))
         .route("/v1/users/{name}/role", put(put_role))
+        .route("/v1/users/{name}/revocation", put(put_revocation).delete(delete_revocation));
+    // With a shared limit, a user could hold off their own revocation.
+    let own_changes = Router::new()
+        .route("/v1/logout", post(post_logout))
         .route("/v1/users/{name}/password", put(put_password))
-        .route("/v1/users/{name}/revocation", put(put_revocation).delete(delete_revocation))
         .route("/v1/users/{name}/tokens/{label}", put(put_token).delete(delete_token));
     let login = Router::new().route("/v1/login", get(get_login).post(post_login));
     limit_changes(changes, MAX_CONCURRENT_CHANGES)
+        .merge(limit_changes(own_changes, MAX_CONCURRENT_CHANGES))
         .merge(limit_changes(login, MAX_CONCURRENT_LOGINS))
         .route("/v1/users", get(get_users))
 }

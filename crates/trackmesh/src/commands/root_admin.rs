@@ -95,8 +95,11 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, config: &Config) -> anyhow::Result<Outcome> {
+        let changes_tier = !matches!(self, Self::Backup { .. });
         match self.describe_change(config) {
-            Some(event) => run_recorded(config, event, || self.execute_command(config)),
+            Some(event) => {
+                run_recorded(config, event, changes_tier, || self.execute_command(config))
+            }
             None => self.execute_command(config),
         }
     }

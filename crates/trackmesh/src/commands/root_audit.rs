@@ -21,35 +21,36 @@ use super::{
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Runs `command`, and adds to `event` its failure and what it has changed.
+/// Runs `command`, and adds to `event` its failure, and with `changes_tier` what it has changed.
 pub fn run_recorded(
     config: &Config,
     event: AuditEvent,
+    changes_tier: bool,
     command: impl FnOnce() -> anyhow::Result<Outcome>,
 ) -> anyhow::Result<Outcome> {
     let fetch_status = || request_status(config, &AdminRequest::GetStatus).ok();
     let read_epoch = || {
         config.read_pin().map(|pin| pin.unwrap_or_default().epoch.to_string()).unwrap_or_default()
     };
-    let (old_status, old_epoch) = (fetch_status(), read_epoch());
+    let (old_status, old_epoch) = (changes_tier.then(fetch_status).flatten(), read_epoch());
     let result = command();
+    let new_status = fetch_status();
     // A command that fails on a running replica can still take effect.
     let failure = match &result {
         Ok(Outcome::Success) => None,
         Ok(_) => Some("incomplete".to_owned()),
-        Err(_) if old_status.is_none() => return result,
+        Err(_) if old_status.is_none() && new_status.is_none() => return result,
         Err(error) => Some(format!("{error:#}")),
     };
-    let statuses = old_status.and_then(|old| Some([old, fetch_status()?]));
     let mut event = event.with_field("epoch", old_epoch, read_epoch());
-    if let Some([old, new]) = &statuses {
+    if let (Some(old), Some(new)) = (&old_status, &new_status) {
         event = event
             .with_field("members", join_ids(&old.replica.members), join_ids(&new.replica.members))
             .with_field("retention_cycles", format_retention(old), format_retention(new))
             .with_field("retired", old.replica.epoch.is_retired, new.replica.epoch.is_retired);
     }
     let is_saving =
-        statuses.is_some_and(|[_, new]| new.is_leader_reachable && !new.replica.epoch.is_retired);
+        new_status.is_some_and(|it| it.is_leader_reachable && !it.replica.epoch.is_retired);
     record_event(config, event.with_parameter("error", failure), is_saving);
     result
 }
