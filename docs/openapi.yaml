@@ -216,6 +216,58 @@ paths:
             application/geo+json: {}
             application/octet-stream: {}
         default: { $ref: "#/components/responses/Error" }
+  /v1/visits:
+    get:
+      operationId: getVisits
+      summary: The tracks that were in a circle, or had an address. Needs circle, mmsi or icao. Roots only
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+        - { name: from, in: query, description: By default one hour before `to`., schema: { $ref: "#/components/schemas/Cycle" } }
+        - { name: to, in: query, description: By default the newest saved cycle., schema: { $ref: "#/components/schemas/Cycle" } }
+        - { name: circle, in: query, description: "Latitude, longitude and radius in metres", example: "63.71,4.25,2000", schema: { type: string } }
+        - { name: mmsi, in: query, schema: { type: string, pattern: "^[0-9]{1,9}$" } }
+        - { name: icao, in: query, schema: { type: string, pattern: "^[0-9A-Fa-f]{1,6}$" } }
+        - { name: domain, in: query, description: A track of unknown domain always matches., schema: { enum: [surface, air, unknown] } }
+      responses:
+        "200":
+          description: The searched cycles, and the tracks in the order of their first match
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, visits]
+                properties:
+                  from: { $ref: "#/components/schemas/Cycle" }
+                  to: { $ref: "#/components/schemas/Cycle" }
+                  visits:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: { $ref: "#/components/schemas/TrackId" }
+                        domain: { enum: [surface, air, unknown] }
+                        first_cycle: { $ref: "#/components/schemas/Cycle" }
+                        last_cycle: { $ref: "#/components/schemas/Cycle" }
+                        first_time: { type: integer }
+                        last_time: { type: integer }
+                        mmsi: { type: [string, "null"] }
+                        icao: { type: [string, "null"] }
+                        transponder: { type: array, items: { type: string } }
+                        name: { type: string }
+                        callsign: { type: string }
+                        squawk: { type: [string, "null"] }
+                        ship_type: { type: [integer, "null"] }
+                        length_m: { type: [integer, "null"] }
+                        points:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              cycle: { $ref: "#/components/schemas/Cycle" }
+                              time: { type: integer }
+                              lat: { type: number }
+                              lon: { type: number }
+        default: { $ref: "#/components/responses/Error" }
   /v1/annotations:
     get:
       operationId: getAnnotations

@@ -123,7 +123,7 @@ export interface Timeline {
   first: number | null;
   last: number | null;
   gaps: TimeRange[];
-  spans: { last_cycle: number }[];
+  spans: { first_cycle: number; last_cycle: number; first_time: number }[];
 }
 
 export interface TimeLookup {

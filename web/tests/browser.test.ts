@@ -167,3 +167,27 @@ void test("the slider replays saved cycles, and Live returns", async () => {
   await waitForHeadline(page, "GLOBAL");
   assert.ok((await readShownTime(page)) >= liveTime);
 });
+
+void test("the past is searched by position and by MMSI, and a result replays its track", async () => {
+  const { tracks } = await fetchPath<Picture>(rootUrls, "/v1/picture");
+  const track = tracks.find(({ identity }) => identity?.transponder === "confirmed");
+  assert.ok(track?.identity?.mmsi);
+  await page.getByRole("button", { name: "Past", exact: true }).click();
+  const panel = page.getByRole("region", { name: "Past" });
+  const search = async (subject: string) => {
+    await panel.getByLabel("Position or MMSI").fill(subject);
+    await panel.getByRole("button", { name: "Search" }).click();
+  };
+  await search("<b>1</b>");
+  await panel.getByText("Not a position").waitFor();
+  await search(`MMSI ${track.identity.mmsi}`);
+  const row = panel.getByRole("button", { name: track.identity.mmsi }).last();
+  await row.waitFor();
+  await search("-43.5, 100");
+  await panel.getByText("Tracks found: 0").waitFor();
+  await panel.getByLabel("Radius").fill("0,1");
+  await search(`${track.lat}, ${track.lon}`);
+  await row.click();
+  await waitForHeadline(page, "REPLAY");
+  await page.getByRole("heading", { name: `Track ${track.id}` }).waitFor();
+});

@@ -3,10 +3,12 @@
 use std::{
     io,
     ops::{Range, RangeInclusive},
+    path::PathBuf,
     sync::Arc,
 };
 
 use trackmesh_archive::{Archive, ArchiveError, ArchiveReader, StoredEpochs};
+use trackmesh_index::{ArchiveIndex, IndexMaintenance, spawn_maintenance};
 use trackmesh_types::{Cycle, EpochId, Picture, Timeline, TrackId};
 
 use crate::{History, HistorySummary, TrackHistory};
@@ -16,12 +18,19 @@ pub struct ArchiveHistory {
     reader: ArchiveReader,
     epoch: EpochId,
     stored_epochs: StoredEpochs,
+    index: Option<(PathBuf, Arc<IndexMaintenance>)>,
 }
 
 impl ArchiveHistory {
     pub fn new(archive: &Archive) -> Self {
         let (epoch, stored_epochs) = (archive.get_epoch(), archive.get_stored_epochs());
-        Self { reader: archive.create_reader(), epoch, stored_epochs }
+        Self { reader: archive.create_reader(), epoch, stored_epochs, index: None }
+    }
+
+    /// Starts a thread that keeps an index of the archive in `directory`.
+    pub fn with_index(self, directory: PathBuf) -> io::Result<Self> {
+        let index = ArchiveIndex::new(self.reader.clone(), &directory, self.epoch);
+        Ok(Self { index: Some((directory, Arc::new(spawn_maintenance(index)?))), ..self })
     }
 
     fn wrap_reader(
@@ -29,10 +38,10 @@ impl ArchiveHistory {
         epoch: EpochId,
         reader: Result<Option<ArchiveReader>, ArchiveError>,
     ) -> io::Result<Option<Arc<dyn History>>> {
-        let stored_epochs = self.stored_epochs.clone();
+        let (stored_epochs, index) = (self.stored_epochs.clone(), self.index.clone());
         Ok(reader
             .map_err(convert_error)?
-            .map(|reader| Arc::new(Self { reader, epoch, stored_epochs }) as _))
+            .map(|reader| Arc::new(Self { reader, epoch, stored_epochs, index }) as _))
     }
 }
 
@@ -88,10 +97,15 @@ impl History for ArchiveHistory {
         let history = self.reader.read_track_history(id, from, to).map_err(convert_error)?;
         Ok(TrackHistory { points: history.points, ended: history.ends, times: history.times })
     }
+
+    fn get_index(&self) -> Option<ArchiveIndex> {
+        let (directory, _) = self.index.as_ref()?;
+        Some(ArchiveIndex::new(self.reader.clone(), directory, self.epoch))
+    }
 }
 
 /// A cause that names a file goes to the log and not to the client.
-fn convert_error(error: ArchiveError) -> io::Error {
+pub fn convert_error(error: ArchiveError) -> io::Error {
     if let ArchiveError::MissingCycles { .. } | ArchiveError::Unchecked = error {
         return io::Error::new(
             io::ErrorKind::ResourceBusy,

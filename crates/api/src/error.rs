@@ -58,6 +58,7 @@ impl From<io::Error> for ApiError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::ResourceBusy => Self::from_unavailable(error),
+            io::ErrorKind::QuotaExceeded => Self::from_bad_request(error),
             _ => Self::new(StatusCode::INTERNAL_SERVER_ERROR, error),
         }
     }

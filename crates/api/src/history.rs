@@ -59,6 +59,11 @@ pub trait History: Send + Sync {
 
     /// Returns the history of track `id`, which continues in the track that it merged into.
     fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory>;
+
+    /// Returns the index of these pictures, if they have one.
+    fn get_index(&self) -> Option<trackmesh_index::ArchiveIndex> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -43,6 +43,7 @@ mod tiles;
 mod timeline;
 mod tls;
 mod users;
+mod visits;
 
 pub use archive::ArchiveHistory;
 pub use config::{ApiConfig, Tour};

@@ -40,6 +40,7 @@ pub fn build_router(hub: Arc<Hub>) -> Router {
     Router::new()
         .route("/v1/pictures/{cycle}", get(saved::get_saved_picture))
         .route("/v1/tracks/{id}", get(saved::get_track_history))
+        .route("/v1/visits", get(crate::visits::get_visits))
         .route("/v1/partitions/{id}", get(partitions::get_segment))
         .route_layer(record_read)
         .route("/v1/picture", get(get_picture))

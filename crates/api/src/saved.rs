@@ -218,33 +218,10 @@ pub async fn get_track_history(
     let (id, query) = (id?.parse::<TrackId>().map_err(ApiError::from_bad_request)?, query?);
     let saved = SavedEpoch::open(&hub, query.epoch.as_deref()).await?;
     let history = saved.history.clone();
-    if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
-        return Err(ApiError::from_bad_request("from must not be greater than to"));
-    }
-    let range = match query.to.or(query.from) {
-        Some(cycle) => saved.read_range_up_to(Cycle(cycle)).await?,
-        None => saved.read_range().await?,
-    };
-    let is_start_missing = range.summary.is_start_missing();
-    let (first, last) = range.summary.cycles.map(RangeInclusive::into_inner).unwrap_or_default();
-    let to = query.to.map_or(last, Cycle).min(last);
-    // Cycle numbers jump with a wrong clock, so their difference does not measure a range.
-    let subtract_saved_cycles = |cycle_count| {
-        let history = history.clone();
-        hub.run_slow_job(move || history.subtract_saved_cycles(to, cycle_count))
-    };
-    let from = match query.from {
-        Some(from) => Cycle(from),
-        None => subtract_saved_cycles(DEFAULT_TRACK_CYCLES).await?,
-    };
-    if from < first && is_start_missing {
-        return Err(ApiError::from_unavailable(format!(
-            "this replica lacks its history before cycle {first}"
-        )));
-    }
-    let from = from.max(first);
+    let (from, to) =
+        saved.resolve_cycles(query.from, query.to, DEFAULT_TRACK_CYCLES).await?.into_inner();
     if to.cycles_since(from) > MAX_TRACK_CYCLES
-        && from < subtract_saved_cycles(MAX_TRACK_CYCLES).await?
+        && from < saved.subtract_saved_cycles(to, MAX_TRACK_CYCLES).await?
     {
         return Err(ApiError::from_bad_request(format!(
             "from={from} and to={to} span more than {MAX_TRACK_CYCLES} saved cycles"

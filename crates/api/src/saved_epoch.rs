@@ -1,6 +1,10 @@
 //! The history of one epoch on a root replica, and how far it is known to be complete.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use tokio::time::Instant;
 use trackmesh_types::{
@@ -145,6 +149,47 @@ impl SavedEpoch {
             tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
         }
         Err(ApiError::from_unavailable("this replica may lack the newest saved cycles"))
+    }
+
+    /// Limits the parameters `from` and `to` to the saved cycles. By default `to` is the newest, and
+    /// `from` is `default_cycle_count` saved cycles before it.
+    pub async fn resolve_cycles(
+        &self,
+        from: Option<u64>,
+        to: Option<u64>,
+        default_cycle_count: u64,
+    ) -> Result<RangeInclusive<Cycle>, ApiError> {
+        if from.zip(to).is_some_and(|(from, to)| from > to) {
+            return Err(ApiError::from_bad_request("from must not be greater than to"));
+        }
+        let range = match to.or(from) {
+            Some(cycle) => self.read_range_up_to(Cycle(cycle)).await?,
+            None => self.read_range().await?,
+        };
+        let is_start_missing = range.summary.is_start_missing();
+        let (first, last) =
+            range.summary.cycles.map(RangeInclusive::into_inner).unwrap_or_default();
+        let to = to.map_or(last, Cycle).min(last);
+        let from = match from {
+            Some(from) => Cycle(from),
+            None => self.subtract_saved_cycles(to, default_cycle_count).await?,
+        };
+        if from < first && is_start_missing {
+            return Err(ApiError::from_unavailable(format!(
+                "this replica lacks its history before cycle {first}"
+            )));
+        }
+        Ok(from.max(first)..=to)
+    }
+
+    /// Cycle numbers jump with a wrong clock, so their difference does not measure a range.
+    pub async fn subtract_saved_cycles(
+        &self,
+        end: Cycle,
+        cycle_count: u64,
+    ) -> Result<Cycle, ApiError> {
+        let history = self.history.clone();
+        self.hub.run_slow_job(move || history.subtract_saved_cycles(end, cycle_count)).await
     }
 
     pub async fn read_timeline(&self, exact_cycles: Range<Cycle>) -> Result<Timeline, ApiError> {

@@ -166,6 +166,11 @@ impl SegmentFile {
         Some(Self { path, span, length: entry.length, ..Self::default() })
     }
 
+    /// Ignores what is known of the pictures, which a reader can add at any time.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        (&self.path, self.span, self.length) == (&other.path, other.span, other.length)
+    }
+
     pub fn extend_by(&mut self, entries: &[Entry]) {
         let cycles = entries.iter().filter_map(Entry::get_picture).map(|picture| picture.cycle);
         self.short_gaps.extend(list_short_gaps([self.span.last_cycle].into_iter().chain(cycles)));

@@ -209,7 +209,7 @@ impl History {
         }
         let mut catalog = self.store.lock_catalog();
         let remove_file = |files: &mut BTreeMap<u64, SegmentFile>| {
-            if files.get(&first_index) == Some(&file) {
+            if files.get(&first_index).is_some_and(|it| it.is_same_file(&file)) {
                 files.remove(&first_index);
             }
         };

@@ -8,11 +8,11 @@ use std::{
 };
 
 use trackmesh_types::{Cycle, EpochId, Picture, SECONDS_PER_DAY, Timeline, TrackId};
-use trackmesh_wire::decode_picture;
 
 use crate::{
     ArchiveError, FileSystem,
     catalog::{SegmentFile, Store, contains_archive, list_log_paths},
+    replay::{Replay, ReplayCache},
     segment::{Segment, contains_commit_mark},
     timeline::TimelineCache,
     track_history::{TrackHistory, read_track_history},
@@ -24,14 +24,13 @@ const MAX_COUNTED_SEGMENT_COUNT: usize = 1024;
 /// Clones share one cache.
 #[derive(Clone)]
 pub struct ArchiveReader {
-    store: Store,
-    /// The last query for a picture, from which one for a later cycle continues.
-    last_replay: Arc<Mutex<Option<Replay>>>,
+    pub(crate) store: Store,
+    replays: Arc<Mutex<ReplayCache>>,
     timeline_cache: Arc<Mutex<TimelineCache>>,
     /// No writer checks the segments.
     is_unmaintained: bool,
     /// A damaged segment of the log, which can hold any cycle after those of the catalog.
-    damaged_log_path: Option<String>,
+    pub(crate) damaged_log_path: Option<String>,
     /// Replaces the epoch of each picture.
     epoch_label: Option<EpochId>,
 }
@@ -50,37 +49,11 @@ pub struct ArchiveStatistics {
     pub days_left: Option<f64>,
 }
 
-/// A position in the pictures of one segment.
-struct Replay {
-    segment: Segment,
-    decoded_count: usize,
-    picture: Option<Arc<Picture>>,
-}
-
-impl Replay {
-    fn can_reach(&self, cycle: Cycle) -> bool {
-        let has_passed = self.picture.as_ref().is_none_or(|picture| picture.cycle > cycle);
-        !has_passed && cycle <= self.segment.compute_span().last_cycle
-    }
-
-    /// Moves to the first picture at or after `cycle`.
-    fn advance_to(&mut self, cycle: Cycle) -> Result<(), ArchiveError> {
-        for encoded in self.segment.iterate_pictures().skip(self.decoded_count) {
-            if self.picture.as_ref().is_some_and(|picture| picture.cycle >= cycle) {
-                break;
-            }
-            self.picture = Some(Arc::new(decode_picture(&encoded.bytes, self.picture.as_deref())?));
-            self.decoded_count += 1;
-        }
-        Ok(())
-    }
-}
-
 impl ArchiveReader {
     pub(crate) fn new(store: Store) -> Self {
         Self {
             store,
-            last_replay: Arc::default(),
+            replays: Arc::default(),
             timeline_cache: Arc::default(),
             is_unmaintained: false,
             damaged_log_path: None,
@@ -181,7 +154,7 @@ impl ArchiveReader {
     ) -> impl Iterator<Item = Result<Arc<Picture>, ArchiveError>> + use<> {
         // A cache of its own keeps other queries from resetting the position.
         let (reader, mut next_cycle) =
-            (Self { last_replay: Arc::default(), ..self.clone() }, Some(from));
+            (Self { replays: Arc::default(), ..self.clone() }, Some(from));
         std::iter::from_fn(move || {
             let result = reader.read_first_picture_from(next_cycle.take()?, to).transpose()?;
             if let Ok(picture) = &result {
@@ -198,11 +171,11 @@ impl ArchiveReader {
         cycle: Cycle,
         to: Cycle,
     ) -> Result<Option<Arc<Picture>>, ArchiveError> {
-        let cached = (self.lock_replay()).take_if(|replay| replay.can_reach(cycle));
+        let cached = self.lock_replays().take_nearest(cycle);
         let mut replay = match cached {
             Some(replay) => replay,
             None => match self.store.load_segment_from(cycle, to)? {
-                Some(segment) => Replay { segment, decoded_count: 0, picture: None },
+                Some(segment) => Replay::new(segment),
                 None => {
                     return self
                         .damaged_log_path
@@ -213,7 +186,7 @@ impl ArchiveReader {
         };
         replay.advance_to(cycle)?;
         let mut picture = replay.picture.clone().filter(|picture| picture.cycle >= cycle);
-        *self.lock_replay() = Some(replay);
+        self.lock_replays().insert_replay(replay);
         if let Some((picture, epoch)) = picture.as_mut().zip(self.epoch_label) {
             Arc::make_mut(picture).epoch = epoch;
         }
@@ -281,7 +254,7 @@ impl ArchiveReader {
         }
     }
 
-    fn lock_replay(&self) -> MutexGuard<'_, Option<Replay>> {
-        self.last_replay.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_replays(&self) -> MutexGuard<'_, ReplayCache> {
+        self.replays.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -5,8 +5,10 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 use reqwest::StatusCode;
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::runtime::Runtime;
+use trackmesh_formats::visits::{VisitJson, VisitsJson};
 use trackmesh_types::{
-    BoundingBox, Cycle, EpochId, NodeStatus, Picture, SegmentId, Timeline, TrackId,
+    BoundingBox, Cycle, EpochId, NodeStatus, Picture, SegmentId, Timeline, TrackId, TransponderId,
+    VisitQuery,
 };
 
 use crate::{
@@ -114,6 +116,23 @@ impl NodeClient {
             ("to", Some(cycles.end().to_string())),
         ];
         decode_pictures(&self.fetch_saved(&format!("/v1/tracks/{id}"), &parameters)?)
+    }
+
+    /// Returns the tracks that match `query`, in the order of their first match.
+    pub fn fetch_visits(&mut self, query: &VisitQuery) -> Result<Vec<VisitJson>, ClientError> {
+        let address = query.address.map(|address| match address {
+            TransponderId::Mmsi(_) => ("mmsi", Some(address.to_string())),
+            TransponderId::Icao(_) => ("icao", Some(address.to_string())),
+        });
+        let mut parameters = vec![
+            ("from", Some(query.cycles.start().to_string())),
+            ("to", Some(query.cycles.end().to_string())),
+            ("circle", query.circle.map(|circle| circle.to_string())),
+            ("domain", query.domain.map(|domain| format!("{domain:?}").to_lowercase())),
+        ];
+        parameters.extend(address);
+        let body = self.fetch_saved("/v1/visits", &parameters)?;
+        Ok(serde_json::from_slice::<VisitsJson>(&body)?.visits)
     }
 
     /// Returns false if a majority may have saved another picture for `time` than this replica.

@@ -19,3 +19,4 @@ pub mod toml_document;
 pub mod track_table;
 pub mod transponder;
 pub mod users_json;
+pub mod visits;

@@ -143,3 +143,44 @@ fn corrections_take_effect_in_the_exports_and_are_undone() {
     assert_eq!(save("list").trim(), "No correction is in force.");
     assert!(find_track().is_some_and(|track| track["suppressed"].is_null()));
 }
+
+#[test]
+fn find_and_export_give_the_saved_track_of_an_mmsi_and_of_a_circle() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| run_command(directory.path(), arguments);
+    let scenario = SCENARIO.replace("[1, 10] }", "[1, 10], transponder_share = 1 }");
+    fs::write(directory.path().join("tiny.toml"), scenario).unwrap();
+    let _launcher = Program::start(directory.path(), "up tiny.toml --forever --out run");
+    let (cycle, track) = wait_until("a global picture has a track with an MMSI", || {
+        let line = run("watch run --count 1 --format json --timeout-s 5").ok()?;
+        let picture: Value = serde_json::from_str(&line).unwrap();
+        let track =
+            picture["tracks"].as_array()?.iter().find(|it| it["identity"]["mmsi"].is_string());
+        Some((picture["cycle"].clone(), track.filter(|_| picture["scope"] == "global")?.clone()))
+    });
+    let [id, mmsi] = [&track["id"], &track["identity"]["mmsi"]].map(|it| it.as_str().unwrap());
+    let list_rows = |command: &str, filter: &str| {
+        let arguments = format!("{command} run --from {cycle} --to {cycle} {filter}");
+        let table = wait_until("a replica has the cycle", || run(&arguments).ok());
+        table.lines().skip(1).map(str::to_owned).collect::<Vec<_>>()
+    };
+    let rows = list_rows("find", &format!("--mmsi {mmsi}"));
+    assert!(rows.len() == 1 && rows[0].starts_with(&format!("{id},")), "{rows:?}");
+    assert!(rows[0].contains(&format!(",{cycle},{cycle},{mmsi},")), "{rows:?}");
+    let circle = format!("--circle {},{},2", track["lat"], track["lon"]);
+    assert_eq!(list_rows("find", &format!("{circle} --domain Surface")), rows);
+    assert!(list_rows("find", "--circle -10,-10,5000").is_empty());
+    assert_eq!(
+        list_rows("export", &format!("--mmsi {mmsi}")),
+        list_rows("export", &format!("--id {id}"))
+    );
+    for (arguments, cause) in [
+        ("find run", "--circle"),
+        ("find run --circle 63,4", "latitude,longitude,radius_m"),
+        ("find run --mmsi 1234567890", "nine digits"),
+        ("export run --icao ABCDEF", "holds the address ABCDEF"),
+    ] {
+        let (code, message) = run(arguments).unwrap_err();
+        assert!(code == Some(2) && message.contains(cause), "{message}");
+    }
+}

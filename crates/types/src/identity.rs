@@ -26,6 +26,19 @@ impl TransponderId {
         }
     }
 
+    /// Takes up to nine digits, since spreadsheets drop leading zeros.
+    pub fn parse_mmsi(text: &str) -> Result<Self, String> {
+        let mmsi = text.trim().parse().ok().filter(|&mmsi| mmsi < 1_000_000_000);
+        mmsi.map(Self::Mmsi).ok_or_else(|| format!("MMSI {text:?} is not a number of nine digits"))
+    }
+
+    pub fn parse_icao(text: &str) -> Result<Self, String> {
+        let address =
+            u32::from_str_radix(text.trim(), 16).ok().filter(|&address| address < 1 << 24);
+        (address.map(Self::Icao))
+            .ok_or_else(|| format!("ICAO address {text:?} is not six hexadecimal digits"))
+    }
+
     /// Returns whether it is that of a SART, MOB or EPIRB device.
     pub fn is_distress_beacon(self) -> bool {
         matches!(self, Self::Mmsi(970_000_000..975_000_000))

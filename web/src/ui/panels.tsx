@@ -17,9 +17,11 @@ import * as units from "../units";
 import { AccountPanel } from "./account";
 import { AuditPanel, showsAuditLog } from "./audit-panel";
 import { CorrectionsPanel } from "./corrections";
+import { showsVisits } from "../visits";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { SightingPanel } from "./sighting-panel";
 import { RulerPanel, TrackPanel } from "./track-panels";
+import { VisitPanel } from "./visit-panel";
 import { WatchPanel } from "./watch-panel";
 import { ZonePanel } from "./zone-panel";
 
@@ -50,6 +52,7 @@ export function Panels() {
       {state.selection.value && <TrackPanel selection={state.selection.value} frame={frame} />}
       {selectedSighting.value && <SightingPanel {...selectedSighting.value} />}
       {radar && <RadarPanel radar={radar} />}
+      {showsVisits.value && <VisitPanel />}
       {showsNetwork && <NetworkPanel />}
       {showsAuditLog.value && <AuditPanel />}
       {state.showsNetwork.value && state.replay.value && (

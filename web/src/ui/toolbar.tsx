@@ -9,6 +9,7 @@ import { runSearch } from "../search";
 import { selectTrack, toggleFollowing } from "../selection";
 import * as state from "../state";
 import { formatCount } from "../units";
+import { showsVisits } from "../visits";
 import { SearchMatches } from "./search-matches";
 
 const ZOOM_STEP = 1.6;
@@ -21,6 +22,7 @@ const ACTIONS: Record<string, (() => void) | undefined> = {
   f: () => (state.viewRequest.value = {}),
   c: toggleFollowing,
   l: returnToLive,
+  p: () => (showsVisits.value = !showsVisits.value),
   r: () => (state.showsRoster.value = !state.showsRoster.value),
   w: () => (marks.showsWatch.value = !marks.showsWatch.value),
   z: () => (marks.showsZones.value = !marks.showsZones.value),
@@ -64,6 +66,9 @@ export function Toolbar() {
         </KeyButton>
         <KeyButton shortcut="z" isPressed={marks.showsZones.value}>
           Zones
+        </KeyButton>
+        <KeyButton shortcut="p" isPressed={showsVisits.value}>
+          Past
         </KeyButton>
         <KeyButton shortcut="v" isPressed={state.showsVectors.value}>
           Vectors

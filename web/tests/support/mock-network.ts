@@ -169,7 +169,10 @@ export class MockNetwork {
       };
     }
     if (resource === "timeline" && Number.isNaN(parameter)) {
-      const spans = [{ last_cycle: last + this.cycleOffset }];
+      const [first_cycle, last_cycle] = [this.firstTime, last].map(
+        (time) => time + this.cycleOffset,
+      );
+      const spans = [{ first_cycle, last_cycle, first_time: this.firstTime }];
       return { first: this.firstTime, last, gaps: [this.gap], spans } satisfies Timeline;
     }
     const time = resource === "pictures" ? parameter - this.cycleOffset : parameter;

@@ -101,6 +101,20 @@ fn read_all_pictures(reader: &ArchiveReader) -> Vec<Picture> {
 }
 
 #[test]
+fn interleaved_readers_each_continue_without_reading_their_segment_again() {
+    let pictures = generate_pictures(85, 5);
+    let disk = write_disk(&pictures, 10);
+    let reader = ArchiveReader::open(disk.clone()).unwrap();
+    for offset in 1..=9 {
+        for index in (0..8).map(|reader_index| 10 * reader_index + offset) {
+            let picture = reader.read_picture(get_cycle(index)).unwrap().unwrap();
+            assert_eq!(*picture, pictures[index as usize - 1]);
+        }
+        list_paths(&disk, SHARD_PATH).iter().for_each(|path| disk.remove_file(path).unwrap());
+    }
+}
+
+#[test]
 fn every_cycle_reads_back_from_a_real_disk_in_any_order() {
     let directory = tempfile::tempdir().unwrap();
     let open_disk = || Arc::new(DiskFileSystem::new(directory.path().join("archive")));

@@ -46,6 +46,8 @@ use crate::{
 /// In the data directory of a radar, beside its spool.
 const OUTBOX_FILE: &str = "outbox.json";
 const FLEET_STATE_FILE: &str = "fleet_state";
+/// In the data directory of a root.
+const INDEX_DIRECTORY: &str = "search-index";
 const TIMER_SLACK_NS: u64 = 1000;
 
 pub enum RoleSetup {
@@ -112,12 +114,11 @@ impl Daemon {
                 let control = Arc::new(EpochControl::new(archive, Arc::clone(&is_stop_requested)));
                 let admin =
                     AdminServer::start(data_directory, requests.create_sender(), control.clone());
+                let history = ArchiveHistory::new(archive)
+                    .with_index(data_directory.join(INDEX_DIRECTORY))
+                    .context("cannot start the index thread")?;
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
-                (
-                    Some(Arc::new(ArchiveHistory::new(archive)) as Arc<dyn History>),
-                    admin,
-                    Some(control),
-                )
+                (Some(Arc::new(history) as Arc<dyn History>), admin, Some(control))
             }
         };
         let archive = match &role {

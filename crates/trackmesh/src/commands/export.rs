@@ -16,12 +16,14 @@ use trackmesh_formats::{
     geojson::CollectionWriter,
     track_table::{TableWriter, format_column_types},
 };
-use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
+use trackmesh_types::{
+    BoundingBox, Cycle, EndReason, Picture, Track, TrackId, TransponderId, VisitQuery,
+};
 
 use super::{
     connection::ConnectionArguments,
     export_partial::visit_partial_pictures,
-    export_range::{Bound, check_history_start, fetch_timeline_up_to, parse_bound, select_cycles},
+    export_range::{Bound, fetch_selected_cycles, parse_bound, select_epoch},
     outcome::Outcome,
     output::{write_new_file, write_stdout},
 };
@@ -47,6 +49,12 @@ pub struct Arguments {
     /// Only this track, followed through merges. Can be repeated
     #[arg(long = "id", value_name = "ID")]
     ids: Vec<TrackId>,
+    /// Only the tracks that have this MMSI, while they have it
+    #[arg(long, conflicts_with_all = ["ids", "partial"], value_parser = TransponderId::parse_mmsi)]
+    mmsi: Option<TransponderId>,
+    /// Like --mmsi, for an ICAO address
+    #[arg(long, conflicts_with_all = ["ids", "partial", "mmsi"], value_parser = TransponderId::parse_icao)]
+    icao: Option<TransponderId>,
     /// The epoch to read, as `status` lists it [default: the one in which the replica saves]
     #[arg(long)]
     epoch: Option<trackmesh_types::EpochId>,
@@ -84,24 +92,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let format = select_format(arguments.format, arguments.out.as_deref())?;
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
-    client.epoch = arguments.epoch;
-    if let Some(epoch) = arguments.epoch {
-        let (last_cycle, errors) = client
-            .select_longest_history()
-            .with_context(|| format!("cannot read epoch {epoch}"))?;
-        print_diagnostic!(
-            "the given nodes hold epoch {epoch} up to cycle {last_cycle}; another station can hold more"
-        );
-        errors.iter().for_each(|error| print_diagnostic!("warning: a node was left out: {error}"));
-    }
+    select_epoch(&mut client, arguments.epoch)?;
     let write = |output: &mut dyn Write| {
-        let mut ranges = Vec::new();
-        if !arguments.partial {
-            let timeline = fetch_timeline_up_to(&mut client, arguments.from, arguments.to)
-                .context("cannot list the saved cycles")?;
-            ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
-            check_history_start(&mut client, &timeline, arguments.from)?;
-        }
+        let ranges = match (arguments.partial, arguments.mmsi.or(arguments.icao)) {
+            (true, _) => Vec::new(),
+            (false, address) => {
+                let selected = fetch_selected_cycles(&mut client, arguments.from, arguments.to)?;
+                if address.is_some() { selected.join_across_gaps() } else { selected.ranges }
+            }
+        };
         record_export(&client, &arguments, format, &ranges);
         write_export(output, format, &arguments, &mut client, &ranges)
     };
@@ -196,6 +195,10 @@ fn visit_selection(
         visit_partial_pictures(client, [arguments.from, arguments.to], &arguments.ids, visit)?;
         return Ok(row_count);
     }
+    if let Some(address) = arguments.mmsi.or(arguments.icao) {
+        visit_address(client, address, ranges, arguments.bbox, visit)?;
+        return Ok(row_count);
+    }
     let mut unsaved_count = 0;
     if arguments.ids.is_empty() {
         for cycle in ranges.iter().flat_map(|range| range.start().0..=range.end().0).map(Cycle) {
@@ -234,7 +237,7 @@ fn visit_selection(
         }
         anyhow::ensure!(
             is_found,
-            "no saved cycle of the range holds track {requested_id}; --id takes a track ID, not an MMSI"
+            "no saved cycle of the range holds track {requested_id}; --id takes a track ID, not an MMSI, which --mmsi takes"
         );
     }
     if unsaved_count > 0 {
@@ -243,6 +246,43 @@ fn visit_selection(
         );
     }
     Ok(row_count)
+}
+
+/// Calls `visit` with the points of each track that has `address`, one track after another.
+fn visit_address(
+    client: &mut NodeClient,
+    address: TransponderId,
+    ranges: &[RangeInclusive<Cycle>],
+    area: Option<BoundingBox>,
+    mut visit: impl FnMut(&Picture) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    let mut visits = Vec::new();
+    for cycles in ranges.iter().cloned() {
+        let query = VisitQuery { cycles, circle: None, address: Some(address), domain: None };
+        visits.extend(client.fetch_visits(&query).context("cannot search the saved cycles")?);
+    }
+    anyhow::ensure!(!visits.is_empty(), "no saved cycle of the range holds the address {address}");
+    let is_selected = |track: &Track| {
+        let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
+        transponder.is_some_and(|it| it.list_addresses().any(|id| id == address))
+            && area.is_none_or(|area| area.contains(track.position.into()))
+    };
+    // A track has two visits if its other address changes, and they can overlap.
+    let mut written_rows = HashSet::new();
+    for found in visits {
+        let id: TrackId = found.id.parse()?;
+        for cycles in split_range(&(found.first_cycle..=found.last_cycle)) {
+            let pictures = (client.fetch_track(id, cycles.clone()))
+                .with_context(|| format!("cannot read track {id}"))?;
+            check_retention(client, *cycles.start())?;
+            for picture in pictures {
+                let mut rows = picture.filter_tracks(is_selected);
+                rows.tracks.retain(|track| written_rows.insert((picture.cycle, track.id)));
+                visit(&rows)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Fails if `cycle` has been deleted since the timeline listed it.

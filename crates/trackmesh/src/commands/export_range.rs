@@ -1,11 +1,11 @@
-//! Turns `--from` and `--to` of `trackmesh export` into saved cycles.
+//! Turns `--from` and `--to` of `trackmesh export` and `trackmesh find` into saved cycles.
 
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use trackmesh_client::{ClientError, NodeClient};
-use trackmesh_types::{Cycle, SavedSpan, Timeline};
+use trackmesh_types::{Cycle, EpochId, SavedSpan, Timeline};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Bound {
@@ -36,9 +36,59 @@ pub fn parse_bound(text: &str) -> Result<Bound, String> {
     }
 }
 
+/// Makes `client` read `epoch`, from the node that holds the most of it.
+pub fn select_epoch(client: &mut NodeClient, epoch: Option<EpochId>) -> anyhow::Result<()> {
+    client.epoch = epoch;
+    if let Some(epoch) = epoch {
+        let (last_cycle, errors) = client
+            .select_longest_history()
+            .with_context(|| format!("cannot read epoch {epoch}"))?;
+        print_diagnostic!(
+            "the given nodes hold epoch {epoch} up to cycle {last_cycle}; another station can hold more"
+        );
+        errors.iter().for_each(|error| print_diagnostic!("warning: a node was left out: {error}"));
+    }
+    Ok(())
+}
+
+pub struct SelectedCycles {
+    pub ranges: Vec<RangeInclusive<Cycle>>,
+    timeline: Timeline,
+}
+
+impl SelectedCycles {
+    /// Joins successive ranges between which no cycle is saved.
+    pub fn join_across_gaps(mut self) -> Vec<RangeInclusive<Cycle>> {
+        self.ranges.dedup_by(|later, earlier| {
+            let is_between = |span: &SavedSpan| {
+                span.last_cycle > *earlier.end() && span.first_cycle < *later.start()
+            };
+            let is_joined =
+                earlier.end() < later.start() && !self.timeline.spans.iter().any(is_between);
+            if is_joined {
+                *earlier = *earlier.start()..=*later.end();
+            }
+            is_joined
+        });
+        self.ranges
+    }
+}
+
+pub fn fetch_selected_cycles(
+    client: &mut NodeClient,
+    from: Option<Bound>,
+    to: Option<Bound>,
+) -> anyhow::Result<SelectedCycles> {
+    let timeline =
+        fetch_timeline_up_to(client, from, to).context("cannot list the saved cycles")?;
+    let ranges = select_cycles(&timeline, from, to)?;
+    check_history_start(client, &timeline, from)?;
+    Ok(SelectedCycles { ranges, timeline })
+}
+
 /// Returns a timeline with every saved cycle between `from` and `to`. A replica without a majority
 /// knows those only if it has reached `to`.
-pub fn fetch_timeline_up_to(
+fn fetch_timeline_up_to(
     client: &mut NodeClient,
     from: Option<Bound>,
     to: Option<Bound>,
@@ -71,7 +121,7 @@ fn covers_times(timeline: &Timeline, from: Option<Bound>, last_time: i64) -> boo
 
 /// Fails if `from` precedes `timeline` and the replica lacks saved cycles there. The times of those
 /// are unknown, so no timeline lists them.
-pub fn check_history_start(
+fn check_history_start(
     client: &mut NodeClient,
     timeline: &Timeline,
     from: Option<Bound>,
@@ -90,7 +140,7 @@ pub fn check_history_start(
 }
 
 /// Returns the cycles within both bounds: in order of time if a bound is a time, else of cycle.
-pub fn select_cycles(
+fn select_cycles(
     timeline: &Timeline,
     from: Option<Bound>,
     to: Option<Bound>,
@@ -169,5 +219,13 @@ mod tests {
         assert_eq!(select_times(202, 207), None);
         let expected = vec![(100, 200), (1201, 1208), (1209, 1300)];
         assert_eq!(select(None, Some(Bound::Cycle(Cycle(1300)))), Some(expected));
+
+        let join = |from, to| {
+            let ranges = select_cycles(&timeline, from, to).unwrap();
+            SelectedCycles { ranges, timeline: timeline.clone() }.join_across_gaps()
+        };
+        assert_eq!(join(None, None), [Cycle(100)..=Cycle(3000)]);
+        let joined = join(Some(Bound::Time(190)), Some(Bound::Time(1300)));
+        assert_eq!(joined, [Cycle(190)..=Cycle(200), Cycle(1209)..=Cycle(2300)]);
     }
 }

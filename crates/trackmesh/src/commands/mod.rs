@@ -8,6 +8,7 @@ mod correct;
 mod export;
 mod export_partial;
 mod export_range;
+mod find;
 mod fleet;
 mod keygen;
 mod load;
@@ -63,6 +64,8 @@ pub enum Command {
     Correct(correct::Arguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
+    /// List the tracks that were in a circle, or had an MMSI or ICAO address, as CSV
+    Find(find::Arguments),
     /// Send the live picture to a display as ASTERIX CAT062 or Cursor on Target
     Publish(publish::Arguments),
     /// Open many streams to one node, and measure the delay of a healthy client; exits 1 if one fails
@@ -123,6 +126,7 @@ impl Command {
             Self::Outbox(arguments) => mark::run_outbox(arguments),
             Self::Correct(arguments) => correct::run(arguments),
             Self::Export(arguments) => export::run(arguments),
+            Self::Find(arguments) => find::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
             Self::Compare(arguments) => compare::run(arguments),
             Self::Search(arguments) => search::run(arguments),
