@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::Message;
 use trackmesh_types::Picture;
-use trackmesh_wire::{DecodeError, decode_picture, decode_picture_in_place};
+use trackmesh_wire::{DecodeError, decode_log_entry, decode_picture};
 
 use crate::{
     Checkpoint, EncodedPicture, Incarnation, LogPosition,
@@ -52,7 +52,7 @@ impl CodecTask {
             }
             Self::Decode { position, encoded, base, base_copy } => {
                 let picture = match base_copy {
-                    Some(copy) => decode_picture_in_place(&encoded.bytes, copy),
+                    Some(copy) => decode_log_entry(&encoded.bytes, copy),
                     None => decode_picture(&encoded.bytes, base.as_deref()),
                 };
                 CodecOutcome::Decoded { position, picture: picture.map(Arc::new) }

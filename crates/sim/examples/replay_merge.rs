@@ -3,7 +3,7 @@
 //!     trackmesh simulate scale --duration-s 20 --record-merge --out run
 //!     cargo run --release -p trackmesh-sim --example replay_merge -- run/merge-1.jobs
 //!
-//! `RAYON_NUM_THREADS` sets the size of the pool. The checksum must not depend on it.
+//! `RAYON_NUM_THREADS` sets the size of the pool. The checksums must not depend on it.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +19,9 @@ use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use trackmesh_node::{RecordedTask, Replay};
 use trackmesh_types::Picture;
-use trackmesh_wire::{decode_picture_in_place, encode_log_entry, to_client_bytes};
+use trackmesh_wire::{
+    decode_log_entry, decode_picture_in_place, encode_log_entry, to_client_bytes,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -78,8 +80,7 @@ impl Delivery {
         let create_empty = || Picture::create_empty(picture.cycle, picture.scope);
         let base = self.follower_picture.take().unwrap_or_else(create_empty);
         let copy = times.measure_stage("follower: copy the base", || base.clone());
-        let decoded =
-            times.measure_stage("follower: decode", || decode_picture_in_place(&entry, copy))?;
+        let decoded = times.measure_stage("follower: decode", || decode_log_entry(&entry, copy))?;
         ensure!(decoded == *picture, "the entry of cycle {} decodes differently", picture.cycle);
         self.follower_picture = Some(decoded);
         let bytes = times.measure_stage("prepare the stream", || to_client_bytes(&entry))?;
@@ -103,7 +104,8 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let file = File::open(&arguments.recording)
         .with_context(|| format!("cannot open {}", arguments.recording.display()))?;
-    let (mut reader, mut hasher) = (BufReader::new(file), DefaultHasher::new());
+    let (mut reader, [mut entry_hasher, mut reply_hasher]) =
+        (BufReader::new(file), [(); 2].map(|()| DefaultHasher::new()));
     let (mut leader, mut standby, mut delivery) =
         (Replay::default(), Replay::default(), Delivery::default());
     let (mut cycles, mut times) = (Vec::new(), CycleTimes::default());
@@ -111,7 +113,7 @@ fn main() -> anyhow::Result<()> {
         for task in read_job(&mut reader)? {
             let create_restoration = task.prepare_restoration();
             let output = times.measure_stage(task.get_stage_name(), || leader.run_task(task));
-            hasher.write(&output.reply_bytes);
+            reply_hasher.write(&output.reply_bytes);
             let Some(picture) = output.picture else { continue };
             let source_count: usize = picture.tracks.iter().map(|track| track.sources.len()).sum();
             print!("{:2}: {} tracks, {source_count} sources", cycles.len(), picture.tracks.len());
@@ -120,7 +122,7 @@ fn main() -> anyhow::Result<()> {
                 times.measure_stage(task.get_stage_name(), || standby.run_task(task));
                 let (entry, client_length) = delivery.deliver_picture(&mut times, picture)?;
                 print!(", entry {} kB, stream {} kB", entry.len() / 1000, client_length / 1000);
-                hasher.write(&entry);
+                entry_hasher.write(&entry);
             }
             println!();
             cycles.push(std::mem::take(&mut times));
@@ -129,7 +131,7 @@ fn main() -> anyhow::Result<()> {
     let cold = &cycles[..arguments.cold_cycles.min(cycles.len())];
     let steady = &cycles[cycles.len().saturating_sub(arguments.steady_cycles)..];
     print_table(cold, steady);
-    println!("checksum {:016x}", hasher.finish());
+    println!("checksums: entries {:x}, replies {:x}", entry_hasher.finish(), reply_hasher.finish());
     Ok(())
 }
 

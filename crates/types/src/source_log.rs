@@ -105,6 +105,74 @@ pub struct LogReceipt {
 }
 
 /// Returns the source with `number` in `sources`, which are sorted by number.
+///
+/// The search starts at the interpolated index. Each step of a bisection would miss the cache.
 pub fn find_live_source(sources: &[LiveSource], number: TrackNumber) -> Option<&LiveSource> {
+    let (first, last) = (sources.first()?.number, sources.last()?.number);
+    let offset = usize::from(number.checked_sub(first).filter(|_| number <= last)?);
+    let mut low = offset * sources.len() / (usize::from(last - first) + 1);
+    let (mut high, mut step) = (low, 8);
+    while sources[low].number > number {
+        (high, low, step) = (low, low.saturating_sub(step), 2 * step);
+    }
+    while sources[high].number < number {
+        (low, high, step) = (high, (high + step).min(sources.len() - 1), 2 * step);
+    }
+    let sources = &sources[low..=high];
     Some(&sources[sources.binary_search_by_key(&number, |source| source.number).ok()?])
+}
+
+/// Returns `stated` and the other sources of `base` that `is_kept` accepts, which is called in their
+/// order with the index of each. All three lists are sorted by number.
+pub fn merge_live_sources(
+    base: &[LiveSource],
+    stated: &[LiveSource],
+    mut is_kept: impl FnMut(usize, &LiveSource) -> bool,
+) -> Vec<LiveSource> {
+    let (mut sources, mut stated) = (Vec::with_capacity(base.len() + stated.len()), stated);
+    for (index, source) in base.iter().enumerate() {
+        let mut is_replaced = false;
+        while let [next, rest @ ..] = stated
+            && next.number <= source.number
+        {
+            sources.push(*next);
+            (is_replaced, stated) = (next.number == source.number, rest);
+        }
+        if is_kept(index, source) && !is_replaced {
+            sources.push(*source);
+        }
+    }
+    sources.extend_from_slice(stated);
+    sources
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_sources(numbers: impl IntoIterator<Item = u16>, birth: u32) -> Vec<LiveSource> {
+        let state = SourceState::Current;
+        numbers.into_iter().map(|number| LiveSource { number, birth, state }).collect()
+    }
+
+    #[test]
+    fn a_search_among_uneven_numbers_equals_a_linear_scan() {
+        let squares = (0..=255).map(|root| root * root);
+        let lists = [vec![], vec![7], squares.collect(), (0..300).chain([u16::MAX]).collect()];
+        for numbers in lists.into_iter().chain([[3].into_iter().chain(900..999).collect()]) {
+            let sources = create_sources(numbers, 1);
+            for number in 0..=u16::MAX {
+                let expected = sources.iter().find(|source| source.number == number);
+                assert_eq!(find_live_source(&sources, number), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn stated_sources_replace_those_of_the_base() {
+        let (base, stated) = (create_sources([2, 4, 6, 8], 1), create_sources([1, 3, 4, 9], 2));
+        let merged = merge_live_sources(&base, &stated, |index, _| index != 2);
+        let fields = Vec::from_iter(merged.iter().map(|source| (source.number, source.birth)));
+        assert_eq!(fields, [(1, 2), (2, 1), (3, 2), (4, 2), (8, 1), (9, 2)]);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Borrow;
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_types::Domain;
@@ -15,9 +16,9 @@ use crate::{
     },
 };
 
-/// The cells of each level are `LEVEL_FACTOR` times as wide as those of the one before.
+/// The cells of each level are `1 << LEVEL_SHIFT` times as wide as those of the one before.
 const FIRST_CELL_SIZE_M: f64 = 400.0;
-const LEVEL_FACTOR: f64 = 4.0;
+const LEVEL_SHIFT: usize = 2;
 const LEVEL_COUNT: usize = 6;
 /// The gate of each of two measurements, in its sigmas, and what two plots of a hull may add.
 const GATE_SIGMA_COUNT: f64 = 7.0;
@@ -31,6 +32,9 @@ const MIN_CROWD_SHARE: f64 = 0.4;
 /// It bounds the time of a query in any crowd.
 const MAX_EXAMINED_COUNT: usize = 4096;
 const NO_ENTRY: u32 = u32::MAX;
+/// `Gater::rebuild` divides a level with this many gates into `SHARD_COUNT` shards, a power of two.
+const MIN_SHARDED_COUNT: usize = 8192;
+const SHARD_COUNT: usize = 8;
 
 /// The states that a measurement's target can have: a disc of positions and one of velocities.
 #[derive(Clone, Copy, Debug)]
@@ -103,46 +107,134 @@ struct Cell {
     entry_count: u32,
 }
 
-#[derive(Debug, Default)]
-struct Level {
+/// The cells of one level whose columns have one remainder.
+#[derive(Debug)]
+struct Shard<T> {
     cells: FxHashMap<[i32; 2], Cell>,
+    /// Each entry with the index of the next one in its cell.
+    entries: Vec<(Gate, T, u32)>,
+}
+
+impl<T> Shard<T> {
+    fn new() -> Self {
+        Self { cells: FxHashMap::default(), entries: Vec::new() }
+    }
+
+    fn insert_gate(&mut self, key: [i32; 2], gate: Gate, value: T) {
+        let cell = self.cells.entry(key).or_insert(Cell { first_entry: NO_ENTRY, entry_count: 0 });
+        let next = std::mem::replace(&mut cell.first_entry, self.entries.len() as u32);
+        cell.entry_count += 1;
+        self.entries.push((gate, value, next));
+    }
+}
+
+#[derive(Debug)]
+struct Level<T> {
+    /// None at first, and then one or `SHARD_COUNT`.
+    shards: Vec<Shard<T>>,
+    cell_count: usize,
     max_radius_m: f64,
+}
+
+impl<T> Default for Level<T> {
+    fn default() -> Self {
+        Self { shards: Vec::new(), cell_count: 0, max_radius_m: 0.0 }
+    }
+}
+
+impl<T> Level<T> {
+    #[inline]
+    fn find_cell(&self, key: [i32; 2]) -> Option<(&Shard<T>, &Cell)> {
+        let shard = &self.shards[key[0] as usize & (self.shards.len() - 1)];
+        Some((shard, shard.cells.get(&key)?))
+    }
 }
 
 /// Holds each gate in one cell of the finest level whose cells are at least as wide as its radius.
 #[derive(Debug)]
 pub struct Gater<T> {
     /// By domain.
-    levels: [[Level; LEVEL_COUNT]; 3],
-    /// Each entry with the index of the next one in its cell.
-    entries: Vec<(Gate, T, u32)>,
+    levels: [[Level<T>; LEVEL_COUNT]; 3],
 }
 
 impl<T> Default for Gater<T> {
     fn default() -> Self {
-        Self { levels: Default::default(), entries: Vec::new() }
+        Self { levels: Default::default() }
+    }
+}
+
+/// Gates for `Gater::rebuild`, by domain, level and shard.
+pub struct GateBatch<T> {
+    /// Each gate with its index in the batch.
+    buckets: Vec<Vec<(u32, Gate, T)>>,
+    gate_count: u32,
+}
+
+impl<T> Default for GateBatch<T> {
+    fn default() -> Self {
+        let buckets = (0..3 * LEVEL_COUNT * SHARD_COUNT).map(|_| Vec::new()).collect();
+        Self { buckets, gate_count: 0 }
+    }
+}
+
+impl<T> GateBatch<T> {
+    pub fn push_gate(&mut self, gate: Gate, value: T) {
+        let index = find_level(&gate);
+        let shard = find_cell(gate.position_m, index)[0] as usize % SHARD_COUNT;
+        let bucket = (gate.domain as usize * LEVEL_COUNT + index) * SHARD_COUNT + shard;
+        self.buckets[bucket].push((self.gate_count, gate, value));
+        self.gate_count += 1;
+    }
+}
+
+impl<T: Copy + Send + Sync> Gater<T> {
+    /// Replaces all gates by those of `batches`. It uses all cores if they are many.
+    pub fn rebuild(&mut self, batches: &[&GateBatch<T>]) {
+        for (level_index, level) in self.levels.iter_mut().flatten().enumerate() {
+            let list_buckets = |shard: usize| {
+                batches.iter().map(move |batch| &batch.buckets[level_index * SHARD_COUNT + shard])
+            };
+            let gate_count: usize = (0..SHARD_COUNT).flat_map(list_buckets).map(Vec::len).sum();
+            let shard_count = if gate_count < MIN_SHARDED_COUNT { 1 } else { SHARD_COUNT };
+            level.shards.resize_with(shard_count, Shard::new);
+            let fill_shard = |(shard_index, shard): (usize, &mut Shard<T>)| {
+                shard.cells.clear();
+                shard.entries.clear();
+                let mut max_radius_m = 0.0_f64;
+                for batch in batches {
+                    let buckets = &batch.buckets[level_index * SHARD_COUNT..][..SHARD_COUNT];
+                    let buckets = buckets.iter().skip(shard_index).step_by(shard_count);
+                    let mut gates = Vec::from_iter(buckets.flatten());
+                    gates.sort_by_key(|entry| entry.0);
+                    for &(_, gate, value) in gates {
+                        max_radius_m = max_radius_m.max(gate.radius_m);
+                        let key = find_cell(gate.position_m, level_index % LEVEL_COUNT);
+                        shard.insert_gate(key, gate, value);
+                    }
+                }
+                max_radius_m
+            };
+            let radii_m = level.shards.par_iter_mut().enumerate().map(fill_shard);
+            level.max_radius_m = radii_m.reduce(|| 0.0, f64::max);
+            level.cell_count = level.shards.iter().map(|shard| shard.cells.len()).sum();
+        }
     }
 }
 
 impl<T: Copy> Gater<T> {
-    pub fn clear(&mut self) {
-        self.entries.clear();
-        for level in self.levels.iter_mut().flatten() {
-            level.cells.clear();
-            level.max_radius_m = 0.0;
-        }
-    }
-
     pub fn insert_gate(&mut self, gate: Gate, value: T) {
-        let index = (0..LEVEL_COUNT - 1).find(|&index| gate.radius_m <= compute_cell_size_m(index));
-        let index = index.unwrap_or(LEVEL_COUNT - 1);
-        let level = &mut self.levels[gate.domain as usize][index];
+        let index = find_level(&gate);
+        let (level, key) =
+            (&mut self.levels[gate.domain as usize][index], find_cell(gate.position_m, index));
         level.max_radius_m = level.max_radius_m.max(gate.radius_m);
-        let cell = (level.cells.entry(find_cell(gate.position_m, index)))
-            .or_insert(Cell { first_entry: NO_ENTRY, entry_count: 0 });
-        let next = std::mem::replace(&mut cell.first_entry, self.entries.len() as u32);
-        cell.entry_count += 1;
-        self.entries.push((gate, value, next));
+        if level.shards.is_empty() {
+            level.shards.push(Shard::new());
+        }
+        let shard_index = key[0] as usize & (level.shards.len() - 1);
+        let shard = &mut level.shards[shard_index];
+        let old_count = shard.cells.len();
+        shard.insert_gate(key, gate, value);
+        level.cell_count += shard.cells.len() - old_count;
     }
 
     /// Returns the values of the `count` candidates of `measurement` that are nearest to it. A value
@@ -154,14 +246,18 @@ impl<T: Copy> Gater<T> {
         count: usize,
         find_measurement: impl Fn(T) -> Option<M>,
     ) -> impl Iterator<Item = T> {
-        let mut ranked = SmallVec::<[(f64, T); 32]>::new();
+        let mut candidates = SmallVec::<[_; 32]>::new();
         let gate = Gate::new(measurement, 0.0);
         let domain = if crosses_domains { Domain::Unknown } else { gate.domain };
-        self.visit_candidates(&Gate { domain, ..gate }, |value| {
-            if let Some(other) = find_measurement(value) {
-                ranked.push((compute_rough_distance(measurement, other.borrow()), value));
-            }
-        });
+        self.visit_candidates(&Gate { domain, ..gate }, |value| candidates.push(value));
+        // The cache misses of this short loop overlap.
+        let found: SmallVec<[_; 16]> = candidates
+            .iter()
+            .filter_map(|&value| Some((find_measurement(value)?, value)))
+            .collect();
+        let compute_distance =
+            |(other, value): &(M, T)| (compute_rough_distance(measurement, other.borrow()), *value);
+        let mut ranked: SmallVec<[(f64, T); 32]> = found.iter().map(compute_distance).collect();
         if ranked.len() > count {
             ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
         }
@@ -180,19 +276,19 @@ impl<T: Copy> Gater<T> {
 
     fn visit_domain(&self, domain: Domain, gate: &Gate, mut visit: impl FnMut(T)) {
         let levels = self.levels[domain as usize].iter().enumerate();
-        let levels = levels.filter(|(_, level)| !level.cells.is_empty());
+        let levels = levels.filter(|(_, level)| level.cell_count > 0);
         let densities = levels.clone().filter_map(|(index, level)| {
-            let cell = level.cells.get(&find_cell(gate.position_m, index))?;
+            let (_, cell) = level.find_cell(find_cell(gate.position_m, index))?;
             Some(f64::from(cell.entry_count - 1) / compute_cell_size_m(index).powi(2))
         });
         let entry_count = densities.sum::<f64>() * std::f64::consts::PI * gate.radius_m.powi(2);
         let share =
             (CROWD_ENTRY_COUNT / entry_count.max(CROWD_ENTRY_COUNT)).sqrt().max(MIN_CROWD_SHARE);
         let mut remaining_count = MAX_EXAMINED_COUNT;
-        let mut visit_cell = |cell: &Cell| {
+        let mut visit_cell = |(shard, cell): (&Shard<T>, &Cell)| {
             let mut next = cell.first_entry;
             while next != NO_ENTRY && remaining_count > 0 {
-                let (other, value, following) = &self.entries[next as usize];
+                let (other, value, following) = &shard.entries[next as usize];
                 if gate.overlaps(other, share) {
                     visit(*value);
                 }
@@ -204,16 +300,18 @@ impl<T: Copy> Gater<T> {
             let [low, high] = [-radius_m, radius_m]
                 .map(|offset_m| find_cell(gate.position_m.map(|value| value + offset_m), index));
             let [width, height] = [0, 1].map(|axis| f64::from(high[axis]) - f64::from(low[axis]));
-            if (width + 1.0) * (height + 1.0) > level.cells.len() as f64 {
+            if (width + 1.0) * (height + 1.0) > level.cell_count as f64 {
                 let is_inside =
                     |key: &[i32; 2]| (0..2).all(|i| (low[i]..=high[i]).contains(&key[i]));
-                let cells = level.cells.iter().filter(|(key, _)| is_inside(key));
-                cells.for_each(|(_, cell)| visit_cell(cell));
+                for shard in &level.shards {
+                    let cells = shard.cells.iter().filter(|(key, _)| is_inside(key));
+                    cells.for_each(|(_, cell)| visit_cell((shard, cell)));
+                }
                 continue;
             }
             for x in low[0]..=high[0] {
                 (low[1]..=high[1])
-                    .filter_map(|y| level.cells.get(&[x, y]))
+                    .filter_map(|y| level.find_cell([x, y]))
                     .for_each(&mut visit_cell);
             }
         }
@@ -222,7 +320,12 @@ impl<T: Copy> Gater<T> {
 
 #[inline]
 fn compute_cell_size_m(level: usize) -> f64 {
-    FIRST_CELL_SIZE_M * LEVEL_FACTOR.powi(level as i32)
+    FIRST_CELL_SIZE_M * f64::from(1u32 << (LEVEL_SHIFT * level))
+}
+
+#[inline]
+fn find_level(gate: &Gate) -> usize {
+    (0..LEVEL_COUNT - 1).filter(|&index| gate.radius_m > compute_cell_size_m(index)).count()
 }
 
 #[inline]

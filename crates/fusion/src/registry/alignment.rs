@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use trackmesh_types::{Alignment, Cycle, Ecef, NodeId, Picture, Source};
 
 use super::{
@@ -17,7 +18,7 @@ use super::{
     common_bias::update_common_biases,
     corrections::{command_correction, get_gross_bias, to_alignment, undoes_correction},
     frame_errors::{compute_displacement_m, restore_frame_errors},
-    radar::RadarState,
+    radar::{MIN_RADAR_COUNT, RadarState},
     range_bias::clear_range_biases,
     repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
     store::Store,
@@ -97,6 +98,7 @@ pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) 
     let radars = store.radars.iter().filter(|(_, RadarState { alignment, .. })| {
         !alignment.is_corroborated && !alignment.is_suspended() && is_selected(alignment)
     });
+    let radars = Vec::from_iter(radars).into_par_iter().with_min_len(MIN_RADAR_COUNT);
     for id in radars.filter(is_corroborated).map(|(&id, _)| id).collect::<Vec<_>>() {
         store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = true);
     }

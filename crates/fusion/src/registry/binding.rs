@@ -1,14 +1,12 @@
 //! Binds new sources in two steps: their tracks list them, and then each radar takes its bindings.
 
-use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use trackmesh_types::{LogTime, NodeId, Source};
+use trackmesh_types::{Cycle, LogTime, Source};
 
 use super::{
     radar::{Binding, RadarState},
     store::Store,
-    track::Handle,
+    track::{Handle, TrackState},
     track_table::MIN_PARALLEL_COUNT,
 };
 
@@ -17,8 +15,8 @@ pub type NewSources = SmallVec<[(Source, LogTime); 4]>;
 
 /// Of a source that its track lists already.
 pub struct PendingBinding {
-    source: Source,
-    binding: Binding,
+    pub source: Source,
+    pub binding: Binding,
     is_tentative: bool,
 }
 
@@ -38,38 +36,46 @@ impl Store {
         is_tentative: bool,
         pending: &mut Vec<PendingBinding>,
     ) {
-        let (state, cycle) = (&mut self.tracks[track], self.open_cycle);
-        for &(source, birth) in sources {
-            let label = state.id;
-            tracing::trace!(%cycle, scope = %self.scope, ?source, ?track, ?label, "binding");
-            let binding = Binding::new(track, birth, label, cycle);
-            pending.push(PendingBinding { source, binding, is_tentative });
-            if birth.cycle < cycle {
-                state.label_cycle = cycle;
-            }
-        }
-        state.add_sources(&sources.iter().map(|s| s.0).collect::<SmallVec<[Source; 16]>>());
+        let create_binding = |&source| self.prepare_binding(track, source, is_tentative);
+        pending.extend(sources.iter().map(create_binding));
+        self.tracks[track].list_new_sources(sources, self.open_cycle);
+    }
+
+    pub fn prepare_binding(
+        &self,
+        track: Handle,
+        (source, birth): (Source, LogTime),
+        is_tentative: bool,
+    ) -> PendingBinding {
+        let (label, cycle) = (self.tracks[track].id, self.open_cycle);
+        tracing::trace!(%cycle, scope = %self.scope, ?source, ?track, ?label, "binding");
+        PendingBinding { source, binding: Binding::new(track, birth, label, cycle), is_tentative }
     }
 
     pub fn insert_bindings(&mut self, pending: &[PendingBinding]) {
         if pending.len() < MIN_PARALLEL_COUNT {
             return pending.iter().for_each(|new| new.insert_into(self.get_radar_mut(new.source)));
         }
-        let mut buckets = FxHashMap::<NodeId, Vec<&PendingBinding>>::default();
-        pending.iter().for_each(|new| buckets.entry(new.source.radar).or_default().push(new));
-        buckets.values().for_each(|bucket| _ = self.get_radar_mut(bucket[0].source));
-        let radars = self.radars.iter_mut();
-        let shards: Vec<_> =
-            radars.filter_map(|(id, radar)| Some((radar, buckets.remove(id)?))).collect();
-        shards.into_par_iter().for_each(|(radar, bucket)| {
+        let items = pending.iter().map(|new| (new.source.radar, new));
+        self.update_by_radar(items, |radar, bucket| {
             radar.bindings.reserve(bucket.len());
-            bucket.into_iter().for_each(|new| new.insert_into(radar));
+            bucket.iter().for_each(|new| new.insert_into(radar));
         });
     }
 }
 
+impl TrackState {
+    /// Adds `sources`, each with its birth, which are bound in `cycle`.
+    pub fn list_new_sources(&mut self, sources: &[(Source, LogTime)], cycle: Cycle) {
+        if sources.iter().any(|(_, birth)| birth.cycle < cycle) {
+            self.label_cycle = cycle;
+        }
+        self.add_sources(&sources.iter().map(|s| s.0).collect::<SmallVec<[Source; 16]>>());
+    }
+}
+
 impl PendingBinding {
-    fn insert_into(&self, radar: &mut RadarState) {
+    pub fn insert_into(&self, radar: &mut RadarState) {
         let Self { source: Source { number, .. }, binding, is_tentative } = *self;
         radar.bindings.insert(number, binding);
         radar.first_binding_cycle.get_or_insert(binding.bound_cycle);

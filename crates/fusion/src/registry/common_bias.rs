@@ -4,10 +4,16 @@
 
 use std::collections::BTreeSet;
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Bias, Cycle, NodeId};
 
-use super::{store::Store, uncorrected_bias::CommonBias, witnesses::are_on_one_platform};
+use super::{
+    radar::{MIN_RADAR_COUNT, RadarState},
+    store::Store,
+    uncorrected_bias::CommonBias,
+    witnesses::are_on_one_platform,
+};
 use crate::{BiasSolver, bias::rigid::measure_squared_m2, estimate::add_scaled};
 
 const UPDATE_PERIOD_CYCLES: u64 = 4;
@@ -39,10 +45,14 @@ pub fn update_common_biases(store: &mut Store, solver: &BiasSolver, cycle: Cycle
 /// Returns the connected components of the radars that share tracks.
 fn list_groups(store: &Store) -> Vec<BTreeSet<NodeId>> {
     let mut neighbours = FxHashMap::<_, Vec<_>>::default();
-    for (&id, radar) in &store.radars {
+    let list_neighbours = |(&id, radar): (&NodeId, &RadarState)| {
         let sample = radar.bindings.values().step_by(radar.bindings.len() / SAMPLE_COUNT + 1);
         let sources = sample.flat_map(|binding| store.tracks[binding.track].sources.iter());
-        for other in BTreeSet::from_iter(sources.map(|s| s.radar).filter(|&other| other != id)) {
+        (id, BTreeSet::from_iter(sources.map(|s| s.radar).filter(|&other| other != id)))
+    };
+    let radars = Vec::from_iter(&store.radars).into_par_iter().with_min_len(MIN_RADAR_COUNT);
+    for (id, others) in radars.map(list_neighbours).collect::<Vec<_>>() {
+        for other in others {
             neighbours.entry(id).or_default().push(other);
             neighbours.entry(other).or_default().push(id);
         }

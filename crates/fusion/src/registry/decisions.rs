@@ -1,5 +1,8 @@
 //! Applies the groups of the associator to the tracks, and records the evidence for each source.
 
+use std::mem::take;
+
+use rayon::prelude::*;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
@@ -64,12 +67,21 @@ fn trace_row(store: &Store, problem: &Problem, row: &Row<Handle>) {
     );
 }
 
-/// Applies the decisions to the bindings. Returns the tracks that have gained sources.
+/// Applies the decisions of disjoint problems to the bindings. Returns for each problem the tracks
+/// that have gained sources.
 pub fn apply_decisions(
     store: &mut Store,
     survey: &mut Survey,
-    decisions: Decisions,
-) -> Vec<Handle> {
+    mut decisions: Vec<Decisions>,
+) -> Vec<Vec<Handle>> {
+    let changed = decisions.iter_mut().map(|it| apply_problem(store, survey, it)).collect();
+    store.fuse_changed_tracks();
+    // Freeing a problem takes a third as long as applying it.
+    decisions.into_par_iter().for_each(drop);
+    changed
+}
+
+fn apply_problem(store: &mut Store, survey: &mut Survey, decisions: &mut Decisions) -> Vec<Handle> {
     let Decisions { problem, rows, owners } = decisions;
     let origins = rows.iter().map(|row| &problem.origins[row.element]);
     let survivors = rows.iter().filter_map(|row| owners[row.group?].first().copied());
@@ -77,7 +89,7 @@ pub fn apply_decisions(
     prefetch_bindings(store, origins.filter_map(|origin| origin.tentative));
     let mut moves = Vec::new();
     let mut destinations = vec![Handle::default(); problem.origins.len()];
-    for (group, owners) in problem.associator.groups.iter().zip(&owners) {
+    for (group, owners) in problem.associator.groups.iter().zip(&*owners) {
         let Some(&first) = group.elements.first() else { continue };
         let survivor = owners.first().copied().unwrap_or_else(|| {
             let parent = &store.tracks[problem.origins[first].track];
@@ -106,8 +118,8 @@ pub fn apply_decisions(
             }
         }
     }
-    record_duplicate_hints(store, &problem, &rows, &destinations);
-    record_mixing_errors(store, &problem, &rows, &destinations);
+    record_duplicate_hints(store, problem, rows, &destinations);
+    record_mixing_errors(store, problem, rows, &destinations);
     for row in rows {
         let track = destinations[row.element];
         let is_ship =
@@ -130,9 +142,8 @@ pub fn apply_decisions(
         {
             survey.shares.count_outlier(probability);
         }
-        record_evidence(store, survey, &problem, row, track);
+        record_evidence(store, survey, problem, row, track);
     }
-    store.fuse_changed_tracks();
     let mut changed: Vec<Handle> = moves.iter().map(|change| change.destination).collect();
     changed.dedup();
     changed
@@ -209,13 +220,13 @@ fn record_evidence(
     store: &mut Store,
     survey: &mut Survey,
     problem: &Problem,
-    row: Row<Handle>,
+    row: &mut Row<Handle>,
     track: Handle,
 ) {
     let (origin, associator) = (&problem.origins[row.element], &problem.associator);
     if problem.granularity == Granularity::Tracks {
         if track == origin.track {
-            store.tracks[track].history = row.history;
+            store.tracks[track].history = take(&mut row.history);
         }
         return;
     }
@@ -230,7 +241,8 @@ fn record_evidence(
                 || store.keeps_sources_tentative =>
         {
             if let Some(tentative) = store.find_tentative(source) {
-                (tentative.history, tentative.margin) = (row.history, row.lasting_margin as f32);
+                (tentative.history, tentative.margin) =
+                    (take(&mut row.history), row.lasting_margin as f32);
             }
         }
         Some(source) => {
@@ -239,7 +251,7 @@ fn record_evidence(
                 schedule_retest(store, survey, source);
             }
         }
-        None if track == origin.track => state.history = row.history,
+        None if track == origin.track => state.history = take(&mut row.history),
         None => {}
     }
     let radars = &associator.elements[row.element].radars;

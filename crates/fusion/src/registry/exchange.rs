@@ -3,7 +3,8 @@
 use std::cmp::Ordering;
 
 use trackmesh_types::{
-    Cycle, EndReason, GeoPoint, LogPage, LogTime, NodeId, Scope, Source, TrackId, TrackNumber,
+    Cycle, EndReason, GeoPoint, LogPage, LogTime, NodeId, Scope, Source, SourceEnd, TrackId,
+    TrackNumber,
 };
 
 use super::{
@@ -24,9 +25,22 @@ const MAX_UNCONFIRMED_COUNT: usize = 1500;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
 
-/// Records the state, the log page and the uploaded labels of `radar`, unless `request` is obsolete.
-/// Returns whether the log is then up to date. Otherwise the upload is left for a later request.
-pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -> Option<bool> {
+/// What `record_request` needs to know of the store.
+pub struct Admission {
+    position_m: Option<[f64; 2]>,
+    is_base_outdated: bool,
+}
+
+/// The effects of a request that concern the tracks.
+pub struct PageEffects {
+    /// Otherwise the upload is left for a later request.
+    pub is_log_current: bool,
+    /// The bound sources that have ended, each with the first cycle without it.
+    ends: Vec<(TrackNumber, Cycle)>,
+}
+
+/// Returns `None` if `request` is obsolete.
+pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -> Option<Admission> {
     if request.scope != Some(store.scope) && request.upload.is_none() {
         return None;
     }
@@ -55,11 +69,20 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     }
     // The picture from which this root merge has started can lack what its predecessor accepted.
     state.has_all_labels &= !(request.has_unsaved_claims && state.sync_cycle <= base_cycle);
+    Some(Admission { position_m, is_base_outdated })
+}
+
+/// Records the state and the log page of a radar.
+pub fn record_request(
+    state: &mut RadarState,
+    request: &SyncRequest,
+    Admission { position_m, is_base_outdated }: Admission,
+) -> PageEffects {
     let logged_cycle = state.log.newest_time.cycle;
     let is_log_current = state.log.apply_page(&request.log_page)
         && state.log.sequence == request.log_page.time.sequence;
     if request.has_next_page || !is_log_current {
-        state.last_page = page;
+        state.last_page = (request.cycle, request.boot, request.sequence);
     } else {
         if !state.is_active(request.cycle) {
             state.synced_since = request.cycle;
@@ -81,7 +104,21 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
             state.alignment.record_position(position, request.cycle);
         }
     }
-    update_bindings(store, radar, &request.log_page, [logged_cycle, request.cycle]);
+    let ends = update_bindings(state, &request.log_page, [logged_cycle, request.cycle]);
+    PageEffects { is_log_current, ends }
+}
+
+/// Ends the sources of `effects`, and records the uploaded labels and last states of `request`.
+pub fn update_tracks(
+    store: &mut Store,
+    radar: NodeId,
+    request: &SyncRequest,
+    effects: &PageEffects,
+) {
+    let &PageEffects { is_log_current, ref ends } = effects;
+    for &(number, end_cycle) in ends {
+        store.end_source(Source { radar, boot: request.boot, number }, end_cycle, request.cycle);
+    }
     for &UploadedLabel { number, label } in request.upload.iter().flatten() {
         let live = store.radars[&radar].log.find_source(number).filter(|_| is_log_current);
         if let Some(birth) = live.map(|live| request.log_page.time.move_to(live.birth)) {
@@ -94,34 +131,28 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         }
     }
     request.last_states.iter().for_each(|(cycle, track)| restore_last_state(store, *cycle, track));
-    Some(is_log_current)
 }
 
-/// Ends the bound sources of `radar` that `page` shows to have ended, and dates the others.
+/// Returns the bound sources of `state` that `page` shows to have ended, and dates the others.
 /// `page` arrives in `cycle`, and the one before it was of `logged_cycle`.
 fn update_bindings(
-    store: &mut Store,
-    radar: NodeId,
+    state: &mut RadarState,
     page: &LogPage,
     [logged_cycle, cycle]: [Cycle; 2],
-) {
-    let boot = store.radars[&radar].boot;
-    for end in &page.ends {
-        let source = Source { radar, boot, number: end.number };
-        let end = page.time.move_to(end.sequence);
-        if store.find_binding(source).is_some_and(|binding| binding.is_ended_by(end)) {
-            store.end_source(source, end.cycle, cycle);
-        }
-    }
-    let Some(RadarState { log, bindings, uncounted_numbers, .. }) = store.radars.get_mut(&radar)
-    else {
-        return;
+) -> Vec<(TrackNumber, Cycle)> {
+    let RadarState { log, bindings, uncounted_numbers, .. } = state;
+    let find_end = |&SourceEnd { number, sequence }: &SourceEnd| {
+        let end = page.time.move_to(sequence);
+        bindings.get(&number)?.is_ended_by(end).then_some((number, end.cycle))
     };
-    let mut ends = Vec::new();
+    let (stated_ends, mut ends): (Vec<_>, _) =
+        (page.ends.iter().filter_map(find_end).collect(), Vec::new());
     for (&number, binding) in bindings.iter_mut().filter(|&(&number, _)| page.covers_number(number))
     {
         // The page lists the end of every source that is older than its base.
-        if binding.birth.is_some_and(|birth| birth <= page.base_sequence) {
+        if binding.birth.is_some_and(|birth| birth <= page.base_sequence)
+            || stated_ends.binary_search_by_key(&number, |end| end.0).is_ok()
+        {
             continue;
         }
         let birth = log.find_source(number).map(|live| page.time.move_to(live.birth));
@@ -138,9 +169,8 @@ fn update_bindings(
     uncounted_numbers
         .retain(|number| bindings[number].birth.is_some_and(|birth| birth > log.sequence));
     ends.sort_unstable();
-    for (number, end_cycle) in ends {
-        store.end_source(Source { radar, boot, number }, end_cycle.min(cycle), cycle);
-    }
+    let ends = ends.into_iter().map(|(number, end_cycle)| (number, end_cycle.min(cycle)));
+    stated_ends.into_iter().chain(ends).collect()
 }
 
 fn is_full_upload(request: &SyncRequest) -> bool {

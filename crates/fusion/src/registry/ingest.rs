@@ -30,8 +30,7 @@ pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
     debug_assert!(reports.iter().all(|report| report.cycle == cycle));
     reports.iter().for_each(|report| store.cover_position(report.origin.into()));
     let mut chunks = classify_rows(store, &reports);
-    let inputs: Vec<_> = chunks.iter().map(|rows| &rows.inputs[..]).collect();
-    store.add_inputs(cycle, &inputs.concat());
+    store.add_inputs(cycle, chunks.iter().flat_map(|rows| &rows.inputs));
     let mut new_count = add_proposals(store, &mut chunks);
     for Rows { others, .. } in &chunks {
         for batch in others.chunks(BATCH_LENGTH) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
     Cycle, LiveSource, LogPage, LogReceipt, LogSequence, LogTime, SourceEnd, TrackNumber,
-    find_live_source,
+    find_live_source, merge_live_sources,
 };
 
 #[derive(Debug, Default)]
@@ -63,18 +63,18 @@ impl LogPrefix {
     /// continues the prefix. Otherwise its events are true too, but earlier ones are missing.
     pub fn apply_page(&mut self, page: &LogPage) -> bool {
         self.newest_time = page.time;
-        let is_kept = |source: &&LiveSource| {
-            let later_ends = page
-                .ends
-                .partition_point(|end| (end.number, end.sequence) <= (source.number, source.birth));
+        let mut ends = &page.ends[..];
+        let is_kept = |_, source: &LiveSource| {
+            while let [end, rest @ ..] = ends
+                && (end.number, end.sequence) <= (source.number, source.birth)
+            {
+                ends = rest;
+            }
             !page.covers_number(source.number)
                 || (source.birth <= page.base_sequence
-                    && page.ends.get(later_ends).is_none_or(|end| end.number != source.number)
-                    && find_live_source(&page.sources, source.number).is_none())
+                    && ends.first().is_none_or(|end| end.number != source.number))
         };
-        let mut sources: Vec<_> =
-            self.sources.iter().filter(is_kept).chain(&page.sources).copied().collect();
-        sources.sort_by_key(|source| source.number);
+        let sources = merge_live_sources(&self.sources, &page.sources, is_kept);
         if *self.sources != sources {
             self.sources = sources.into();
         }

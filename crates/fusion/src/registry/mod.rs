@@ -37,9 +37,11 @@ mod possibly;
 mod prefetch;
 mod problem;
 mod radar;
+mod radar_updates;
 mod range_bias;
 mod regions;
 mod repairs;
+mod requests;
 mod responsibility;
 mod restart_window;
 mod restore;
@@ -60,7 +62,6 @@ mod workload;
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use trackmesh_types::{
     Absence, BiasEstimate, ClusterReport, Cycle, Duty, Ecef, GeoPoint, LoadLevel, NetworkTotals,
     NodeId, Picture, RadarStatus, Scope, Source, Table, TrackCorrection, TrackId, TransponderLoss,
@@ -85,17 +86,12 @@ use self::{
     track_corrections::TrackCorrections,
     transponders::Transponders,
 };
-use crate::{
-    BiasSolver, TransponderReply, TransponderReport,
-    sync::{LabelUpdate, SyncRequest},
-};
+use crate::{BiasSolver, TransponderReply, TransponderReport};
 
 /// The tentative sources that the radios carry in a cycle, for each bit/s of their rate.
 const TENTATIVE_SOURCES_PER_BIT_S: f64 = 0.002;
 /// A smaller part of the network, such as a few jammed radars, does not limit the rest.
 const BUSIEST_RADAR_SHARE: f64 = 0.1;
-/// The labels of many new sources are under way for this many cycles after the last one is bound.
-const LABEL_DELAY_CYCLES: u64 = 2;
 
 #[derive(Debug)]
 pub struct Registry {
@@ -301,47 +297,6 @@ impl Registry {
     pub fn correct_radars(&mut self, solver: &mut BiasSolver, cycle: Cycle) {
         alignment::mark_remote_radars(&mut self.store, self.root_position);
         alignment::correct_radars(&mut self.store, &self.survey, solver, cycle);
-    }
-
-    /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.
-    pub fn handle_sync(
-        &mut self,
-        radar: NodeId,
-        request: &SyncRequest,
-        version: Cycle,
-    ) -> Option<LabelUpdate> {
-        // After a late picture the requests come before `reassociate`.
-        if let Some(cycle) = self.last_picture_cycle.filter(|&cycle| cycle > self.requested_cycle) {
-            self.request_tentative_sources(cycle);
-            self.responsibility.assign_sources(&mut self.store, cycle);
-        }
-        let is_log_current = exchange::record_request(&mut self.store, radar, request)?;
-        let may_claim = is_log_current && !request.has_next_page && !request.claims.is_empty();
-        let rejected_numbers =
-            may_claim.then(|| claims::apply_claims(&mut self.store, radar, request));
-        let state = self.store.radars.get_mut(&radar)?;
-        let mut update =
-            exchange::create_update(state, request, is_log_current, self.store.scope, version);
-        if update.page_receipt.is_some() {
-            return Some(update);
-        }
-        update.rejected_numbers = rejected_numbers;
-        let relabelled: FxHashSet<_> = update.changes.iter().map(|&(number, _)| number).collect();
-        update.assignment =
-            self.responsibility.create_update(radar, state, request.assignment_cycle, |number| {
-                relabelled.contains(&number)
-            });
-        if request.scope != Some(self.store.scope) || request.cycle == state.synced_since {
-            // The radar has just joined or returned, and its next report refreshes these tracks.
-            let tracks: Vec<_> = state.bindings.values().map(|binding| binding.track).collect();
-            tracks.into_iter().for_each(|track| self.store.await_track(track, request.cycle + 1));
-        }
-        // Labels leave only with a saved picture, and until then their tracks are rate-limited.
-        if request.cycle.min(version) <= self.forming_cycle + LABEL_DELAY_CYCLES {
-            return Some(update);
-        }
-        let direct_numbers = self.overdue.request_direct_tracks(&mut self.store, radar, request);
-        Some(LabelUpdate { direct_numbers, ..update })
     }
 
     /// Takes in the transponders that `node` hears. Returns the reply, if one is needed.

@@ -6,7 +6,6 @@ use trackmesh_types::{Cycle, NodeId, Source, TrackNumber};
 use super::{
     decisions::{Decisions, apply_decisions},
     early::remove_open_rows,
-    prefetch::{iterate_in_batches, prefetch_tracks},
     problem::{Granularity, Problem},
     radar::{MIN_RADAR_COUNT, RadarState},
     regions::{Region, Selection, split_into_regions},
@@ -14,6 +13,7 @@ use super::{
     store::Store,
     survey::Survey,
     track::Handle,
+    track_table::MIN_PARALLEL_COUNT,
 };
 
 /// Where each parallel pass cuts. The second gets the tracks at the cuts of the first.
@@ -88,7 +88,7 @@ pub fn associate_early(
     let regions = split_into_regions(locate_tracks(store, &selected, cycle), CUT_SHARES[0]);
     let (decisions, solved): (Vec<_>, Vec<_>) =
         regions.par_iter().with_max_len(1).map(solve_region).unzip();
-    decisions.into_iter().for_each(|decisions| _ = apply_decisions(store, survey, decisions));
+    apply_decisions(store, survey, decisions);
     solved.concat()
 }
 
@@ -101,8 +101,7 @@ fn locate_tracks(
         let data = store.tracks.states.get(selection.0)?.data?;
         Some((data.predict_to(cycle).estimate.position_m, selection))
     };
-    let prefetch = |batch: &[Selection]| prefetch_tracks(store, batch.iter().map(|s| s.0));
-    iterate_in_batches(selected, prefetch).filter_map(locate_track).collect()
+    selected.par_iter().with_min_len(MIN_PARALLEL_COUNT).filter_map(locate_track).collect()
 }
 
 struct Passes<'a> {
@@ -127,13 +126,14 @@ impl Passes<'_> {
                 Some(share) => split_into_regions(located, share),
                 None => vec![(Region::PLANE, located.into_iter().map(|track| track.1).collect())],
             };
-            let problems: Vec<_> = (regions.par_iter().with_max_len(1))
+            let mut problems: Vec<_> = (regions.par_iter().with_max_len(1))
                 .map(|(region, selected)| self.solve_region(*region, selected, granularity))
                 .collect();
-            for mut decisions in problems {
-                selected.append(&mut decisions.problem.edge_tracks);
-                self.apply_problem(decisions, &mut split_suspects);
+            for Decisions { problem, .. } in &mut problems {
+                selected.append(&mut problem.edge_tracks);
+                split_suspects.extend(problem.split_suspects.drain(..).map(|track| (track, true)));
             }
+            self.apply_problems(problems);
         }
         split_suspects
     }
@@ -159,20 +159,24 @@ impl Passes<'_> {
         Decisions::new(self.store, problem)
     }
 
-    fn apply_problem(&mut self, mut decisions: Decisions, split_suspects: &mut Vec<Selection>) {
-        let Problem { split_suspects: suspects, origins, .. } = &mut decisions.problem;
-        split_suspects.extend(suspects.drain(..).map(|handle| (handle, true)));
-        let tracks = origins.iter().map(|origin| origin.track);
+    fn apply_problems(&mut self, problems: Vec<Decisions>) {
         let is_new =
-            |&handle: &Handle| !self.adds_history && self.store.tracks[handle].id.is_none();
-        let mut changed: Vec<_> = tracks.filter(is_new).collect();
-        changed.extend(apply_decisions(self.store, self.survey, decisions));
-        changed.sort_unstable();
-        changed.dedup();
-        let has_moved = |&handle: &Handle| {
-            self.adds_history
-                || self.store.tracks.states.get(handle).is_some_and(|t| t.id.is_none())
+            |store: &Store, handle| store.tracks.states.get(handle).is_some_and(|t| t.id.is_none());
+        let list_new_tracks = |decisions: &Decisions| -> Vec<Handle> {
+            let tracks = decisions.problem.origins.iter().map(|origin| origin.track);
+            tracks.filter(|&handle| !self.adds_history && is_new(self.store, handle)).collect()
         };
-        changed.into_iter().filter(has_moved).for_each(|h| self.survey.index_track(self.store, h));
+        let new_tracks: Vec<_> = problems.par_iter().map(list_new_tracks).collect();
+        let changed_tracks = apply_decisions(self.store, self.survey, problems);
+        let list_gates = |(mut changed, new_tracks): (Vec<Handle>, Vec<Handle>)| {
+            changed.extend(new_tracks);
+            changed.sort_unstable();
+            changed.dedup();
+            let moved = changed.into_iter().filter(|&h| self.adds_history || is_new(self.store, h));
+            moved.filter_map(|handle| Some((self.survey.create_gate(self.store, handle)?, handle)))
+        };
+        let gates: Vec<_> =
+            changed_tracks.into_par_iter().zip(new_tracks).flat_map_iter(list_gates).collect();
+        gates.into_iter().for_each(|(gate, handle)| self.survey.gater.insert_gate(gate, handle));
     }
 }

@@ -9,7 +9,7 @@ use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, 
 use super::{
     overdue::is_still_overdue,
     possibly::list_possibly,
-    prefetch::{iterate_in_batches, prefetch_tracks},
+    prefetch::{BATCH_LENGTH, iterate_in_batches, prefetch_bound_tracks, prefetch_tracks},
     radar::RadarState,
     restart_window::{
         MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_restart,
@@ -129,7 +129,12 @@ fn is_pinned(store: &Store, handle: Handle) -> bool {
 /// Returns how many sources of each radar stay unpublished.
 fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeId, usize> {
     let (cycle, mut unpublished_counts) = (store.open_cycle, FxHashMap::default());
-    for handle in std::mem::take(&mut store.tracks.unpublished) {
+    let handles = std::mem::take(&mut store.tracks.unpublished);
+    for (index, &handle) in handles.iter().enumerate() {
+        if index.is_multiple_of(BATCH_LENGTH) {
+            let batch = handles[index..].iter().take(BATCH_LENGTH);
+            prefetch_bound_tracks(store, batch.copied(), |_| true);
+        }
         let track = store.tracks.states.get(handle).filter(|track| !track.is_published);
         let Some(track) = track else { continue };
         let data_cycle = track.data.map_or(track.end_cycle, |data| data.cycle);

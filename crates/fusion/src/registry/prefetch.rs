@@ -8,7 +8,10 @@ use std::hint::black_box;
 
 use trackmesh_types::{Member, Source, TrackId};
 
-use super::{store::Store, track::Handle};
+use super::{
+    store::Store,
+    track::{Handle, TrackState},
+};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_value};
 
 /// The tracks of a batch fit into the first-level cache.
@@ -23,6 +26,19 @@ pub fn prefetch_tracks(store: &Store, handles: impl Iterator<Item = Handle> + Cl
     for list in lists {
         branches::prefetch_read_data::<_, 0>(list);
         branches::prefetch_read_data::<_, 0>(list.wrapping_byte_add(CACHE_LINE_BYTES));
+    }
+}
+
+/// Like `prefetch_tracks`, and then loads the bindings of the tracks for which `has_bindings` holds.
+pub fn prefetch_bound_tracks(
+    store: &Store,
+    handles: impl Iterator<Item = Handle> + Clone,
+    has_bindings: impl Fn(&TrackState) -> bool,
+) {
+    prefetch_tracks(store, handles.clone());
+    let tracks = handles.filter_map(|handle| store.tracks.states.get(handle));
+    for source in tracks.filter(|track| has_bindings(track)).flat_map(|track| &*track.sources) {
+        store.find_binding(*source).into_iter().for_each(prefetch_value);
     }
 }
 

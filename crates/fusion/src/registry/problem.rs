@@ -5,6 +5,7 @@ use smallvec::{SmallVec, smallvec};
 use trackmesh_types::{Cycle, Domain, Estimate, Source};
 
 use super::{
+    prefetch::{iterate_in_batches, prefetch_bound_tracks},
     radar::Binding,
     regions::{Region, Selection},
     store::Store,
@@ -92,7 +93,9 @@ impl Problem {
     ) -> Self {
         let mut problem = Self { is_early, ..Self::new(survey, cycle, granularity) };
         let (mut loaded, mut neighbours) = (FxHashSet::default(), Vec::new());
-        for &(handle, is_suspect) in selected {
+        let prefetch_selected =
+            |batch: &[Selection]| prefetch_bound_tracks(store, batch.iter().map(|s| s.0), |_| true);
+        for &(handle, is_suspect) in iterate_in_batches(selected, prefetch_selected) {
             let parts = split_track(store, handle, cycle, granularity);
             let movable = parts.iter().filter(|part| is_suspect || part.0.tentative.is_some());
             let old_count = neighbours.len();
@@ -107,7 +110,13 @@ impl Problem {
                 problem.edge_tracks.push((handle, is_suspect));
             }
         }
-        for handle in neighbours.into_iter().filter(|&handle| loaded.insert(handle)) {
+        neighbours.retain(|&handle| loaded.insert(handle));
+        problem.associator.elements.reserve(neighbours.len());
+        problem.associator.groups.reserve(neighbours.len());
+        let prefetch_neighbours = |batch: &[Handle]| {
+            prefetch_bound_tracks(store, batch.iter().copied(), |track| !has_old_data(track, cycle))
+        };
+        for &handle in iterate_in_batches(&neighbours, prefetch_neighbours) {
             problem.add_whole_tracks(store, survey, &[handle]);
         }
         problem
@@ -230,6 +239,11 @@ pub fn create_whole_element(
         .map(|(origin, data)| create_element(store, survey, &origin, data, cycle))
 }
 
+/// Returns whether the sources of `track` began too long ago to be the restart of another.
+fn has_old_data(track: &TrackState, cycle: Cycle) -> bool {
+    track.fresh_since + 2 * MAX_BREAK_CYCLES < cycle
+}
+
 fn create_element(
     store: &Store,
     survey: &Survey,
@@ -244,8 +258,7 @@ fn create_element(
     let tentative = tentative.and_then(|source| store.find_binding(source));
     let first_cycle =
         tentative.map_or(Cycle(0), Binding::get_earliest_cycle).max(track.known_since);
-    // The sources of an old track began too long ago to be the restart of another.
-    let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < cycle;
+    let is_old = sources.len() > 1 && has_old_data(track, cycle);
     let find_start = |&s: &Source| Some((s.radar, store.find_binding(s)?.get_earliest_cycle()));
     let source_starts: SmallVec<[_; 2]> =
         sources.iter().take_while(|_| !is_old).filter_map(find_start).collect();

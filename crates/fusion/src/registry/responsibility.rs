@@ -34,7 +34,7 @@ const NO_ALTITUDE_WEIGHT: f64 = 1e-3;
 /// With more stale tracks than this share the cause is congestion, which more sources would worsen.
 const MAX_RECALL_SHARE: f64 = 0.05;
 /// Fewer tracks do not pay for handing them to another thread.
-const MIN_ASSESSMENT_COUNT: usize = 512;
+const CHUNK_TRACK_COUNT: usize = 2048;
 
 #[derive(Debug, Default)]
 pub struct Responsibility {
@@ -63,22 +63,20 @@ impl Responsibility {
         let urgent_tracks = self.find_urgent_tracks(store);
         let count_missed_cycles =
             |track: &TrackState, cycle| count_missed_cycles(store, track, cycle);
-        let tracks = store.tracks.states.values().filter(|track| !track.is_coasting(cycle));
+        let tracks = store.tracks.states.par_values().filter(|track| !track.is_coasting(cycle));
         let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
         let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
-        let mut assessments = Vec::new();
-        for (handle, track) in &store.tracks.states {
-            let Some(id) = track.id.filter(|_| !track.has_ended) else { continue };
+        let select_track = |&handle: &Handle| {
+            let track = &store.tracks[handle];
+            let id = track.id.filter(|_| !track.has_ended)?;
             let missed_count = count_missed_cycles(track, cycle);
             let is_unchanged = (self.assessed_sources.get(handle))
                 .is_some_and(|sources| Arc::ptr_eq(sources, &track.sources));
             let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(ASSESSMENT_PERIOD_CYCLES);
-            if is_unchanged && missed_count == 0 && !is_due {
-                continue;
-            }
-            self.assessed_sources.insert(handle, track.sources.clone());
-            assessments.push((id, track, missed_count));
-        }
+            let sources = (!is_unchanged).then(|| (handle, track.sources.clone()));
+            (!is_unchanged || missed_count > 0 || is_due)
+                .then_some(((id, track, missed_count), sources))
+        };
         let list_changes = |&(id, track, missed_count): &(TrackId, &TrackState, u64)| {
             let (mut candidates, mut source_limit, single_share) =
                 list_candidates(store, track, cycle);
@@ -99,17 +97,28 @@ impl Responsibility {
                 batch.iter().flat_map(|assessment| assessment.1.sources.iter().copied()),
             )
         };
-        let assess_chunk = |chunk| iterate_in_batches(chunk, prefetch).flat_map(list_changes);
-        for source in assessments
-            .par_chunks(MIN_ASSESSMENT_COUNT)
-            .flat_map_iter(assess_chunk)
-            .collect::<Vec<_>>()
-        {
-            let radar = store.radars.get_mut(&source.radar);
-            if let Some(binding) = radar.and_then(|radar| radar.bindings.get_mut(&source.number)) {
-                (binding.is_redundant, binding.assigned_cycle) = (!binding.is_redundant, cycle);
+        let assess_chunk = |handles: &[Handle]| {
+            let (assessments, lists): (Vec<_>, Vec<_>) =
+                handles.iter().filter_map(select_track).unzip();
+            let changes = iterate_in_batches(&assessments, prefetch).flat_map(list_changes);
+            (Vec::from_iter(changes), Vec::from_iter(lists.into_iter().flatten()))
+        };
+        let handles = Vec::from_iter(store.tracks.states.keys());
+        let (changes, lists): (Vec<_>, Vec<_>) =
+            handles.par_chunks(CHUNK_TRACK_COUNT).map(assess_chunk).unzip();
+        let replaced = lists.into_iter().flatten();
+        let replaced: Vec<_> = replaced
+            .filter_map(|(track, list)| self.assessed_sources.insert(track, list))
+            .collect();
+        replaced.into_par_iter().with_min_len(CHUNK_TRACK_COUNT).for_each(drop);
+        let changes = changes.into_iter().flatten().map(|source| (source.radar, source.number));
+        store.update_by_radar(changes, |radar, numbers| {
+            for number in numbers {
+                if let Some(binding) = radar.bindings.get_mut(&number) {
+                    (binding.is_redundant, binding.assigned_cycle) = (!binding.is_redundant, cycle);
+                }
             }
-        }
+        });
     }
 
     /// Updates `urgent_numbers`, and returns the present IDs of the urgent tracks.

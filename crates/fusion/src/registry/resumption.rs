@@ -16,6 +16,7 @@ use super::{
     store::Store,
     survey::Survey,
     track::Handle,
+    track_table::MIN_PARALLEL_COUNT,
 };
 use crate::{
     association::{
@@ -73,10 +74,17 @@ pub fn resume_tracks(
         let track = store.tracks.states.get(*handle);
         track.is_some_and(|track| track.data.is_some() && !track.get_live_sources().is_empty())
     };
-    let mut claimants: Vec<_> = claimants.iter().copied().filter(is_claimant).collect();
+    let claimants = claimants.par_iter().with_min_len(MIN_PARALLEL_COUNT).copied();
+    let mut claimants: Vec<_> = claimants.filter(is_claimant).collect();
     claimants.sort_unstable();
     claimants.dedup();
     let matches = list_matches(store, survey, &claimants, cycle);
+    let is_affected = |handle: &Handle| {
+        !store.tracks[*handle].hints.is_empty()
+            || matches.binary_search_by_key(handle, |pair| pair.claimant).is_ok()
+    };
+    let claimants = claimants.into_par_iter().with_min_len(MIN_PARALLEL_COUNT);
+    let mut claimants: Vec<_> = claimants.filter(is_affected).collect();
     let odds = compute_match_odds(&matches);
     let mut scored = matches.iter().zip(odds).peekable();
     let (mut problem, mut merged) =
@@ -109,7 +117,7 @@ pub fn resume_tracks(
         record_hints(store, claimant, &hints, cycle);
     }
     let decisions = Decisions::create_merges(store, problem);
-    for handle in apply_decisions(store, survey, decisions) {
+    for handle in apply_decisions(store, survey, vec![decisions]).concat() {
         survey.index_track(store, handle);
     }
     claimants
@@ -141,10 +149,11 @@ fn is_last_chance(store: &Store, pair: &Match, hint: &Hint) -> bool {
 fn list_matches(store: &Store, survey: &Survey, claimants: &[Handle], cycle: Cycle) -> Vec<Match> {
     let is_new =
         |&&handle: &&Handle| cycle <= store.tracks[handle].fresh_since + REACH_SEARCH_CYCLES;
-    let new_claimants = claimants.iter().filter(is_new);
-    let period = new_claimants.clone().count().div_ceil(MAX_REACH_SEARCH_COUNT).max(1);
+    let new_claimants: Vec<_> =
+        claimants.par_iter().with_min_len(MIN_PARALLEL_COUNT).filter(is_new).collect();
+    let period = new_claimants.len().div_ceil(MAX_REACH_SEARCH_COUNT).max(1);
     let searching: FxHashSet<_> =
-        new_claimants.skip(cycle.0 as usize % period).step_by(period).collect();
+        new_claimants.into_iter().skip(cycle.0 as usize % period).step_by(period).collect();
     let match_claimant = |claimant: &Handle| {
         let predecessors =
             list_predecessors(store, survey, *claimant, searching.contains(claimant), cycle);

@@ -47,24 +47,22 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
     state.live_sources.extend(lists);
     let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
     state.set_table(StateTableId::Radars, records.collect());
-    let encode_track = |&(id, handle): &(TrackId, Handle)| {
-        let track = store.tracks.states.get(handle)?;
-        let data = track.data.filter(|data| data.cycle < cycle);
-        let records = (
-            encode_recent_track(track, cycle),
-            data.and_then(|data| encode_stale_data(&store.atlas, &data)),
-            encode_vacancies(track, cycle),
-        );
-        (records != (None, None, None)).then_some((id.0, records))
+    let encode_chunk = |chunk: &[(TrackId, Handle)]| {
+        let (mut recent, mut stale, mut vacancies) = (Vec::new(), Vec::new(), Vec::new());
+        for &(TrackId(id), handle) in chunk {
+            let Some(track) = store.tracks.states.get(handle) else { continue };
+            let data = track.data.as_ref().filter(|data| data.cycle < cycle);
+            recent.extend(encode_recent_track(track, cycle).map(|fields| (id, fields)));
+            stale.extend(data.and_then(|data| Some((id, encode_stale_data(&store.atlas, data)?))));
+            vacancies.extend(encode_vacancies(track, cycle).map(|fields| (id, fields)));
+        }
+        (recent, (stale, vacancies))
     };
-    let tracks = store.tracks.published.par_iter().with_min_len(CHUNK_TRACK_COUNT);
-    let tracks: Vec<_> = tracks.filter_map(encode_track).collect();
-    let records = tracks.iter().filter_map(|(id, records)| Some((*id, records.0?)));
-    state.set_table(StateTableId::RecentTracks, records.collect());
-    let records = tracks.iter().filter_map(|(id, records)| Some((*id, records.1?)));
-    state.set_table(StateTableId::StaleTracks, records.collect());
-    let records = tracks.into_iter().filter_map(|(id, records)| Some((id, records.2?)));
-    state.set_table(StateTableId::Vacancies, records.collect());
+    let (recent, (stale, vacancies)): (Vec<_>, (Vec<_>, Vec<_>)) =
+        store.tracks.published.par_chunks(CHUNK_TRACK_COUNT).map(encode_chunk).unzip();
+    state.set_table(StateTableId::RecentTracks, recent.into_iter().flatten().collect());
+    state.set_table(StateTableId::StaleTracks, stale.into_iter().flatten().collect());
+    state.set_table(StateTableId::Vacancies, vacancies.into_iter().flatten().collect());
 }
 
 /// Returns the cycle of the first list that held `source`, if that is live in `state`.

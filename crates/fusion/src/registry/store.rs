@@ -272,7 +272,11 @@ impl Store {
     }
 
     /// Like `add_input`, for `inputs` whose sources are dated.
-    pub fn add_inputs(&mut self, cycle: Cycle, inputs: &[(Handle, Input)]) {
+    pub fn add_inputs<'a>(
+        &mut self,
+        cycle: Cycle,
+        inputs: impl IntoIterator<Item = &'a (Handle, Input), IntoIter: Clone>,
+    ) {
         // A track that has missed one picture is waited for again.
         let has_missed_picture = cycle + 1 == self.open_cycle;
         let changes = self.tracks.states.update_tracks(inputs, |handle, track, &input| {

@@ -17,7 +17,7 @@ use crate::{
     association::{
         element::ClutterPrior,
         evidence::Prior,
-        gater::{Gate, Gater},
+        gater::{Gate, GateBatch, Gater},
         group::MAX_BREAK_CYCLES,
     },
     estimate::{add_scaled, split_vector},
@@ -73,8 +73,8 @@ pub struct Survey {
 struct Findings {
     counts: DetectionCounts,
     stale_sources: Vec<Source>,
-    gates: Vec<(Gate, Handle)>,
-    reach_gates: Vec<(Gate, Handle)>,
+    gates: GateBatch<Handle>,
+    reach_gates: GateBatch<Handle>,
     hinted_tracks: Vec<Handle>,
     recent_tracks: Vec<Handle>,
     /// Like `targets`, each with the age of its track in cycles.
@@ -114,8 +114,6 @@ impl Survey {
     pub fn examine_tracks(&mut self, store: &mut Store, cycle: Cycle) {
         self.update_coverage(store, cycle);
         (self.cycle, store.has_new_coordinates) = (Some(cycle), false);
-        self.gater.clear();
-        self.reach_gater.clear();
         self.hinted_tracks.clear();
         self.recent_tracks.clear();
         self.suspects.clear();
@@ -133,24 +131,24 @@ impl Survey {
         }
         let handles: Vec<_> = store.tracks.states.keys().collect();
         let examine_chunk = |handles| self.examine_chunk(store, handles, cycle);
-        let chunks: Vec<_> = handles.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
+        let mut chunks: Vec<_> = handles.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
+        self.gater.rebuild(&Vec::from_iter(chunks.iter().map(|findings| &findings.gates)));
+        self.reach_gater.rebuild(&Vec::from_iter(chunks.iter().map(|f| &f.reach_gates)));
         let mut young_tracks = Vec::new();
         self.shares.begin_cycle(chunks.iter().map(|findings| findings.shared_source_count).sum());
-        for mut findings in chunks {
+        for findings in &mut chunks {
             findings.counts.add_to_radars(&mut store.radars);
-            for source in findings.stale_sources {
+            for source in &findings.stale_sources {
                 let radar = store.radars.get_mut(&source.radar);
                 radar.into_iter().for_each(|radar| radar.stale_numbers.push(source.number));
             }
-            findings.gates.into_iter().for_each(|(gate, h)| self.gater.insert_gate(gate, h));
-            for (age_cycles, estimate) in findings.clutter {
+            for &(age_cycles, estimate) in &findings.clutter {
                 self.clutter[get_domain_index(get_model_domain(&estimate))]
                     .count_clutter(age_cycles, &estimate);
             }
-            for (age_cycles, domain) in findings.targets {
+            for &(age_cycles, domain) in &findings.targets {
                 self.clutter[get_domain_index(domain)].count_target(age_cycles);
             }
-            findings.reach_gates.into_iter().for_each(|(g, h)| self.reach_gater.insert_gate(g, h));
             self.hinted_tracks.append(&mut findings.hinted_tracks);
             self.recent_tracks.append(&mut findings.recent_tracks);
             self.suspects.append(&mut findings.suspects);
@@ -162,8 +160,7 @@ impl Survey {
     }
 
     fn examine_chunk(&self, store: &Store, handles: &[Handle], cycle: Cycle) -> Findings {
-        let mut findings =
-            Findings { gates: Vec::with_capacity(handles.len()), ..Findings::default() };
+        let mut findings = Findings::default();
         let prefetch = |batch: &[Handle]| prefetch_tracks(store, batch.iter().copied());
         for &handle in iterate_in_batches(handles, prefetch) {
             let track = &store.tracks[handle];
@@ -175,7 +172,7 @@ impl Survey {
             // The sources of the open cycle are indexed once they have formed their tracks.
             let is_associated = track.id.is_some() || cycle < store.open_cycle;
             if is_associated {
-                findings.gates.push((Gate::new(&measurement, 1.0), handle));
+                findings.gates.push_gate(Gate::new(&measurement, 1.0), handle);
             }
             findings.hinted_tracks.extend((!track.hints.is_empty()).then_some(handle));
             let is_recent = track.fresh_since.max(track.known_since) + MAX_BREAK_CYCLES >= cycle;
@@ -183,7 +180,7 @@ impl Survey {
             if track.is_coasting(cycle) {
                 let age_s = measurement.estimate.observation_age_s;
                 if age_s > MAX_MANOEUVRE_GAP_S {
-                    findings.reach_gates.push((Gate::create_reach(&measurement, 1.0), handle));
+                    findings.reach_gates.push_gate(Gate::create_reach(&measurement, 1.0), handle);
                 }
                 let is_suspect = !track.is_predecessor(cycle)
                     && !track.has_ended
@@ -235,10 +232,14 @@ impl Survey {
 
     /// Adds a track that is new or has moved since `examine_tracks`.
     pub fn index_track(&mut self, store: &Store, handle: Handle) {
-        let data = store.tracks.states.get(handle).and_then(|track| track.data);
-        if let Some((data, cycle)) = data.zip(self.cycle) {
-            self.gater.insert_gate(Gate::new(&data.predict_to(cycle.max(data.cycle)), 1.0), handle);
+        if let Some(gate) = self.create_gate(store, handle) {
+            self.gater.insert_gate(gate, handle);
         }
+    }
+
+    pub fn create_gate(&self, store: &Store, handle: Handle) -> Option<Gate> {
+        let data = store.tracks.states.get(handle)?.data?;
+        Some(Gate::new(&data.predict_to(self.cycle?.max(data.cycle)), 1.0))
     }
 
     /// Returns whether watching radars cover the reach of a target around its `predicted` position.

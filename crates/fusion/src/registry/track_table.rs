@@ -6,10 +6,15 @@ use rayon::prelude::*;
 use slotmap::SlotMap;
 
 use super::track::{Handle, TrackState};
+use crate::prefetch::prefetch_value;
 
 /// Fewer updates take under a millisecond, which does not pay for waking other threads.
 pub const MIN_PARALLEL_COUNT: usize = 2048;
 const SHARD_LENGTH: usize = 1024;
+/// In items of `update_tracks`.
+const PREFETCH_DISTANCE: usize = 3;
+/// The shards of one task of a parallel scan.
+const MIN_SHARD_COUNT: usize = 4;
 
 /// Iterates in the order of the slots of the handles. Growth moves no full shard.
 #[derive(Debug, Default)]
@@ -76,23 +81,35 @@ impl TrackTable {
         self.shards.iter_mut().flatten().flatten()
     }
 
+    pub fn par_values(&self) -> impl ParallelIterator<Item = &TrackState> {
+        self.shards.par_iter().with_min_len(MIN_SHARD_COUNT).flat_map_iter(|s| s.iter().flatten())
+    }
+
+    pub fn par_values_mut(&mut self) -> impl ParallelIterator<Item = &mut TrackState> {
+        let shards = self.shards.par_iter_mut().with_min_len(MIN_SHARD_COUNT);
+        shards.flat_map_iter(|shard| shard.iter_mut().flatten())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Handle, &TrackState)> + Clone {
         self.keys().map(|handle| (handle, &self[handle]))
     }
 
     /// Calls `update` for each of `items` whose track exists, and returns the results that are `Some`.
     /// The items of one track keep their order. No order depends on the number of threads.
-    pub fn update_tracks<T: Sync, R: Send>(
+    pub fn update_tracks<'a, T: Sync + 'a, R: Send>(
         &mut self,
-        items: &[(Handle, T)],
+        items: impl IntoIterator<Item = &'a (Handle, T), IntoIter: Clone>,
         update: impl Fn(Handle, &mut TrackState, &T) -> Option<R> + Sync,
     ) -> Vec<R> {
-        if items.len() < MIN_PARALLEL_COUNT {
+        let items = items.into_iter();
+        let item_count = items.clone().count();
+        if item_count < MIN_PARALLEL_COUNT {
             let update_item =
                 |(handle, item): &(_, T)| update(*handle, self.get_mut(*handle)?, item);
-            return items.iter().filter_map(update_item).collect();
+            return items.filter_map(update_item).collect();
         }
-        let mut buckets = vec![Vec::new(); self.shards.len()];
+        let capacity = 2 * item_count / self.shards.len().max(1);
+        let mut buckets = Vec::from_iter(self.shards.iter().map(|_| Vec::with_capacity(capacity)));
         for item in items {
             if let Some((shard, offset)) = self.indexes.get(item.0).copied().map(split_index) {
                 buckets[shard].push((offset, item));
@@ -100,7 +117,16 @@ impl TrackTable {
         }
         let shards = self.shards.par_iter_mut().zip(buckets);
         let results = shards.flat_map_iter(|(shard, bucket)| {
-            bucket.into_iter().filter_map(|(offset, (handle, item)): (usize, &(Handle, T))| {
+            let update = &update;
+            (0..bucket.len()).filter_map(move |index| {
+                // The first item loads those that no earlier item could.
+                let start = if index == 0 { 0 } else { index + PREFETCH_DISTANCE };
+                for &(offset, item) in bucket.iter().take(index + PREFETCH_DISTANCE + 1).skip(start)
+                {
+                    prefetch_value(&shard[offset]);
+                    prefetch_value(item);
+                }
+                let (offset, (handle, item)): (usize, &(Handle, T)) = bucket[index];
                 update(*handle, shard[offset].as_mut()?, item)
             })
         });

@@ -5,6 +5,7 @@ use std::{
     ops::{Index, IndexMut},
 };
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
@@ -230,10 +231,10 @@ impl TrackManager {
         if self.scope == Scope::Global || self.retired_ids.len() > MAX_RETIRED_IDS {
             self.retired_ids.retain(|_, cycle| *cycle >= oldest_cycle);
         }
-        for track in self.states.values_mut().filter(|track| !track.aliases.is_empty()) {
-            for (label, _) in track.aliases.extract_if(.., |(_, since)| *since < oldest_cycle) {
-                self.handles.remove(&label);
-            }
+        let tracks = self.states.par_values_mut().filter(|track| !track.aliases.is_empty());
+        let aliases = tracks.flat_map_iter(|t| t.aliases.extract_if(.., |a| a.1 < oldest_cycle));
+        for (label, _) in aliases.collect::<Vec<_>>() {
+            self.handles.remove(&label);
         }
     }
 

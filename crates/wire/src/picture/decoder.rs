@@ -16,6 +16,8 @@ use crate::{DecodeError, bits::BitReader};
 
 /// The least work that is handed to another thread.
 const MIN_BLOCKS_PER_JOB: usize = 8;
+/// One thread decodes a smaller log entry before its commit is known.
+const MIN_PARALLEL_ENTRY_TRACK_COUNT: usize = 40_000;
 
 /// Decodes a picture. A delta needs the `base` that it was encoded against; a keyframe ignores it.
 pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
@@ -78,10 +80,18 @@ pub fn decode_picture_in_place(bytes: &[u8], mut base: Picture) -> Result<Pictur
     decoder.finish_picture(picture)
 }
 
+/// Equals `decode_picture_in_place`, and uses the current pool if `base` is large.
+pub fn decode_log_entry(bytes: &[u8], base: Picture) -> Result<Picture, DecodeError> {
+    match base.tracks.len() < MIN_PARALLEL_ENTRY_TRACK_COUNT {
+        true => decode_picture_in_place(bytes, base),
+        false => decode_picture_in_parallel(bytes, base),
+    }
+}
+
 /// Equals `decode_picture_in_place`, but edits the list first, and then decodes its blocks on the
 /// threads of the current pool.
 pub fn decode_picture_in_parallel(bytes: &[u8], mut base: Picture) -> Result<Picture, DecodeError> {
-    let (mut decoder, mut picture, edit) = Decoder::read_outline(bytes, Some(&base))?;
+    let (mut decoder, picture, edit) = Decoder::read_outline(bytes, Some(&base))?;
     let mut tracks = mem::take(&mut base.tracks);
     tracks.truncate(edit.base_length);
     let suffix_start = edit.find_first_insertion();
@@ -99,14 +109,17 @@ pub fn decode_picture_in_parallel(bytes: &[u8], mut base: Picture) -> Result<Pic
     let sections = tracks.chunks(TRACKS_PER_BLOCK).map(|_| decoder.sections.take_section());
     let sections = sections.collect::<Result<Vec<_>, _>>()?;
     let (version, elapsed_cycles) = (decoder.sections.version, decoder.elapsed_cycles);
-    (tracks.par_chunks_mut(TRACKS_PER_BLOCK).zip(sections).with_min_len(MIN_BLOCKS_PER_JOB))
-        .try_for_each_init(Block::default, |block, (tracks, section)| {
+    let blocks = tracks.par_chunks_mut(TRACKS_PER_BLOCK).zip(sections);
+    let decode_blocks = || {
+        let blocks = blocks.with_min_len(MIN_BLOCKS_PER_JOB);
+        blocks.try_for_each_init(Block::default, |block, (tracks, section)| {
             block.parse(section, tracks.len(), version)?;
             block.prefetch_edited_sources(tracks);
             tracks.iter_mut().try_for_each(|track| block.update_track(track, elapsed_cycles))
-        })?;
-    picture.tracks = tracks;
-    decoder.finish_picture(picture)
+        })
+    };
+    let (picture, result) = rayon::join(|| decoder.finish_picture(picture), decode_blocks);
+    result.and(picture).map(|picture| Picture { tracks, ..picture })
 }
 
 /// Loads the reference counts of the source lists into the cache. Plain loads overlap their cache

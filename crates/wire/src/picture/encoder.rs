@@ -59,15 +59,27 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
 
 /// Returns the output of `encode_picture`, followed by the root state if `picture` has one.
 pub fn encode_log_entry(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
-    let (mut bytes, empty_state) = (encode_picture(picture, base), RootState::default());
-    if !picture.root_state.is_empty() {
-        let base = base.map_or(&empty_state, |base| &base.root_state);
-        append_section(&mut bytes, |writer| write_root_state(writer, &picture.root_state, base));
-        let access = &picture.root_state.access;
-        if !access.is_empty() {
-            append_section(&mut bytes, |writer| write_access_state(writer, access, &base.access));
+    let encode_state = || {
+        let (mut bytes, empty_state) = (Vec::new(), RootState::default());
+        if !picture.root_state.is_empty() {
+            let base = base.map_or(&empty_state, |base| &base.root_state);
+            append_section(&mut bytes, |writer| {
+                write_root_state(writer, &picture.root_state, base)
+            });
+            let access = &picture.root_state.access;
+            if !access.is_empty() {
+                append_section(&mut bytes, |writer| {
+                    write_access_state(writer, access, &base.access)
+                });
+            }
         }
-    }
+        bytes
+    };
+    let (mut bytes, state_bytes) = match picture.tracks.len() < MIN_PARALLEL_TRACK_COUNT {
+        true => (encode_picture(picture, base), encode_state()),
+        false => rayon::join(|| encode_picture(picture, base), encode_state),
+    };
+    bytes.extend(state_bytes);
     bytes
 }
 

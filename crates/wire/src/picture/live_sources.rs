@@ -2,13 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use trackmesh_types::{LiveSource, NodeId, SourceState, TrackNumber};
+use rayon::prelude::*;
+use trackmesh_types::{LiveSource, NodeId, SourceState, TrackNumber, merge_live_sources};
 
 use super::{
-    alignment::{
-        Alignment, IdEdit, MAX_LIST_LENGTH, Provenance, convert_gaps_to_indexes,
-        convert_indexes_to_gaps,
-    },
+    alignment::{IdEdit, MAX_LIST_LENGTH, Provenance, convert_gaps_to_indexes},
     column::{decode_residual, encode_residual, read_column, write_column},
 };
 use crate::{
@@ -30,6 +28,9 @@ const STATE: usize = 5;
 /// Bounds the memory that a short input can demand.
 const MAX_EDIT_COUNT: u64 = 4 * MAX_LIST_LENGTH as u64;
 
+/// The radars of one parallel task.
+const CHUNK_RADAR_COUNT: usize = 64;
+
 /// Predicts a birth by that of the same number in `base`, and otherwise by `last_birth`.
 fn predict_birth(base: &[LiveSource], number: TrackNumber, last_birth: u32) -> i64 {
     trackmesh_types::find_live_source(base, number).map_or(last_birth, |old| old.birth).into()
@@ -40,33 +41,48 @@ fn find_newest_birth(sources: &[LiveSource]) -> u32 {
 }
 
 pub fn write_live_sources(writer: &mut BitWriter, lists: &SourceLists, base: &SourceLists) {
-    let edit =
-        IdEdit::compute(&Vec::from_iter(base), &Vec::from_iter(lists), |(id, _)| id.0.into());
-    edit.write(writer);
-    let mut columns: [Vec<u64>; 6] = Default::default();
-    for (radar, sources) in lists {
-        let base = base.get(radar).map_or(&[][..], |base| base);
-        let (removed_offset, stated_offset) = (columns[REMOVED_INDEX].len(), columns[STATE].len());
-        if !std::ptr::eq(base, &**sources) {
-            push_edit(&mut columns, sources, base);
+    let lists = Vec::from_iter(lists);
+    IdEdit::compute(&Vec::from_iter(base), &lists, |(id, _)| id.0.into()).write(writer);
+    let encode_chunk = |lists: &[(&NodeId, &Arc<[LiveSource]>)]| {
+        let mut columns: [Vec<u64>; 6] = Default::default();
+        for &(radar, sources) in lists {
+            let base = base.get(radar).map_or(&[][..], |base| base);
+            let (removed_offset, stated_offset) =
+                (columns[REMOVED_INDEX].len(), columns[STATE].len());
+            if !std::ptr::eq(base, &**sources) {
+                push_edit(&mut columns, sources, base);
+            }
+            let removed_count = columns[REMOVED_INDEX].len() - removed_offset;
+            columns[REMOVED_COUNT].push(removed_count as u64);
+            columns[STATED_COUNT].push((columns[STATE].len() - stated_offset) as u64);
         }
-        let removed_count = columns[REMOVED_INDEX].len() - removed_offset;
-        columns[REMOVED_COUNT].push(removed_count as u64);
-        columns[STATED_COUNT].push((columns[STATE].len() - stated_offset) as u64);
+        columns
+    };
+    let chunks: Vec<_> = lists.par_chunks(CHUNK_RADAR_COUNT).map(encode_chunk).collect();
+    for index in 0..=STATE {
+        write_column(
+            writer,
+            &Vec::from_iter(chunks.iter().map(|chunk| &chunk[index][..])).concat(),
+        );
     }
-    columns.iter().for_each(|column| write_column(writer, column));
 }
 
 fn push_edit(columns: &mut [Vec<u64>; 6], sources: &[LiveSource], base: &[LiveSource]) {
-    let mut edit = Alignment::default();
-    edit.append_edit(base, sources, |source| source.number);
-    convert_indexes_to_gaps(&mut edit.removed);
-    columns[REMOVED_INDEX].append(&mut edit.removed);
     let (mut next_number, mut last_birth) = (0, find_newest_birth(base));
-    let mut old_sources = base.iter().peekable();
+    let (mut base_index, mut next_removed_index) = (0, 0);
+    let mut push_removal = |column: &mut Vec<u64>, index: usize| {
+        column.push((index - std::mem::replace(&mut next_removed_index, index + 1)) as u64)
+    };
     for source in sources {
-        while old_sources.next_if(|old| old.number < source.number).is_some() {}
-        if old_sources.peek() == Some(&source) {
+        while base.get(base_index).is_some_and(|old| old.number < source.number) {
+            push_removal(&mut columns[REMOVED_INDEX], base_index);
+            base_index += 1;
+        }
+        let old = base.get(base_index).filter(|old| old.number == source.number);
+        if old.is_some() {
+            base_index += 1;
+        }
+        if old == Some(source) {
             continue;
         }
         columns[NUMBER_GAP].push(u64::from(source.number) - next_number);
@@ -75,6 +91,7 @@ fn push_edit(columns: &mut [Vec<u64>; 6], sources: &[LiveSource], base: &[LiveSo
         columns[STATE].push(source.state as u64);
         (next_number, last_birth) = (u64::from(source.number) + 1, last_birth.max(source.birth));
     }
+    (base_index..base.len()).for_each(|index| push_removal(&mut columns[REMOVED_INDEX], index));
 }
 
 pub fn read_live_sources(
@@ -133,10 +150,7 @@ fn apply_edit(
         sources.push(LiveSource { number, birth, state: SourceState::from_code(code as i64) });
         (next_number, last_birth) = (u64::from(number) + 1, last_birth.max(birth));
     }
-    let kept = (0..).zip(base).filter(|(index, _)| removed.binary_search(index).is_err());
-    sources.extend(kept.map(|(_, source)| source));
-    // The sort is stable, so a stated source precedes the one that it replaces.
-    sources.sort_by_key(|source| source.number);
-    sources.dedup_by_key(|source| source.number);
-    Ok(sources.into())
+    let mut removed = removed.iter().peekable();
+    let is_kept = |index, _: &_| removed.next_if_eq(&&(index as u64)).is_none();
+    Ok(merge_live_sources(base, &sources, is_kept).into())
 }

@@ -34,7 +34,9 @@ mod tile;
 pub use self::{
     checksum::compute_picture_checksum,
     cursor::TrackCursor,
-    decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
+    decoder::{
+        decode_log_entry, decode_picture, decode_picture_in_parallel, decode_picture_in_place,
+    },
     encoder::{MIN_PARALLEL_TRACK_COUNT, encode_log_entry, encode_picture, to_client_bytes},
     header::{PictureHeader, read_picture_header},
     subset::SubsetEncoder,

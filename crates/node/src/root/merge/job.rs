@@ -5,10 +5,11 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{
-    Backlog, BiasSolver, BiasStatistics, Progress, Registry, SyncRequest, TransponderReply,
-    TransponderReport,
+    Backlog, BiasSolver, BiasStatistics, LabelUpdate, Progress, Registry, SyncRequest,
+    TransponderReply, TransponderReport,
 };
 use trackmesh_types::{
     Cycle, GeoPoint, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope, Table,
@@ -77,6 +78,13 @@ pub enum Task {
 }
 
 impl Task {
+    pub fn get_request(&self) -> Option<(Requester, &SyncRequest)> {
+        match self {
+            Self::Sync { requester, request } => Some((*requester, request)),
+            _ => None,
+        }
+    }
+
     pub fn get_arrival_cycle(&self) -> Option<Cycle> {
         match self {
             Self::Reports { arrival_cycle, .. } => Some(*arrival_cycle),
@@ -115,12 +123,27 @@ impl Job {
         self.run_tasks(|_, _| {});
     }
 
-    pub(super) fn run_tasks(&mut self, mut inspect_task: impl FnMut(&Task, &Registry)) {
-        for task in self.tasks.drain(..) {
-            inspect_task(&task, &self.fuser.registry);
-            self.outcomes.extend(self.fuser.run_task(task, self.released_cycle));
+    pub(super) fn run_tasks(&mut self, mut inspect_step: impl FnMut(&[Task], &Registry)) {
+        for step in split_into_steps(std::mem::take(&mut self.tasks)) {
+            inspect_step(&step, &self.fuser.registry);
+            self.outcomes.extend(self.fuser.run_step(step, self.released_cycle));
         }
     }
+}
+
+/// Returns the tasks that run together: successive requests of different radars, or one other task.
+pub fn split_into_steps(tasks: Vec<Task>) -> Vec<Vec<Task>> {
+    let (mut steps, mut radars) = (Vec::<Vec<Task>>::new(), FxHashSet::default());
+    for task in tasks {
+        let radar = task.get_request().map(|(requester, _)| requester.radar);
+        if radar.is_none_or(|radar| radars.is_empty() || radars.contains(&radar)) {
+            radars.clear();
+            steps.push(Vec::new());
+        }
+        radars.extend(radar);
+        steps.last_mut().expect("the first task has started a step").push(task);
+    }
+    steps
 }
 
 impl Fuser {
@@ -163,14 +186,21 @@ impl Fuser {
         radars
     }
 
-    pub fn run_task(&mut self, task: Task, released_cycle: Cycle) -> Option<Outcome> {
+    /// `step` is from `split_into_steps`.
+    pub fn run_step(&mut self, step: Vec<Task>, released_cycle: Cycle) -> Vec<Outcome> {
+        let requests: Vec<_> = step.iter().filter_map(Task::get_request).collect();
+        if requests.is_empty() {
+            return step.into_iter().filter_map(|task| self.run_task(task)).collect();
+        }
+        let replies = self.create_replies(&requests, released_cycle).into_iter();
+        replies.map(|(requester, reply)| Outcome::Reply(requester, Box::new(reply))).collect()
+    }
+
+    fn run_task(&mut self, task: Task) -> Option<Outcome> {
         match task {
             Task::Restore(saved) => self.restore_picture(&saved),
             Task::Reports { messages, arrival_cycle } => self.add_reports(&messages, arrival_cycle),
-            Task::Sync { requester, request } => {
-                let reply = self.create_reply(requester.radar, &request, released_cycle)?;
-                return Some(Outcome::Reply(requester, Box::new(reply)));
-            }
+            Task::Sync { .. } => unreachable!("`run_step` answers the requests"),
             Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
             Task::Transponders(requester, report) => {
                 let reply = self.registry.handle_transponders(requester.radar, &report)?;
@@ -208,16 +238,23 @@ impl Fuser {
     }
 
     /// The merge adds the totals.
-    fn create_reply(
+    fn create_replies(
         &mut self,
-        radar: NodeId,
-        request: &SyncRequest,
+        requests: &[(Requester, &SyncRequest)],
         released_cycle: Cycle,
-    ) -> Option<SyncReply> {
-        let labels = self.registry.handle_sync(radar, request, released_cycle)?;
-        tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), event_count = request.log_page.count_events(), change_count = labels.changes.len(), "sync");
-        let bias = self.registry.select_bias_estimate(&mut self.solver, radar, request);
-        Some(SyncReply::new(labels, bias))
+    ) -> Vec<(Requester, SyncReply)> {
+        let batch = Vec::from_iter(requests.iter().map(|&(from, request)| (from.radar, request)));
+        let updates = self.registry.handle_requests(&batch, released_cycle);
+        let create_reply = |(&(requester, request), labels): (
+            &(Requester, &SyncRequest),
+            Option<LabelUpdate>,
+        )| {
+            let (radar, labels) = (requester.radar, labels?);
+            tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), event_count = request.log_page.count_events(), change_count = labels.changes.len(), "sync");
+            let bias = self.registry.select_bias_estimate(&mut self.solver, radar, request);
+            Some((requester, SyncReply::new(labels, bias)))
+        };
+        requests.iter().zip(updates).filter_map(create_reply).collect()
     }
 }
 
@@ -242,7 +279,8 @@ mod tests {
         });
         fuser.restore_picture(&saved);
         let request = LabelTable::default().create_request(cycle + 1, 2, None, Scope::Global);
-        let bias = fuser.create_reply(id, &request, cycle).unwrap().unpack_bias().unwrap();
+        let requests = [(Requester { radar: id, entry: id }, &request)];
+        let bias = fuser.create_replies(&requests, cycle)[0].1.unpack_bias().unwrap();
         // The reply rounds a sigma of 0.15 to the resolution of a report.
         assert_eq!((bias.mean.heading_deg, bias.sigma.heading_deg), (1.25, 144.0 * 0.001));
     }

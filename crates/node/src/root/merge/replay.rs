@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trackmesh_types::{Cycle, Picture, Scope};
 
-use super::job::{Fuser, FuserConfig, Job, Outcome, Task};
+use super::job::{Fuser, FuserConfig, Job, Outcome, Task, split_into_steps};
 use crate::message::Message;
 
 impl Job {
@@ -20,24 +20,27 @@ impl Job {
 pub struct RecordedTask {
     config: FuserConfig,
     released_cycle: Cycle,
-    task: Task,
+    step: Vec<Task>,
 }
 
 impl RecordedTask {
     /// Decodes the output of `Job::encode_tasks`.
     pub fn decode_job(bytes: &[u8]) -> postcard::Result<Vec<Self>> {
         let (config, released_cycle, tasks): (_, _, Vec<_>) = postcard::from_bytes(bytes)?;
-        Ok(tasks.into_iter().map(|task| Self { config, released_cycle, task }).collect())
+        Ok(split_into_steps(tasks)
+            .into_iter()
+            .map(|step| Self { config, released_cycle, step })
+            .collect())
     }
 
     /// Returns the constructor of a task that restores a picture in a merge like that of this task.
     pub fn prepare_restoration(&self) -> impl Fn(Arc<Picture>) -> Self + use<> {
         let Self { config, released_cycle, .. } = *self;
-        move |saved| Self { config, released_cycle, task: Task::Restore(saved) }
+        move |saved| Self { config, released_cycle, step: vec![Task::Restore(saved)] }
     }
 
     pub fn get_stage_name(&self) -> &'static str {
-        match self.task {
+        match self.step[0] {
             Task::Restore(_) => "restore a standby",
             Task::Reports { .. } => "take in reports",
             Task::AssociateEarly => "early passes",
@@ -64,7 +67,7 @@ impl Replay {
     pub fn run_task(&mut self, recorded: RecordedTask) -> ReplayOutput {
         let fuser = self.fuser.get_or_insert_with(|| Fuser::new(recorded.config));
         let mut output = ReplayOutput::default();
-        if let Some(outcome) = fuser.run_task(recorded.task, recorded.released_cycle) {
+        for outcome in fuser.run_step(recorded.step, recorded.released_cycle) {
             match outcome {
                 Outcome::Picture(picture) => output.picture = Some(picture),
                 Outcome::Reply(_, reply) => {

@@ -50,7 +50,9 @@ impl Job {
     /// Like `run`, for a driver on virtual time.
     pub fn run_and_count_work(&mut self) -> Work {
         let mut work = Work::default();
-        self.run_tasks(|task, registry| work.count_task(task, registry));
+        self.run_tasks(|step, registry| {
+            step.iter().for_each(|task| work.count_task(task, registry))
+        });
         work
     }
 }
