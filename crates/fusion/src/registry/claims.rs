@@ -5,7 +5,7 @@ use rustc_hash::FxHashSet;
 use trackmesh_types::{Cycle, LogTime, NodeId, Source, TrackNumber};
 
 use super::{
-    binding::PendingBinding,
+    binding::{NewSources, PendingBinding},
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,
@@ -13,6 +13,9 @@ use super::{
     track_table::MIN_PARALLEL_COUNT,
 };
 use crate::sync::{LabelClaim, SyncRequest};
+
+/// A track, and its new source with its birth.
+type ListedSource = (Handle, (Source, LogTime));
 
 /// Binds the claimed sources of `requests`, whose radars differ and whose log pages are up to date.
 /// Returns the other claimed sources of each, sorted.
@@ -25,9 +28,9 @@ pub fn apply_claims(
     let batch = requests.par_iter().with_min_len(if is_parallel { 1 } else { usize::MAX });
     let (bindings, sources): (Vec<_>, Vec<Vec<_>>) =
         batch.map(|&(radar, request)| prepare_bindings(store, radar, request)).unzip();
-    let cycle = store.open_cycle;
-    store.tracks.states.update_tracks(sources.iter().flatten(), |_, track, &source| {
-        track.list_new_sources(&[source], cycle);
+    let (sources, cycle) = (sources.iter().flatten().map(|(h, new)| (*h, new)), store.open_cycle);
+    store.tracks.states.update_tracks(sources, |_, track, sources| {
+        track.list_new_sources(&NewSources::from_iter(sources.copied()), cycle);
         None::<()>
     });
     let items =
@@ -47,7 +50,7 @@ fn prepare_bindings(
     store: &Store,
     radar: NodeId,
     request: &SyncRequest,
-) -> (Vec<PendingBinding>, Vec<(Handle, (Source, LogTime))>) {
+) -> (Vec<PendingBinding>, Vec<ListedSource>) {
     let (mut numbers, mut tracks) = (FxHashSet::default(), FxHashSet::default());
     let prefetch = |batch: &[LabelClaim]| {
         prefetch_tracks(store, batch.iter().filter_map(|c| store.tracks.resolve_label(c.label)))

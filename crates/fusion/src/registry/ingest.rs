@@ -8,7 +8,7 @@ use trackmesh_types::{Absence, ClusterReport, Cycle, LogTime, Member, Reporter, 
 
 use super::{
     binding::{NewSources, PendingBinding},
-    jumps::defer_jump,
+    jumps::{defer_jump, is_jump},
     prefetch::{BATCH_LENGTH, prefetch_bindings, prefetch_members, prefetch_tracks},
     radar::Binding,
     rows::{Row, Rows, classify_rows, has_plausible_source},
@@ -30,7 +30,7 @@ pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
     debug_assert!(reports.iter().all(|report| report.cycle == cycle));
     reports.iter().for_each(|report| store.cover_position(report.origin.into()));
     let mut chunks = classify_rows(store, &reports);
-    store.add_inputs(cycle, chunks.iter().flat_map(|rows| &rows.inputs));
+    add_updates(store, &chunks, cycle);
     let mut new_count = add_proposals(store, &mut chunks);
     for Rows { others, .. } in &chunks {
         for batch in others.chunks(BATCH_LENGTH) {
@@ -40,6 +40,49 @@ pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
     }
     store.fuse_changed_tracks();
     new_count
+}
+
+/// Adds the updates of `chunks`, and fuses each track while it is in the cache.
+fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
+    let updates =
+        chunks.iter().flat_map(|rows| rows.updated_tracks.iter().copied().zip(&rows.updates));
+    let Store { tracks, radars, atlas, open_cycle, .. } = &mut *store;
+    let effects = tracks.states.update_tracks(updates, |handle, track, updates| {
+        let (mut is_changed, mut singles, mut jumps) =
+            (false, SmallVec::<[_; 8]>::new(), Vec::new());
+        // A single source is tested against the fused data of its cycle.
+        for update in updates {
+            if !update.is_fused {
+                singles.push(&update.input);
+            } else if has_plausible_source(radars, track, cycle) {
+                is_changed |= track.add_input(cycle, update.input);
+            }
+        }
+        for &input in singles {
+            match input.source.is_some_and(|s| is_jump(&radars[&s.radar], track, cycle, &input)) {
+                true => jumps.push(input),
+                false => is_changed |= track.add_input(cycle, input),
+            }
+        }
+        let misfits = if is_changed { track.fuse_inputs(atlas) } else { SmallVec::new() };
+        let doubts = (!misfits.is_empty() || !jumps.is_empty()).then(|| Box::new((misfits, jumps)));
+        Some((handle, is_changed.then(|| track.is_awaited_after(cycle, *open_cycle)), doubts))
+    });
+    for (handle, is_awaited, doubts) in effects {
+        is_awaited.into_iter().for_each(|is_awaited| store.tracks.set_awaited(handle, is_awaited));
+        let Some(doubts) = doubts else { continue };
+        doubts.0.into_iter().for_each(|source| store.reopen_confirmed(source));
+        doubts.1.into_iter().for_each(|input| add_tested_input(store, handle, cycle, input));
+    }
+    for id in chunks.iter().flat_map(|rows| &rows.heard_radars) {
+        store.radars.entry(*id).and_modify(|radar| radar.heard_cycle = cycle);
+    }
+}
+
+fn add_tested_input(store: &mut Store, track: Handle, cycle: Cycle, input: Input) {
+    if !defer_jump(store, track, cycle, &input) {
+        store.add_input(track, cycle, input);
+    }
 }
 
 /// Binds the sources of the proposals, and returns their number. A row that repeats a source of an
@@ -121,7 +164,7 @@ impl Row<'_> {
         match (self.label, self.members) {
             (Some(label), []) => {
                 let track = store.tracks.adopt_label(label, self.cycle);
-                if has_plausible_source(store, track, self.cycle) {
+                if has_plausible_source(&store.radars, &store.tracks[track], self.cycle) {
                     self.add_input(store, track, None);
                 }
             }
@@ -134,10 +177,7 @@ impl Row<'_> {
     }
 
     fn add_input(&self, store: &mut Store, track: Handle, source: Option<Source>) {
-        let input = Input { source, measurement: self.measurement };
-        if !defer_jump(store, track, self.cycle, &input) {
-            store.add_input(track, self.cycle, input);
-        }
+        add_tested_input(store, track, self.cycle, Input { source, measurement: self.measurement });
     }
 
     /// Gives the row to each of the `tracks` that hold its members.

@@ -11,7 +11,7 @@ use super::{
     alignment_state::{Jump, MAX_PREDICTION_CYCLES, MIN_TRACK_COUNT, is_gross},
     radar::{Binding, RadarState},
     store::Store,
-    track::{Handle, Input},
+    track::{Handle, Input, TrackState},
     tracks::TrackManager,
 };
 use crate::{
@@ -32,18 +32,24 @@ const JUMPS_PER_UNMOVED_TRACK: usize = 8;
 
 /// Returns whether `input` is a jump, which `resolve_jumps` will add to `handle` or drop.
 pub fn defer_jump(store: &mut Store, handle: Handle, cycle: Cycle, input: &Input) -> bool {
-    let track = &store.tracks[handle];
-    let Some((source, data)) = input.source.zip(track.data) else { return false };
-    let Some(radar) = store.radars.get_mut(&source.radar) else { return false };
-    let state = &mut radar.alignment;
-    let is_jump = data.cycle <= cycle
-        && (data.cycle + MAX_PREDICTION_CYCLES >= cycle || state.jumping_since.is_some())
-        && Point::new(&input.measurement).is_far_from(&Point::new(&data.predict_to(cycle)));
+    let radar = input.source.and_then(|source| store.radars.get_mut(&source.radar));
+    let Some((radar, source)) = radar.zip(input.source) else { return false };
+    let is_jump = is_jump(radar, &store.tracks[handle], cycle, input);
     if is_jump {
-        state.jumps.insert(source.number, Jump { track: handle, cycle, input: *input });
+        radar.alignment.jumps.insert(source.number, Jump { track: handle, cycle, input: *input });
         store.tracks.set_awaited(handle, false);
     }
     is_jump
+}
+
+/// `input` is of a source of `radar`.
+pub fn is_jump(radar: &RadarState, track: &TrackState, cycle: Cycle, input: &Input) -> bool {
+    track.data.as_ref().is_some_and(|data| {
+        data.cycle <= cycle
+            && (data.cycle + MAX_PREDICTION_CYCLES >= cycle
+                || radar.alignment.jumping_since.is_some())
+            && Point::new(&input.measurement).is_far_from(&Point::new(&data.predict_to(cycle)))
+    })
 }
 
 /// Call it at the close of `cycle`, before any track is read.

@@ -12,7 +12,7 @@ use super::{
     store::Store,
     track::{Handle, TrackState},
 };
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_value};
+use crate::prefetch::prefetch_value;
 
 /// The tracks of a batch fit into the first-level cache.
 pub const BATCH_LENGTH: usize = 32;
@@ -21,12 +21,7 @@ pub const BATCH_LENGTH: usize = 32;
 pub fn prefetch_tracks(store: &Store, handles: impl Iterator<Item = Handle> + Clone) {
     let tracks = handles.filter_map(|handle| store.tracks.states.get(handle));
     tracks.clone().for_each(prefetch_value);
-    // The reference count precedes the list.
-    let lists = tracks.map(|track| track.sources.as_ptr().cast::<usize>().wrapping_sub(2));
-    for list in lists {
-        branches::prefetch_read_data::<_, 0>(list);
-        branches::prefetch_read_data::<_, 0>(list.wrapping_byte_add(CACHE_LINE_BYTES));
-    }
+    tracks.for_each(TrackState::prefetch_sources);
 }
 
 /// Like `prefetch_tracks`, and then loads the bindings of the tracks for which `has_bindings` holds.

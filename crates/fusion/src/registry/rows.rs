@@ -1,16 +1,21 @@
 //! Converts and classifies the rows of the heads. It only reads the store, and so runs on all cores.
 
+use std::cmp::Ordering;
+
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    ClusterReport, ClusterTrack, Cycle, LocalPlane, LogTime, Member, Source, TrackId,
+    ClusterReport, ClusterTrack, Cycle, LocalPlane, LogTime, Member, NodeId, Reporter, Source,
+    TrackId,
 };
 
 use super::{
     atlas::Chart,
     binding::NewSources,
     prefetch::{iterate_in_batches, prefetch_members},
+    radar::RadarState,
     store::Store,
-    track::{Handle, Input},
+    track::{Handle, Input, TrackState},
     track_table::MIN_PARALLEL_COUNT,
 };
 use crate::{
@@ -34,11 +39,21 @@ pub struct Row<'a> {
     pub measurement: Measurement,
 }
 
+/// The data of a row for a track that holds its members.
+pub struct Update {
+    pub input: Input,
+    /// The row names no member, so nothing shows that it is of the sources of the track.
+    pub is_fused: bool,
+}
+
 /// Successive rows of one report, by what they need.
 #[derive(Default)]
 pub struct Rows<'a> {
-    /// The fused data of known tracks.
-    pub inputs: Vec<(Handle, Input)>,
+    /// The rows that concern only one known track each, and those tracks.
+    pub updates: Vec<Update>,
+    pub updated_tracks: Vec<Handle>,
+    /// The radars of `updates` that have not been heard in the cycle of the report.
+    pub heard_radars: Vec<NodeId>,
     /// The rows whose members can all be bound without a further test, each with its sources.
     pub proposals: Vec<(Row<'a>, NewSources)>,
     pub others: Vec<Row<'a>>,
@@ -72,10 +87,13 @@ fn classify_chunk<'a>(
     let create_transform = |chart: &Chart| (*chart, PlaneTransform::new(&plane, &chart.plane));
     let common_transform = store.atlas.get_only_chart().map(create_transform);
     let mut rows = Rows::default();
+    rows.updates.reserve(tracks.len());
+    let handles = Vec::from_iter(tracks.iter().map(|row| store.tracks.resolve_label(row.label?)));
     let prefetch = |batch: &[ClusterTrack]| {
-        prefetch_members(store, batch.iter().map(|row| (row.label, &row.members[..])))
+        let rows = batch.iter().filter(|row| !row.members.is_empty());
+        prefetch_members(store, rows.map(|row| (row.label, &row.members[..])))
     };
-    for track in iterate_in_batches(tracks, prefetch) {
+    for (track, handle) in iterate_in_batches(tracks, prefetch).zip(handles) {
         let convert = |(chart, transform): &(Chart, PlaneTransform)| {
             Measurement::from(chart.embed_estimate(transform.transform_estimate(&track.estimate)))
         };
@@ -85,11 +103,13 @@ fn classify_chunk<'a>(
         });
         let Some(measurement) = measurement else { continue };
         let row = Row::new(store, track, report.cycle, measurement);
-        let fused_label = row.label.filter(|_| row.members.is_empty());
-        if let Some(handle) = fused_label.and_then(|label| store.tracks.resolve_label(label)) {
-            let is_plausible = has_plausible_source(store, handle, row.cycle);
-            rows.inputs
-                .extend(is_plausible.then_some((handle, Input { source: None, measurement })));
+        if let Some((handle, source)) = row.find_bound_track(store, handle) {
+            let (input, is_fused) =
+                (Input { source, measurement: row.measurement }, row.members.is_empty());
+            rows.updates.push(Update { input, is_fused });
+            rows.updated_tracks.push(handle);
+            let radars = row.members.iter().map(|member| member.reporter.radar);
+            rows.heard_radars.extend(radars.filter(|id| store.radars[id].heard_cycle < row.cycle));
         } else if let Some(sources) = row.list_unbound_sources(store) {
             rows.proposals.push((row, sources));
         } else {
@@ -114,11 +134,13 @@ fn is_new(label: Option<TrackId>, members: &[Member]) -> bool {
 
 /// Returns whether fused data of `cycle` can come from the sources of `track`. Otherwise a partition
 /// has given its label to other sources, which their radars have yet to upload.
-pub fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
-    let track = &store.tracks[track];
+pub fn has_plausible_source(
+    radars: &FxHashMap<NodeId, RadarState>,
+    track: &TrackState,
+    cycle: Cycle,
+) -> bool {
     let was_heard = |source: &Source| {
-        store
-            .radars
+        radars
             .get(&source.radar)
             .is_some_and(|r| r.heard_cycle.max(r.omitted_cycle) + MAX_SILENT_CYCLES >= cycle)
     };
@@ -150,6 +172,48 @@ impl<'a> Row<'a> {
     pub fn compute_birth(&self, member: &Member) -> LogTime {
         let cycle = self.report_cycle - member.ages.held_cycles.into();
         LogTime { sequence: member.ages.birth, cycle }
+    }
+
+    /// Returns the track and the source of a current row that changes no binding, and so needs none
+    /// of the cases of `add_any_members`. `labelled_track` is that of its label.
+    fn find_bound_track(
+        &self,
+        store: &Store,
+        labelled_track: Option<Handle>,
+    ) -> Option<(Handle, Option<Source>)> {
+        let find_binding = |member: &Member| {
+            let Reporter { radar: id, boot, label_version } = member.reporter;
+            let radar = store.radars.get(&id).filter(|radar| radar.boot == boot)?;
+            let number = match member.number {
+                Some(number) => number,
+                None => store.tracks[labelled_track?].find_live_source(id)?.number,
+            };
+            let binding = radar.bindings.get(&number)?;
+            let is_bound = match (member.number, is_new(self.label, self.members)) {
+                (None, false) => {
+                    binding.changed <= label_version && !radar.is_foreign(label_version)
+                }
+                (None, true) => false,
+                (Some(_), false) => {
+                    Some(binding.track) == labelled_track && radar.tentative.contains_key(&number)
+                }
+                (Some(_), true) => {
+                    binding.birth.is_some()
+                        && binding.compare_birth(self.compute_birth(member)) == Ordering::Equal
+                        && !radar.log.has_ended(number, member.ages.birth)
+                }
+            };
+            is_bound.then_some((binding.track, Source { radar: id, boot, number }))
+        };
+        let Some((first, others)) = self.members.split_first() else {
+            return Some((labelled_track?, None));
+        };
+        let (track, source) = find_binding(first).filter(|_| self.cycle == self.report_cycle)?;
+        if others.is_empty() {
+            return (!store.is_undated(source, self.cycle)).then_some((track, Some(source)));
+        }
+        let is_in_track = |member| find_binding(member).is_some_and(|found| found.0 == track);
+        others.iter().all(is_in_track).then_some((track, None))
     }
 
     /// Returns the members, if each is a new, live and unbound source of another running radar.

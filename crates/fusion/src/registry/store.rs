@@ -38,7 +38,7 @@ pub struct Store {
     /// No source is ever confirmed, so each keeps its evidence.
     pub keeps_sources_tentative: bool,
     /// The tracks whose inputs have changed since they were fused.
-    changed_tracks: Vec<(Handle, ())>,
+    changed_tracks: Vec<Handle>,
 }
 
 impl Store {
@@ -256,37 +256,26 @@ impl Store {
 
     /// Adds data of `cycle` to `track`. Call `fuse_changed_tracks` before the data is read.
     pub fn add_input(&mut self, track: Handle, cycle: Cycle, input: Input) {
-        let is_undated = |source: Source| {
-            let live =
-                self.radars.get(&source.radar).and_then(|r| r.log.find_source(source.number));
-            live.is_some_and(|live| live.state == SourceState::Undated)
-        };
-        if cycle < self.open_cycle && input.source.is_some_and(is_undated) {
+        if input.source.is_some_and(|source| self.is_undated(source, cycle)) {
             // `cycle` is only the latest possible one, so any data with a known time is better.
             if self.tracks[track].data.is_some() {
                 return;
             }
             self.tracks[track].undated_cycle = Some(cycle);
         }
-        self.add_inputs(cycle, &[(track, input)]);
+        let Some(state) = self.tracks.states.get_mut(track) else { return };
+        if state.add_input(cycle, input) {
+            let is_awaited = state.is_awaited_after(cycle, self.open_cycle);
+            self.changed_tracks.push(track);
+            self.tracks.set_awaited(track, is_awaited);
+        }
     }
 
-    /// Like `add_input`, for `inputs` whose sources are dated.
-    pub fn add_inputs<'a>(
-        &mut self,
-        cycle: Cycle,
-        inputs: impl IntoIterator<Item = &'a (Handle, Input), IntoIter: Clone>,
-    ) {
-        // A track that has missed one picture is waited for again.
-        let has_missed_picture = cycle + 1 == self.open_cycle;
-        let changes = self.tracks.states.update_tracks(inputs, |handle, track, &input| {
-            let is_awaited = has_missed_picture && track.is_published && !track.has_ended;
-            track.add_input(cycle, input).then_some((handle, is_awaited))
-        });
-        for (handle, is_awaited) in changes {
-            self.changed_tracks.push((handle, ()));
-            self.tracks.set_awaited(handle, is_awaited);
-        }
+    /// Returns whether `cycle` is only an upper bound on the time of the data of `source`.
+    pub fn is_undated(&self, source: Source, cycle: Cycle) -> bool {
+        let radar = self.radars.get(&source.radar).filter(|_| cycle < self.open_cycle);
+        let live = radar.and_then(|radar| radar.log.find_source(source.number));
+        live.is_some_and(|live| live.state == SourceState::Undated)
     }
 
     /// Makes the picture of `cycle` wait for `track`, although it is stale.
@@ -300,12 +289,13 @@ impl Store {
 
     pub fn mark_changed(&mut self, track: Handle) {
         self.tracks[track].geodetic = None;
-        self.changed_tracks.push((track, ()));
+        self.changed_tracks.push(track);
     }
 
     /// Fuses the tracks with new inputs, and makes the sources that do not fit tentative.
     pub fn fuse_changed_tracks(&mut self) {
-        let misfits = self.tracks.states.update_tracks(&self.changed_tracks, |_, track, ()| {
+        let changed_tracks = self.changed_tracks.iter().map(|&handle| (handle, &()));
+        let misfits = self.tracks.states.update_tracks(changed_tracks, |_, track, _| {
             let misfits = track.geodetic.is_none().then(|| track.fuse_inputs(&self.atlas));
             misfits.filter(|sources| !sources.is_empty())
         });

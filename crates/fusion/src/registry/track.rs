@@ -27,6 +27,7 @@ use crate::{
         motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
         slant::SquaredAltitude,
     },
+    prefetch::CACHE_LINE_BYTES,
 };
 
 /// A track coasts once it has had no data for more cycles than a lost report explains.
@@ -182,6 +183,13 @@ pub struct TrackState {
 }
 
 impl TrackState {
+    pub fn prefetch_sources(&self) {
+        // The reference count precedes the list.
+        let list = self.sources.as_ptr().cast::<usize>().wrapping_sub(2);
+        branches::prefetch_read_data::<_, 0>(list);
+        branches::prefetch_read_data::<_, 0>(list.wrapping_byte_add(CACHE_LINE_BYTES));
+    }
+
     pub fn get_live_sources(&self) -> &[Source] {
         if self.has_ended { &[] } else { &self.sources }
     }
@@ -282,6 +290,11 @@ impl TrackState {
         self.inputs.push(input);
         self.geodetic = None;
         true
+    }
+
+    /// Returns whether `open_cycle` waits for it after data of `cycle`, with which it has missed one picture.
+    pub fn is_awaited_after(&self, cycle: Cycle, open_cycle: Cycle) -> bool {
+        cycle + 1 == open_cycle && self.is_published && !self.has_ended
     }
 
     /// Updates `data` from `inputs`, and returns the sources of those that do not fit the others.

@@ -94,44 +94,64 @@ impl TrackTable {
         self.keys().map(|handle| (handle, &self[handle]))
     }
 
-    /// Calls `update` for each of `items` whose track exists, and returns the results that are `Some`.
-    /// The items of one track keep their order. No order depends on the number of threads.
+    /// Calls `update` once for each existing track of `items`, with its items in their order. Returns
+    /// the results that are `Some`, in an order that does not depend on the number of threads.
     pub fn update_tracks<'a, T: Sync + 'a, R: Send>(
         &mut self,
-        items: impl IntoIterator<Item = &'a (Handle, T), IntoIter: Clone>,
-        update: impl Fn(Handle, &mut TrackState, &T) -> Option<R> + Sync,
+        items: impl Iterator<Item = (Handle, &'a T)>,
+        update: impl Fn(Handle, &mut TrackState, &mut dyn Iterator<Item = &'a T>) -> Option<R> + Sync,
     ) -> Vec<R> {
-        let items = items.into_iter();
-        let item_count = items.clone().count();
-        if item_count < MIN_PARALLEL_COUNT {
-            let update_item =
-                |(handle, item): &(_, T)| update(*handle, self.get_mut(*handle)?, item);
-            return items.filter_map(update_item).collect();
+        let locate_item = |(handle, item)| Some((*self.indexes.get(handle)?, handle, item));
+        let mut items: Vec<Item<T>> = items.filter_map(locate_item).collect();
+        if items.len() < MIN_PARALLEL_COUNT {
+            items.sort_by_key(|item| item.0);
+            return update_run(&mut self.shards, 0, &items, &update);
         }
-        let capacity = 2 * item_count / self.shards.len().max(1);
+        let capacity = 2 * items.len() / self.shards.len();
         let mut buckets = Vec::from_iter(self.shards.iter().map(|_| Vec::with_capacity(capacity)));
-        for item in items {
-            if let Some((shard, offset)) = self.indexes.get(item.0).copied().map(split_index) {
-                buckets[shard].push((offset, item));
-            }
-        }
-        let shards = self.shards.par_iter_mut().zip(buckets);
-        let results = shards.flat_map_iter(|(shard, bucket)| {
-            let update = &update;
-            (0..bucket.len()).filter_map(move |index| {
-                // The first item loads those that no earlier item could.
-                let start = if index == 0 { 0 } else { index + PREFETCH_DISTANCE };
-                for &(offset, item) in bucket.iter().take(index + PREFETCH_DISTANCE + 1).skip(start)
-                {
-                    prefetch_value(&shard[offset]);
-                    prefetch_value(item);
-                }
-                let (offset, (handle, item)): (usize, &(Handle, T)) = bucket[index];
-                update(*handle, shard[offset].as_mut()?, item)
-            })
+        items.into_iter().for_each(|item| buckets[split_index(item.0).0].push(item));
+        let shards = self.shards.par_chunks_mut(1).zip(buckets).enumerate();
+        let results = shards.map(|(index, (shard, mut bucket)): (_, (_, Vec<Item<T>>))| {
+            bucket.sort_by_key(|item| item.0);
+            update_run(shard, index, &bucket, &update)
         });
-        results.collect()
+        results.collect::<Vec<_>>().into_iter().flatten().collect()
     }
+}
+
+/// An item of `update_tracks`, with the index and the handle of its track.
+type Item<'a, T> = (u32, Handle, &'a T);
+
+/// Applies the sorted `items` to `shards`, the first of which is `first_shard` of its table.
+fn update_run<'a, T, R>(
+    shards: &mut [Vec<Option<TrackState>>],
+    first_shard: usize,
+    items: &[Item<'a, T>],
+    update: impl Fn(Handle, &mut TrackState, &mut dyn Iterator<Item = &'a T>) -> Option<R>,
+) -> Vec<R> {
+    let (mut results, mut start) = (Vec::new(), 0);
+    let (mut loaded_count, mut listed_count) = (0, 0);
+    for run in items.chunk_by(|a, b| a.0 == b.0) {
+        let get_slot = |index| {
+            let (shard, offset) = split_index(index);
+            &shards[shard - first_shard][offset]
+        };
+        let end = (start + 2 * PREFETCH_DISTANCE).min(items.len());
+        for &(index, _, item) in &items[std::mem::replace(&mut loaded_count, end)..end] {
+            prefetch_value(get_slot(index));
+            prefetch_value(item);
+        }
+        let end = (start + PREFETCH_DISTANCE).min(items.len());
+        for item in &items[std::mem::replace(&mut listed_count, end)..end] {
+            get_slot(item.0).iter().for_each(TrackState::prefetch_sources);
+        }
+        start += run.len();
+        let ((shard, offset), handle) = (split_index(run[0].0), run[0].1);
+        if let Some(track) = &mut shards[shard - first_shard][offset] {
+            results.extend(update(handle, track, &mut run.iter().map(|item| item.2)));
+        }
+    }
+    results
 }
 
 impl<'a> IntoIterator for &'a TrackTable {
@@ -178,11 +198,14 @@ mod tests {
             let successor = table.insert(TrackState::default());
             let items: Vec<_> =
                 (1..=2).flat_map(|digit| handles.iter().map(move |&h| (h, digit))).collect();
-            let updated = table.update_tracks(&items, |handle, track, digit| {
-                track.end_cycle.0 = 10 * track.end_cycle.0 + digit;
-                Some(handle)
-            });
-            assert_eq!((updated.len(), table.len()), (2 * (track_count - 1), track_count));
+            let updated = table.update_tracks(
+                items.iter().map(|(h, digit)| (*h, digit)),
+                |handle, track, digits| {
+                    digits.for_each(|digit| track.end_cycle.0 = 10 * track.end_cycle.0 + digit);
+                    Some(handle)
+                },
+            );
+            assert_eq!((updated.len(), table.len()), (track_count - 1, track_count));
             for (handle, track) in &table {
                 assert_eq!(track.end_cycle, Cycle(if handle == successor { 0 } else { 12 }));
             }

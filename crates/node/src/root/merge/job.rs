@@ -232,9 +232,8 @@ impl Fuser {
     fn add_reports(&mut self, messages: &[ClusterMessage], arrival_cycle: Cycle) {
         self.registry.begin_cycle(arrival_cycle);
         self.registry.add_reports(&Vec::from_iter(messages.iter().map(|message| &message.report)));
-        for message in messages {
-            self.registry.add_absences(&message.absences, message.report.cycle);
-        }
+        let absences = Vec::from_iter(messages.iter().flat_map(|m| m.absences.iter().copied()));
+        self.registry.add_absences(&absences, messages[0].report.cycle);
     }
 
     /// The merge adds the totals.
