@@ -89,8 +89,8 @@ pub struct Coverage {
 impl Coverage {
     fn covers(&self, position_m: [f64; 2], domain: Domain) -> bool {
         let offset_m = subtract(position_m, self.position_m);
-        dot(offset_m, offset_m) < (self.range_m - RANGE_MARGIN_M).max(0.0).powi(2)
-            && self.domains.contains(domain)
+        (dot(offset_m, offset_m) < (self.range_m - RANGE_MARGIN_M).max(0.0).powi(2))
+            & self.domains.contains(domain)
     }
 }
 
@@ -125,10 +125,19 @@ impl CoverageMap {
         &self,
         position_m: [f64; 2],
         domain: Domain,
-    ) -> impl Iterator<Item = &Coverage> {
-        let indexes = self.cells.get(&find_cell(position_m)).into_iter().flatten();
-        let radars = indexes.chain(&self.long_range_radars).map(|&i| &self.radars[usize::from(i)]);
-        radars.filter(move |radar| radar.covers(position_m, domain))
+    ) -> impl ExactSizeIterator<Item = &Coverage> {
+        let mut indexes = SmallVec::<[u16; 64]>::from_slice(
+            self.cells.get(&find_cell(position_m)).map_or(&[], |indexes| indexes),
+        );
+        indexes.extend_from_slice(&self.long_range_radars);
+        // A branch for each radar would be mispredicted half of the time.
+        let (slice, mut count) = (&mut indexes[..], 0);
+        for position in 0..slice.len() {
+            slice[count] = slice[position];
+            count += usize::from(self.radars[usize::from(slice[count])].covers(position_m, domain));
+        }
+        indexes.truncate(count);
+        indexes.into_iter().map(|index| &self.radars[usize::from(index)])
     }
 
     /// Returns the weight of `radar`, or 0 if it does not cover the target. A radar can hold a target

@@ -1,6 +1,6 @@
 //! The gater: a spatial index that prunes the candidates of a measurement. It decides nothing.
 
-use std::borrow::Borrow;
+use std::{borrow::Borrow, ops::Range};
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -14,6 +14,7 @@ use crate::{
         score::{compute_rough_distance, compute_sharp_turn_error},
         slant::SlantPlot,
     },
+    prefetch::prefetch_value,
 };
 
 /// The cells of each level are `1 << LEVEL_SHIFT` times as wide as those of the one before.
@@ -101,10 +102,19 @@ impl Gate {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Cell {
+    /// The newest of the entries that were inserted one by one.
     first_entry: u32,
     entry_count: u32,
+    /// Its entries of the last rebuild. They are adjacent, so a query streams them.
+    packed_range: Range<u32>,
+}
+
+impl Default for Cell {
+    fn default() -> Self {
+        Self { first_entry: NO_ENTRY, entry_count: 0, packed_range: 0..0 }
+    }
 }
 
 /// The cells of one level whose columns have one remainder.
@@ -113,18 +123,39 @@ struct Shard<T> {
     cells: FxHashMap<[i32; 2], Cell>,
     /// Each entry with the index of the next one in its cell.
     entries: Vec<(Gate, T, u32)>,
+    packed_entries: Vec<(Gate, T)>,
 }
 
-impl<T> Shard<T> {
+impl<T: Copy> Shard<T> {
     fn new() -> Self {
-        Self { cells: FxHashMap::default(), entries: Vec::new() }
+        Self { cells: FxHashMap::default(), entries: Vec::new(), packed_entries: Vec::new() }
     }
 
     fn insert_gate(&mut self, key: [i32; 2], gate: Gate, value: T) {
-        let cell = self.cells.entry(key).or_insert(Cell { first_entry: NO_ENTRY, entry_count: 0 });
+        let cell = self.cells.entry(key).or_default();
         let next = std::mem::replace(&mut cell.first_entry, self.entries.len() as u32);
         cell.entry_count += 1;
         self.entries.push((gate, value, next));
+    }
+
+    /// Replaces all entries. A query visits those of a cell in reverse order, as after `insert_gate`.
+    fn rebuild(&mut self, entries: &[&BatchEntry<T>]) {
+        self.cells.clear();
+        self.entries.clear();
+        entries.iter().for_each(|entry| self.cells.entry(entry.key).or_default().entry_count += 1);
+        let mut end = 0;
+        for cell in self.cells.values_mut() {
+            end += cell.entry_count;
+            cell.packed_range = end..end;
+        }
+        let mut order = vec![0; entries.len()];
+        for (index, entry) in entries.iter().enumerate() {
+            let range = &mut self.cells.entry(entry.key).or_default().packed_range;
+            range.start -= 1;
+            order[range.start as usize] = index;
+        }
+        self.packed_entries.clear();
+        self.packed_entries.extend(order.iter().map(|&i| (entries[i].gate, entries[i].value)));
     }
 }
 
@@ -165,9 +196,16 @@ impl<T> Default for Gater<T> {
 
 /// Gates for `Gater::rebuild`, by domain, level and shard.
 pub struct GateBatch<T> {
-    /// Each gate with its index in the batch.
-    buckets: Vec<Vec<(u32, Gate, T)>>,
+    buckets: Vec<Vec<BatchEntry<T>>>,
     gate_count: u32,
+}
+
+struct BatchEntry<T> {
+    /// In its batch.
+    index: u32,
+    key: [i32; 2],
+    gate: Gate,
+    value: T,
 }
 
 impl<T> Default for GateBatch<T> {
@@ -180,9 +218,10 @@ impl<T> Default for GateBatch<T> {
 impl<T> GateBatch<T> {
     pub fn push_gate(&mut self, gate: Gate, value: T) {
         let index = find_level(&gate);
-        let shard = find_cell(gate.position_m, index)[0] as usize % SHARD_COUNT;
+        let key = find_cell(gate.position_m, index);
+        let shard = key[0] as usize % SHARD_COUNT;
         let bucket = (gate.domain as usize * LEVEL_COUNT + index) * SHARD_COUNT + shard;
-        self.buckets[bucket].push((self.gate_count, gate, value));
+        self.buckets[bucket].push(BatchEntry { index: self.gate_count, key, gate, value });
         self.gate_count += 1;
     }
 }
@@ -198,21 +237,17 @@ impl<T: Copy + Send + Sync> Gater<T> {
             let shard_count = if gate_count < MIN_SHARDED_COUNT { 1 } else { SHARD_COUNT };
             level.shards.resize_with(shard_count, Shard::new);
             let fill_shard = |(shard_index, shard): (usize, &mut Shard<T>)| {
-                shard.cells.clear();
-                shard.entries.clear();
-                let mut max_radius_m = 0.0_f64;
+                let mut entries = Vec::with_capacity(gate_count / shard_count);
                 for batch in batches {
                     let buckets = &batch.buckets[level_index * SHARD_COUNT..][..SHARD_COUNT];
-                    let buckets = buckets.iter().skip(shard_index).step_by(shard_count);
-                    let mut gates = Vec::from_iter(buckets.flatten());
-                    gates.sort_by_key(|entry| entry.0);
-                    for &(_, gate, value) in gates {
-                        max_radius_m = max_radius_m.max(gate.radius_m);
-                        let key = find_cell(gate.position_m, level_index % LEVEL_COUNT);
-                        shard.insert_gate(key, gate, value);
+                    let start = entries.len();
+                    entries.extend(buckets.iter().skip(shard_index).step_by(shard_count).flatten());
+                    if shard_count == 1 {
+                        entries[start..].sort_by_key(|entry: &&BatchEntry<T>| entry.index);
                     }
                 }
-                max_radius_m
+                shard.rebuild(&entries);
+                shard.packed_entries.iter().map(|entry| entry.0.radius_m).fold(0.0, f64::max)
             };
             let radii_m = level.shards.par_iter_mut().enumerate().map(fill_shard);
             level.max_radius_m = radii_m.reduce(|| 0.0, f64::max);
@@ -264,26 +299,40 @@ impl<T: Copy> Gater<T> {
         ranked.into_iter().take(count).map(|(_, value)| value)
     }
 
+    /// Returns whether some gate overlaps that of `measurement`, in any domain and without the shrinking in a crowd.
+    pub fn has_candidate(&self, measurement: &Measurement) -> bool {
+        let (gate, mut has_candidate) = (Gate::new(measurement, 0.0), false);
+        for domain in [Domain::Surface, Domain::Air, Domain::Unknown] {
+            self.visit_domain(domain, &gate, 1.0, |_| has_candidate = true);
+        }
+        has_candidate
+    }
+
     /// Calls `visit` with the value of each entry whose gate overlaps `gate`, and whose domain
     /// does not contradict that of `gate`.
     pub fn visit_candidates(&self, gate: &Gate, mut visit: impl FnMut(T)) {
         for domain in [Domain::Surface, Domain::Air, Domain::Unknown] {
             if are_domains_compatible(domain, gate.domain) {
-                self.visit_domain(domain, gate, &mut visit);
+                self.visit_domain(domain, gate, self.compute_share(domain, gate), &mut visit);
             }
         }
     }
 
-    fn visit_domain(&self, domain: Domain, gate: &Gate, mut visit: impl FnMut(T)) {
-        let levels = self.levels[domain as usize].iter().enumerate();
-        let levels = levels.filter(|(_, level)| level.cell_count > 0);
-        let densities = levels.clone().filter_map(|(index, level)| {
+    fn list_levels(&self, domain: Domain) -> impl Iterator<Item = (usize, &Level<T>)> {
+        self.levels[domain as usize].iter().enumerate().filter(|(_, level)| level.cell_count > 0)
+    }
+
+    /// Returns the factor of the noise terms of `gate` in a crowd.
+    fn compute_share(&self, domain: Domain, gate: &Gate) -> f64 {
+        let densities = self.list_levels(domain).filter_map(|(index, level)| {
             let (_, cell) = level.find_cell(find_cell(gate.position_m, index))?;
             Some(f64::from(cell.entry_count - 1) / compute_cell_size_m(index).powi(2))
         });
         let entry_count = densities.sum::<f64>() * std::f64::consts::PI * gate.radius_m.powi(2);
-        let share =
-            (CROWD_ENTRY_COUNT / entry_count.max(CROWD_ENTRY_COUNT)).sqrt().max(MIN_CROWD_SHARE);
+        (CROWD_ENTRY_COUNT / entry_count.max(CROWD_ENTRY_COUNT)).sqrt().max(MIN_CROWD_SHARE)
+    }
+
+    fn visit_domain(&self, domain: Domain, gate: &Gate, share: f64, mut visit: impl FnMut(T)) {
         let mut remaining_count = MAX_EXAMINED_COUNT;
         let mut visit_cell = |(shard, cell): (&Shard<T>, &Cell)| {
             let mut next = cell.first_entry;
@@ -294,8 +343,16 @@ impl<T: Copy> Gater<T> {
                 }
                 (next, remaining_count) = (*following, remaining_count - 1);
             }
+            let Range { start, end } = cell.packed_range;
+            let count = remaining_count.min((end - start) as usize);
+            for (other, value) in &shard.packed_entries[start as usize..][..count] {
+                if gate.overlaps(other, share) {
+                    visit(*value);
+                }
+            }
+            remaining_count -= count;
         };
-        for (index, level) in levels {
+        for (index, level) in self.list_levels(domain) {
             let radius_m = gate.shrink_radius(share) + level.max_radius_m;
             let [low, high] = [-radius_m, radius_m]
                 .map(|offset_m| find_cell(gate.position_m.map(|value| value + offset_m), index));
@@ -309,11 +366,16 @@ impl<T: Copy> Gater<T> {
                 }
                 continue;
             }
+            // The cache misses of all cells overlap.
+            let mut cells = SmallVec::<[_; 16]>::new();
             for x in low[0]..=high[0] {
-                (low[1]..=high[1])
-                    .filter_map(|y| level.find_cell([x, y]))
-                    .for_each(&mut visit_cell);
+                for (shard, cell) in (low[1]..=high[1]).filter_map(|y| level.find_cell([x, y])) {
+                    let first = shard.packed_entries.get(cell.packed_range.start as usize);
+                    first.into_iter().for_each(prefetch_value);
+                    cells.push((shard, cell));
+                }
             }
+            cells.into_iter().for_each(&mut visit_cell);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use rayon::prelude::*;
 use trackmesh_types::{Bias, Cycle, NodeId};
 
 use super::{
@@ -46,7 +47,7 @@ pub fn search_transforms(
     // A misaligned radar makes its witnesses suspects too.
     loop {
         let register = |&id: &NodeId| register_radar(store, survey, id, cycle);
-        let findings: Vec<_> = suspects.iter().filter_map(register).collect();
+        let findings: Vec<_> = suspects.par_iter().filter_map(register).collect();
         let is_removal = |finding: &&Finding| {
             undoes_correction(store, finding.radar, &finding.transform, Bias::default())
         };

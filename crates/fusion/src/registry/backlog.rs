@@ -9,12 +9,13 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, NodeId, Source};
 
 use super::{
-    radar::{Binding, MIN_RADAR_COUNT, RadarState, Tentative},
+    radar::{MIN_RADAR_COUNT, RadarState, Tentative},
     store::Store,
     track::{Handle, TrackState},
 };
 use crate::{
     estimate::{split_vector, subtract},
+    prefetch::prefetch_value,
     sensor::CoverageMap,
     sync::SinkLoad,
 };
@@ -168,9 +169,8 @@ pub fn request_tentative_sources(
     let (tracks, radars) = (&store.tracks, store.radars.values_mut().filter(is_active));
     let radars: Vec<_> = radars.map(|radar| (&radar.bindings, &mut radar.tentative)).collect();
     let is_limited = radars.iter().map(|radar| radar.1.len()).sum::<usize>() > max_count;
-    let compute_rank = |binding: Option<&Binding>, source: &Tentative| {
-        let missing_share =
-            binding.map_or(0.0, |binding| compute_missing_share(coverage, &tracks[binding.track]));
+    let compute_rank = |track: Option<&TrackState>, source: &Tentative| {
+        let missing_share = track.map_or(0.0, |track| compute_missing_share(coverage, track));
         // Only a test of both rivals in one cycle removes the duplicate that the loser forms.
         let conflict = source.conflict.filter(|&(last, _)| cycle <= last + CONFLICT_CYCLES);
         let loser_track = conflict.and_then(|(_, handle)| tracks.states.get(handle));
@@ -181,8 +181,16 @@ pub fn request_tentative_sources(
     };
     let radars = radars.into_par_iter().with_min_len(MIN_RADAR_COUNT);
     let sources = radars.flat_map_iter(|(bindings, tentative)| {
-        tentative.iter_mut().map(|(number, source)| {
-            (if is_limited { compute_rank(bindings.get(number), source) } else { 0.0 }, source)
+        // The cache misses of these short loops overlap.
+        let numbers = tentative.keys().take_while(|_| is_limited);
+        let handles = Vec::from_iter(numbers.map(|number| bindings.get(number).map(|b| b.track)));
+        let states = Vec::from_iter(handles.iter().map(|&handle| Some(&tracks[handle?])));
+        for track in states.iter().flatten() {
+            prefetch_value(&track.data);
+            prefetch_value(&track.sources);
+        }
+        tentative.values_mut().enumerate().map(move |(index, source)| {
+            (states.get(index).map_or(0.0, |&track| compute_rank(track, source)), source)
         })
     });
     let mut sources: Vec<_> = sources.collect();
@@ -195,7 +203,7 @@ pub fn request_tentative_sources(
 /// Returns the share of the radars that cover `track` and have no source in it.
 fn compute_missing_share(coverage: &CoverageMap, track: &TrackState) -> f32 {
     let Some(estimate) = track.data.as_ref().map(|data| &data.fused.estimate) else { return 0.0 };
-    let radar_count = coverage.list_radars(estimate.position_m, estimate.domain).count();
+    let radar_count = coverage.list_radars(estimate.position_m, estimate.domain).len();
     radar_count.saturating_sub(track.sources.len()) as f32 / radar_count.max(1) as f32
 }
 

@@ -47,7 +47,8 @@ impl DetectionCounts {
         let (mut support, mut missing_support, mut missing_count) = (0.0, 0.0, 0);
         for coverage in coverage.list_radars(estimate.position_m, model_domain) {
             let counts = self.get_counts(radars, coverage.radar);
-            let is_missed = sources.iter().all(|source| source.radar != coverage.radar);
+            let is_missed =
+                !sources.iter().fold(false, |is_held, s| is_held | (s.radar == coverage.radar));
             if sources.len() >= 3 - usize::from(is_missed) && counts.is_complete {
                 counts.detection[domain].count_shared_track(is_missed);
             }

@@ -1,13 +1,14 @@
 //! Runs the associator: on all regions in parallel, and then on the tracks at their edges.
 
 use rayon::prelude::*;
-use trackmesh_types::{Cycle, NodeId, Source, TrackNumber};
+use trackmesh_types::{Cycle, Source, TrackNumber};
 
 use super::{
     decisions::{Decisions, apply_decisions},
     early::remove_open_rows,
+    prefetch::iterate_in_batches,
     problem::{Granularity, Problem},
-    radar::{MIN_RADAR_COUNT, RadarState},
+    radar::MIN_RADAR_COUNT,
     regions::{Region, Selection, split_into_regions},
     resumption::resume_tracks,
     store::Store,
@@ -15,6 +16,7 @@ use super::{
     track::Handle,
     track_table::MIN_PARALLEL_COUNT,
 };
+use crate::prefetch::prefetch_value;
 
 /// Where each parallel pass cuts. The second gets the tracks at the cuts of the first.
 const CUT_SHARES: [f64; 2] = [0.5, 0.3];
@@ -31,16 +33,21 @@ pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> V
 /// Returns the track of each tentative source that has its own estimate. A backlog leaves most
 /// tentative sources without one, and those cannot move.
 pub fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
-    let find_track = |radar: &RadarState, id: NodeId, number: TrackNumber| {
-        let handle = radar.bindings.get(&number)?.track;
-        let (track, source) =
-            (&store.tracks[handle], Source { radar: id, boot: radar.boot, number });
-        let has_estimate = track.inputs.iter().any(|input| input.source == Some(source));
-        (has_estimate && !track.is_coasting(cycle)).then_some((handle, false))
-    };
     let radars = Vec::from_iter(&store.radars);
     let tracks = radars.par_iter().with_min_len(MIN_RADAR_COUNT).flat_map_iter(|&(&id, radar)| {
-        radar.tentative.keys().filter_map(move |&number| find_track(radar, id, number))
+        let find_track = |&number| Some((radar.bindings.get(&number)?.track, number));
+        let sources: Vec<_> = radar.tentative.keys().filter_map(find_track).collect();
+        let prefetch = |batch: &[(Handle, _)]| {
+            let tracks = batch.iter().map(|source| &store.tracks[source.0]);
+            tracks.for_each(|track| prefetch_value(&track.inputs));
+        };
+        let select_track = |&(handle, number): &(Handle, TrackNumber)| {
+            let (track, source) =
+                (&store.tracks[handle], Source { radar: id, boot: radar.boot, number });
+            let has_estimate = track.inputs.iter().any(|input| input.source == Some(source));
+            (has_estimate && !track.is_coasting(cycle)).then_some((handle, false))
+        };
+        Vec::from_iter(iterate_in_batches(&sources, prefetch).filter_map(select_track))
     });
     tracks.collect()
 }
@@ -173,7 +180,9 @@ impl Passes<'_> {
             changed.sort_unstable();
             changed.dedup();
             let moved = changed.into_iter().filter(|&h| self.adds_history || is_new(self.store, h));
-            moved.filter_map(|handle| Some((self.survey.create_gate(self.store, handle)?, handle)))
+            moved.filter_map(|h| {
+                Some((self.survey.create_gate(self.store.tracks.states.get(h)?)?, h))
+            })
         };
         let gates: Vec<_> =
             changed_tracks.into_par_iter().zip(new_tracks).flat_map_iter(list_gates).collect();

@@ -21,7 +21,7 @@ pub const BATCH_LENGTH: usize = 32;
 pub fn prefetch_tracks(store: &Store, handles: impl Iterator<Item = Handle> + Clone) {
     let tracks = handles.filter_map(|handle| store.tracks.states.get(handle));
     tracks.clone().for_each(prefetch_value);
-    tracks.for_each(TrackState::prefetch_sources);
+    tracks.for_each(TrackState::prefetch_lists);
 }
 
 /// Like `prefetch_tracks`, and then loads the bindings of the tracks for which `has_bindings` holds.

@@ -22,8 +22,10 @@ use crate::{
     sync::{Assignment, compute_dither},
 };
 
-/// A track whose sources are unchanged is reassessed once in this many cycles.
-const ASSESSMENT_PERIOD_CYCLES: u64 = 4;
+/// A track whose sources are unchanged is reassessed once in this many cycles, or more rarely if that
+/// would be more than `MAX_PERIODIC_COUNT` tracks in a cycle.
+const MIN_PERIOD_CYCLES: u64 = 4;
+const MAX_PERIODIC_COUNT: usize = 12_000;
 /// The information of a source that is responsible already counts this much more, because each
 /// change costs a row without a residual.
 const INCUMBENT_WEIGHT: f64 = 1.4;
@@ -66,13 +68,15 @@ impl Responsibility {
         let tracks = store.tracks.states.par_values().filter(|track| !track.is_coasting(cycle));
         let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
         let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
+        let period_cycles =
+            MIN_PERIOD_CYCLES.max((store.tracks.states.len() / MAX_PERIODIC_COUNT) as u64);
         let select_track = |&handle: &Handle| {
             let track = &store.tracks[handle];
             let id = track.id.filter(|_| !track.has_ended)?;
             let missed_count = count_missed_cycles(track, cycle);
             let is_unchanged = (self.assessed_sources.get(handle))
                 .is_some_and(|sources| Arc::ptr_eq(sources, &track.sources));
-            let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(ASSESSMENT_PERIOD_CYCLES);
+            let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(period_cycles);
             let sources = (!is_unchanged).then(|| (handle, track.sources.clone()));
             (!is_unchanged || missed_count > 0 || is_due)
                 .then_some(((id, track, missed_count), sources))

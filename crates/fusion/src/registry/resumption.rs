@@ -22,7 +22,7 @@ use crate::{
     association::{
         assignment::Candidate,
         associator::MAX_CANDIDATE_COUNT,
-        gater::Gate,
+        gater::{Gate, GateBatch, Gater},
         odds::compute_pair_odds,
         resumption::{Resumption, score_resumptions},
     },
@@ -76,7 +76,7 @@ pub fn resume_tracks(
     };
     let claimants = claimants.par_iter().with_min_len(MIN_PARALLEL_COUNT).copied();
     let mut claimants: Vec<_> = claimants.filter(is_claimant).collect();
-    claimants.sort_unstable();
+    claimants.par_sort_unstable();
     claimants.dedup();
     let matches = list_matches(store, survey, &claimants, cycle);
     let is_affected = |handle: &Handle| {
@@ -154,18 +154,33 @@ fn list_matches(store: &Store, survey: &Survey, claimants: &[Handle], cycle: Cyc
     let period = new_claimants.len().div_ceil(MAX_REACH_SEARCH_COUNT).max(1);
     let searching: FxHashSet<_> =
         new_claimants.into_iter().skip(cycle.0 as usize % period).step_by(period).collect();
+    let is_indexed = claimants.len() >= MIN_PARALLEL_COUNT.max(store.tracks.states.len() / 32);
+    let index = is_indexed.then(|| index_predecessors(store, survey, cycle));
     let match_claimant = |claimant: &Handle| {
+        let searches_reach = searching.contains(claimant);
         let predecessors =
-            list_predecessors(store, survey, *claimant, searching.contains(claimant), cycle);
+            list_predecessors(store, survey, index.as_ref(), *claimant, searches_reach, cycle);
         score_claimant(store, survey, *claimant, &predecessors, cycle).unwrap_or_default()
     };
     claimants.par_iter().with_min_len(64).flat_map_iter(match_claimant).collect()
 }
 
-/// Returns the predecessors near `claimant`, and those of its hints.
+/// Few tracks are predecessors, so this index stays in the cache, unlike that of `survey`.
+fn index_predecessors(store: &Store, survey: &Survey, cycle: Cycle) -> Gater<()> {
+    let tracks = store.tracks.states.par_values().filter(|track| track.is_predecessor(cycle));
+    let (mut gater, mut batch) = (Gater::default(), GateBatch::default());
+    for gate in tracks.filter_map(|track| survey.create_gate(track)).collect::<Vec<_>>() {
+        batch.push_gate(gate, ());
+    }
+    gater.rebuild(&[&batch]);
+    gater
+}
+
+/// Returns the predecessors near `claimant`, and those of its hints. `index` only saves time.
 fn list_predecessors(
     store: &Store,
     survey: &Survey,
+    index: Option<&Gater<()>>,
     claimant: Handle,
     searches_reach: bool,
     cycle: Cycle,
@@ -176,11 +191,15 @@ fn list_predecessors(
     };
     let track = &store.tracks[claimant];
     let Some(own) = track.data.map(|data| data.predict_to(cycle)) else { return SmallVec::new() };
-    let nearest =
-        survey.gater.list_nearest(&own, survey.has_uncertain_domain, MAX_CANDIDATE_COUNT, predict);
+    let nearest = index.is_none_or(|index| index.has_candidate(&own)).then(|| {
+        survey.gater.list_nearest(&own, survey.has_uncertain_domain, MAX_CANDIDATE_COUNT, predict)
+    });
     let hinted = track.hints.iter().filter_map(|hint| store.tracks.resolve_label(hint.id));
-    let mut handles: SmallVec<[Handle; 8]> =
-        nearest.chain(hinted.filter(|&handle| predict(handle).is_some())).collect();
+    let mut handles: SmallVec<[Handle; 8]> = nearest
+        .into_iter()
+        .flatten()
+        .chain(hinted.filter(|&handle| predict(handle).is_some()))
+        .collect();
     if searches_reach {
         let mut ranked = Vec::new();
         survey.reach_gater.visit_candidates(&Gate::new(&own, 0.0), |handle| {

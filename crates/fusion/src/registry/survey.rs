@@ -11,7 +11,7 @@ use super::{
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,
-    track::Handle,
+    track::{Handle, TrackState},
 };
 use crate::{
     association::{
@@ -33,8 +33,9 @@ use crate::{
 const YOUNG_CYCLES: u64 = 6;
 /// More young tracks than this, as on a cold start, take turns, unless they are suspect otherwise.
 const MAX_YOUNG_TRACK_COUNT: usize = 4000;
-/// The tracks of one parallel task.
-const CHUNK_TRACK_COUNT: usize = 2048;
+/// Bounds on the parallel tasks, each of which has its own counts of all radars.
+const MIN_CHUNK_LENGTH: usize = 2048;
+const MAX_CHUNK_COUNT: usize = 28;
 /// A false merge hides a target, and is this many nats worse than a duplicate.
 const FALSE_MERGE_COST: f64 = 1.0;
 /// Per m². Clutter comes in bursts and patches, so a radar that has shown none may have this much.
@@ -130,8 +131,9 @@ impl Survey {
             radar.alignment.agreement = Default::default();
         }
         let handles: Vec<_> = store.tracks.states.keys().collect();
+        let chunk_length = MIN_CHUNK_LENGTH.max(handles.len().div_ceil(MAX_CHUNK_COUNT));
         let examine_chunk = |handles| self.examine_chunk(store, handles, cycle);
-        let mut chunks: Vec<_> = handles.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
+        let mut chunks: Vec<_> = handles.par_chunks(chunk_length).map(examine_chunk).collect();
         self.gater.rebuild(&Vec::from_iter(chunks.iter().map(|findings| &findings.gates)));
         self.reach_gater.rebuild(&Vec::from_iter(chunks.iter().map(|f| &f.reach_gates)));
         let mut young_tracks = Vec::new();
@@ -232,13 +234,15 @@ impl Survey {
 
     /// Adds a track that is new or has moved since `examine_tracks`.
     pub fn index_track(&mut self, store: &Store, handle: Handle) {
-        if let Some(gate) = self.create_gate(store, handle) {
+        if let Some(gate) =
+            store.tracks.states.get(handle).and_then(|track| self.create_gate(track))
+        {
             self.gater.insert_gate(gate, handle);
         }
     }
 
-    pub fn create_gate(&self, store: &Store, handle: Handle) -> Option<Gate> {
-        let data = store.tracks.states.get(handle)?.data?;
+    pub fn create_gate(&self, track: &TrackState) -> Option<Gate> {
+        let data = track.data.as_ref()?;
         Some(Gate::new(&data.predict_to(self.cycle?.max(data.cycle)), 1.0))
     }
 

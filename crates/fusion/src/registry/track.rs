@@ -27,7 +27,7 @@ use crate::{
         motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
         slant::SquaredAltitude,
     },
-    prefetch::CACHE_LINE_BYTES,
+    prefetch::{CACHE_LINE_BYTES, prefetch_value},
 };
 
 /// A track coasts once it has had no data for more cycles than a lost report explains.
@@ -183,7 +183,11 @@ pub struct TrackState {
 }
 
 impl TrackState {
-    pub fn prefetch_sources(&self) {
+    /// Loads the lists that it has on the heap.
+    pub fn prefetch_lists(&self) {
+        if self.inputs.spilled() {
+            prefetch_value(&self.inputs[..self.inputs.len().min(2)]);
+        }
         // The reference count precedes the list.
         let list = self.sources.as_ptr().cast::<usize>().wrapping_sub(2);
         branches::prefetch_read_data::<_, 0>(list);
@@ -282,7 +286,11 @@ impl TrackState {
             } else if last_cycle == Some(self.fresh_since) {
                 self.first_data = self.data.map(TrackData::to_boundary_data);
             }
-            self.inputs.clear();
+            // A heap buffer costs each later row a cache miss.
+            match self.inputs.len() {
+                ..=1 if self.inputs.spilled() => self.inputs = SmallVec::new(),
+                _ => self.inputs.clear(),
+            }
             self.ended_sources.retain(|ended| cycle < ended.end_cycle);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }

@@ -143,7 +143,7 @@ fn update_run<'a, T, R>(
         }
         let end = (start + PREFETCH_DISTANCE).min(items.len());
         for item in &items[std::mem::replace(&mut listed_count, end)..end] {
-            get_slot(item.0).iter().for_each(TrackState::prefetch_sources);
+            get_slot(item.0).iter().for_each(TrackState::prefetch_lists);
         }
         start += run.len();
         let ((shard, offset), handle) = (split_index(run[0].0), run[0].1);

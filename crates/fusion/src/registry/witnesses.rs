@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use trackmesh_types::{Cycle, Estimate, NodeId, Source};
 
 use super::{
@@ -111,7 +112,7 @@ impl<'a> Comparison<'a> {
             .partition(|point| is_covered(survey, &point.estimate, &[id]));
         let stride = covered.len().div_ceil(MAX_POINT_COUNTS[0]).max(1);
         let is_near = |position_m| measure_squared_m2(position_m, centre_m) < radius_m * radius_m;
-        let (references, sources) = (store.tracks.states.values())
+        let (references, sources): (Vec<_>, _) = (store.tracks.states.par_values())
             .filter(|track| track.data.iter().any(|data| is_near(data.fused.estimate.position_m)))
             .filter(|track| track.sources.iter().any(|s| is_witness(store, s.radar, &[id])))
             .filter_map(|track| Some((to_point(track, cycle)?, &track.sources[..])))
