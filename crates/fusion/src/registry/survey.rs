@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
 
 use super::{
+    backlog::PRIMARY_SOURCE_COUNT,
     detections::DetectionCounts,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
@@ -33,6 +34,9 @@ use crate::{
 const YOUNG_CYCLES: u64 = 6;
 /// More young tracks than this, as on a cold start, take turns, unless they are suspect otherwise.
 const MAX_YOUNG_TRACK_COUNT: usize = 4000;
+/// So do more suspects than this among the tracks that a head could have proposed. In a staged start
+/// each of those lacks most of its sources, and few are duplicates.
+const MAX_PROPOSED_SUSPECT_COUNT: usize = 16_000;
 /// Bounds on the parallel tasks, each of which has its own counts of all radars.
 const MIN_CHUNK_LENGTH: usize = 2048;
 const MAX_CHUNK_COUNT: usize = 28;
@@ -82,6 +86,7 @@ struct Findings {
     clutter: Vec<(u64, Estimate)>,
     targets: Vec<(u64, Domain)>,
     suspects: Vec<Handle>,
+    proposed_suspects: Vec<Handle>,
     young_tracks: Vec<Handle>,
     stale_tracks: Vec<Handle>,
     /// The sources of the current tracks that have several.
@@ -136,7 +141,7 @@ impl Survey {
         let mut chunks: Vec<_> = handles.par_chunks(chunk_length).map(examine_chunk).collect();
         self.gater.rebuild(&Vec::from_iter(chunks.iter().map(|findings| &findings.gates)));
         self.reach_gater.rebuild(&Vec::from_iter(chunks.iter().map(|f| &f.reach_gates)));
-        let mut young_tracks = Vec::new();
+        let (mut proposed_suspects, mut young_tracks) = (Vec::new(), Vec::new());
         self.shares.begin_cycle(chunks.iter().map(|findings| findings.shared_source_count).sum());
         for findings in &mut chunks {
             findings.counts.add_to_radars(&mut store.radars);
@@ -155,10 +160,15 @@ impl Survey {
             self.recent_tracks.append(&mut findings.recent_tracks);
             self.suspects.append(&mut findings.suspects);
             self.stale_tracks.append(&mut findings.stale_tracks);
+            proposed_suspects.append(&mut findings.proposed_suspects);
             young_tracks.append(&mut findings.young_tracks);
         }
-        let period = young_tracks.len().div_ceil(MAX_YOUNG_TRACK_COUNT).max(1);
-        self.suspects.extend(young_tracks.iter().skip(cycle.0 as usize % period).step_by(period));
+        for (tracks, max_count) in
+            [(proposed_suspects, MAX_PROPOSED_SUSPECT_COUNT), (young_tracks, MAX_YOUNG_TRACK_COUNT)]
+        {
+            let period = tracks.len().div_ceil(max_count).max(1);
+            self.suspects.extend(tracks.iter().skip(cycle.0 as usize % period).step_by(period));
+        }
     }
 
     fn examine_chunk(&self, store: &Store, handles: &[Handle], cycle: Cycle) -> Findings {
@@ -215,7 +225,9 @@ impl Survey {
                 Some(false) => findings.targets.push((age_cycles, get_model_domain(&estimate))),
                 None => {}
             }
-            if verdict.is_suspect {
+            if verdict.is_suspect && track.sources.len() >= PRIMARY_SOURCE_COUNT {
+                findings.proposed_suspects.push(handle);
+            } else if verdict.is_suspect {
                 findings.suspects.push(handle);
             } else if track.fresh_since + YOUNG_CYCLES >= cycle {
                 findings.young_tracks.push(handle);
