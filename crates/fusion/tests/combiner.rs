@@ -94,6 +94,25 @@ fn new_sources_form_proposals_in_a_crowd() {
     assert_eq!(groups, expected);
 }
 
+/// Radars 1 and 2 restart the tracks of two boats 160 m apart, and both err towards the other boat.
+#[test]
+fn restarts_of_two_labelled_tracks_form_no_group() {
+    for (other_count, proposes_labels) in [(0, false), (20, false), (0, true), (20, true)] {
+        let mut boats = vec![(LABEL, 1e3), (TrackKey::Labelled(TrackId(8)), 1160.0)];
+        let create_boat = |id: u64| (TrackKey::Labelled(TrackId(10 + id)), 3e3 + 500.0 * id as f64);
+        boats.extend((0..other_count).map(create_boat));
+        let mut combiner = Combiner::default();
+        combiner.proposes_labels = proposes_labels;
+        combiner.add_report(&mut create_report(3, &boats));
+        combiner.add_report(&mut create_new_report(1, 1060.0, 0));
+        combiner.add_report(&mut create_new_report(2, 1100.0, 0));
+        let tracks = combiner.flush(CYCLE).unwrap().tracks;
+        let new_rows = tracks.iter().filter(|track| track.label.is_none());
+        let expected = [1, 2].map(|radar| vec![(radar, Some(9))]);
+        assert_eq!(Vec::from_iter(new_rows.map(list_members)), expected, "{other_count} others");
+    }
+}
+
 /// Returns a report with one new source, which its radar has held for `held_cycles`.
 fn create_new_report(radar: u16, east_m: f64, held_cycles: u32) -> RadarReport {
     let mut report = create_report(radar, &[(TrackKey::Unlabelled(9), east_m)]);

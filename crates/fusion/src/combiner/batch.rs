@@ -120,7 +120,7 @@ impl Batch {
         min_count: usize,
     ) -> Option<Grouping> {
         let sources = self.select_new_sources(proposes_labels);
-        (sources.new_entries.len() + sources.labels.len() >= min_count).then(|| {
+        (sources.count_elements() >= min_count).then(|| {
             self.update_calibration();
             self.first_unproposed = self.entries.count_entries();
             Grouping {
@@ -149,10 +149,11 @@ impl Batch {
     fn select_new_sources(&self, proposes_labels: bool) -> NewSources {
         let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();
         let new_entries = (self.first_unproposed..self.entries.count_entries()).filter(is_new);
-        let labels = self.groups.iter().take_while(|_| proposes_labels).filter_map(|group| {
+        let labels = self.groups.iter().filter_map(|group| {
             Some((self.get_track(group.entries[0]).key.get_label()?, &group.entries))
         });
-        NewSources::select(&self.entries, new_entries.collect(), labels)
+        let labels = (labels, self.group_by_label.len());
+        NewSources::select(&self.entries, new_entries.collect(), labels, proposes_labels)
     }
 
     /// Returns the statistics of each radar's errors, if they are due in `cycle`.

@@ -24,7 +24,7 @@ impl Grouping {
 
     /// Returns the number of labelled tracks that the new sources can be proposed for.
     pub fn count_labels(&self) -> usize {
-        self.sources.labels.len()
+        self.sources.labels.as_ref().map_or(0, Vec::len)
     }
 
     /// Like `run`, but proposes no group, which takes a tenth of the time.

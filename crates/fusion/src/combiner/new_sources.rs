@@ -11,6 +11,9 @@ use crate::model::{fuse::REASSOCIATION_GATE, slant::SlantPlot};
 /// A source that has been held for fewer cycles is proposed for no label. It may be clutter, or the
 /// restart of an ended track, which only the root can judge.
 const MIN_JOINING_CYCLES: u32 = 3;
+/// Restarts of two known targets can fit each other, so sources are grouped only among the labelled
+/// tracks. With more labels than this for each new source, the root associates them for less.
+const MAX_LABELS_PER_SOURCE: usize = 4;
 /// The root learns the share of long hulls only from single sources. So in a burst of this many new
 /// sources, up to `MAX_SAMPLE_COUNT` proposals leave one out, if they keep `MIN_MEMBER_COUNT`.
 const MIN_BURST_COUNT: usize = 64;
@@ -21,22 +24,30 @@ const MIN_MEMBER_COUNT: usize = 3;
 #[derive(Default)]
 pub struct NewSources {
     pub new_entries: Vec<u32>,
-    /// The entries of each label that a new source can be proposed for.
-    pub labels: Vec<(TrackId, Indexes)>,
+    /// The entries of each label. `None` if the new sources are too few to be worth that comparison.
+    pub labels: Option<Vec<(TrackId, Indexes)>>,
+    proposes_labels: bool,
 }
 
 impl NewSources {
-    /// `labels` has the entries of each label.
+    /// `labels` has the entries of each of about `label_count` labels.
     pub fn select<'a>(
         entries: &Entries,
         new_entries: Vec<u32>,
-        labels: impl Iterator<Item = (TrackId, &'a Indexes)>,
+        (labels, label_count): (impl Iterator<Item = (TrackId, &'a Indexes)>, usize),
+        proposes_labels: bool,
     ) -> Self {
-        let needs_labels = new_entries.iter().any(|&index| may_join(entries, index));
-        let labels = (labels.take_while(|_| needs_labels))
+        let is_grouped = label_count <= MAX_LABELS_PER_SOURCE * new_entries.len()
+            || (proposes_labels && new_entries.iter().any(|&index| may_join(entries, index)));
+        let labels = labels
             .filter(|(_, indexes)| indexes.iter().all(|&index| is_current(entries, index)))
             .map(|(label, indexes)| (label, indexes.clone()));
-        Self { labels: labels.collect(), new_entries }
+        Self { labels: is_grouped.then(|| labels.collect()), new_entries, proposes_labels }
+    }
+
+    /// Returns the number of sources and labels that the associator takes.
+    pub fn count_elements(&self) -> usize {
+        self.labels.as_ref().map_or(0, |labels| labels.len() + self.new_entries.len())
     }
 }
 
@@ -51,9 +62,12 @@ fn is_current(entries: &Entries, index: u32) -> bool {
 /// Returns the rows of the new sources, each with the entries that it holds.
 pub fn write_new_sources(
     entries: &Entries,
-    NewSources { new_entries, labels }: &NewSources,
+    NewSources { new_entries, labels, proposes_labels }: &NewSources,
     cycle: Cycle,
 ) -> Vec<(ClusterTrack, Indexes)> {
+    let Some(labels) = labels else {
+        return new_entries.iter().map(|&index| write_single_source(entries, index)).collect();
+    };
     let tracks: Vec<_> = labels.iter().map(|(_, indexes)| create_item(entries, indexes)).collect();
     let sources: Vec<_> = new_entries.iter().map(|&index| create_item(entries, &[index])).collect();
     let (mut rows, mut is_proposed) = (Vec::new(), vec![false; sources.len()]);
@@ -62,7 +76,8 @@ pub fn write_new_sources(
         positions.retain(|&mut position| {
             is_current(entries, new_entries[position])
                 && SlantPlot::find(&sources[position].measurement).is_none()
-                && (track.is_none() || may_join(entries, new_entries[position]))
+                && (track.is_none()
+                    || (*proposes_labels && may_join(entries, new_entries[position])))
         });
         if sample_count > 0 && positions.len() > MIN_MEMBER_COUNT {
             positions.pop();
