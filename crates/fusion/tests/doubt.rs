@@ -25,8 +25,8 @@ fn find_fresh_track<'a>(sector: &Sector, picture: &'a Picture, target: usize) ->
 
 /// Radar 0 holds ship 0, and is cut off for 60 s. Radar 1 then finds a ship where a turn would have
 /// taken the first, which is ship `found_target`. Returns the sector and the ID of ship 0.
-fn run_long_gap(seed: u64, found_target: usize) -> (Sector, TrackId) {
-    let mut sector = create_sector(seed, 2, [Target::new([0.0, 2e3], [10.0, 0.0]); 2]);
+fn run_long_gap(seed: u64, found_target: usize, speed_mps: f64) -> (Sector, TrackId) {
+    let mut sector = create_sector(seed, 2, [Target::new([0.0, 2e3], [speed_mps, 0.0]); 2]);
     sector.radars[1].hidden_targets.insert(0);
     let before = sector.run_cycles(15);
     let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
@@ -40,7 +40,7 @@ fn run_long_gap(seed: u64, found_target: usize) -> (Sector, TrackId) {
 #[test]
 fn a_ship_that_may_have_turned_unseen_names_the_stale_track_until_its_radar_returns() {
     for (seed, found_target) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 1)]) {
-        let (mut sector, old_id) = run_long_gap(seed, found_target);
+        let (mut sector, old_id) = run_long_gap(seed, found_target, 10.0);
         let during = sector.run_cycles(20);
         let found = find_fresh_track(&sector, &during, found_target).unwrap();
         assert_eq!(found.possibly[..], [old_id], "seed {seed}");
@@ -58,7 +58,7 @@ fn a_ship_that_may_have_turned_unseen_names_the_stale_track_until_its_radar_retu
 
 #[test]
 fn a_hint_survives_a_failover() {
-    let (mut sector, old_id) = run_long_gap(0, 0);
+    let (mut sector, old_id) = run_long_gap(0, 0, 10.0);
     let saved = sector.run_cycles(20);
     sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
     for _ in 0..20 {
@@ -78,28 +78,65 @@ fn create_exact_filter(plane: LocalPlane, targets: &[Target]) -> ListFilter {
     })
 }
 
-/// Two boats 60 m apart are stale. One boat is then found midway between their predictions.
+/// Two boats 60 m apart are stale for `gap_cycles`. Radar 6 then finds `found_target` midway
+/// between them. Returns the sector and the IDs of both boats.
+fn run_gap_of_two_boats(found_target: usize, gap_cycles: usize) -> (Sector, [TrackId; 2]) {
+    let boats = [-30.0, 30.0].map(|east_m| Target::new([east_m, 2e3], [0.0; 2]));
+    let mut sector = create_sector(0, 7, boats);
+    sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
+    sector.radars[6].hidden_targets = [0, 1].into();
+    for radar in &mut sector.radars[..6] {
+        radar.filter = create_exact_filter(sector.plane, &boats);
+    }
+    let before = sector.run_cycles(15);
+    let old_ids = sector.get_pure_ids(&before);
+    sector.radars[..6].iter_mut().for_each(|radar| radar.is_silent = true);
+    sector.run_cycles(gap_cycles);
+    sector.targets[found_target].position_m[0] = 0.0;
+    sector.radars[6].filter = create_exact_filter(sector.plane, &[sector.targets[found_target]]);
+    sector.radars[6].hidden_targets.remove(&found_target);
+    (sector, [old_ids[0], old_ids[1]])
+}
+
 #[test]
 fn a_boat_between_two_stale_tracks_names_both_and_takes_neither_id() {
     for found_target in [0, 1] {
-        let boats = [-30.0, 30.0].map(|east_m| Target::new([east_m, 2e3], [0.0; 2]));
-        let mut sector = create_sector(0, 7, boats);
-        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
-        sector.radars[6].hidden_targets = [0, 1].into();
-        for radar in &mut sector.radars[..6] {
-            radar.filter = create_exact_filter(sector.plane, &boats);
-        }
-        let before = sector.run_cycles(15);
-        let old_ids = sector.get_pure_ids(&before);
-        sector.radars[..6].iter_mut().for_each(|radar| radar.is_silent = true);
-        sector.run_cycles(40);
-        sector.targets[found_target].position_m[0] = 0.0;
-        sector.radars[6].filter =
-            create_exact_filter(sector.plane, &[sector.targets[found_target]]);
-        sector.radars[6].hidden_targets.remove(&found_target);
+        let (mut sector, old_ids) = run_gap_of_two_boats(found_target, 40);
         let picture = sector.run_cycles(20);
         let found = find_fresh_track(&sector, &picture, found_target).unwrap();
-        assert!(old_ids[..2].iter().all(|id| found.possibly.contains(id)), "{found:?}");
+        assert!(old_ids.iter().all(|id| found.possibly.contains(id)), "{found:?}");
+    }
+}
+
+#[test]
+fn after_a_short_gap_a_boat_resumes_one_track_and_names_the_other_until_their_radars_return() {
+    for found_target in [0, 1] {
+        let (mut sector, old_ids) = run_gap_of_two_boats(found_target, 6);
+        for cycle_count in [4, 30] {
+            let picture = sector.run_cycles(cycle_count);
+            let found = find_fresh_track(&sector, &picture, found_target).unwrap();
+            let mut ids = [&[found.id], &found.possibly[..]].concat();
+            ids.sort();
+            assert_eq!(ids, old_ids);
+            assert_eq!(picture.tracks.len(), sector.targets.len());
+        }
+        sector.radars.iter_mut().for_each(|radar| radar.is_silent = false);
+        sector.targets[found_target].position_m[0] = [-30.0, 30.0][found_target];
+        sector.radars[6].filter =
+            create_exact_filter(sector.plane, &[sector.targets[found_target]]);
+        let picture = sector.run_cycles(12);
+        assert_eq!(sector.get_pure_ids(&picture)[..2], old_ids);
+        assert!(picture.tracks.iter().all(|track| track.possibly.is_empty()));
+    }
+}
+
+#[test]
+fn a_ship_that_may_have_turned_unseen_is_in_the_first_picture() {
+    for seed in SEEDS {
+        let (mut sector, old_id) = run_long_gap(seed, 0, 30.0);
+        let picture = sector.run_cycle();
+        let found = find_fresh_track(&sector, &picture, 0).map(|track| &track.possibly[..]);
+        assert_eq!(found, Some(&[old_id][..]), "seed {seed}");
     }
 }
 

@@ -6,6 +6,10 @@ use trackmesh_types::{Cycle, Track, TrackId};
 const MIXING_HOLD_CYCLES: u64 = 10;
 /// A hint lapses if its pair has not been scored for this long.
 const MAX_UNSCORED_CYCLES: u64 = 3;
+/// Errors are correlated in time, so a further cycle adds only this share of an independent sample.
+const EARLIER_CYCLE_WEIGHT: f32 = 0.2;
+/// No scan reduces the error of a stale prediction, so all earlier cycles at most double the odds.
+const DECAY_FACTOR: f32 = 0.83;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hint {
@@ -16,7 +20,17 @@ pub struct Hint {
     pub cycle: Cycle,
     /// The last cycle in which it holds without a new score.
     pub last_cycle: Cycle,
-    pub lead: Option<Lead>,
+    pub kind: HintKind,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum HintKind {
+    /// The other track is current, or the hint is from a saved picture.
+    Duplicate,
+    /// The data of the other track has stopped, and this track may resume it.
+    Predecessor(Evidence),
+    /// This track has resumed with sources that may be of the other track's target.
+    Rival,
 }
 
 impl Hint {
@@ -26,7 +40,7 @@ impl Hint {
             log_odds: log_odds as f32,
             cycle,
             last_cycle: cycle + MAX_UNSCORED_CYCLES,
-            lead: None,
+            kind: HintKind::Duplicate,
         }
     }
 
@@ -35,12 +49,33 @@ impl Hint {
     }
 }
 
-/// An unbroken series of cycles in which a pair has been mutually best.
+/// The log odds of a pair in the successive cycles before that of its hint.
 #[derive(Clone, Copy, Debug)]
-pub struct Lead {
+pub struct Evidence {
     pub first_cycle: Cycle,
-    /// The decaying sum of its log odds, without the last cycle.
-    pub earlier_odds: f32,
+    weighted_sum: f32,
+    weight_sum: f32,
+}
+
+impl Evidence {
+    /// Returns the evidence for a hint of `cycle` that replaces `earlier`.
+    pub fn continue_from(earlier: Option<&Hint>, cycle: Cycle) -> Self {
+        match earlier.map(|hint| (hint, hint.kind)) {
+            Some((hint, HintKind::Predecessor(evidence))) if hint.cycle < cycle => Self {
+                weighted_sum: DECAY_FACTOR * (evidence.weighted_sum + hint.log_odds),
+                weight_sum: DECAY_FACTOR * (evidence.weight_sum + 1.0),
+                ..evidence
+            },
+            Some((_, HintKind::Predecessor(evidence))) => evidence,
+            _ => Self { first_cycle: cycle, weighted_sum: 0.0, weight_sum: 0.0 },
+        }
+    }
+
+    /// Returns the log odds of all cycles together, if the newest has `log_odds`.
+    pub fn compute_total_odds(self, log_odds: f32) -> f64 {
+        let mean = (self.weighted_sum + log_odds) / (self.weight_sum + 1.0);
+        (mean * (1.0 + EARLIER_CYCLE_WEIGHT * self.weight_sum)).into()
+    }
 }
 
 /// The most likely first.
@@ -59,6 +94,13 @@ impl Hints {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Keeps the hints of `HintKind::Rival` as if they had been scored in `cycle`.
+    pub fn renew_rivals(&mut self, cycle: Cycle) {
+        for hint in self.0.iter_mut().filter(|hint| matches!(hint.kind, HintKind::Rival)) {
+            hint.last_cycle = cycle + MAX_UNSCORED_CYCLES;
+        }
     }
 
     /// Adds `hints` in place of the earlier ones for which `is_replaced` holds.

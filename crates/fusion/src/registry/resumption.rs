@@ -1,16 +1,16 @@
 //! Decides which new tracks continue the IDs of tracks whose data has stopped.
 //!
-//! It compares whole tracks, after the associator has formed them. An ID passes only to a match
-//! without a plausible rival. Any other match is a hint, and both tracks stay as they are.
+//! It compares whole tracks, after the associator has formed them. A match that is not merged is a
+//! hint, and both tracks stay as they are. A merged track names the rivals of its match.
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, Source};
 
 use super::{
     decisions::{Decisions, apply_decisions},
-    hints::{Hint, Lead},
+    hints::{Evidence, Hint, HintKind},
     problem::{Granularity, Problem, create_whole_element},
     restart_window::RESUMPTION_CYCLES,
     store::Store,
@@ -32,15 +32,11 @@ use crate::{
 
 /// A pair with these log odds is merged at once.
 const CERTAIN_ODDS: f64 = 8.0;
-/// A pair that has been mutually best for `LEAD_CYCLES` further cycles needs these log odds. Errors
-/// are correlated in time, so those of each earlier cycle count only with a small weight.
-const LEAD_ODDS: f64 = 1.5;
-const LEAD_CYCLES: u64 = 2;
-const EARLIER_CYCLE_WEIGHT: f32 = 0.2;
-/// No scan reduces the error of the stale prediction, so all earlier cycles at most double the odds.
-const EARLIER_ODDS_DECAY_FACTOR: f32 = 0.8;
-/// Replaces `LEAD_ODDS` after a long gap, in which any neighbour can have manoeuvred to the prediction.
-const LONG_GAP_LEAD_ODDS: f64 = 2.5;
+/// A pair that has been scored for `MIN_EVIDENCE_CYCLES` further cycles needs these log odds in all.
+const MERGE_ODDS: f64 = 1.5;
+const MIN_EVIDENCE_CYCLES: u64 = 2;
+/// Replaces `MERGE_ODDS` after a long gap, in which any neighbour can have manoeuvred to the prediction.
+const LONG_GAP_MERGE_ODDS: f64 = 2.5;
 /// A pair with lower log odds is no hint.
 const HINT_ODDS: f64 = -3.0;
 /// After a long gap many tracks are in reach, and such a hint lasts for minutes.
@@ -90,7 +86,7 @@ pub fn resume_tracks(
     let (mut problem, mut merged) =
         (Problem::new(survey, cycle, Granularity::Tracks), FxHashSet::default());
     for &claimant in &claimants {
-        let mut hints = SmallVec::<[Hint; 4]>::new();
+        let (mut hints, mut resumed, mut may_merge) = (SmallVec::<[Hint; 4]>::new(), None, false);
         let pairs: SmallVec<[_; 8]> =
             std::iter::from_fn(|| scored.next_if(|(pair, _)| pair.claimant == claimant)).collect();
         // The odds compare a pair with its best rival only.
@@ -100,20 +96,31 @@ pub fn resume_tracks(
             if pair.resumption.has_manoeuvred() && share < MIN_MANOEUVRE_SHARE {
                 continue;
             }
-            let Some(hint) = create_hint(store, pair, log_odds, cycle) else { continue };
-            let is_final = is_last_chance(store, pair, &hint);
+            let Some((hint, evidence)) = create_hint(store, pair, log_odds, cycle) else {
+                continue;
+            };
+            let is_final = is_last_chance(store, pair, &hint, evidence);
             let handles = [pair.predecessor, claimant];
             if pair.resumption.can_merge
-                && is_proved(&hint, pair.resumption.has_long_gap, is_final)
+                && should_merge(store, pair, &hint, evidence, is_final)
                 && handles.iter().all(|handle| !merged.contains(handle))
             {
                 merged.extend(handles);
+                resumed = Some((pair.predecessor, hint.id));
                 store.tracks[pair.predecessor].keep_ended_state(cycle);
                 problem.add_whole_tracks(store, survey, &handles);
             }
             store.tracks[pair.predecessor].is_superseded |= is_final;
+            may_merge |= !pair.resumption.has_manoeuvred();
             hints.push(hint);
         }
+        if let Some((predecessor, id)) = resumed {
+            let rivals = hints.iter().filter(|hint| hint.id != id);
+            let rivals = rivals.map(|&hint| Hint { kind: HintKind::Rival, ..hint });
+            store.tracks[predecessor].hints.replace_hints(rivals, |_| false);
+        }
+        // Its first picture waits, since a merge before that issues no second ID.
+        store.tracks[claimant].is_doubtful |= may_merge;
         record_hints(store, claimant, &hints, cycle);
     }
     let decisions = Decisions::create_merges(store, problem);
@@ -125,24 +132,39 @@ pub fn resume_tracks(
     claimants
 }
 
-/// Returns whether the pair of `hint` has no plausible rival. With `is_final` no further scan can count.
-fn is_proved(hint: &Hint, has_long_gap: bool, is_final: bool) -> bool {
-    let Some(lead) = hint.lead else { return false };
-    let has_led = is_final || lead.first_cycle + LEAD_CYCLES <= hint.cycle;
-    let min_odds = if has_long_gap { LONG_GAP_LEAD_ODDS } else { LEAD_ODDS };
-    let total_odds = hint.log_odds + EARLIER_CYCLE_WEIGHT * lead.earlier_odds;
-    f64::from(hint.log_odds) >= CERTAIN_ODDS || (has_led && f64::from(total_odds) >= min_odds)
+/// With `is_final` no further scan can count.
+///
+/// The radars of a predecessor that has not ended return with its label, which undoes a wrong merge.
+/// After a short gap it therefore takes the best claimant that is no newcomer: two tracks of that
+/// target would be false for certain.
+fn should_merge(
+    store: &Store,
+    pair: &Match,
+    hint: &Hint,
+    evidence: Evidence,
+    is_final: bool,
+) -> bool {
+    let Resumption { has_long_gap, score, .. } = pair.resumption;
+    let min_odds = match store.tracks[pair.predecessor].has_ended {
+        _ if has_long_gap => LONG_GAP_MERGE_ODDS,
+        false if score >= MERGE_ODDS => 0.0,
+        _ => MERGE_ODDS,
+    };
+    let has_evidence = is_final || evidence.first_cycle + MIN_EVIDENCE_CYCLES <= hint.cycle;
+    f64::from(hint.log_odds) >= CERTAIN_ODDS
+        || (has_evidence && evidence.compute_total_odds(hint.log_odds) > min_odds)
 }
 
 /// Returns whether the predecessor of `pair` has waited for a restart for long enough, and its best
 /// claimant has had a second scan or a picture. Keeping both would then only show one target twice.
 /// A target that has manoeuvred unseen keeps its hint for the usual time.
-fn is_last_chance(store: &Store, pair: &Match, hint: &Hint) -> bool {
+fn is_last_chance(store: &Store, pair: &Match, hint: &Hint, evidence: Evidence) -> bool {
     let (predecessor, claimant) = (&store.tracks[pair.predecessor], &store.tracks[pair.claimant]);
     predecessor.has_ended
         && !pair.resumption.has_manoeuvred()
         && predecessor.data.is_some_and(|data| data.cycle + RESUMPTION_CYCLES < hint.cycle)
-        && hint.lead.is_some_and(|lead| lead.first_cycle < hint.cycle || claimant.is_published)
+        && hint.log_odds > 0.0
+        && (evidence.first_cycle < hint.cycle || claimant.is_published)
 }
 
 /// Returns the matches of `claimants`, in their order.
@@ -263,39 +285,46 @@ fn compute_match_odds(matches: &[Match]) -> Vec<f64> {
 }
 
 /// Returns `None` if `pair` is too unlikely for a hint.
-fn create_hint(store: &Store, pair: &Match, log_odds: f64, cycle: Cycle) -> Option<Hint> {
+fn create_hint(
+    store: &Store,
+    pair: &Match,
+    log_odds: f64,
+    cycle: Cycle,
+) -> Option<(Hint, Evidence)> {
     let (claimant, id) = (&store.tracks[pair.claimant], store.tracks[pair.predecessor].id?);
     tracing::trace!(
         %cycle, scope = %store.scope, claimant = ?(claimant.id, &claimant.sources), %id,
         predecessor = ?store.tracks[pair.predecessor].sources, resumption = ?pair.resumption, log_odds,
         ended = store.tracks[pair.predecessor].has_ended, age = cycle.cycles_since(store.tracks[pair.predecessor].data?.cycle), "resumption"
     );
-    let earlier = claimant.hints.iter().find(|hint| hint.id == id);
-    let lead = (log_odds > 0.0).then(|| match earlier.and_then(|hint| Some((hint, hint.lead?))) {
-        Some((hint, lead)) if hint.cycle < cycle => Lead {
-            earlier_odds: EARLIER_ODDS_DECAY_FACTOR * lead.earlier_odds + hint.log_odds,
-            ..lead
-        },
-        Some((_, lead)) => lead,
-        None => Lead { first_cycle: cycle, earlier_odds: 0.0 },
-    });
+    let evidence = Evidence::continue_from(claimant.hints.iter().find(|hint| hint.id == id), cycle);
     let min_odds = if pair.resumption.has_long_gap { LONG_GAP_HINT_ODDS } else { HINT_ODDS };
-    (log_odds >= min_odds).then_some(Hint { lead, ..Hint::new(id, log_odds, cycle) })
+    let hint = Hint { kind: HintKind::Predecessor(evidence), ..Hint::new(id, log_odds, cycle) };
+    (log_odds >= min_odds).then_some((hint, evidence))
 }
 
-/// Replaces the hints of `claimant` to predecessors.
+/// Replaces the hints of `claimant` to predecessors. Its rivals stay until all its radars are heard,
+/// and its sources can be tested against their data.
 fn record_hints(store: &mut Store, claimant: Handle, hints: &[Hint], cycle: Cycle) {
-    let tracks = &mut store.tracks;
-    if hints.is_empty() && tracks[claimant].hints.is_empty() {
+    if hints.is_empty() && store.tracks[claimant].hints.is_empty() {
         return;
     }
-    let mut own = std::mem::take(&mut tracks[claimant].hints);
+    let mut own = std::mem::take(&mut store.tracks[claimant].hints);
+    let is_heard = |&source: &Source| {
+        !store.is_outside(source) && store.radars[&source.radar].is_active(cycle)
+    };
+    let sources = store.tracks[claimant].sources.clone();
+    if !sources.iter().all(is_heard) {
+        own.renew_rivals(cycle);
+    } else if own.iter().any(|hint| matches!(hint.kind, HintKind::Rival)) {
+        sources.iter().for_each(|&source| store.reopen_source(source));
+    }
+    let tracks = &mut store.tracks;
     own.replace_hints(hints.iter().copied(), |hint| {
+        let is_scored =
+            |other| !matches!(hint.kind, HintKind::Rival) && tracks[other].is_predecessor(cycle);
         let other = tracks.resolve_label(hint.id);
-        !hint.is_current(cycle)
-            || other.is_none_or(|other| other == claimant || tracks[other].is_predecessor(cycle))
+        !hint.is_current(cycle) || other.is_none_or(|other| other == claimant || is_scored(other))
     });
-    // Its first picture waits, since a merge before that issues no second ID.
-    tracks[claimant].is_doubtful |= !hints.is_empty();
     tracks[claimant].hints = own;
 }
