@@ -6,15 +6,27 @@ use trackmesh_types::{GeoPoint, NetworkTotals};
 use super::*;
 use crate::{KnownAdvertisement, Neighbour, beacon::Beacon, region::LoadTarget};
 
-struct SilentNetwork;
+/// Has a good route to the coordinator of each advertisement, and no neighbour.
+#[derive(Default)]
+struct StaticNetwork {
+    advertisements: Vec<(NodeId, Vec<u8>)>,
+}
 
-impl Network for SilentNetwork {
+impl Network for StaticNetwork {
     fn get_neighbours(&self) -> Vec<Neighbour<'_>> {
         Vec::new()
     }
 
     fn get_advertisements(&self) -> Vec<KnownAdvertisement<'_>> {
-        Vec::new()
+        let advertisements = self.advertisements.iter();
+        Vec::from_iter(advertisements.map(|(origin, payload)| KnownAdvertisement {
+            origin: *origin,
+            payload,
+            hop_count: 1,
+            cost: 1.0,
+            age: Duration::ZERO,
+            is_reachable: true,
+        }))
     }
 
     fn get_max_advertisement_bytes(&self) -> usize {
@@ -71,12 +83,40 @@ fn a_pending_takeover_leaves_no_expired_deadline() {
     let mut policy = BalancedPolicy::default();
     let record = founding::found_zone(&local, &policy.view).unwrap();
     let record = ZoneRecord { coordinator: NodeId(2), ..record };
-    policy.view.refresh(&local, &SilentNetwork, &policy.relay, Some(&record));
+    policy.view.refresh(&local, &StaticNetwork::default(), &policy.relay, Some(&record));
     // This head is far enough from the site to found a zone, when its coordinator falls silent.
     local.position = Some(GeoPoint { lat_deg: 63.5, lon_deg: 4.0 });
-    policy.synchronize(&local, &mut SilentNetwork);
+    policy.synchronize(&local, &mut StaticNetwork::default());
     assert!(policy.get_deadline() > local.now);
     local.now = policy.get_deadline();
-    policy.synchronize(&local, &mut SilentNetwork);
+    policy.synchronize(&local, &mut StaticNetwork::default());
     assert_eq!(policy.published.map(|record| record.phase), Some(Phase::TakenOver));
+}
+
+#[test]
+fn a_detached_zone_that_moves_its_site_as_another_comes_into_reach_keeps_its_radars() {
+    let (mut local, mut view) = (create_local_state(), View::default());
+    let founded = founding::found_zone(&local, &view).unwrap();
+    let create_record = |id, lat_deg, is_detached| ZoneRecord {
+        site: Site::new(GeoPoint { lat_deg, lon_deg: 4.0 }),
+        coordinator: NodeId(id),
+        phase: Phase::Measured,
+        is_detached,
+        start_cycle: Cycle(10),
+        table: RangeTable::new(founded.table.grid, &[NodeId(id)], &[]),
+        ..founded.clone()
+    };
+    for cycle_index in 0..12 {
+        let records = match cycle_index {
+            0 => vec![create_record(2, 63.1, true)],
+            _ => vec![create_record(2, 63.0, true), create_record(3, 62.95, false)],
+        };
+        let encode = |r: ZoneRecord| (r.coordinator, HeadAdvertisement(Some(r)).encode());
+        let network = StaticNetwork { advertisements: records.into_iter().map(encode).collect() };
+        view.refresh(&local, &network, &RelayState::default(), None);
+        let owners = view.get_owning_zones(&local, local.cycle);
+        let coordinators = Vec::from_iter(owners.iter().map(|zone| zone.record.coordinator));
+        assert_eq!(coordinators, [NodeId(2)], "cycle_index={cycle_index}");
+        (local.cycle, local.now) = (local.cycle + 1, local.now + Duration::from_secs(1));
+    }
 }

@@ -87,9 +87,10 @@ impl View {
                 && !is_detached
                 && !candidacy.record.is_detached;
             let has_entered = is_new || !has_zones || candidacy.origin == local.id;
-            let zone = self.zones.entry(site).or_insert_with(|| {
-                Zone::new(&candidacy.record, has_entered.then_some(local.cycle))
-            });
+            let entry_cycle = (self.remove_moved_zone(&candidacy.record))
+                .map_or(has_entered.then_some(local.cycle), |zone| zone.entry_cycle);
+            let zone =
+                self.zones.entry(site).or_insert_with(|| Zone::new(&candidacy.record, entry_cycle));
             zone.adopt(candidacy, local.cycle);
         }
         let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
@@ -102,6 +103,16 @@ impl View {
             self.zones.values_mut().for_each(|zone| zone.exit_cycle = None);
         }
         self.schedule_entries(local.cycle);
+    }
+
+    /// Removes the zone of `record` if that has moved its site. As a new zone it would have no
+    /// radars, and they would turn to any other zone in reach.
+    fn remove_moved_zone(&mut self, record: &ZoneRecord) -> Option<Zone> {
+        let has_moved = |old: &ZoneRecord| {
+            (old.coordinator, old.start_cycle) == (record.coordinator, record.start_cycle)
+        };
+        (record.is_detached && !self.zones.contains_key(&record.site)).then_some(())?;
+        self.zones.extract_if(.., |_, zone| has_moved(&zone.record)).next().map(|(_, zone)| zone)
     }
 
     /// The relay only keeps a known zone current. A zone that is new to this node comes by radio.
