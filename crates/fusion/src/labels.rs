@@ -6,6 +6,7 @@ use trackmesh_types::{
     SensorProfile, SourceEnd, SourceState, Track, TrackId, TrackKey, TrackNumber,
 };
 
+use crate::audits::AuditSchedule;
 use crate::claims::PendingClaims;
 use crate::source_log::{ListedSource, SourceLog};
 use crate::sync::{
@@ -22,8 +23,6 @@ const JOINING_CYCLES: u64 = 3;
 /// An ended track can resume for this long, and a request carries at most this many of them.
 const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
-/// A radar with more tracks spreads the reports of its redundant sources over the audit period.
-const MAX_AUDIT_BATCH_LENGTH: usize = 500;
 /// On a saturated channel a request claims labels for at most this share of the tracks, or for so many,
 /// which leaves room for the first labelled rows of the same targets.
 const MAX_CLAIM_SHARE: f64 = 0.25;
@@ -56,6 +55,7 @@ struct EndedLabel {
     end: SourceEnd,
     birth: LogSequence,
     label: Option<TrackId>,
+    was_redundant: bool,
 }
 
 impl EndedLabel {
@@ -69,6 +69,8 @@ impl EndedLabel {
 pub struct WithheldTracks {
     /// The root merge is missing them, so they bypass the heads.
     pub direct: Vec<ReportedTrack>,
+    /// The redundant sources whose turn it is. They follow the picture.
+    pub deferred: Vec<ReportedTrack>,
     /// The label and the position of each track that has begun to coast.
     pub coasting: Vec<(TrackId, [f64; 2])>,
     /// The number of tracks whose targets other radars report.
@@ -131,7 +133,12 @@ impl LabelTable {
         for &end in &ends {
             self.claims.remove_claim(end.number);
             let entry = self.entries.remove(&end.number);
-            let ended = entry.map(|Entry { birth, label, .. }| EndedLabel { end, birth, label });
+            let ended = entry.map(|Entry { birth, label, is_redundant, .. }| EndedLabel {
+                end,
+                birth,
+                label,
+                was_redundant: is_redundant,
+            });
             self.ended_labels.extend(ended);
         }
         let birth = self.log.get_time().sequence;
@@ -220,6 +227,12 @@ impl LabelTable {
         self.log.is_acknowledged(sequence)
     }
 
+    /// Returns whether the last list has shown `end`, and other radars are responsible for its target.
+    pub fn is_new_redundant_end(&self, end: SourceEnd) -> bool {
+        end.sequence == self.log.get_time().sequence
+            && self.ended_labels.iter().rev().any(|ended| ended.end == end && ended.was_redundant)
+    }
+
     pub fn has_claims(&self) -> bool {
         !self.claims.is_empty()
     }
@@ -235,9 +248,7 @@ impl LabelTable {
     /// Gives the tracks of `report` their keys, and takes out those that the heads do not get.
     pub fn label_report(&mut self, report: &mut RadarReport) -> WithheldTracks {
         let mut withheld = WithheldTracks::default();
-        // One batch needs no further messages in the other cycles, but a large one would overload a head.
-        let is_one_batch = report.tracks.len() <= MAX_AUDIT_BATCH_LENGTH;
-        let audit_period = self.level.get_audit_period();
+        let audits = AuditSchedule::new(report, self.level);
         let has_changed_scope = self.scope != self.sink_scope;
         let is_joining = has_changed_scope || report.cycle <= self.scope_cycle + JOINING_CYCLES;
         report.tracks.retain_mut(|track| {
@@ -287,13 +298,23 @@ impl LabelTable {
                 withheld.direct.push(*track);
                 return false;
             }
+            if let TrackKey::Tentative(label, _) = track.key
+                && entry.is_redundant
+                && !(is_coasting || has_changed_scope)
+            {
+                // It is tested against the responsible sources of the same cycle.
+                let is_skipped = may_skip_cycle(self.level, label, track, report.cycle);
+                withheld.skipped_count += u32::from(is_skipped);
+                withheld.deferred.extend((!is_skipped && audits.is_deferred()).then_some(*track));
+                return !is_skipped && !audits.is_deferred();
+            }
             if let TrackKey::Labelled(label) = track.key
                 && entry.is_redundant
             {
-                let phase = if is_one_batch { report.reporter.radar.0.into() } else { label.0 };
-                let is_audited = phase.wrapping_add(report.cycle.0).is_multiple_of(audit_period);
+                let is_audited = audits.is_due(label, track.position_m) && !is_coasting;
                 withheld.redundant_count += u32::from(!is_audited);
-                return is_audited && !is_coasting;
+                withheld.deferred.extend((is_audited && audits.is_deferred()).then_some(*track));
+                return is_audited && !audits.is_deferred();
             }
             if let TrackKey::Labelled(label) = track.key
                 && !is_coasting

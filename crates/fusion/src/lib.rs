@@ -4,6 +4,7 @@
 //! root merge runs the [`Registry`], which alone binds sources to IDs, and the [`BiasSolver`].
 
 mod association;
+mod audits;
 mod bias;
 mod claims;
 mod combiner;
@@ -22,6 +23,7 @@ mod source_log;
 mod sync;
 mod transponder;
 
+pub use audits::defers_rows;
 pub use bias::{
     BiasSolver, BiasStatistics, REALIGNMENT_CYCLES, correct_alignment, get_bias_prior,
     reset_alignment_bias, widen_ranges,

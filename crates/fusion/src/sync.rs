@@ -6,6 +6,8 @@
 //! A track number in either message names the source that had it in the last list of the request.
 //! The log, uploads and label changes travel in pages, and each reply to a page prompts the next request.
 
+use std::time::Duration;
+
 use trackmesh_types::{
     Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, LogPage, LogReceipt,
     RadarHealth, RadarReport, Scope, Track, TrackId, TrackNumber,
@@ -16,6 +18,9 @@ use crate::estimate::{CovarianceExt, split_vector};
 /// In `LabelUpdate::changes`, this makes the radar report a track as new. No track has this ID.
 pub(crate) const REVOKED_LABEL: TrackId = TrackId(0);
 
+/// Between these offered airtimes, the sources that a picture waits for fall to `FAST_SOURCE_COUNT`.
+const CROWDED_AIRTIMES_MS: [f64; 2] = [20.0, 40.0];
+const FAST_SOURCE_COUNT: f64 = 3.0;
 /// With a lower limit, most sources that follow the three primary ones of a target are redundant.
 const MAX_SHEDDING_SOURCE_LIMIT: f64 = 6.0;
 
@@ -130,12 +135,28 @@ pub struct SensorState {
 pub struct ReportingState {
     /// Of the busiest channel between it and the sink.
     pub level: LoadLevel,
+    /// That all sources of its targets would take in one cycle, by its estimate.
+    pub offered_airtime_ms: u16,
     pub errors: ErrorProfile,
     pub has_altitude: bool,
     /// The tracks that it sends in a cycle, once all have a label.
     pub reported_count: u32,
     /// The tracks that it holds besides `track_count`, and withholds as likely clutter or for a reused number.
     pub withheld_count: u32,
+}
+
+impl ReportingState {
+    /// Returns how many radars report a target ahead of the picture, on average.
+    pub fn get_source_limit(&self) -> f64 {
+        self.level.get_source_limit().min(compute_crowd_limit(self.offered_airtime_ms.into()))
+    }
+}
+
+/// Returns how many sources of a target a picture waits for, however idle the channel is.
+pub(crate) fn compute_crowd_limit(offered_airtime_ms: f64) -> f64 {
+    let [low_ms, high_ms] = CROWDED_AIRTIMES_MS;
+    let crowding = (offered_airtime_ms - low_ms) / (high_ms - low_ms);
+    FAST_SOURCE_COUNT / crowding.clamp(0.01, 1.0)
 }
 
 /// The typical errors of a radar's reported tracks.
@@ -169,7 +190,7 @@ impl ErrorProfile {
     }
 }
 
-/// What the root merge tells one radar about the sources that are not bound yet.
+/// What the root merge tells one radar about the sources that are not bound yet, and about its cycles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SinkLoad {
     /// An estimate of the cycles that those around this radar need to reach the root merge. It is 0
@@ -177,6 +198,8 @@ pub struct SinkLoad {
     pub backlog_cycles: u8,
     /// The cycles that the root merge needs to associate those of all radars.
     pub merge_cycles: u8,
+    /// The usual time in a cycle by which nearly all rows of its picture have arrived.
+    pub arrival_time: Option<Duration>,
 }
 
 impl SinkLoad {
@@ -235,7 +258,7 @@ impl SyncRequest {
     /// Returns whether the level of the radar lets few sources of a target report in every cycle.
     pub(crate) fn sheds_spare_sources(&self) -> bool {
         let reporting = self.sensor.and_then(|sensor| sensor.reporting);
-        reporting.is_some_and(|state| state.level.get_source_limit() < MAX_SHEDDING_SOURCE_LIMIT)
+        reporting.is_some_and(|state| state.get_source_limit() < MAX_SHEDDING_SOURCE_LIMIT)
     }
 }
 

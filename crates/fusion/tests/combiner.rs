@@ -376,3 +376,42 @@ fn assert_speeds_are_rejected(cases: &[(f64, u16)]) {
         assert!(tracks[0].estimate.velocity_mps[1] < 0.5, "one radar sets the speed: {tracks:?}");
     }
 }
+
+/// Returns the RMS error of three sources of ten, whose errors keep `correlation` from one cycle to the
+/// next. With `has_deferred_sources`, the other seven follow in every third cycle.
+fn measure_error_m(correlation: f64, has_deferred_sources: bool) -> f64 {
+    let (mut rng, mut combiner) = (Pcg64::seed_from_u64(1), Combiner::default());
+    let (mut errors_m, mut squares) = ([[0.0; 100]; 10], Vec::new());
+    for cycle in (0..40).map(|index| CYCLE + index) {
+        let mut reports = (0..).zip(&mut errors_m).map(|(radar, errors_m)| {
+            let boats = (0..).zip(errors_m).map(|(index, error_m): (u32, &mut f64)| {
+                let noise_m = rng.random_range(-30.0..30.0) * (1.0 - correlation.powi(2)).sqrt();
+                *error_m = correlation * *error_m + noise_m;
+                (
+                    TrackKey::Labelled(TrackId(index.into())),
+                    1e3 + f64::from(index) * 100.0 + *error_m,
+                )
+            });
+            RadarReport { cycle, ..create_report(radar, &Vec::from_iter(boats)) }
+        });
+        reports.by_ref().take(3).for_each(|mut report| combiner.add_report(&mut report));
+        for track in combiner.flush(cycle).unwrap().tracks {
+            let true_east_m = 1e3 + track.label.unwrap().0 as f64 * 100.0;
+            let error_m = track.estimate.position_m[0] - true_east_m;
+            squares.extend((cycle >= CYCLE + 20).then_some(error_m * error_m));
+        }
+        let is_due = has_deferred_sources && cycle.0.is_multiple_of(3);
+        reports.filter(|_| is_due).for_each(|mut report| combiner.add_deferred_report(&mut report));
+        combiner.flush(cycle);
+        combiner.take_bias_statistics(cycle);
+    }
+    (squares.iter().sum::<f64>() / squares.len() as f64).sqrt()
+}
+
+#[test]
+fn deferred_sources_correct_later_cycles_as_far_as_the_errors_last() {
+    let [lasting_ratio, white_ratio] = [0.9, 0.0].map(|correlation| {
+        measure_error_m(correlation, true) / measure_error_m(correlation, false)
+    });
+    assert!(lasting_ratio < 0.8 && white_ratio < 1.01, "{lasting_ratio}, {white_ratio}");
+}

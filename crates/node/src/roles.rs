@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trackmesh_mesh::SinkOffer;
 use trackmesh_types::{EpochId, Instant, Scope, UnixTime};
-use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage};
+use trackmesh_wire::RADAR_REPORT_TAG;
 
 use crate::{
     Event, Output, SpoolInput,
@@ -109,8 +109,7 @@ impl Roles {
             let (cycle, track_count) = (report.cycle, report.tracks.len() as u32);
             context.emit_event(Event::OwnTracksCombined { cycle, track_count });
             self.head.uplink.reset_sink();
-            let message = RadarMessage { report, absences: Vec::new() };
-            self.head.handle_report(context, &mut self.clustering, message);
+            self.head.handle_report(context, &mut self.clustering, report.into());
             self.head.limit_report_time(context, cycle);
         }
     }
@@ -147,7 +146,7 @@ impl Roles {
             self.clustering.handle_timeout(context.now, context.mesh);
         }
         if let Some(radar) = &mut self.radar {
-            radar.handle_timeout(context);
+            radar.handle_timeout(context, &self.clustering);
             let rank =
                 radar.count_tracks() | (self.pictures.get_client_rank(context) * CLIENT_RANK);
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });

@@ -78,7 +78,7 @@ mod tests {
             is_realigned: false,
             tracks: (0..300).map(create_track).collect(),
         };
-        let message = RadarMessage { report, absences: Vec::new() };
+        let message = RadarMessage::from(report);
         let mut encoder = ReportEncoder::new(radar);
         let parts = encoder.encode(Some(head), &message, 400);
         let (_, first_part) = encoder.take_for_resend(message.report.cycle, 0).unwrap();

@@ -18,8 +18,7 @@ fn a_report_with_many_members_decodes_at_every_message_size() {
         ClusterTrack { label: None, estimate, members: (0..20).map(build_member).collect() }
     };
     let (origin, tracks) = (FixedPoint::default(), (0..400).map(build_track).collect());
-    let message =
-        ClusterMessage { report: ClusterReport { cycle, origin, tracks }, absences: Vec::new() };
+    let message = ClusterMessage::from(ClusterReport { cycle, origin, tracks });
     for max_bytes in [256, 1200, 8900, 65_000] {
         let mut decoder = ReportDecoder::<ClusterMessage>::default();
         let parts = ReportEncoder::new(NodeId(1)).encode(None, &message, max_bytes);

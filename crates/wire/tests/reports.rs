@@ -96,7 +96,7 @@ fn advance_report(report: &mut RadarReport, rng: &mut Pcg64) {
 }
 
 fn to_message(report: &RadarReport) -> RadarMessage {
-    RadarMessage { report: report.clone(), absences: Vec::new() }
+    RadarMessage::from(report.clone())
 }
 
 fn decode_all<M: Report>(decoder: &mut ReportDecoder<M>, messages: &[Vec<u8>]) -> Vec<M> {
@@ -134,6 +134,46 @@ fn the_tracker_lag_and_the_realignment_flag_round_trip() {
 }
 
 #[test]
+fn both_kinds_of_report_state_whether_they_are_deferred() {
+    fn round_trip<M: Report>(message: M) -> M {
+        let messages = ReportEncoder::new(SENDER).encode(None, &message, MAX_BYTES);
+        ReportDecoder::default().decode(&messages[0]).unwrap()
+    }
+    for is_deferred in [false, true] {
+        let radar = round_trip(RadarMessage { is_deferred, ..generate_radar_report(3).into() });
+        let head = round_trip(ClusterMessage { is_deferred, ..generate_cluster_report(3).into() });
+        assert_eq!([radar.is_deferred, head.is_deferred], [is_deferred; 2]);
+    }
+}
+
+#[test]
+fn a_row_that_repeats_its_tentative_source_costs_no_more_than_a_fused_one() {
+    let count_bytes = |has_sources: bool| {
+        let mut report = generate_cluster_report(200);
+        report.tracks.retain(|track| track.label.is_some());
+        for (index, track) in (0..).zip(&mut report.tracks) {
+            let boot = 30_000_000 + 9973 * u32::from(index % 10u16);
+            let reporter = Reporter { radar: NodeId(index % 10), boot, label_version: CYCLE };
+            let member = Member { reporter, number: Some(index * 41), ages: SourceAges::default() };
+            track.members = Vec::from_iter(has_sources.then_some(member));
+        }
+        let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+        let [_, byte_count] = [CYCLE, CYCLE + 1].map(|cycle| {
+            let message = ClusterMessage::from(ClusterReport { cycle, ..report.clone() });
+            let messages = encoder.encode(None, &message, MAX_BYTES);
+            let decoded: Vec<ClusterMessage> = decode_all(&mut decoder, &messages);
+            let tracks = decoded.iter().flat_map(|part| &part.report.tracks);
+            assert!(
+                tracks.map(|track| &track.members).eq(report.tracks.iter().map(|t| &t.members))
+            );
+            messages.iter().map(Vec::len).sum::<usize>()
+        });
+        byte_count
+    };
+    assert!(count_bytes(true) <= count_bytes(false) + 4);
+}
+
+#[test]
 fn a_large_value_is_decoded_or_refused_but_never_clamped() {
     let decode_position = |east_m: f64| {
         let mut report = generate_radar_report(1);
@@ -159,7 +199,7 @@ fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
             Absence::Waiting([-300, 12]),
             Absence::Waiting([7, -190]),
         ];
-        let message = RadarMessage { report: report.clone(), absences };
+        let message = RadarMessage { report: report.clone(), absences, is_deferred: false };
         let messages = encoder.encode(None, &message, MAX_BYTES);
         let bytes_per_track = messages.iter().map(Vec::len).sum::<usize>() as f64 / 3000.0;
         assert!(bytes_per_track < max_bytes_per_track, "{bytes_per_track} bytes");
@@ -334,7 +374,7 @@ fn cluster_reports_keep_labels_and_proposals_with_and_without_a_base() {
     expected.tracks.dedup_by_key(|track| (track.label, track.members.clone()));
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
     for _ in 0..3 {
-        let message = ClusterMessage { report: expected.clone(), absences: Vec::new() };
+        let message = ClusterMessage::from(expected.clone());
         let decoded: Vec<ClusterMessage> =
             decode_all(&mut decoder, &encoder.encode(None, &message, MAX_BYTES));
         let mut tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
@@ -359,8 +399,7 @@ fn send_estimates<const N: usize>(estimates: [Estimate; N]) -> [Estimate; N] {
         cycle = cycle + 1;
         let tracks = vec![ClusterTrack { label: Some(TrackId(1)), estimate, members: Vec::new() }];
         let report = ClusterReport { cycle, origin: ORIGIN, tracks };
-        let messages =
-            encoder.encode(None, &ClusterMessage { report, absences: Vec::new() }, MAX_BYTES);
+        let messages = encoder.encode(None, &ClusterMessage::from(report), MAX_BYTES);
         decode_all::<ClusterMessage>(&mut decoder, &messages)[0].report.tracks[0].estimate
     })
 }
@@ -424,7 +463,7 @@ fn a_cluster_track_with_flickering_variances_takes_under_10_bits() {
                 estimate.velocity_mps[axis] += rng.random_range(-0.4..0.4);
             }
         }
-        let message = ClusterMessage { report: report.clone(), absences: Vec::new() };
+        let message = ClusterMessage::from(report.clone());
         let messages = encoder.encode(None, &message, MAX_BYTES);
         let byte_count: usize = messages.iter().map(Vec::len).sum();
         assert!(index == 0 || 4 * byte_count < 5 * report.tracks.len(), "{byte_count} bytes");
@@ -446,7 +485,7 @@ fn the_velocity_step_of_a_row_follows_its_own_sigma() {
     };
     let tracks: Vec<_> = (0..150).map(create_track).collect();
     let report = ClusterReport { cycle: CYCLE, origin: ORIGIN, tracks: tracks.clone() };
-    let message = ClusterMessage { report, absences: Vec::new() };
+    let message = ClusterMessage::from(report);
     let messages = ReportEncoder::new(SENDER).encode(None, &message, MAX_BYTES);
     let decoded: Vec<ClusterMessage> = decode_all(&mut ReportDecoder::default(), &messages);
     let mut max_errors_mps = [0.0; 3];
@@ -508,6 +547,7 @@ proptest! {
         let [first, second] = [(60, CYCLE), (90, CYCLE + 1)].map(|(track_count, cycle)| ClusterMessage {
             report: ClusterReport { cycle, ..generate_cluster_report(track_count) },
             absences: Vec::new(),
+            is_deferred: false,
         });
         for track in decode_mutated(&first, &second, &mutations).iter().flat_map(|message| &message.report.tracks) {
             let Covariance { xx, xy, yy } = track.estimate.position_covariance;

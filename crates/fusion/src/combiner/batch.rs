@@ -11,9 +11,11 @@ use super::{
     entries::{Entries, Indexes, recycle_buffer},
     job::Grouping,
     new_sources::{NewSources, write_new_sources},
+    source_errors::SourceErrors,
 };
 use crate::{
     BiasStatistics,
+    estimate::subtract,
     model::domain::get_model_domain,
     model::fuse::{Measurements, REASSOCIATION_GATE},
 };
@@ -44,6 +46,9 @@ pub struct Batch {
     /// Differs from that of every other batch of its combiner.
     pub serial_number: u64,
     pub origin: FixedPoint,
+    /// The groups that grow from now on have all their sources.
+    pub has_deferred_sources: bool,
+    has_computed_statistics: bool,
     entries: Entries,
     groups: Vec<Group>,
     group_by_label: FxHashMap<TrackId, usize>,
@@ -64,6 +69,8 @@ impl Batch {
         Self {
             serial_number,
             origin,
+            has_deferred_sources: false,
+            has_computed_statistics: false,
             entries: Entries::new(LocalPlane::new(origin.into()), entries),
             groups,
             group_by_label: FxHashMap::with_capacity_and_hasher(label_count, FxBuildHasher),
@@ -87,7 +94,7 @@ impl Batch {
     }
 
     /// Returns the cluster tracks of the labelled entries since the last call.
-    pub fn take_tracks(&mut self) -> Vec<ClusterTrack> {
+    pub fn take_tracks(&mut self, cycle: Cycle, errors: &mut SourceErrors) -> Vec<ClusterTrack> {
         self.update_calibration();
         let is_unsent = |&index: &usize| {
             let last = self.groups[index].entries.last().filter(|&&i| i >= self.first_unsent);
@@ -99,7 +106,8 @@ impl Batch {
             if let Some(&next) = unsent_groups.get(position + 1) {
                 self.entries.prefetch_entries(&self.groups[next].entries);
             }
-            self.groups[index].sent = self.write_group(&self.groups[index], &mut tracks);
+            self.groups[index].sent =
+                self.write_group(&self.groups[index], cycle, errors, &mut tracks);
         }
         self.first_unsent = self.entries.count_entries();
         tracks
@@ -156,8 +164,11 @@ impl Batch {
         NewSources::select(&self.entries, new_entries.collect(), labels, proposes_labels)
     }
 
-    /// Returns the statistics of each radar's errors, if they are due in `cycle`.
+    /// Returns the statistics of each radar's errors, once, if they are due in `cycle`.
     pub fn compute_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
+        if std::mem::replace(&mut self.has_computed_statistics, true) {
+            return Vec::new();
+        }
         self.calibrate();
         self.entries.compute_statistics(self.groups.iter().map(|group| &group.entries), cycle)
     }
@@ -179,7 +190,13 @@ impl Batch {
     }
 
     /// Writes the unsent entries of one label. Returns what the root then has of it.
-    fn write_group(&self, group: &Group, tracks: &mut Vec<ClusterTrack>) -> Content {
+    fn write_group(
+        &self,
+        group: &Group,
+        cycle: Cycle,
+        errors: &mut SourceErrors,
+        tracks: &mut Vec<ClusterTrack>,
+    ) -> Content {
         let measurements = self.entries.list_measurements(&group.entries);
         let get_track = |position: usize| self.get_track(group.entries[position]);
         let is_confirmed = |&position: &usize| {
@@ -189,17 +206,25 @@ impl Batch {
         let confirmed = (0..measurements.len()).filter(is_confirmed);
         let mut fused: SmallVec<[usize; 12]> = confirmed.clone().collect();
         let label = get_track(0).key.get_label();
-        if fused.len() >= 2 {
+        if let Some(id) = label.filter(|_| fused.len() >= 2) {
             let members: Measurements = fused.iter().map(|&index| measurements[index]).collect();
             let (fusion, mut outliers) = self.entries.fuse_consistent(&members, REASSOCIATION_GATE);
             outliers.sort_unstable();
             outliers.into_iter().rev().for_each(|outlier| _ = fused.remove(outlier));
+            let get_radar =
+                |&position: &usize| self.entries.to_member(group.entries[position]).reporter.radar;
             if !fusion.is_combined() {
                 fused.clear();
             } else if group.sent == Content::Nothing {
-                let estimate = fusion.fused.estimate;
+                let mut estimate = fusion.fused.estimate;
+                let error_m =
+                    errors.predict_error_m((id, cycle), fused.iter().map(get_radar), &fusion);
+                estimate.position_m = subtract(estimate.position_m, error_m.unwrap_or_default());
                 tracks.push(ClusterTrack { label, estimate, members: Vec::new() });
             } else {
+                if self.has_deferred_sources {
+                    errors.record_residuals((id, cycle), fused.iter().map(get_radar), &fusion);
+                }
                 fused.retain(|position| Content::find(get_track(*position)) <= group.sent);
             }
         } else {

@@ -1,6 +1,6 @@
 //! A head's step: fuses the confirmed sources of each label, and tests each against the others.
 //!
-//! A head changes no binding and keeps nothing from one cycle to the next. A source that is
+//! A head changes no binding, and needs nothing from an earlier cycle. A source that is
 //! tentative or does not fit goes to the root with its own estimate. The new sources of one target
 //! go there as one proposal, and singly if their assignment is doubtful.
 
@@ -11,12 +11,13 @@ mod grouping;
 mod headings;
 mod job;
 mod new_sources;
+mod source_errors;
 
 use std::collections::BTreeMap;
 
 use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, GeoPoint, RadarReport};
 
-use self::batch::Batch;
+use self::{batch::Batch, source_errors::SourceErrors};
 pub use self::{correlation::correlate_tracks, job::Grouping};
 use crate::BiasStatistics;
 
@@ -36,6 +37,7 @@ pub struct Combiner {
     batch_count: u64,
     /// The buffers of the last closed cycle. New ones would grow by copying, and fault on each page.
     spare_batch: Option<Batch>,
+    source_errors: SourceErrors,
 }
 
 impl Combiner {
@@ -60,14 +62,21 @@ impl Combiner {
         batches[index].add_report(report);
     }
 
+    /// Like `add_report`, for redundant sources that follow the picture. They correct the later cycles.
+    pub fn add_deferred_report(&mut self, report: &mut RadarReport) {
+        self.add_report(report);
+        let batches = self.batches.get_mut(&report.cycle).into_iter().flatten();
+        batches.for_each(|batch| batch.has_deferred_sources = true);
+    }
+
     /// Returns what the root still needs of `cycle`, in one plane. Call it until it returns `None`.
     ///
     /// The first call covers every track so far. Later calls leave out the confirmed sources that fit
     /// a label that has been sent. No local track enters two estimates, so the root can fuse them.
     pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
         let proposes_labels = self.proposes_labels;
-        self.take_report(cycle, |batch| {
-            let mut tracks = batch.take_tracks();
+        self.take_report(cycle, |batch, errors| {
+            let mut tracks = batch.take_tracks(cycle, errors);
             tracks.extend(batch.take_proposals(cycle, proposes_labels));
             tracks
         })
@@ -75,7 +84,7 @@ impl Combiner {
 
     /// Like `flush`, but keeps the new sources for a later `flush`.
     pub fn flush_labelled(&mut self, cycle: Cycle) -> Option<ClusterReport> {
-        self.take_report(cycle, Batch::take_tracks)
+        self.take_report(cycle, |batch, errors| batch.take_tracks(cycle, errors))
     }
 
     /// Takes the new sources of one plane out of the next `flush`, if they and the labels that they
@@ -96,24 +105,32 @@ impl Combiner {
         ClusterReport { cycle, origin, tracks }
     }
 
-    /// Closes `cycle` and all earlier ones, and returns the statistics for the root's `BiasSolver`.
+    /// Returns the statistics of `cycle` for the root's `BiasSolver`, once.
     ///
     /// The result is empty in three cycles of four once the biases have converged.
+    pub fn compute_bias_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
+        let batches = self.batches.get_mut(&cycle).into_iter().flatten();
+        batches.flat_map(|batch| batch.compute_statistics(cycle)).collect()
+    }
+
+    /// Like `compute_bias_statistics`, and closes `cycle` and all earlier ones.
     pub fn take_bias_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
-        let batches = self.batches.remove(&cycle).unwrap_or_default();
-        self.batches.retain(|&key, _| key > cycle);
-        let compute_statistics = |batch| self.spare_batch.insert(batch).compute_statistics(cycle);
-        batches.into_iter().flat_map(compute_statistics).collect()
+        let statistics = self.compute_bias_statistics(cycle);
+        let closed =
+            self.batches.extract_if(..=cycle, |_, _| true).flat_map(|(_, batches)| batches);
+        self.spare_batch = closed.last().or(self.spare_batch.take());
+        self.source_errors.finish_cycle(cycle);
+        statistics
     }
 
     /// Returns the report of the first batch of `cycle` for which `take_tracks` returns any.
     fn take_report(
         &mut self,
         cycle: Cycle,
-        take_tracks: impl Fn(&mut Batch) -> Vec<ClusterTrack>,
+        take_tracks: impl Fn(&mut Batch, &mut SourceErrors) -> Vec<ClusterTrack>,
     ) -> Option<ClusterReport> {
         self.batches.get_mut(&cycle)?.iter_mut().find_map(|batch| {
-            let tracks = take_tracks(batch);
+            let tracks = take_tracks(batch, &mut self.source_errors);
             (!tracks.is_empty()).then_some(ClusterReport { cycle, origin: batch.origin, tracks })
         })
     }

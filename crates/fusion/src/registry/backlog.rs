@@ -75,10 +75,8 @@ impl Backlog {
                 let overlapping = demands.iter().filter(|other| {
                     split_vector(subtract(other.1, position_m)).0 < range_m + other.2
                 });
-                // Up to twice the capacity arrives within the lifetime of its messages.
-                let cycle_count =
-                    (overlapping.map(|other| other.3).sum::<f64>() / local_capacity) as u8;
-                (cycle_count > 1).then_some((id, cycle_count))
+                let cycle_count = overlapping.map(|other| other.3).sum::<f64>() / local_capacity;
+                (cycle_count > 1.0).then_some((id, (cycle_count as u8).max(2)))
             };
         let local_cycles: FxHashMap<_, _> =
             (demands.iter().take_while(|_| total_count > local_capacity))
@@ -90,7 +88,10 @@ impl Backlog {
             0 | 1 => u8::from(!local_cycles.is_empty()),
             cycle_count => cycle_count,
         };
-        Self { network_load: SinkLoad { backlog_cycles, merge_cycles }, local_cycles }
+        Self {
+            network_load: SinkLoad { backlog_cycles, merge_cycles, arrival_time: None },
+            local_cycles,
+        }
     }
 
     /// Returns how many tracks `radar` sends in a cycle. One that has yet to learn of the backlog

@@ -2,18 +2,20 @@
 
 use std::cmp::Ordering;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use trackmesh_types::{Absence, ClusterReport, Cycle, LogTime, Member, Reporter, Source, TrackId};
+use trackmesh_types::{
+    Absence, ClusterReport, Cycle, LogTime, Member, NodeId, Reporter, Source, TrackId,
+};
 
 use super::{
     binding::{NewSources, PendingBinding},
     jumps::{defer_jump, is_jump},
     prefetch::{BATCH_LENGTH, prefetch_bindings, prefetch_members, prefetch_tracks},
-    radar::Binding,
+    radar::{Binding, RadarState},
     rows::{Row, Rows, classify_rows, has_plausible_source},
     store::Store,
-    track::{Handle, Input},
+    track::{Handle, Input, MAX_LATE_CYCLES, TrackData, TrackState},
 };
 use crate::model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance};
 
@@ -59,6 +61,9 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
             }
         }
         for &input in singles {
+            if precedes_responsible_sources(radars, track, cycle, input.source) {
+                continue;
+            }
             match input.source.is_some_and(|s| is_jump(&radars[&s.radar], track, cycle, &input)) {
                 true => jumps.push(input),
                 false => is_changed |= track.add_input(cycle, input),
@@ -80,7 +85,9 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
 }
 
 fn add_tested_input(store: &mut Store, track: Handle, cycle: Cycle, input: Input) {
-    if !defer_jump(store, track, cycle, &input) {
+    if !precedes_responsible_sources(&store.radars, &store.tracks[track], cycle, input.source)
+        && !defer_jump(store, track, cycle, &input)
+    {
         store.add_input(track, cycle, input);
     }
 }
@@ -122,6 +129,20 @@ fn bound_observation_age_s(store: &Store, track: Handle, cycle: Cycle) -> f64 {
     let known_age_s = track.data.map(|data| data.predict_to(cycle).estimate.observation_age_s);
     let ages_s = sensors.map(|sensor| f64::from(sensor.max_observation_age_s)).chain(known_age_s);
     ages_s.reduce(f64::min).unwrap_or(0.0)
+}
+
+/// Returns whether `source` is redundant, and its row of `cycle` would replace the recent data of the
+/// responsible sources. The row is sent as a test of its binding, which may be wrong.
+fn precedes_responsible_sources(
+    radars: &FxHashMap<NodeId, RadarState>,
+    track: &TrackState,
+    cycle: Cycle,
+    source: Option<Source>,
+) -> bool {
+    let is_recent = |data: &TrackData| data.cycle < cycle && cycle <= data.cycle + MAX_LATE_CYCLES;
+    let find_binding = |source: Source| radars.get(&source.radar)?.bindings.get(&source.number);
+    track.data.as_ref().is_some_and(is_recent)
+        && source.and_then(find_binding).is_some_and(|binding| binding.is_redundant)
 }
 
 pub fn add_absences(store: &mut Store, absences: &[Absence], cycle: Cycle) {

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     estimate::{CovarianceExt, split_vector, subtract},
-    sync::{Assignment, compute_dither},
+    sync::{Assignment, compute_crowd_limit, compute_dither},
 };
 
 /// A track whose sources are unchanged is reassessed once in this many cycles, or more rarely if that
@@ -189,7 +189,7 @@ fn list_candidates(
     track: &TrackState,
     cycle: Cycle,
 ) -> (SmallVec<[Candidate; 16]>, f64, f64) {
-    let (mut limit_sum, mut share_sum) = (0.0, 0.0);
+    let (mut limit_sum, mut share_sum, mut airtime_sum_ms) = (0.0, 0.0, 0.0);
     let to_candidate = |&source: &Source| {
         let (data, radar) = (track.data.as_ref()?, store.radars.get(&source.radar)?);
         let sensor = radar.sensor.as_ref().filter(|sensor| sensor.health.feed_ok)?;
@@ -205,13 +205,18 @@ fn list_candidates(
             * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
             * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
         limit_sum += reporting.level.get_source_limit();
+        airtime_sum_ms += f64::from(reporting.offered_airtime_ms);
         share_sum += reporting.level.get_single_source_share();
         let covariance = reporting.errors.compute_covariance(range_m, direction);
         Some(Candidate { source, information: covariance.invert().scale(weight), is_redundant })
     };
     let candidates: SmallVec<_> = track.sources.iter().filter_map(to_candidate).collect();
     let count = candidates.len().max(1) as f64;
-    (candidates, limit_sum / count, share_sum / count)
+    (
+        candidates,
+        (limit_sum / count).min(compute_crowd_limit(airtime_sum_ms / count)),
+        share_sum / count,
+    )
 }
 
 /// Chooses `count` candidates, each the one that most reduces the error of those before it.

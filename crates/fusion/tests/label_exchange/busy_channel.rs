@@ -9,6 +9,7 @@ use crate::network::{Network, create_report};
 fn create_busy_network() -> Network {
     let mut network = Network::new(6, 50);
     network.reporting = Some(ReportingState {
+        offered_airtime_ms: 0,
         level: LoadLevel::TWO_SOURCES,
         errors: ErrorProfile::default(),
         has_altitude: true,

@@ -3,6 +3,7 @@
 mod busy_channel;
 mod claims;
 mod expiry;
+mod fast_path;
 mod network;
 mod observation_ages;
 mod outages;

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use trackmesh_fusion::{BiasStatistics, Combiner, get_bias_prior};
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    Absence, ClusterReport, Cycle, Domain, FixedPoint, Instant, NodeId, ReportedTrack, TrackKey,
+    Absence, ClusterReport, Cycle, Domain, FixedPoint, Instant, NodeId, RadarReport, ReportedTrack,
+    TrackKey,
 };
 use trackmesh_wire::{ClusterMessage, DecodeError, RadarMessage, ReportDecoder, read_message_id};
 
@@ -51,7 +52,9 @@ const REGION_PERIOD_CYCLES: u64 = 4;
 struct CycleState {
     /// The node was a head when a report of the cycle arrived.
     is_head: bool,
+    /// The local tracks that the picture waits for, and those that follow it.
     load: u32,
+    deferred_load: u32,
     unlabelled_count: u32,
     flush_deadline: Instant,
     /// When the labelled tracks leave ahead of new sources that wait. `None` once they have.
@@ -61,6 +64,8 @@ struct CycleState {
     /// Some air track is predicted for over `MAX_RELIABLE_PREDICTION_S`.
     has_extrapolated_aircraft: bool,
     has_flushed: bool,
+    /// The picture waits for some of what has arrived since the last flush.
+    has_awaited_rows: bool,
     /// A flush has left its new sources until the running job has finished.
     awaits_job: bool,
     /// The local tracks of radars that have no estimate of their bias yet.
@@ -70,6 +75,10 @@ struct CycleState {
 }
 
 impl CycleState {
+    fn get_total_load(&self) -> u32 {
+        self.load + self.deferred_load
+    }
+
     fn is_labelled(&self) -> bool {
         f64::from(self.unlabelled_count) <= MAX_UNLABELLED_SHARE * f64::from(self.load)
     }
@@ -189,7 +198,7 @@ impl Head {
         clustering: &mut Clustering,
         message: RadarMessage,
     ) {
-        let RadarMessage { mut report, mut absences } = message;
+        let RadarMessage { mut report, mut absences, is_deferred } = message;
         let cycle = report.cycle;
         if cycle < self.first_open_cycle || !context.get_valid_cycles().contains(&cycle) {
             return;
@@ -201,12 +210,14 @@ impl Head {
         let state = self.cycles.entry(cycle).or_insert_with(|| CycleState {
             is_head: clustering.is_head(cycle),
             load: 0,
+            deferred_load: 0,
             unlabelled_count: 0,
             flush_deadline: Instant::NEVER,
             labelled_deadline: Some(Instant::NEVER),
             has_overdue_tracks: false,
             has_extrapolated_aircraft: false,
             has_flushed: false,
+            has_awaited_rows: false,
             awaits_job: false,
             uncalibrated_count: 0,
             absences: Vec::new(),
@@ -214,7 +225,17 @@ impl Head {
         });
         // A fallback head may have combined overdue tracks of its own earlier in the cycle.
         state.is_head = state.is_head || clustering.is_head(cycle);
+        if is_deferred {
+            self.combiner.add_deferred_report(&mut report);
+            state.deferred_load += report.tracks.len() as u32;
+            state.flush_deadline = state.flush_deadline.min(now + self.quiet_time);
+            if state.is_head {
+                record_load(clustering, &report);
+            }
+            return;
+        }
         self.combiner.add_report(&mut report);
+        state.has_awaited_rows = true;
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
@@ -239,12 +260,7 @@ impl Head {
         state.labelled_deadline = state.labelled_deadline.and(Some(deadline));
         if state.is_head {
             self.arrival_times.record_arrival(cycle, now - cycle_start, report.tracks.len());
-            let velocities: Vec<_> = report
-                .tracks
-                .iter()
-                .map(|track| track.velocity_mps.map(|value| value as f32))
-                .collect();
-            clustering.record_load(cycle, &compute_positions(&report), &velocities);
+            record_load(clustering, &report);
             let velocities = vec![[0.0; 2]; waiting_positions.len()];
             clustering.record_load(cycle, &waiting_positions, &velocities);
         }
@@ -274,10 +290,13 @@ impl Head {
                 let flush =
                     if state.awaits_job { Combiner::flush_labelled } else { Combiner::flush };
                 let report = flush(&mut self.combiner, cycle).unwrap_or_else(empty_report);
-                let message = ClusterMessage { report, absences: mem::take(&mut state.absences) };
+                let is_deferred =
+                    !mem::take(&mut state.has_awaited_rows) && state.deferred_load > 0;
+                let absences = mem::take(&mut state.absences);
+                let message = ClusterMessage { report, absences, is_deferred };
                 self.uplink.send_report(context, message, self.is_rate_limited);
                 while let Some(report) = flush(&mut self.combiner, cycle) {
-                    let message = ClusterMessage { report, absences: Vec::new() };
+                    let message = ClusterMessage { is_deferred, ..report.into() };
                     self.uplink.send_report(context, message, self.is_rate_limited);
                 }
                 (state.flush_deadline, state.labelled_deadline) = (Instant::NEVER, None);
@@ -287,8 +306,7 @@ impl Head {
             } else if state.labelled_deadline.take_if(|time| context.is_due(*time)).is_some() {
                 // The root radios are idle while the heads wait for their new sources.
                 while let Some(report) = self.combiner.flush_labelled(cycle) {
-                    let message = ClusterMessage { report, absences: Vec::new() };
-                    self.uplink.send_report(context, message, self.is_rate_limited);
+                    self.uplink.send_report(context, report.into(), self.is_rate_limited);
                 }
             }
         }
@@ -299,7 +317,8 @@ impl Head {
     pub fn finish_grouping(&mut self, context: &mut Context, job: GroupingJob) {
         let (now, epoch) = (context.now.monotonic, context.mesh.get_epoch());
         if let Some(report) = self.grouper.finish_job(now, epoch, &mut self.combiner, job) {
-            let message = ClusterMessage { report, absences: Vec::new() };
+            let is_deferred = self.cycles.get(&report.cycle).is_some_and(|it| it.deferred_load > 0);
+            let message = ClusterMessage { is_deferred, ..report.into() };
             self.uplink.send_report(context, message, self.is_rate_limited);
         }
         for state in self.cycles.values_mut().filter(|state| state.awaits_job) {
@@ -315,17 +334,18 @@ impl Head {
         self.decoder.remove_old_messages(cycle);
         self.uplink.finish_cycles_before(cycle);
         self.last_load = clustering.is_head(previous_cycle).then_some(0);
-        let mut finished_statistics = Vec::new();
+        let (mut finished_statistics, mut has_deferred_load) = (Vec::new(), false);
         for (finished_cycle, state) in self.cycles.extract_if(..cycle, |_, _| true) {
             // This also releases the combiner's state of that cycle.
+            has_deferred_load = state.deferred_load > 0;
             finished_statistics = self.combiner.take_bias_statistics(finished_cycle);
             if state.is_head && finished_cycle == previous_cycle {
-                self.last_load = Some(state.load);
-            } else if !state.is_head && state.load > 0 {
+                self.last_load = Some(state.get_total_load());
+            } else if !state.is_head && state.get_total_load() > 0 {
                 self.last_load = None;
                 context.emit_event(Event::HeadlessTracks {
                     cycle: finished_cycle,
-                    track_count: state.load,
+                    track_count: state.get_total_load(),
                 });
             }
         }
@@ -335,7 +355,7 @@ impl Head {
             context.emit_event(Event::HeadLoad { cycle: previous_cycle, load });
         }
         if clustering.is_head(cycle) {
-            self.send_summary(context, clustering, cycle, finished_statistics);
+            self.send_summary(context, clustering, cycle, finished_statistics, has_deferred_load);
         } else if clustering.is_head(cycle + 1) {
             // The root merge would otherwise name a fallback head beside this one.
             let notice = HeadSummary {
@@ -354,14 +374,16 @@ impl Head {
         clustering: &Clustering,
         cycle: Cycle,
         finished_statistics: Vec<BiasStatistics>,
+        expects_deferred_load: bool,
     ) {
         let state = self.cycles.get(&cycle);
         let is_region_due =
             self.last_load.is_none() || cycle.0.is_multiple_of(REGION_PERIOD_CYCLES);
-        // On a slow network the cycle is still arriving, and the statistics are those of the last one.
-        let is_idle = state.is_some_and(|state| {
-            state.has_flushed && !state.awaits_job && state.flush_deadline == Instant::NEVER
-        });
+        // While rows of the cycle are still arriving, the statistics are those of the last one.
+        let is_idle = !expects_deferred_load
+            && state.is_some_and(|state| {
+                state.has_flushed && !state.awaits_job && state.flush_deadline == Instant::NEVER
+            });
         // A new bias takes two cycles to reach the reports.
         let is_uncalibrated = state.is_some_and(|state| 10 * state.uncalibrated_count > state.load);
         let pause_cycles = if is_uncalibrated { 1 } else { STATISTICS_PAUSE_CYCLES };
@@ -372,7 +394,7 @@ impl Head {
         let bias_statistics = if is_paused || !has_turn {
             Vec::new()
         } else if is_idle {
-            self.combiner.take_bias_statistics(cycle)
+            self.combiner.compute_bias_statistics(cycle)
         } else {
             finished_statistics
         };
@@ -381,10 +403,15 @@ impl Head {
         }
         let summary = HeadSummary {
             cycle,
-            load: state.map_or(0, |state| state.load),
+            load: state.map_or(0, CycleState::get_total_load),
             region: is_region_due.then(|| clustering.get_own_region()),
             bias_statistics,
         };
         context.send_message(Destination::Sink, &Message::HeadSummary(summary));
     }
+}
+
+fn record_load(clustering: &mut Clustering, report: &RadarReport) {
+    let velocities = report.tracks.iter().map(|track| track.velocity_mps.map(|value| value as f32));
+    clustering.record_load(report.cycle, &compute_positions(report), &Vec::from_iter(velocities));
 }

@@ -53,32 +53,29 @@ impl Uplink {
     pub fn send_report(
         &mut self,
         context: &mut Context,
-        ClusterMessage { mut report, mut absences }: ClusterMessage,
+        ClusterMessage { mut report, mut absences, is_deferred }: ClusterMessage,
         is_rate_limited: bool,
     ) {
         let state = self.cycles.entry(report.cycle).or_default();
         let now = context.now.monotonic;
         let delay = (now - context.get_cycle_start(report.cycle)).min(MAX_DEFERRAL);
-        state.defer_tentative_rows(&mut report, now + delay);
+        if !is_deferred {
+            state.defer_tentative_rows(&mut report, now + delay);
+        }
         absences.retain(|a| !matches!(a, Absence::Coasting(id) if state.contents.contains_key(id)));
         absences.sort_unstable();
         absences.dedup();
         let is_irreplaceable = is_rate_limited && report.tracks.iter().any(|t| t.label.is_none());
         let lifetime = if is_irreplaceable { NEW_SOURCE_LIFETIME } else { REPORT_LIFETIME };
-        self.send_message(
-            context,
-            &ClusterMessage { report, absences },
-            Priority::Tracks,
-            lifetime,
-        );
+        self.send_message(context, &ClusterMessage { report, absences, is_deferred }, lifetime);
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         let take_due =
             |state: &mut CycleState| state.deferred.take_if(|(time, _)| context.is_due(*time));
         for (_, report) in self.cycles.values_mut().filter_map(take_due).collect::<Vec<_>>() {
-            let message = ClusterMessage { report, absences: Vec::new() };
-            self.send_message(context, &message, Priority::Background, REPORT_LIFETIME);
+            let message = ClusterMessage { is_deferred: true, ..report.into() };
+            self.send_message(context, &message, REPORT_LIFETIME);
         }
     }
 
@@ -94,7 +91,7 @@ impl Uplink {
         if let Some(sequence) = receipt.resend_sequence
             && let Some((_, message)) = self.encoder.take_for_resend(receipt.cycle, sequence)
         {
-            self.send_message(context, &message, Priority::Tracks, REPORT_LIFETIME);
+            self.send_message(context, &message, REPORT_LIFETIME);
         }
     }
 
@@ -107,12 +104,12 @@ impl Uplink {
         &mut self,
         context: &mut Context,
         message: &ClusterMessage,
-        priority: Priority,
         lifetime: Duration,
     ) {
         if message.report.tracks.is_empty() && message.absences.is_empty() {
             return;
         }
+        let priority = if message.is_deferred { Priority::Background } else { Priority::Tracks };
         let max_bytes = context.mesh.get_max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
         self.encoder
             .exclude_unacknowledged(message.report.cycle, context.mesh.list_unacknowledged());

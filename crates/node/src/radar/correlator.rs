@@ -62,8 +62,7 @@ impl Correlator {
             Some(ReportedTrack { key: TrackKey::Labelled(label), ..*track })
         };
         let tracks = report.tracks.iter().filter_map(to_row).collect();
-        let message =
-            RadarMessage { report: RadarReport { tracks, ..*report }, absences: Vec::new() };
+        let message = RadarMessage::from(RadarReport { tracks, ..*report });
         let max_bytes = context.mesh.get_max_datagram_bytes();
         for bytes in ReportEncoder::new(context.id).encode(None, &message, max_bytes) {
             context.mesh.send_datagram(None, bytes);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use trackmesh_cluster::UndeliverableReport;
-use trackmesh_mesh::Destination;
+use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, Scope,
 };
@@ -17,7 +17,7 @@ use trackmesh_wire::{
 
 use crate::{
     clustering::Clustering,
-    context::Context,
+    context::{Context, REPORT_LIFETIME},
     message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, wrap_detoured},
 };
 
@@ -41,11 +41,13 @@ pub struct Dispatcher {
     encoder: ReportEncoder<RadarMessage>,
     /// The last cycle in which a message went to a head other than the partition root, without a detour.
     direct_cycle: Cycle,
+    /// The redundant sources of the last list, and their heads.
+    deferred: Option<(RadarReport, Vec<Option<NodeId>>)>,
 }
 
 impl Dispatcher {
     pub fn new(id: NodeId) -> Self {
-        Self { encoder: ReportEncoder::new(id), direct_cycle: Cycle::default() }
+        Self { encoder: ReportEncoder::new(id), direct_cycle: Cycle::default(), deferred: None }
     }
 
     /// Call it in the idle half of each cycle.
@@ -53,23 +55,37 @@ impl Dispatcher {
         self.encoder.prepare_bases();
     }
 
-    /// Sends the report of a cycle. Tracks without a head go to `fallback_head`, or nowhere.
+    /// Sends the deferred tracks of the last report.
+    pub fn send_deferred_report(&mut self, context: &mut Context, clustering: &Clustering) {
+        let deferred = self.deferred.take().filter(|it| it.0.cycle == context.get_cycle());
+        if let Some((report, heads)) = deferred {
+            let cycle = report.cycle;
+            let has_route = |&head: &NodeId| !clustering.needs_detour(cycle, head);
+            let heads = heads.into_iter().map(|head| head.filter(has_route));
+            let message = RadarMessage { is_deferred: true, ..report.into() };
+            self.send_shares(context, clustering, message, heads, None);
+        }
+    }
+
+    /// Sends the report of a cycle, and keeps the deferred one. Tracks without a head go to `fallback_head`, or nowhere.
     pub fn send_report(
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        report: RadarReport,
+        [report, deferred_report]: [RadarReport; 2],
         absent_tracks: &[(Absence, Ecef)],
         fallback_head: Option<NodeId>,
     ) {
         let mut positions = compute_positions(&report);
         positions.extend(absent_tracks.iter().map(|&(_, position)| position));
-        let radar = report.origin.into();
-        let heads =
+        let (radar, row_count) = (report.origin.into(), positions.len());
+        positions.extend(compute_positions(&deferred_report));
+        let mut heads =
             clustering.assign_heads(context.now, context.mesh, report.cycle, radar, &positions);
+        self.deferred = Some((deferred_report, heads.split_off(row_count)));
         let heads = heads.into_iter().map(|head| head.or(fallback_head));
         let absences = absent_tracks.iter().map(|&(absence, _)| absence).collect();
-        let message = RadarMessage { report, absences };
+        let message = RadarMessage { absences, ..report.into() };
         self.send_shares(context, clustering, message, heads, None);
     }
 
@@ -91,7 +107,7 @@ impl Dispatcher {
         if (is_last_attempt && saves_time) || clustering.is_head(report.cycle) {
             return Some(report);
         }
-        let message = RadarMessage { report, absences: Vec::new() };
+        let message = RadarMessage::from(report);
         let heads = std::iter::repeat(Some(context.id));
         let last = Transmission { head: context.id, attempt: Attempt::Unconfirmed, sequence: None };
         self.send_shares(context, clustering, message, heads, Some(last));
@@ -112,6 +128,7 @@ impl Dispatcher {
             && receipt.cycle >= context.get_cycle()
             && let Some((Some(head), message)) =
                 self.encoder.take_for_resend(receipt.cycle, sequence)
+            && !message.is_deferred
         {
             let last = Transmission { head, attempt: Attempt::None, sequence: Some(sequence) };
             self.send_shares(
@@ -132,8 +149,10 @@ impl Dispatcher {
         request: ResendRequest,
         attempt: Attempt,
     ) {
-        let Some((Some(head), message)) =
-            self.encoder.take_for_resend(request.cycle, request.sequence)
+        let Some((Some(head), message)) = self
+            .encoder
+            .take_for_resend(request.cycle, request.sequence)
+            .filter(|it| !it.1.is_deferred)
         else {
             return;
         };
@@ -162,7 +181,7 @@ impl Dispatcher {
         mut heads: impl Iterator<Item = Option<NodeId>>,
         last_transmission: Option<Transmission>,
     ) {
-        let RadarMessage { mut report, absences } = message;
+        let RadarMessage { mut report, absences, is_deferred } = message;
         let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
         for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
             shares.entry(head).or_default().tracks.push(track);
@@ -182,8 +201,11 @@ impl Dispatcher {
             } else if !is_partition_root(context, head) {
                 self.direct_cycle = report.cycle;
             }
-            let message =
-                RadarMessage { report: RadarReport { tracks, ..report.clone() }, absences };
+            let message = RadarMessage {
+                report: RadarReport { tracks, ..report.clone() },
+                absences,
+                is_deferred,
+            };
             let last = last_transmission.filter(|last| last.head == head);
             let attempt = last.map_or(Attempt::None, |last| last.attempt);
             let sequence = last_transmission.and_then(|last| last.sequence);
@@ -198,7 +220,16 @@ impl Dispatcher {
         }
         rotate_for_cycle(&mut packets, report.cycle);
         for (destination, bytes) in packets {
-            context.send_report(destination, bytes);
+            match is_deferred {
+                true => context.mesh.send(
+                    context.now,
+                    destination,
+                    Priority::Background,
+                    REPORT_LIFETIME,
+                    bytes,
+                ),
+                false => context.send_report(destination, bytes),
+            }
         }
     }
 }
@@ -254,7 +285,7 @@ mod tests {
     fn encode_report(dispatcher: &mut Dispatcher, cycle: Cycle) -> Vec<u8> {
         let tracks = (0..20).map(|label| TrackKey::Labelled(TrackId(label)));
         let report = crate::radar::admission::tests::create_report(cycle, tracks);
-        let message = RadarMessage { report, absences: Vec::new() };
+        let message = RadarMessage::from(report);
         dispatcher.encoder.encode(Some(NODE), &message, 1200).remove(0)
     }
 

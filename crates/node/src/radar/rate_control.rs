@@ -2,6 +2,8 @@
 //!
 //! A cold start, a surge and a slow radio are all the same overload. See journal/airtime-budget.md.
 
+use std::time::Duration;
+
 use trackmesh_fusion::SinkLoad;
 use trackmesh_types::LoadLevel;
 
@@ -20,7 +22,22 @@ const SOURCES_PER_BIT_S: f64 = 0.004;
 const NEGLIGIBLE_CYCLES: f64 = 0.25;
 /// Until a radar knows the load of the sink, it assumes the one below for more new tracks than this.
 const MAX_INITIAL_COUNT: usize = 100;
-const INITIAL_LOAD: SinkLoad = SinkLoad { backlog_cycles: 8, merge_cycles: 1 };
+const INITIAL_LOAD: SinkLoad = SinkLoad { backlog_cycles: 8, merge_cycles: 1, arrival_time: None };
+/// Deferred rows leave by this time, so that the root merge can test them before the next cycle.
+const MAX_DEFERRAL_TIME: Duration = Duration::from_millis(500);
+
+/// Of a row with a base, from a radar.
+const ROW_BITS: f64 = 16.0;
+
+/// Returns the airtime of all sources of a radar's `track_count` targets, without headers.
+pub fn estimate_airtime_ms(track_count: usize, neighbour_count: usize, rate_bit_s: f64) -> u16 {
+    (1e3 * ROW_BITS * estimate_source_count(track_count, neighbour_count) / rate_bit_s) as u16
+}
+
+/// About half of the neighbours of a radar see each of its targets too.
+fn estimate_source_count(track_count: usize, neighbour_count: usize) -> f64 {
+    (track_count * neighbour_count) as f64 / 2.0
+}
 
 /// The channel of a radar, as of one list.
 #[derive(Clone, Copy)]
@@ -29,6 +46,8 @@ pub struct Channel {
     pub busy_share: f64,
     pub rate_bit_s: f64,
     pub neighbour_count: usize,
+    /// The last list has left many new tracks waiting.
+    pub has_waiting_tracks: bool,
 }
 
 #[derive(Default)]
@@ -73,16 +92,25 @@ impl RateControl {
             return Some(INITIAL_LOAD);
         }
         let mut load = self.sink_load.unwrap_or_default();
+        // A backlog of 1 is that of other radars.
+        let has_own_backlog = load.backlog_cycles > 1;
         let is_busy = channel.busy_share > MAX_IDLE_SHARE || self.get_level().is_saturated();
         if is_busy {
-            // The root merge states a surge two cycles late. About half of the neighbours see it too.
-            let source_count = (unlabelled_count * channel.neighbour_count) as f64 / 2.0;
+            // The root merge states a surge two cycles late.
+            let source_count = estimate_source_count(unlabelled_count, channel.neighbour_count);
             let cycle_count = source_count / (SOURCES_PER_BIT_S * channel.rate_bit_s);
             load.backlog_cycles =
                 load.backlog_cycles.max((cycle_count + 1.0 - NEGLIGIBLE_CYCLES) as u8);
         }
-        ((is_busy || self.is_rate_limited()) && unlabelled_count > MAX_ORDINARY_COUNT)
+        ((is_busy || has_own_backlog || channel.has_waiting_tracks)
+            && unlabelled_count > MAX_ORDINARY_COUNT)
             .then_some(load)
+    }
+
+    /// Returns the time in a cycle at which the rows leave that its picture does not wait for.
+    pub fn get_deferral_time(&self) -> Duration {
+        let arrival_time = self.sink_load.and_then(|load| load.arrival_time);
+        arrival_time.unwrap_or(Duration::MAX).min(MAX_DEFERRAL_TIME)
     }
 
     pub fn knows_sink_load(&self) -> bool {
@@ -104,7 +132,8 @@ mod tests {
     use super::*;
 
     fn find_backlog(control: &RateControl, unlabelled_count: usize, busy_share: f64) -> Option<u8> {
-        let channel = Channel { busy_share, rate_bit_s: 1e6, neighbour_count: 20 };
+        let channel =
+            Channel { busy_share, rate_bit_s: 1e6, neighbour_count: 20, has_waiting_tracks: false };
         Some(control.get_admission_load(unlabelled_count, channel)?.backlog_cycles)
     }
 
@@ -123,7 +152,11 @@ mod tests {
     fn a_backlog_at_the_sink_limits_a_radar_with_more_than_a_few_new_tracks() {
         let get_backlog = |(backlog_cycles, unlabelled_count)| {
             let mut control = RateControl::default();
-            control.set_sink_load(SinkLoad { backlog_cycles, merge_cycles: backlog_cycles });
+            control.set_sink_load(SinkLoad {
+                backlog_cycles,
+                merge_cycles: backlog_cycles,
+                arrival_time: None,
+            });
             find_backlog(&control, unlabelled_count, 0.1)
         };
         assert_eq!([(0, 500), (4, 500), (4, 5)].map(get_backlog), [None, Some(4), None]);
@@ -141,7 +174,7 @@ mod tests {
     fn only_a_backlog_of_the_radios_sheds_the_spare_sources_at_once() {
         let source_limits = [1, 5].map(|merge_cycles| {
             let mut control = RateControl::default();
-            control.set_sink_load(SinkLoad { backlog_cycles: 5, merge_cycles });
+            control.set_sink_load(SinkLoad { backlog_cycles: 5, merge_cycles, arrival_time: None });
             control.get_level().get_source_limit()
         });
         assert_eq!(source_limits, [2.0, 200.0]);

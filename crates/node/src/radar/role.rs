@@ -5,14 +5,14 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
     ErrorProfile, LabelTable, ListedSource, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState,
-    SensorState, build_own_picture, correct_alignment, get_bias_prior, prepare_report,
+    SensorState, build_own_picture, correct_alignment, defers_rows, get_bias_prior, prepare_report,
     reset_alignment_bias, widen_ranges,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, FeedFault, GeoPoint, Instant,
-    LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Scope,
-    Shedding, SourceState, TrackList, TrackNumber, UnixTime,
+    LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, ReportedTrack,
+    Reporter, Scope, Shedding, SourceState, TrackList, TrackNumber, UnixTime,
 };
 
 use crate::{
@@ -21,13 +21,13 @@ use crate::{
     context::Context,
     message::{Message, SyncReply},
     radar::{
-        admission::{Admission, Limits, Outcome, remove_spare_sources},
+        admission::{Admission, Limits, Outcome, remove_spare_sources, take_secondary_sources},
         clutter::ClutterFilter,
         correlator::Correlator,
         dispatch::{Dispatcher, withhold_report},
         ends::EndReporter,
         feed::{CycleList, Feed},
-        rate_control::{Channel, RateControl},
+        rate_control::{Channel, RateControl, estimate_airtime_ms},
     },
 };
 
@@ -65,6 +65,8 @@ pub struct Radar {
     range_sigma_m: u16,
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
+    /// When the rows leave that the picture does not wait for.
+    deferral_deadline: Instant,
     /// See `Input::FeedWarmup`.
     pub warmup_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
@@ -112,6 +114,7 @@ impl Radar {
             range_sigma_m: 0,
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
+            deferral_deadline: Instant::NEVER,
             warmup_deadline: Instant(0),
             reply_deadline: Instant(0),
             has_skipped_request: false,
@@ -185,7 +188,10 @@ impl Radar {
             && (self.correlator.has_introduced_tracks() || self.lacks_labels(&list)))
         .then(|| report.clone());
         let mut introduced_numbers = Vec::new();
-        let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
+        let [direct_tracks, mut deferred_tracks] =
+            self.select_tracks(context, &list, &mut report, &mut absent_tracks);
+        let direct_report =
+            (!direct_tracks.is_empty()).then_some(RadarReport { tracks: direct_tracks, ..report });
         if self.get_feed_fault(context.now).is_none() {
             self.sensor_start_index.get_or_insert(self.list_count);
         }
@@ -209,7 +215,24 @@ impl Radar {
             let outcome = self.admit_tracks(context, &mut report, fallback_head.is_some());
             absent_tracks.extend(outcome.samples);
             introduced_numbers = outcome.introduced_numbers;
-            self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
+            if defers_rows(list.tracks.len(), self.rate_control.get_level())
+                && self.has_only_ordinary_births(&list)
+            {
+                let neighbours = list_radar_positions(context.now, context.mesh);
+                deferred_tracks.extend(take_secondary_sources(&mut report, &neighbours));
+            }
+            if !deferred_tracks.is_empty() {
+                self.deferral_deadline =
+                    context.get_cycle_start(cycle) + self.rate_control.get_deferral_time();
+            }
+            let deferred_report = RadarReport { tracks: deferred_tracks, ..report };
+            self.dispatcher.send_report(
+                context,
+                clustering,
+                [report, deferred_report],
+                &absent_tracks,
+                fallback_head,
+            );
         }
         context.emit_stage(cycle, Stage::RadarReported);
         self.correlator.record_list(full_report, introduced_numbers);
@@ -267,7 +290,12 @@ impl Radar {
             (context.mesh.get_path_busy_share(), context.mesh.get_radio_rate_bit_s());
         let (control, channel) = (
             &self.rate_control,
-            Channel { busy_share, rate_bit_s, neighbour_count: neighbours.len() },
+            Channel {
+                busy_share,
+                rate_bit_s,
+                neighbour_count: neighbours.len(),
+                has_waiting_tracks: self.admission.has_backlog(),
+            },
         );
         Some(Limits {
             load: control.get_admission_load(unlabelled.count(), channel)?,
@@ -276,7 +304,7 @@ impl Radar {
             track_count: self.count_tracks() as usize,
             claimed_numbers: self.labels.list_claimed_numbers(),
             hears_labels: self.correlator.count_heard_tracks() > FEW_UNLABELLED_COUNT,
-            source_limit: control.get_level().get_source_limit(),
+            source_limit: self.reporting?.get_source_limit(),
             label_version: self.labels.get_version(),
             neighbours,
         })
@@ -294,14 +322,15 @@ impl Radar {
         }
     }
 
-    /// Leaves the tracks for the heads in `report`, and returns those that bypass the heads.
+    /// Leaves the tracks for the heads in `report`, and returns those that bypass the heads and
+    /// those that follow the picture.
     fn select_tracks(
         &mut self,
         context: &Context,
         list: &TrackList,
         report: &mut RadarReport,
         absent_tracks: &mut Vec<(Absence, Ecef)>,
-    ) -> Option<RadarReport> {
+    ) -> [Vec<ReportedTrack>; 2] {
         let (level, errors) = (self.rate_control.get_level(), ErrorProfile::from_report(report));
         self.labels.level = level;
         self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
@@ -312,15 +341,26 @@ impl Radar {
             self.rate_control.get_level().get_sync_period() as u32 - 1;
         self.reporting = Some(ReportingState {
             level,
+            offered_airtime_ms: estimate_airtime_ms(
+                list.tracks.len(),
+                context.mesh.get_neighbours().count(),
+                context.mesh.get_radio_rate_bit_s(),
+            ),
             errors,
             has_altitude: list.profile.measures_altitude,
-            reported_count: report.tracks.len() as u32,
+            reported_count: (report.tracks.len() + withheld.deferred.len()) as u32,
             withheld_count: self.shedding.clutter_count,
         });
         let busy_share = context.mesh.get_path_busy_share();
         self.ends.select_ends(absent_tracks, level, busy_share, |list| {
             self.labels.is_acknowledged(list)
         });
+        if defers_rows(list.tracks.len(), level) {
+            // The request of this cycle has them, and the picture waits for none of them.
+            absent_tracks.retain(|&(absence, _)| {
+                !matches!(absence, Absence::Ended { end, .. } if self.labels.is_new_redundant_end(end))
+            });
+        }
         let plane = LocalPlane::new(report.origin.into());
         for (label, position_m) in withheld.coasting {
             absent_tracks.push((Absence::Coasting(label), plane.unproject(position_m)));
@@ -332,7 +372,7 @@ impl Radar {
             self.omitted_cycle = report.cycle;
             absent_tracks.push((Absence::Request(context.id), plane.unproject(track.position_m)));
         }
-        (!withheld.direct.is_empty()).then_some(RadarReport { tracks: withheld.direct, ..*report })
+        [withheld.direct, withheld.deferred]
     }
 
     /// On a busy channel the radars take turns with their requests.
@@ -342,6 +382,7 @@ impl Radar {
         let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
         pending.count() <= MAX_PENDING_COUNT * if level.is_overloaded() { 2 } else { 1 }
             && !self.ends.has_bulk_ends
+            && !defers_rows(self.count_tracks() as usize, level)
             // Nothing confirms an end in a report, and the radar may fail before its next request.
             && (level.is_saturated() || !self.labels.has_unsaved_ends())
             && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
@@ -427,10 +468,14 @@ impl Radar {
     }
 
     pub fn next_deadline(&self) -> Instant {
-        self.sync_deadline
+        self.sync_deadline.min(self.deferral_deadline)
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context, clustering: &Clustering) {
+        if context.is_due(self.deferral_deadline) {
+            self.deferral_deadline = Instant::NEVER;
+            self.dispatcher.send_deferred_report(context, clustering);
+        }
         if context.is_due(self.sync_deadline) {
             self.sync_deadline = Instant::NEVER;
             if self.lacks_many_labels() {
@@ -453,6 +498,12 @@ impl Radar {
             .clamp(FEW_UNLABELLED_COUNT, MANY_UNLABELLED_COUNT);
         self.list_count > ELECTION_LIST_COUNT
             && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
+    }
+
+    /// Returns whether its new sources are so few that most are of targets which have a track.
+    fn has_only_ordinary_births(&self, list: &TrackList) -> bool {
+        let unlabelled = list.tracks.iter().filter(|t| self.labels.get_label(t.number).is_none());
+        (unlabelled.count() as f64) < MANY_UNLABELLED_SHARE * list.tracks.len() as f64
     }
 
     fn lacks_labels(&self, list: &TrackList) -> bool {

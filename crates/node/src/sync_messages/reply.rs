@@ -1,6 +1,6 @@
 //! The reply of the root merge to a radar's request, and its wire message.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use trackmesh_fusion::{Assignment, LabelUpdate, PageReceipt, SinkLoad};
 use trackmesh_types::{BiasEstimate, Cycle, NetworkTotals};
@@ -17,6 +17,7 @@ use trackmesh_wire::{
 use super::request::{decode_cursor, encode_cursor};
 
 const BULK_LABEL_BYTES: usize = 40;
+const ARRIVAL_TIME_STEP: Duration = Duration::from_millis(10);
 const MIN_BATCH_RADAR_COUNT: u32 = 50;
 
 /// Its lists stay packed until the radar needs them, since a gateway only passes it on.
@@ -142,6 +143,8 @@ impl WireMessage for Box<SyncReply> {
             head_count: totals.head_count,
             backlog_cycles: load.backlog_cycles.into(),
             merge_cycles: load.merge_cycles.into(),
+            arrival_time: (load.arrival_time)
+                .map(|time| time.div_duration_f64(ARRIVAL_TIME_STEP).ceil() as u32),
         });
         ReplyMessage { totals, ..self.message.clone() }.to_bytes()
     }
@@ -152,8 +155,9 @@ impl WireMessage for Box<SyncReply> {
             let TotalsMessage { radar_count, track_count, head_count, .. } = totals;
             let [backlog_cycles, merge_cycles] = [totals.backlog_cycles, totals.merge_cycles]
                 .map(|cycle_count| cycle_count.try_into().unwrap_or(u8::MAX));
+            let arrival_time = totals.arrival_time.map(|step_count| ARRIVAL_TIME_STEP * step_count);
             let totals = NetworkTotals { radar_count, track_count, head_count };
-            (totals, SinkLoad { backlog_cycles, merge_cycles })
+            (totals, SinkLoad { backlog_cycles, merge_cycles, arrival_time })
         });
         Ok(Box::new(SyncReply { message, totals }))
     }

@@ -21,6 +21,7 @@ fn create_steady_request() -> SyncRequest {
         ..RadarHealth::default()
     };
     let reporting = ReportingState {
+        offered_airtime_ms: 3,
         level: LoadLevel(30),
         errors: ErrorProfile { range_sigma_m: 15, cross_range_sigma_m: 35 },
         has_altitude: true,
@@ -169,7 +170,8 @@ fn encode_request(request: SyncRequest) -> Vec<u8> {
 
 fn encode_reply(labels: LabelUpdate, bias: Option<BiasEstimate>) -> Vec<u8> {
     let mut reply = SyncReply::new(labels, bias);
-    reply.totals = Some((TOTALS, SinkLoad { backlog_cycles: 3, merge_cycles: 0 }));
+    reply.totals =
+        Some((TOTALS, SinkLoad { backlog_cycles: 3, merge_cycles: 0, arrival_time: None }));
     Message::SyncReply(Box::new(reply)).encode()
 }
 
@@ -190,8 +192,8 @@ fn a_steady_request_and_reply_have_the_bytes_of_their_fixtures() {
     let to_hex = |bytes: Vec<u8>| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     let actual =
         [encode_request(create_steady_request()), encode_reply(create_steady_update(), None)];
-    let request = "d0003d08641080a4a7da061807222508a0cb890610e0c65b18e05d20fa013080023dddccbbaa48ac02\
-        5209081e100f182320c8013a02080240024a04085a1002";
+    let request = "d0003f08641080a4a7da061807222708a0cb890610e0c65b18e05d20fa013080023dddccbbaa48ac02\
+        520b081e100f182320c80138033a02080240024a04085a1002";
     let reply = "d0012208641080a4a7da062204085a100142004d040302015a0b08d80410b8850618322003";
     assert_eq!(actual.map(to_hex), [request, reply]);
 }
@@ -220,7 +222,10 @@ fn every_field_of_a_reply_round_trips() {
     for expected in [create_steady_update(), create_unusual_update(), page] {
         let reply = decode_reply(&encode_reply(expected.clone(), None)).unwrap();
         assert_eq!((reply.unpack_labels(), reply.unpack_bias()), (Ok(expected), None));
-        assert_eq!(reply.totals, Some((TOTALS, SinkLoad { backlog_cycles: 3, merge_cycles: 0 })));
+        assert_eq!(
+            reply.totals,
+            Some((TOTALS, SinkLoad { backlog_cycles: 3, merge_cycles: 0, arrival_time: None }))
+        );
     }
 }
 

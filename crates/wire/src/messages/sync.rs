@@ -114,6 +114,8 @@ pub struct ReportingMessage {
     pub withheld_count: u32,
     #[prost(bool, tag = "6")]
     pub lacks_altitude: bool,
+    #[prost(uint32, tag = "7")]
+    pub offered_airtime_ms: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -195,6 +197,9 @@ pub struct TotalsMessage {
     pub backlog_cycles: u32,
     #[prost(uint32, tag = "5")]
     pub merge_cycles: u32,
+    /// In steps of 10 ms.
+    #[prost(uint32, optional, tag = "6")]
+    pub arrival_time: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, Message)]

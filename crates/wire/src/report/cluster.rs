@@ -13,10 +13,10 @@ use super::{
         write_labels,
     },
     kinematics::{
-        BaseRow, Kinematics, MinSigmas, StepFactors, VarianceCodes, find_min, read_kinds,
-        read_values, write_kinds, write_values,
+        BaseRow, Kinematics, MinSigmas, RowSource, StepFactors, VarianceCodes, find_min,
+        read_kinds, read_values, write_kinds, write_values,
     },
-    members::{read_members, write_members},
+    members::{find_row_source, read_members, write_members},
     row_count::read_row_count,
 };
 use crate::{
@@ -65,6 +65,14 @@ pub struct ClusterMessage {
     pub report: ClusterReport,
     /// Those of the radars, except for the coasting sources of labels that have other data.
     pub absences: Vec<Absence>,
+    /// No picture waits for its rows.
+    pub is_deferred: bool,
+}
+
+impl From<ClusterReport> for ClusterMessage {
+    fn from(report: ClusterReport) -> Self {
+        Self { report, absences: Vec::new(), is_deferred: false }
+    }
 }
 
 impl Codec for ClusterMessage {
@@ -97,6 +105,10 @@ impl Codec for ClusterMessage {
 
     fn count_members(track: &ClusterTrack) -> usize {
         track.members.len()
+    }
+
+    fn get_source(track: &ClusterTrack) -> RowSource {
+        find_row_source(&track.members).unwrap_or_default()
     }
 
     fn get_kinematics(track: &ClusterTrack) -> Kinematics {
@@ -132,10 +144,11 @@ impl Codec for ClusterMessage {
         tracks: &[&ClusterTrack],
         predictions: &[BaseRow],
     ) {
+        writer.write_bool(self.is_deferred);
         write_labels(writer, tracks[predictions.len()..].iter().filter_map(|track| track.label));
         writer.write_exp_golomb(tracks.iter().filter(|track| track.label.is_none()).count() as u64);
         write_estimates(writer, constants, tracks, predictions);
-        write_members(writer, self.report.cycle, tracks);
+        write_members(writer, self.report.cycle, tracks, predictions);
     }
 
     fn read_body(
@@ -144,14 +157,19 @@ impl Codec for ClusterMessage {
         preamble: Preamble,
     ) -> Result<Self, DecodeError> {
         let Preamble { id, origin, absences, predictions } = preamble;
+        let is_deferred = reader.read_bool()?;
         let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
         let labels: Vec<_> = labels.map(Some).chain(vec![None; read_row_count(reader)?]).collect();
         let estimates = read_estimates(reader, constants, &predictions, labels.len())?;
-        let member_lists = read_members(reader, id.cycle, labels.len())?;
+        let member_lists = read_members(reader, id.cycle, labels.len(), &predictions)?;
         let tracks = (labels.into_iter().zip(estimates).zip(member_lists))
             .map(|((label, estimate), members)| ClusterTrack { label, estimate, members })
             .collect();
-        Ok(Self { report: ClusterReport { cycle: id.cycle, origin, tracks }, absences })
+        Ok(Self {
+            report: ClusterReport { cycle: id.cycle, origin, tracks },
+            absences,
+            is_deferred,
+        })
     }
 }
 

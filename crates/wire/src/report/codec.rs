@@ -5,7 +5,7 @@ use trackmesh_types::{Absence, Cycle, FixedPoint, TrackKey};
 use super::{
     constants::Constants,
     header::MessageId,
-    kinematics::{BaseRow, Kinematics, VarianceCodes},
+    kinematics::{BaseRow, Kinematics, RowSource, VarianceCodes},
 };
 use crate::{
     DecodeError,
@@ -29,6 +29,7 @@ pub trait Codec: Sized {
     fn count_members(_: &Self::Track) -> usize {
         0
     }
+    fn get_source(track: &Self::Track) -> RowSource;
     fn get_kinematics(track: &Self::Track) -> Kinematics;
     fn get_variance_codes(track: &Self::Track) -> VarianceCodes;
     /// The first `predictions.len()` of `tracks` have a prediction. The rest are sorted by key.

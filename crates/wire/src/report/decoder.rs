@@ -93,6 +93,7 @@ pub(super) fn is_retained(other: Cycle, cycle: Cycle) -> bool {
 fn to_base_row<M: Report>(track: &M::Track) -> Option<BaseRow> {
     Some(BaseRow {
         label: M::get_key(track).get_label()?,
+        source: M::get_source(track),
         kinematics: M::get_kinematics(track),
         variance_codes: M::get_variance_codes(track),
     })

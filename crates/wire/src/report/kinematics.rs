@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use trackmesh_types::{Domain, TrackId};
+use trackmesh_types::{Boot, Domain, NodeId, TrackId, TrackNumber};
 
 use super::{
     column::{Distribution, Scale, read_column, write_column},
@@ -81,9 +81,19 @@ impl Kinematics {
 /// The quantized errors and the observation age of a cluster track.
 pub type VarianceCodes = [i16; 8];
 
+/// What a labelled row states about its only source. Rows of one label differ in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RowSource {
+    /// `None` in a radar's report, and for a row that a head has fused.
+    pub radar: Option<(NodeId, Boot)>,
+    /// Of a tentative source.
+    pub number: Option<TrackNumber>,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct BaseRow {
     pub label: TrackId,
+    pub source: RowSource,
     pub kinematics: Kinematics,
     pub variance_codes: VarianceCodes,
 }

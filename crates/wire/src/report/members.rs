@@ -1,10 +1,13 @@
 //! The local tracks that the rows of a head's message name.
 
-use trackmesh_types::{ClusterTrack, Cycle, Member, NodeId, Reporter, TrackNumber};
+use std::collections::{BTreeMap, BTreeSet};
+
+use trackmesh_types::{ClusterTrack, Cycle, Member, NodeId, Reporter, SourceAges, TrackNumber};
 
 use super::{
     column::{Distribution, read_column, read_sorted, write_column, write_sorted},
     fields::{read_ages, write_ages},
+    kinematics::{BaseRow, RowSource},
     row_count::MAX_ROW_COUNT,
 };
 use crate::{
@@ -12,10 +15,78 @@ use crate::{
     bits::{BitReader, BitWriter, count_significant_bits},
 };
 
+/// Returns `None` unless `members` are those of a fused row, or one source that is neither new nor coasting.
+pub fn find_row_source(members: &[Member]) -> Option<RowSource> {
+    match *members {
+        [] => Some(RowSource::default()),
+        [Member { reporter, number, ages }] if ages == SourceAges::default() => {
+            Some(RowSource { radar: Some((reporter.radar, reporter.boot)), number })
+        }
+        _ => None,
+    }
+}
+
+/// Writes which rows repeat the source of their base row, the label versions of those, and the members
+/// of the others.
+pub fn write_members(
+    writer: &mut BitWriter,
+    cycle: Cycle,
+    tracks: &[&ClusterTrack],
+    predictions: &[BaseRow],
+) {
+    let (mut versions, mut others) = (BTreeMap::new(), Vec::new());
+    let mut repeat_flags = Vec::with_capacity(predictions.len());
+    for (&track, row) in tracks.iter().zip(predictions) {
+        let is_repeat = find_row_source(&track.members) == Some(row.source)
+            && track.members.iter().all(|&Member { reporter, .. }| {
+                *versions.entry(reporter.radar).or_insert(reporter.label_version)
+                    == reporter.label_version
+            });
+        others.extend((!is_repeat).then_some(track));
+        repeat_flags.push(i64::from(!is_repeat));
+    }
+    write_column(writer, Distribution::Geometric, repeat_flags.into_iter());
+    let lags = versions.into_values().map(|version| cycle.cycles_since(version) as i64);
+    write_column(writer, Distribution::Geometric, lags);
+    others.extend(&tracks[predictions.len()..]);
+    if !others.is_empty() {
+        write_member_lists(writer, cycle, &others);
+    }
+}
+
+pub fn read_members(
+    reader: &mut BitReader,
+    cycle: Cycle,
+    row_count: usize,
+    predictions: &[BaseRow],
+) -> Result<Vec<Vec<Member>>, DecodeError> {
+    let flags = read_column(reader, Distribution::Geometric, predictions.len())?;
+    let mut repeats = Vec::from_iter(
+        (predictions.iter().zip(flags)).map(|(row, flag)| (flag == 0).then_some(row.source)),
+    );
+    repeats.resize(row_count, None);
+    let radars = BTreeSet::from_iter(repeats.iter().filter_map(|&source| Some(source?.radar?.0)));
+    let lags = read_column(reader, Distribution::Geometric, radars.len())?;
+    let lags = BTreeMap::from_iter(radars.into_iter().zip(lags));
+    let mut others = match repeats.iter().filter(|source| source.is_none()).count() {
+        0 => Vec::new(),
+        other_count => read_member_lists(reader, cycle, other_count)?,
+    }
+    .into_iter();
+    let to_members = |RowSource { radar, number }| {
+        Vec::from_iter(radar.map(|(radar, boot)| {
+            let reporter = Reporter { radar, boot, label_version: cycle - lags[&radar] as u64 };
+            Member { reporter, number, ages: SourceAges::default() }
+        }))
+    };
+    let lists = repeats.into_iter().map(|source| source.map(to_members).or_else(|| others.next()));
+    Ok(lists.flatten().collect())
+}
+
 /// Writes a table of the distinct reporters, then each member as an index into it and a number.
 ///
 /// An index is the cyclic gap from the previous one. The track numbers of a reporter share a width.
-pub fn write_members(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) {
+fn write_member_lists(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) {
     let members = || tracks.iter().flat_map(|track| &track.members);
     let mut reporters: Vec<Reporter> = members().map(|member| member.reporter).collect();
     reporters.sort_unstable();
@@ -59,7 +130,7 @@ pub fn write_members(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTra
     }
 }
 
-pub fn read_members(
+fn read_member_lists(
     reader: &mut BitReader,
     cycle: Cycle,
     row_count: usize,

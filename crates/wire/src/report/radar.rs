@@ -1,7 +1,7 @@
 //! The message from a radar to a head.
 
 use trackmesh_types::{
-    Absence, Boot, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackKey,
+    Absence, Boot, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackKey, TrackNumber,
 };
 
 use super::{
@@ -14,8 +14,8 @@ use super::{
         read_labels, write_ages, write_labels,
     },
     kinematics::{
-        BaseRow, Kinematics, MinSigmas, VarianceCodes, find_min, read_kinds, read_values,
-        write_kinds, write_values,
+        BaseRow, Kinematics, MinSigmas, RowSource, VarianceCodes, find_min, read_kinds,
+        read_values, write_kinds, write_values,
     },
 };
 use crate::{
@@ -35,6 +35,14 @@ type Sigma = Scale<3>;
 pub struct RadarMessage {
     pub report: RadarReport,
     pub absences: Vec<Absence>,
+    /// Its tracks are redundant sources, for which no picture waits.
+    pub is_deferred: bool,
+}
+
+impl From<RadarReport> for RadarMessage {
+    fn from(report: RadarReport) -> Self {
+        Self { report, absences: Vec::new(), is_deferred: false }
+    }
 }
 
 impl Codec for RadarMessage {
@@ -61,6 +69,10 @@ impl Codec for RadarMessage {
         track.key
     }
 
+    fn get_source(track: &ReportedTrack) -> RowSource {
+        RowSource { radar: None, number: track.key.get_number() }
+    }
+
     fn get_kinematics(track: &ReportedTrack) -> Kinematics {
         let ReportedTrack { domain, position_m, velocity_mps, altitude_m, is_steady, .. } = *track;
         Kinematics { domain, position_m, velocity_mps, altitude_m, is_steady }
@@ -82,6 +94,7 @@ impl Codec for RadarMessage {
         constants.write_group(writer, [reporter.boot.into()]);
         let lag_code = encode_duration(self.report.tracker_lag_s.max(0.0));
         constants.write_group(writer, [lag_code, has_slant_velocities.into(), is_realigned.into()]);
+        writer.write_bool(self.is_deferred);
         writer.write_exp_golomb(cycle.cycles_since(reporter.label_version));
         let (mean_codes, error_codes) = encode_bias(&self.report.bias);
         constants.write_group(writer, mean_codes);
@@ -97,6 +110,7 @@ impl Codec for RadarMessage {
         let Preamble { id, origin, absences, predictions } = preamble;
         let [boot] = constants.read_group(reader)?;
         let [lag_code, slant_flag, realigned_flag] = constants.read_group(reader)?;
+        let is_deferred = reader.read_bool()?;
         let label_version = id.cycle - reader.read_exp_golomb()?;
         let reporter = Reporter { radar: id.sender, boot: boot as Boot, label_version };
         let bias = decode_bias((constants.read_group(reader)?, constants.read_group(reader)?));
@@ -113,6 +127,7 @@ impl Codec for RadarMessage {
                 tracks,
             },
             absences,
+            is_deferred,
         })
     }
 }
@@ -147,33 +162,36 @@ fn compute_range_m([east, north]: [f64; 2]) -> f64 {
     (east * east + north * north).sqrt()
 }
 
-/// Writes the labels that the base lacks, the unlabelled numbers, and the tentative rows.
-fn write_keys(writer: &mut BitWriter, tracks: &[&ReportedTrack], predicted_count: usize) {
+/// Writes the labels that the base lacks, the unlabelled numbers, and the tentative numbers that differ
+/// from those in the base.
+fn write_keys(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: &[BaseRow]) {
     let (labelled, unlabelled) =
         tracks.split_at(tracks.partition_point(|track| track.key.get_label().is_some()));
-    let list_numbers = |tracks: &[&ReportedTrack]| -> Vec<_> {
-        (0..).zip(tracks).filter_map(|(row, track)| Some((row, track.key.get_number()?))).collect()
-    };
-    write_labels(writer, labelled[predicted_count..].iter().filter_map(|t| t.key.get_label()));
-    write_sorted(writer, list_numbers(unlabelled).into_iter().map(|(_, number)| number.into()));
-    let tentative = list_numbers(labelled);
-    write_sorted(writer, tentative.iter().map(|&(row, _)| row));
-    write_column(writer, Distribution::Uniform, tentative.iter().map(|&(_, number)| number.into()));
+    write_labels(writer, labelled[predictions.len()..].iter().filter_map(|t| t.key.get_label()));
+    write_sorted(writer, unlabelled.iter().filter_map(|t| t.key.get_number()).map(u64::from));
+    let changes = labelled.iter().enumerate().filter(|&(index, track)| {
+        track.key.get_number() != predictions.get(index).and_then(|row| row.source.number)
+    });
+    write_sorted(writer, changes.clone().map(|(index, _)| index as u64));
+    let codes = changes.map(|(_, track)| track.key.get_number().map_or(-1, i64::from));
+    write_column(writer, Distribution::Uniform, codes);
 }
 
 fn read_keys(
     reader: &mut BitReader,
     predictions: &[BaseRow],
 ) -> Result<Vec<TrackKey>, DecodeError> {
-    let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
-    let mut keys: Vec<TrackKey> = labels.map(TrackKey::Labelled).collect();
+    let create_key = |label, number: Option<TrackNumber>| {
+        number.map_or(TrackKey::Labelled(label), |number| TrackKey::Tentative(label, number))
+    };
+    let mut keys = Vec::from_iter(predictions.iter().map(|r| create_key(r.label, r.source.number)));
+    keys.extend(read_labels(reader)?.into_iter().map(TrackKey::Labelled));
     keys.extend(read_sorted(reader)?.into_iter().map(|number| TrackKey::Unlabelled(number as u16)));
     let rows = read_sorted(reader)?;
     for (&row, number) in rows.iter().zip(read_column(reader, Distribution::Uniform, rows.len())?) {
-        let Some(&TrackKey::Labelled(label)) = keys.get(row as usize) else {
-            return Err(DecodeError::InvalidField("tentative row"));
-        };
-        keys[row as usize] = TrackKey::Tentative(label, number as u16);
+        let label = keys.get(row as usize).and_then(|key| key.get_label());
+        let label = label.ok_or(DecodeError::InvalidField("tentative row"))?;
+        keys[row as usize] = create_key(label, number.try_into().ok());
     }
     Ok(keys)
 }
@@ -184,7 +202,7 @@ fn write_tracks(
     tracks: &[&ReportedTrack],
     predictions: &[BaseRow],
 ) {
-    write_keys(writer, tracks, predictions.len());
+    write_keys(writer, tracks, predictions);
     let with_altitude = || tracks.iter().filter(|track| track.altitude_m.is_some());
     let sigmas = MinSigmas {
         position_m: find_min(

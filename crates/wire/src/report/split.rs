@@ -1,6 +1,7 @@
 //! Finds the base row of each track of a report, and splits the report into messages of one frame.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use trackmesh_types::TrackId;
 
 use super::{
@@ -18,20 +19,31 @@ use crate::bits::BitWriter;
 const MIN_BASE_ROW_COUNT: usize = 12;
 const MAX_LEAF_ROW_COUNT: usize = 8;
 
-/// Returns the newest row in `base` of each label of `message`.
-fn locate_labels<M: Report>(message: &M, base: &Base) -> FxHashMap<TrackId, Option<RowLocation>> {
+/// Returns the rows in `base` of each label of `message`, from the newest cycle that has any.
+fn locate_labels<M: Report>(
+    message: &M,
+    base: &Base,
+) -> FxHashMap<TrackId, SmallVec<[RowLocation; 1]>> {
     let labels = message.get_tracks().iter().filter_map(|track| M::get_key(track).get_label());
-    let mut locations: FxHashMap<_, _> = labels.map(|label| (label, None)).collect();
+    let mut locations: FxHashMap<_, SmallVec<[RowLocation; 1]>> =
+        labels.map(|label| (label, SmallVec::new())).collect();
     let mut missing_count = locations.len();
     let min_row_count = MIN_BASE_ROW_COUNT.min(locations.len() / 4);
-    for (part_index, (_, part)) in base.parts.iter().enumerate() {
-        if missing_count == 0 || part.rows.len() < min_row_count {
+    let mut age_cycles = 0;
+    for (part_index, (reference, part)) in base.parts.iter().enumerate() {
+        if missing_count == 0 && reference.age_cycles > age_cycles {
+            break;
+        }
+        if part.rows.len() < min_row_count {
             continue;
         }
+        age_cycles = reference.age_cycles;
         for (row_index, row) in part.rows.iter().enumerate() {
-            if let Some(location @ None) = locations.get_mut(&row.label) {
-                *location = Some((part_index, row_index));
-                missing_count -= 1;
+            if let Some(rows) = locations.get_mut(&row.label)
+                && rows.first().is_none_or(|first| base.parts[first.0].0.age_cycles == age_cycles)
+            {
+                missing_count -= usize::from(rows.is_empty());
+                rows.push((part_index, row_index));
             }
         }
     }
@@ -46,9 +58,11 @@ fn order_tracks<'a, M: Report>(
 ) -> (Vec<&'a M::Track>, Vec<RowLocation>) {
     let label_locations = locate_labels(message, base);
     let find_location = |track: &M::Track| {
-        let (part_index, row_index) = label_locations[&M::get_key(track).get_label()?]?;
-        let row = &base.parts[part_index].1.rows[row_index];
-        row.kinematics.has_same_kind(&M::get_kinematics(track)).then_some((part_index, row_index))
+        let get_row = |&(part_index, index): &RowLocation| &base.parts[part_index].1.rows[index];
+        let (kinematics, source) = (M::get_kinematics(track), M::get_source(track));
+        let locations = label_locations[&M::get_key(track).get_label()?].iter().copied();
+        (locations.filter(|location| get_row(location).kinematics.has_same_kind(&kinematics)))
+            .min_by_key(|location| get_row(location).source.radar != source.radar)
     };
     let (mut predicted, mut others) = (Vec::with_capacity(label_locations.len()), Vec::new());
     for track in message.get_tracks() {

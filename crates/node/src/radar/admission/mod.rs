@@ -144,6 +144,12 @@ pub struct Admission {
 }
 
 impl Admission {
+    /// Returns whether more new tracks wait than a list as a rule has.
+    pub fn has_backlog(&self) -> bool {
+        let waiting = self.states.values().filter(|state| matches!(state, State::WaitingSince(_)));
+        waiting.count() > MAX_ORDINARY_COUNT
+    }
+
     /// Takes those unlabelled tracks out of `report` that have to wait, or whose label is under way.
     ///
     /// Without `limits`, every track is sent in each cycle until its label arrives.
@@ -250,6 +256,19 @@ pub fn remove_spare_sources(report: &mut RadarReport, limits: &Limits) -> Outcom
     };
     let spare_count = report.tracks.extract_if(.., is_spare).count() as u32;
     Outcome { spare_count, ..Outcome::default() }
+}
+
+/// Takes the new sources out of `report` whose targets nearer `neighbours` are likely to report.
+pub fn take_secondary_sources(
+    report: &mut RadarReport,
+    neighbours: &[GeoPoint],
+) -> Vec<ReportedTrack> {
+    let neighbourhood = Neighbourhood::new(report.origin, neighbours);
+    let is_secondary = |track: &mut ReportedTrack| {
+        track.key.get_label().is_none()
+            && neighbourhood.count_nearer_radars(track) >= PRIMARY_SOURCE_COUNT
+    };
+    report.tracks.extract_if(.., is_secondary).collect()
 }
 
 fn list_unlabelled(report: &RadarReport) -> impl Iterator<Item = (TrackNumber, &ReportedTrack)> {

@@ -42,7 +42,7 @@ fn create_limits(backlog_cycles: u8, cycle: Cycle) -> Limits {
     let position_m = [2.0 * 96.0 * 500.0 - 50.0, 100.0];
     let neighbour = LocalPlane::new(GeoPoint::default()).unproject(position_m).to_geo_point();
     Limits {
-        load: SinkLoad { backlog_cycles, merge_cycles: 1 },
+        load: SinkLoad { backlog_cycles, merge_cycles: 1, arrival_time: None },
         busy_share: 0.2,
         rate_bit_s: 1e6,
         source_limit: 2.0,

@@ -18,8 +18,8 @@ use std::{
 
 use trackmesh_fusion::{Backlog, Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
-    Annotations, ClusterTrack, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture,
-    RadarStatus, Scope, Table, TrackCorrection, TrackId, TransponderLoss,
+    Annotations, Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    Table, TrackCorrection, TrackId, TransponderLoss,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -72,7 +72,9 @@ pub struct Merge {
     released_cycle: Cycle,
     /// A picture waits to be released.
     is_blocked: bool,
+    /// Of the rows that a picture waits for, and of those that follow it.
     arrival_times: ArrivalTimes,
+    deferred_times: ArrivalTimes,
     /// The typical arrival time that this node measured as a follower.
     inherited_arrival_time: Option<Duration>,
     deferral_budget: deferral::DeferralBudget,
@@ -144,6 +146,7 @@ impl Merge {
             released_cycle: saved_cycle,
             is_blocked: false,
             arrival_times: ArrivalTimes::new(ARRIVAL_SHARE),
+            deferred_times: ArrivalTimes::new(ARRIVAL_SHARE),
             inherited_arrival_time: None,
             deferral_budget: deferral::DeferralBudget::new(saved_cycle > Cycle(0)),
             last_arrival: context.now.monotonic,
@@ -221,14 +224,12 @@ impl Merge {
         let elapsed = now - context.get_cycle_start(cycle);
         // Otherwise the first picture would show this data at an instant before its observation.
         self.urgent_cycle = self.urgent_cycle.map(|urgent_cycle| urgent_cycle.max(cycle));
-        self.arrival_times.record_arrival(cycle, elapsed, track_count);
+        let deferred_count = if message.is_deferred { track_count } else { 0 };
+        self.arrival_times.record_arrival(cycle, elapsed, track_count - deferred_count);
+        self.deferred_times.record_arrival(cycle, elapsed, deferred_count);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
-        if cycle >= arrival_cycle {
-            // Tentative sources of known tracks follow their report, and no picture waits for them.
-            let is_awaited = |track: &&ClusterTrack| {
-                track.label.is_none() || track.members.iter().all(|member| member.number.is_none())
-            };
-            self.record_progress(now, message.report.tracks.iter().filter(is_awaited).count());
+        if cycle >= arrival_cycle && !message.is_deferred {
+            self.record_progress(now, track_count);
         }
         self.queue.push_report(now, head, message, arrival_cycle);
     }

@@ -168,12 +168,7 @@ mod tests {
         let tracks = rows.map(|(label, members)| ClusterTrack { label, estimate, members }).into();
         let (now, cycle) = (Instant(cycle * 1_000_000), Cycle(cycle));
         let report = ClusterReport { cycle, origin: FixedPoint::default(), tracks };
-        queue.push_report(
-            now,
-            NodeId(head),
-            ClusterMessage { report, absences: Vec::new() },
-            cycle,
-        );
+        queue.push_report(now, NodeId(head), ClusterMessage::from(report), cycle);
     }
 
     /// Returns the head, the cycle and the row count of each report, by task.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use trackmesh_fusion::TransponderReply;
+use trackmesh_fusion::{SinkLoad, TransponderReply};
 use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
 
 use super::{
@@ -23,6 +23,9 @@ const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
 /// took. It starts by this time, when the first requests arrive, but not within the delay below.
 const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(510);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
+/// It also waits for this multiple of the usual time of the deferred rows, up to the limit.
+const DEFERRED_TIME_FACTOR: f64 = 1.2;
+const MAX_DEFERRED_TIME: Duration = Duration::from_millis(950);
 /// For this long after a picture, that work waits for the queued tasks.
 const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// After a longer close, that work also waits for the requests that wait for the picture.
@@ -102,8 +105,11 @@ impl Merge {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    reply.totals =
-                        self.totals.map(|totals| (totals, self.backlog.get_load(requester.radar)));
+                    let load = SinkLoad {
+                        arrival_time: self.get_typical_time(),
+                        ..self.backlog.get_load(requester.radar)
+                    };
+                    reply.totals = self.totals.map(|totals| (totals, load));
                     results.replies.push((requester, *reply));
                 }
                 Outcome::TransponderReply(requester, reply) => {
@@ -121,8 +127,11 @@ impl Merge {
                     self.was_close_slow = now - job.start_time > MAX_FAST_CLOSE_DURATION;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
-                    self.maintenance_deadline =
-                        job.start_time + MAINTENANCE_DELAY.max(elapsed.min(room));
+                    let deferred_time = self.deferred_times.get_typical_time().unwrap_or_default();
+                    let deferred_time =
+                        deferred_time.mul_f64(DEFERRED_TIME_FACTOR).min(MAX_DEFERRED_TIME);
+                    let delay = elapsed.min(room).max(deferred_time.saturating_sub(elapsed));
+                    self.maintenance_deadline = job.start_time + delay.max(MAINTENANCE_DELAY);
                     results.picture = Some(picture);
                 }
             }
@@ -236,12 +245,14 @@ impl Merge {
 
     /// Follows the work after the picture of `cycle`.
     fn finish_cycle(&mut self, context: &mut Context, cycle: Cycle) {
-        let track_count = self.arrival_times.count_tracks(cycle - 1) as u32;
+        let track_count = (self.arrival_times.count_tracks(cycle - 1)
+            + self.deferred_times.count_tracks(cycle - 1)) as u32;
         if track_count > 0 {
             let is_global = self.scope == Scope::Global;
             context.emit_event(Event::RootInput { cycle: cycle - 1, is_global, track_count });
         }
         self.arrival_times.finish_cycles_before(cycle);
+        self.deferred_times.finish_cycles_before(cycle);
         self.seen_reports.retain(|id| id.cycle + 2 >= cycle);
         self.heads.retain(|_, (head_cycle, _)| *head_cycle + HEAD_TIMEOUT_CYCLES >= cycle);
         self.update_totals(context, cycle);

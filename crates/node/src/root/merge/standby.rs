@@ -31,7 +31,8 @@ impl Standby {
         let (cycle, current_cycle) = (message.report.cycle, context.get_cycle());
         if cycle == current_cycle {
             let elapsed = context.now.monotonic - context.get_cycle_start(cycle);
-            self.arrival_times.record_arrival(cycle, elapsed, message.report.tracks.len());
+            let track_count = if message.is_deferred { 0 } else { message.report.tracks.len() };
+            self.arrival_times.record_arrival(cycle, elapsed, track_count);
         }
     }
 

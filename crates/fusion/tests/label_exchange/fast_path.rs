@@ -1,0 +1,83 @@
+//! In a crowd, a picture waits for three sources of each target, and the others follow it.
+
+use trackmesh_fusion::{ErrorProfile, ReportingState};
+use trackmesh_types::*;
+
+use crate::network::{Network, create_report};
+
+const TARGET_COUNT: usize = 600;
+
+/// Eight radars on an idle channel hold the same targets.
+fn create_crowd(offered_airtime_ms: u16) -> Network {
+    let mut network = Network::new(8, TARGET_COUNT as u16);
+    network.reporting = Some(ReportingState {
+        level: LoadLevel(0),
+        offered_airtime_ms,
+        errors: ErrorProfile::default(),
+        has_altitude: true,
+        reported_count: TARGET_COUNT as u32,
+        withheld_count: 0,
+    });
+    network.run_cycles(6);
+    network
+}
+
+/// Returns the rows of all radars in `cycle` that precede the picture, and those that follow it.
+fn list_rows(network: &mut Network, cycle: Cycle) -> [Vec<(Reporter, ReportedTrack)>; 2] {
+    let mut rows = [Vec::new(), Vec::new()];
+    for (id, radar) in (0..).zip(&mut network.radars) {
+        let mut report = create_report(NodeId(id), radar, cycle);
+        let deferred = radar.labels.label_report(&mut report).deferred;
+        for (rows, tracks) in rows.iter_mut().zip([report.tracks, deferred]) {
+            rows.extend(tracks.into_iter().map(|track| (report.reporter, track)));
+        }
+    }
+    rows
+}
+
+#[test]
+fn only_a_crowd_limits_the_sources_on_an_idle_channel() {
+    let source_counts = [5, 100].map(|ms| create_crowd(ms).reported_count / TARGET_COUNT);
+    assert_eq!(source_counts, [8, 3]);
+}
+
+#[test]
+fn the_redundant_sources_of_a_target_follow_the_same_picture_once_in_five_cycles() {
+    let mut network = create_crowd(100);
+    let mut labels = Vec::new();
+    for offset in 1..=5 {
+        let cycle = network.cycle + offset;
+        let [_, mut deferred] = list_rows(&mut network, cycle);
+        deferred.sort_by_key(|(_, track)| track.key);
+        for rows in deferred.chunk_by(|a, b| a.1.key == b.1.key) {
+            assert_eq!(rows.len(), 5);
+            labels.push(rows[0].1.key);
+        }
+    }
+    labels.sort();
+    labels.dedup();
+    assert_eq!(labels.len(), TARGET_COUNT);
+}
+
+#[test]
+fn a_redundant_source_alone_does_not_move_its_track_to_a_neighbour() {
+    let mut network = create_crowd(100);
+    let (last_picture, cycle) = (network.run_cycle(), network.cycle + 1);
+    let (reporter, track) = list_rows(&mut network, cycle)[1][0];
+    let label = track.key.get_label();
+    let estimate = Estimate {
+        domain: Domain::Surface,
+        position_m: [track.position_m[0] + 120.0, track.position_m[1]],
+        position_covariance: Covariance { xx: 400.0, xy: 0.0, yy: 400.0 },
+        velocity_variance: 1.0,
+        ..Estimate::default()
+    };
+    let members = vec![Member { reporter, number: None, ages: SourceAges::default() }];
+    let tracks = vec![ClusterTrack { label, estimate, members }];
+    network.registry.begin_cycle(cycle);
+    network.registry.add_report(&ClusterReport { cycle, origin: crate::network::ORIGIN, tracks });
+    let picture = network.registry.build_picture(cycle);
+    let [last, current] = [&last_picture, &picture]
+        .map(|picture| picture.tracks.iter().find(|track| Some(track.id) == label).unwrap());
+    assert_eq!((current.position, current.age_cycles), (last.position, 1));
+}
