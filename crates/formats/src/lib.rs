@@ -11,6 +11,7 @@ pub mod csv_table;
 pub mod geojson;
 mod identity_json;
 pub mod json;
+pub mod mavlink;
 pub mod native_feed;
 pub mod nmea;
 mod send_order;

@@ -1,4 +1,4 @@
-//! The `[feed.sensor]` table of a radar: what its CAT062 or TTM feed does not say.
+//! The `[feed.sensor]` table of a radar: what its ASTERIX or NMEA feed does not say.
 
 use std::ops::RangeInclusive;
 
@@ -15,7 +15,7 @@ const MISSED_SCAN_LIMIT: f64 = 3.0;
 const MIN_TIMEOUT_S: f64 = 1.5;
 use trackmesh_formats::asterix::DataSource;
 
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SensorConfig {
     pub range_km: f64,
@@ -30,6 +30,8 @@ pub struct SensorConfig {
     pub measures_altitude: Option<bool>,
     /// The latitude and the longitude of a fixed site. NMEA positions are then ignored.
     pub position: Option<[f64; 2]>,
+    /// The height of the antenna above sea level, which corrects slant ranges.
+    pub height_m: Option<f64>,
     /// The true direction of relative bearing 0 at a fixed site. NMEA headings are then ignored.
     pub heading_deg: Option<f64>,
     /// The domain of a track that has neither an altitude nor the surface flag.
@@ -38,7 +40,7 @@ pub struct SensorConfig {
     pub clock: TimeBase,
     #[serde(default)]
     pub relative_course_from: CourseReference,
-    /// The only CAT062 sender to accept. Without it, all.
+    /// The only ASTERIX sender to accept. Without it, all.
     pub source: Option<DataSource>,
     /// The only TTM sender to accept: an IP address, a tag block source or a talker.
     pub sender: Option<String>,
@@ -131,6 +133,45 @@ impl NativeConfig {
     }
 }
 
+/// The `[feed.sensor]` table of a node without a sensor. The keys are those of `SensorConfig`.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlatformConfig {
+    pub position: Option<[f64; 2]>,
+    pub position_sender: Option<String>,
+    pub manual_position: ManualPosition,
+    pub clock: TimeBase,
+}
+
+impl PlatformConfig {
+    pub fn check_ranges(&self) -> Result<(), ConfigError> {
+        check_position(self.position)
+    }
+
+    /// Returns the settings of a sensor that watches no domain.
+    pub fn to_sensor_config(&self) -> SensorConfig {
+        SensorConfig {
+            // In a radio message, a range of 0 means that the node has no position.
+            range_km: 0.001,
+            scan_period_s: 1.0,
+            domains: Some(Vec::new()),
+            position: self.position,
+            position_sender: self.position_sender.clone(),
+            manual_position: self.manual_position,
+            clock: self.clock,
+            ..SensorConfig::default()
+        }
+    }
+}
+
+fn check_position(position: Option<[f64; 2]>) -> Result<(), ConfigError> {
+    let [lat_deg, lon_deg] = position.unwrap_or_default();
+    check_values([
+        ("position latitude", lat_deg, -90.0..=90.0),
+        ("position longitude", lon_deg, -180.0..=180.0),
+    ])
+}
+
 fn check_profile(
     scan_period_s: f64,
     latency_s: f64,
@@ -151,11 +192,10 @@ fn check_profile(
 impl SensorConfig {
     pub fn check_ranges(&self) -> Result<(), ConfigError> {
         check_profile(self.scan_period_s, self.latency_s, self.domains.as_deref())?;
-        let [lat_deg, lon_deg] = self.position.unwrap_or_default();
+        check_position(self.position)?;
         check_values([
             ("range_km", self.range_km, 0.1..=1000.0),
-            ("position latitude", lat_deg, -90.0..=90.0),
-            ("position longitude", lon_deg, -180.0..=180.0),
+            ("height_m", self.height_m.unwrap_or(0.0), -500.0..=20_000.0),
             ("heading_deg", self.heading_deg.unwrap_or(0.0), 0.0..=360.0),
             ("errors.range_sigma_m", self.errors.range_sigma_m, 0.1..=1e4),
             ("errors.bearing_sigma_deg", self.errors.bearing_sigma_deg, 0.001..=20.0),

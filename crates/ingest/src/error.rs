@@ -2,7 +2,10 @@
 
 use trackmesh_types::{FeedFault, TrackNumber};
 
-use trackmesh_formats::{asterix::AsterixError, nmea::NmeaError};
+use trackmesh_formats::{
+    asterix::{AsterixError, DataSource},
+    nmea::NmeaError,
+};
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum SensorError {
@@ -26,8 +29,11 @@ pub enum SensorError {
         "the feed has too many senders or tracks; select one with feed.sensor.source or feed.sensor.sender"
     )]
     Capacity,
-    #[error("a target comes as TLL or TTD, which are not read; set the radar to send TTM")]
-    UnsupportedTarget,
+    #[error(
+        "{0} sends plots without a track number, and Trackmesh forms no tracks from plots; connect \
+         the output of the sensor's tracker"
+    )]
+    Plots(DataSource),
     #[error(
         "target {number} has status L and keeps moving; if the radar marks the targets that match \
          AIS in this way, as radar_pi does, set feed.sensor.lost_status_is_tracked = true"
@@ -41,7 +47,7 @@ impl SensorError {
         match self {
             Self::Asterix(_) => FeedFault::UndecodableData,
             Self::Nmea(_) | Self::LostTargetMoves { .. } => FeedFault::TargetsRejected,
-            Self::UnsupportedTarget => FeedFault::UnsupportedData,
+            Self::Plots(_) => FeedFault::PlotsWithoutTracks,
             Self::Missing { cause, .. } => *cause,
             Self::Time { offset_s, .. } if *offset_s > 0.0 => FeedFault::ClockAhead,
             Self::Time { .. } => FeedFault::StaleData,

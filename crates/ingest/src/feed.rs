@@ -51,6 +51,11 @@ impl TrackFeed {
         }
     }
 
+    /// Replaces the NMEA decoder of `Channel::Navigation`.
+    pub fn set_navigation_decoder(&mut self, decoder: Box<dyn Decoder>) {
+        self.decoders[Channel::Navigation as usize].0 = decoder;
+    }
+
     /// Applies each usable message of `chunk`, and returns the first error.
     pub fn add_chunk(
         &mut self,
@@ -98,10 +103,11 @@ impl TrackFeed {
 
     /// Ends the tracks that have timed out, and returns the state of each sensor.
     pub fn take_outputs(&mut self, now: UnixTime) -> Vec<SensorOutput> {
-        let surroundings =
-            Surroundings { clock: &self.clock, own_ship: &self.own_ship, senders: &self.senders };
-        let sensors = self.sensors.iter_mut().enumerate();
-        sensors.map(|(index, sensor)| sensor.take_output(now, index, surroundings)).collect()
+        let (clock, own_ship, senders) = (&self.clock, &self.own_ship, &self.senders);
+        let take_output = |(sensor_index, sensor): (_, &mut Sensor)| {
+            sensor.take_output(now, Surroundings { clock, own_ship, senders, sensor_index })
+        };
+        self.sensors.iter_mut().enumerate().map(take_output).collect()
     }
 
     /// The start of the last message of a backlog must not join the first live bytes.
@@ -180,6 +186,9 @@ impl TrackFeed {
                 self.senders.record_message(now, key, timeout_s).stabilization =
                     Some((now, motion));
             }
+            Content::Site(site) => {
+                self.senders.record_message(now, key, timeout_s).site = Some(site)
+            }
             Content::Status { .. } | Content::End { .. } => {
                 self.senders.record_message(now, key, timeout_s);
                 self.apply_lasting_statements(&message);
@@ -220,8 +229,8 @@ impl TrackFeed {
                 observation.time_of_day_s,
             );
         }
-        let surroundings =
-            Surroundings { clock: &self.clock, own_ship: &self.own_ship, senders: &self.senders };
+        let (clock, own_ship, senders) = (&self.clock, &self.own_ship, &self.senders);
+        let surroundings = Surroundings { clock, own_ship, senders, sensor_index: index };
         self.sensors[index].apply_target(now, &key, content, is_nogo, surroundings)
     }
 

@@ -25,6 +25,9 @@ pub enum SenderKey {
         names: SenderNames,
     },
     Asterix(DataSource),
+    Mavlink {
+        system_id: u8,
+    },
     /// The input is too damaged to name one.
     Unknown,
 }
@@ -54,6 +57,8 @@ pub enum Content {
     },
     /// A sign of life that states the reference of true vectors: the water, or else the ground.
     Stabilization(Option<WaterMotion>),
+    /// The position that the sender states for its own antenna.
+    Site(GeoPoint),
     /// A sender with a higher `rank` displaces one with a lower.
     Navigation {
         navigation: Navigation,
@@ -116,6 +121,12 @@ pub enum Motion {
     Ground([f64; 2]),
     /// With north at the sensor. It is relative to own ship, or else to the `Content::Stabilization`.
     Polar { speed_mps: f64, course_deg: f64, is_relative: bool },
+    /// It is estimated from the positions of the track.
+    Unknown,
+}
+
+impl Content {
+    pub const SIGN_OF_LIFE: Self = Self::Status { is_nogo: None, renumbering_bit: None };
 }
 
 impl Observation {
@@ -140,11 +151,19 @@ impl Observation {
 }
 
 impl SenderKey {
-    /// Returns whether `name` is absent, or is the IP address, the tag block source or the talker.
+    /// Returns whether `name` is absent, or is the IP address, the tag block source, the talker or
+    /// the MAVLink system ID.
     pub(crate) fn matches_name(&self, name: Option<&str>) -> bool {
-        let (Self::Nmea { host, names }, Some(name)) = (self, name) else { return true };
-        host.is_some_and(|host| name.parse() == Ok(host))
-            || [&names.source, &names.talker].iter().any(|own| own.eq_ignore_ascii_case(name))
+        match (self, name) {
+            (Self::Nmea { host, names }, Some(name)) => {
+                host.is_some_and(|host| name.parse() == Ok(host))
+                    || [&names.source, &names.talker]
+                        .iter()
+                        .any(|own| own.eq_ignore_ascii_case(name))
+            }
+            (Self::Mavlink { system_id }, Some(name)) => name.parse() == Ok(*system_id),
+            _ => true,
+        }
     }
 
     /// One radar can use several talkers.

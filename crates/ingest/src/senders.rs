@@ -1,7 +1,7 @@
 //! The devices that send to one feed, and which sensor each of them is.
 
 use trackmesh_formats::nmea::WaterMotion;
-use trackmesh_types::UnixTime;
+use trackmesh_types::{GeoPoint, UnixTime};
 
 use crate::message::SenderKey;
 
@@ -25,6 +25,8 @@ pub struct Sender {
     pub renumbering_bit: Option<bool>,
     /// The last `Content::Stabilization`, with its arrival time.
     pub stabilization: Option<(UnixTime, Option<WaterMotion>)>,
+    /// The last `Content::Site`.
+    pub site: Option<GeoPoint>,
 }
 
 impl Sender {
@@ -83,6 +85,7 @@ impl Senders {
             nogo_time: None,
             renumbering_bit: None,
             stabilization: None,
+            site: None,
         });
         self.senders.len() - 1
     }
@@ -92,6 +95,13 @@ impl Senders {
         let sender =
             self.senders.iter().find(|sender| sender.sensor_index == Some(sensor_index))?;
         Some(now.seconds_since(sender.last_message_time))
+    }
+
+    /// Returns the site that the sender of a sensor has stated. The sensor of an empty sky has no
+    /// sender yet, and takes the site of the first one.
+    pub fn find_site(&self, sensor_index: usize) -> Option<GeoPoint> {
+        let own = self.senders.iter().find(|sender| sender.sensor_index == Some(sensor_index));
+        own.or(self.senders.iter().find(|sender| sender.site.is_some()))?.site
     }
 
     /// Makes `key` the sender of a sensor, in place of any other.

@@ -91,7 +91,10 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
     };
     let role = match &config.feed {
         Some(feed) => RoleSetup::Radar {
-            feed: feed::add_unit_track(feed::open_feed(config.id, feed)?, config.unit.as_ref()),
+            feed: feed::add_unit_track(
+                feed::open_feed(config.id, feed, &config.transponders)?,
+                config.unit.as_ref(),
+            ),
         },
         None => {
             let directory = config.get_archive_directory();
@@ -146,7 +149,9 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
     }
     daemon.set_credentials(credentials);
     daemon.keep_settings(settings);
-    for receiver in &config.transponders {
+    let is_in_feed =
+        |receiver| config.feed.as_ref().is_some_and(|feed| feed.carries_receiver(receiver));
+    for receiver in config.transponders.iter().filter(|&receiver| !is_in_feed(receiver)) {
         daemon.add_input(feed::open_transponder_feed(receiver)?);
     }
     tracing::info!(

@@ -1,13 +1,15 @@
-//! The addresses of sensors and displays.
+//! The addresses of displays.
 
-use std::{fmt, net::SocketAddr, str::FromStr};
+use std::{
+    fmt,
+    net::{SocketAddr, ToSocketAddrs},
+    str::FromStr,
+};
 
 use anyhow::Context;
-use serde::Deserialize;
 
-/// `udp://ADDRESS:PORT`, or `tcp://ADDRESS:PORT` of a server to which Trackmesh connects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+/// `udp://HOST:PORT`, or `tcp://HOST:PORT` of a server to which Trackmesh connects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
     Udp(SocketAddr),
     Tcp(SocketAddr),
@@ -23,21 +25,22 @@ impl FromStr for Endpoint {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let parse = || match text.to_lowercase().split_once("://")? {
-            ("udp", address) => address.parse().ok().map(Self::Udp),
-            ("tcp", address) => address.parse().ok().map(Self::Tcp),
-            _ => None,
+        let format_error = || format!("{text:?} is not udp://HOST:PORT or tcp://HOST:PORT");
+        let lowercase_text = text.to_lowercase();
+        let (create_endpoint, address): (fn(_) -> _, _) = match lowercase_text.split_once("://") {
+            Some(("udp", address)) => (Self::Udp, address),
+            Some(("tcp", address)) => (Self::Tcp, address),
+            _ => anyhow::bail!(format_error()),
         };
-        parse().with_context(|| format!("{text:?} is not udp://IP:PORT or tcp://IP:PORT"))
+        resolve_address(address).map(create_endpoint).with_context(format_error)
     }
 }
 
-impl TryFrom<String> for Endpoint {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> anyhow::Result<Self> {
-        text.parse()
-    }
+/// Blocks while it resolves the name in `HOST:PORT`. It prefers an IPv4 address.
+pub fn resolve_address(address: &str) -> anyhow::Result<SocketAddr> {
+    let addresses =
+        address.to_socket_addrs().with_context(|| format!("cannot resolve {address:?}"))?;
+    addresses.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address:?} has no address"))
 }
 
 impl fmt::Display for Endpoint {

@@ -119,10 +119,12 @@ pub enum FeedFault {
     ClockAhead = 11,
     #[error("the sensor scans more slowly than feed.sensor.scan_period_s states")]
     SlowScan = 12,
+    #[error("the sensor sends plots without tracks; connect the output of its tracker")]
+    PlotsWithoutTracks = 13,
 }
 
 impl FeedFault {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::NoData,
         Self::UndecodableData,
         Self::UnsupportedData,
@@ -135,6 +137,7 @@ impl FeedFault {
         Self::AmbiguousSender,
         Self::ClockAhead,
         Self::SlowScan,
+        Self::PlotsWithoutTracks,
     ];
 
     /// Returns whether the sensor still watches its area.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use trackmesh_types::{Covariance, GeoPoint, Identity, METRES_PER_DEGREE};
 
 use super::{
-    common::{AsterixError, DataSource, TIME_UNIT_S},
+    common::{AsterixError, CATEGORY_TRACKS, DataSource, decode_source},
     identity::{self, AIRCRAFT_DATA_380, IDENTIFICATION_245, MODE_3A_060, SPECIAL_PURPOSE},
     layout::{ACCURACIES, AGES, Fields, join_fields},
+    values::*,
 };
 
 // Field reference numbers of a record.
@@ -37,20 +38,20 @@ const GEOMETRIC_ALTITUDE_SIGMA: usize = 4;
 const BAROMETRIC_ALTITUDE_SIGMA: usize = 5;
 const VELOCITY_SIGMAS: usize = 6;
 
-// The byte index and the mask of the flags of I062/080.
-const MON: (usize, u8) = (0, 0x80);
-const MRH: (usize, u8) = (0, 0x20);
-const CNF: (usize, u8) = (0, 0x02);
-const SIM: (usize, u8) = (1, 0x80);
-const TSE: (usize, u8) = (1, 0x40);
-const TSB: (usize, u8) = (1, 0x20);
-const CST: (usize, u8) = (3, 0x80);
-const PSR: (usize, u8) = (3, 0x40);
-const SSR: (usize, u8) = (3, 0x20);
-const MDS: (usize, u8) = (3, 0x10);
-const ADS: (usize, u8) = (3, 0x08);
-const FPLT: (usize, u8) = (4, 0x02);
-const SFC: (usize, u8) = (5, 0x10);
+// The flags of I062/080.
+const MON: Flag = (0, 0x80);
+const MRH: Flag = (0, 0x20);
+const CNF: Flag = (0, 0x02);
+const SIM: Flag = (1, 0x80);
+const TSE: Flag = (1, 0x40);
+const TSB: Flag = (1, 0x20);
+const CST: Flag = (3, 0x80);
+const PSR: Flag = (3, 0x40);
+const SSR: Flag = (3, 0x20);
+const MDS: Flag = (3, 0x10);
+const ADS: Flag = (3, 0x08);
+const FPLT: Flag = (4, 0x02);
+const SFC: Flag = (5, 0x10);
 /// The source of I062/130, in the first byte.
 const SRC_MASK: u8 = 0x1c;
 
@@ -61,8 +62,6 @@ const AGE_UNIT_S: f64 = 0.25;
 /// The value of an age that is this large or larger.
 pub const MAX_AGE_S: f64 = 63.75;
 const ALTITUDE_RANGE_M: [f64; 2] = [-1500.0 * 0.3048, 150_000.0 * 0.3048];
-const GEOMETRIC_ALTITUDE_UNIT_M: f64 = 6.25 * 0.3048;
-const FLIGHT_LEVEL_UNIT_M: f64 = 25.0 * 0.3048;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TrackStatus {
@@ -144,8 +143,9 @@ pub struct SystemTrack {
 }
 
 pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
-    let [sac, sic] = fields.get_array(SOURCE_010).ok_or(AsterixError::MissingItem("010"))?;
-    let number = fields.get_array(NUMBER_040).ok_or(AsterixError::MissingItem("040"))?;
+    let source = decode_source(CATEGORY_TRACKS, fields)?;
+    let number =
+        fields.get_array(NUMBER_040).ok_or(AsterixError::MissingItem(CATEGORY_TRACKS, "040"))?;
     let get_pair = |number, unit| Some(split_pair(fields.get_slice(number)?, read_signed, unit));
     let position = get_pair(POSITION_105, ANGLE_UNIT_DEG)
         .map(|[lat_deg, lon_deg]| GeoPoint { lat_deg, lon_deg });
@@ -161,10 +161,10 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
     };
     let description = Some(identity::decode_description(fields)).filter(|d| !d.is_empty());
     Ok(SystemTrack {
-        source: DataSource { sac, sic },
+        source,
         number: u16::from_be_bytes(number),
         status: decode_status(fields.get_slice(STATUS_080).unwrap_or_default()),
-        time_of_day_s: fields.get_slice(TIME_070).map(|bytes| read_unsigned(bytes) * TIME_UNIT_S),
+        time_of_day_s: fields.get_slice(TIME_070).map(read_time_of_day_s),
         position,
         cartesian_position_m: get_pair(CARTESIAN_POSITION_100, LENGTH_UNIT_M),
         velocity_mps: get_pair(VELOCITY_185, SPEED_UNIT_MPS),
@@ -189,10 +189,6 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
             .filter(is_known),
         identity: description.map(|description| Identity { transponder: None, description }.into()),
     })
-}
-
-fn has_flag(status: &[u8], (index, mask): (usize, u8)) -> bool {
-    status.get(index).is_some_and(|byte| byte & mask != 0)
 }
 
 fn decode_status(bytes: &[u8]) -> TrackStatus {
@@ -268,20 +264,6 @@ fn decode_covariance(accuracies: &Fields<'_>, position: Option<GeoPoint>) -> Opt
     let root_m = accuracies.get_slice(POSITION_COVARIANCE).map_or(0.0, read_signed) * LENGTH_UNIT_M;
     let xy = (root_m * root_m.abs()).clamp(-east_m * north_m, east_m * north_m);
     Some(Covariance { xx: east_m * east_m, xy, yy: north_m * north_m })
-}
-
-fn read_unsigned(bytes: &[u8]) -> f64 {
-    bytes.iter().fold(0.0, |value, &byte| value * 256.0 + f64::from(byte))
-}
-
-fn read_signed(bytes: &[u8]) -> f64 {
-    let (value, modulus) = (read_unsigned(bytes), 256f64.powi(bytes.len() as i32));
-    if value >= modulus / 2.0 { value - modulus } else { value }
-}
-
-fn split_pair(bytes: &[u8], read: fn(&[u8]) -> f64, unit: f64) -> [f64; 2] {
-    let (first, second) = bytes.split_at(bytes.len() / 2);
-    [read(first) * unit, read(second) * unit]
 }
 
 pub(super) fn encode_time(time_of_day_s: f64) -> Vec<u8> {

@@ -2,7 +2,7 @@
 
 use super::{
     cat062::encode_time,
-    common::{AsterixError, DataSource},
+    common::{AsterixError, CATEGORY_SERVICE, DataSource, decode_source},
     layout::{Fields, join_fields},
 };
 
@@ -42,11 +42,10 @@ pub struct ServiceStatus {
 }
 
 pub(super) fn decode_record(fields: &Fields<'_>) -> Result<ServiceStatus, AsterixError> {
-    let [sac, sic] = fields.get_array(SOURCE_010).ok_or(AsterixError::ServiceLayout)?;
     let [status, report] = [STATUS_040, REPORT_050].map(|n| fields.get_array(n).map(|[byte]| byte));
     let report = report.filter(|r| STOP_REPORTS.contains(r) || START_REPORTS.contains(r));
     Ok(ServiceStatus {
-        source: DataSource { sac, sic },
+        source: decode_source(CATEGORY_SERVICE, fields)?,
         is_nogo: (status.map(|status| status & NOGO_MASK >= STATUS_NOT_CONNECTED))
             .or(report.map(|report| STOP_REPORTS.contains(&report))),
         renumbering_bit: status.map(|status| status & STATUS_RENUMBERING != 0),

@@ -2,7 +2,10 @@
 
 use trackmesh_types::{Description, Distress, Identity, TransponderId};
 
-use super::layout::{AIRCRAFT_DATA, Fields, PLAN, join_fields};
+use super::{
+    layout::{AIRCRAFT_DATA, Fields, PLAN, join_fields},
+    values::{SQUAWK_MASK, read_squawk},
+};
 
 // Field reference numbers of a record.
 pub const MODE_3A_060: usize = 9;
@@ -16,9 +19,6 @@ const AIRCRAFT_ADDRESS: usize = 1;
 const AIRCRAFT_IDENTIFICATION: usize = 2;
 const PLAN_CALLSIGN: usize = 2;
 
-/// The flags of I062/060 for a code that is not validated, or garbled.
-const UNRELIABLE_CODE_MASK: u16 = 0xC000;
-const CODE_MASK: u16 = 0o7777;
 /// STI of I062/245: a callsign that the target has not sent as such.
 const STI_NOT_DOWNLINKED: u8 = 0x40;
 const STI_INVALID: u8 = 0xC0;
@@ -39,16 +39,15 @@ pub fn decode_description(fields: &Fields<'_>) -> Description {
         get_subfield(PLAN_390, PLAN, PLAN_CALLSIGN).map(|b| String::from_utf8_lossy(b).into()),
     ];
     let mut callsigns = callsigns.iter().flatten().map(|text| Description::clean_text(text));
-    let code = fields.get_array(MODE_3A_060).map(u16::from_be_bytes);
     Description {
         callsign: callsigns.find(|callsign| !callsign.is_empty()).unwrap_or_default(),
-        squawk: code.filter(|code| code & UNRELIABLE_CODE_MASK == 0).map(|code| code & CODE_MASK),
+        squawk: fields.get_array(MODE_3A_060).and_then(read_squawk),
         ..Description::default()
     }
 }
 
 /// The characters of ICAO Annex 10 have 6 bits, and are letters, digits and the space.
-fn decode_text(bytes: &[u8]) -> String {
+pub fn decode_text(bytes: &[u8]) -> String {
     let bits = bytes.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
     let decode_character = |index| match (bits >> (6 * index)) as u8 & 0x3f {
         code @ 1..=26 => char::from(code | 0x40),
@@ -67,7 +66,7 @@ fn encode_text(text: &str) -> Option<Vec<u8>> {
 }
 
 pub fn encode_mode_3a(identity: &Identity) -> Option<Vec<u8>> {
-    identity.description.squawk.map(|code| (code & CODE_MASK).to_be_bytes().to_vec())
+    identity.description.squawk.map(|code| (code & SQUAWK_MASK).to_be_bytes().to_vec())
 }
 
 /// A ship without a callsign has the start of its name.

@@ -70,9 +70,11 @@ pub const ACCURACIES: &[Layout] =
 const MEASUREMENT: &[Layout] = &[Fixed(2), Fixed(4), Fixed(2), Fixed(2), Fixed(2), Fixed(1)];
 
 const FIELDS_PER_BYTE: usize = 7;
+/// That of CAT021, which has the longest profile.
+const MAX_FIELD_NUMBER: usize = 49;
 
 /// The bytes of each field of a record or a compound item, by field reference number.
-pub struct Fields<'a>([Option<&'a [u8]>; RECORD.len() + 1]);
+pub struct Fields<'a>([Option<&'a [u8]>; MAX_FIELD_NUMBER + 1]);
 
 impl<'a> Fields<'a> {
     /// Takes a field specification and its fields from the start of `bytes`.

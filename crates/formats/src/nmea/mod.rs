@@ -4,16 +4,21 @@ mod error;
 mod fields;
 mod framer;
 mod sentence;
+mod target_data;
 mod vector;
 
 pub use framer::{Framer, Line};
 
-pub(crate) use self::sentence::{KNOT_MPS, split_line};
 pub use self::{
     error::NmeaError,
     sentence::{
         Navigation, SenderNames, Sentence, Target, WaterMotion, is_target_line, parse_sentence,
         read_sender_names, read_tracked_number,
     },
+    target_data::PackedTarget,
     vector::{add_vectors, convert_polar},
+};
+pub(crate) use self::{
+    fields::NAUTICAL_MILE_M,
+    sentence::{KNOT_MPS, split_line},
 };

@@ -5,12 +5,13 @@ use trackmesh_types::GeoPoint;
 use super::{
     error::NmeaError,
     fields::{Fields, MAGNITUDE_RANGE, NAUTICAL_MILE_M},
+    target_data::{PackedTarget, parse_packed_targets},
     vector::add_vectors,
 };
 
 pub(crate) const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Sentence {
     Target(Target),
     /// `state` is set if the sentence has a valid one, at a range above 0.
@@ -18,8 +19,14 @@ pub enum Sentence {
         number: u16,
         state: Option<Target>,
     },
-    /// A target in TLL or TTD, which are not read.
-    UnsupportedTarget,
+    /// TLL. `position` is `None` for a lost target.
+    TargetPosition {
+        number: u16,
+        position: Option<GeoPoint>,
+        time_of_day_s: Option<f64>,
+    },
+    /// TTD.
+    PackedTargets(Vec<PackedTarget>),
     /// A radar is running: RSD, HBT, or a target that is being acquired.
     RadarStatus,
     /// OSD: own ship as the radar sees it. `water_motion` is set if the radar is sea stabilized.
@@ -98,30 +105,38 @@ pub fn read_sender_names(line: &[u8]) -> SenderNames {
     SenderNames { source: to_text(source), talker: to_text(body.get(..2)) }
 }
 
+fn has_formatter(line: &[u8], expected: &[u8; 3]) -> bool {
+    let formatter = split_line(line).and_then(|(_, body)| body.get(2..5));
+    formatter.is_some_and(|formatter| formatter.eq_ignore_ascii_case(expected))
+}
+
 /// Returns whether `line` has the address of a target, however invalid the rest is.
 pub fn is_target_line(line: &[u8]) -> bool {
-    let formatter = split_line(line).and_then(|(_, body)| body.get(2..5));
-    formatter.is_some_and(|formatter| formatter.eq_ignore_ascii_case(b"TTM"))
+    [b"TTM", b"TLL", b"TTD"].iter().any(|formatter| has_formatter(line, formatter))
 }
 
 /// Returns the number of an intact TTM with status T, however invalid its other fields are.
 pub fn read_tracked_number(line: &[u8]) -> Option<u16> {
-    let body = str::from_utf8(check_framing(line).ok().filter(|_| is_target_line(line))?).ok()?;
+    let body =
+        str::from_utf8(check_framing(line).ok().filter(|_| has_formatter(line, b"TTM"))?).ok()?;
     let fields = Fields(body.split(',').map(str::trim).collect());
     fields.get_text(1).parse().ok().filter(|_| fields.get_text(12).eq_ignore_ascii_case("T"))
 }
 
 /// Parses one line. Anything before the start character, such as a tag block, is skipped.
 pub fn parse_sentence(line: &[u8]) -> Result<Sentence, NmeaError> {
-    let body = String::from_utf8_lossy(check_framing(line)?).to_ascii_uppercase();
+    let text = String::from_utf8_lossy(check_framing(line)?);
+    let body = text.to_ascii_uppercase();
     let fields = Fields(body.split(',').map(str::trim).collect());
     let address = fields.get_text(0);
     // An address that starts with P is proprietary, and can end like a standard one: PGRMC.
     let formatter = address.get(2..).filter(|_| !address.starts_with('P')).unwrap_or_default();
     match formatter {
         "TTM" => parse_target(&fields),
-        "TLL" if matches!(fields.get_text(8), "L" | "Q") => Ok(Sentence::Other),
-        "TLL" | "TTD" => Ok(Sentence::UnsupportedTarget),
+        "TLL" => parse_target_position(&fields),
+        "TTD" => {
+            parse_packed_targets(&Fields(text.split(',').collect())).map(Sentence::PackedTargets)
+        }
         "RSD" => Ok(Sentence::RadarStatus),
         "HBT" if address == "RAHBT" && fields.get_text(2) == "A" => Ok(Sentence::RadarStatus),
         "OSD" => parse_own_ship(&fields),
@@ -227,6 +242,19 @@ fn parse_target(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
         "Q" => Ok(Sentence::RadarStatus),
         _ => Err(fields.build_error(12)),
     }
+}
+
+/// A plotter sends the position of its cursor or of a mark without a number or a status.
+fn parse_target_position(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
+    let position = match fields.get_text(8) {
+        _ if fields.get_text(1).is_empty() => return Ok(Sentence::Other),
+        "T" => Some(fields.parse_position(2)?),
+        "L" => None,
+        "Q" => return Ok(Sentence::RadarStatus),
+        _ => return Ok(Sentence::Other),
+    };
+    let number = fields.get_text(1).parse().map_err(|_| fields.build_error(1))?;
+    Ok(Sentence::TargetPosition { number, position, time_of_day_s: fields.parse_time_of_day(7) })
 }
 
 fn parse_target_state(number: u16, fields: &Fields<'_>) -> Result<Target, NmeaError> {

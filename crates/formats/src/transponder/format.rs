@@ -9,4 +9,8 @@ pub enum TransponderFormat {
     Ais,
     /// The text that ADS-B decoders serve on port 30003.
     BaseStation,
+    /// ASTERIX CAT021, editions 2.1 to 2.7.
+    Cat021,
+    #[serde(rename = "cat021-0.26")]
+    LegacyCat021,
 }

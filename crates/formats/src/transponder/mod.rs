@@ -8,6 +8,7 @@ mod format;
 mod position;
 mod transmission;
 
+pub(crate) use self::position::convert_position;
 pub use self::{
     ais::AisDecoder,
     base_station::decode_base_station_line,

@@ -1,4 +1,4 @@
-//! What one AIS message or BaseStation line states.
+//! What one AIS message, BaseStation line or CAT021 record states.
 
 use trackmesh_types::{Description, Distress, Fix, TransponderId, UnixTime};
 
@@ -21,6 +21,8 @@ pub enum ReceiverStamp {
     Utc { time: UnixTime, resolution_s: f64 },
     /// A date and a time in an unstated time zone, read as if they were UTC.
     Local(UnixTime),
+    /// Seconds since UTC midnight.
+    TimeOfDay(f64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,8 +18,7 @@ use trackmesh_runtime::{
     config::{DEFAULT_SPOOL_LIMIT_BYTES, DEFAULT_STALE_LIMIT, SPOOL_DIRECTORY},
     daemon::{Daemon, DaemonSetup, RoleSetup, register_reload_signal},
     deployment::get_api_thread_count,
-    endpoint::Endpoint,
-    feed::{FeedConfig, TransponderConfig, open_feed, open_transponder_feed},
+    feed::{FeedConfig, InputEndpoint, TransponderConfig, open_feed, open_transponder_feed},
     keys, memory,
 };
 use trackmesh_types::{Boot, Instant, NodeId, Role};
@@ -59,7 +58,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     } else {
         let listen = plan.placement.get_bind_address(id, Port::Feed).into();
         RoleSetup::Radar {
-            feed: open_feed(id, &FeedConfig::Native { listen, sensor: Default::default() })?,
+            feed: open_feed(id, &FeedConfig::Native { listen, sensor: Default::default() }, &[])?,
         }
     };
     let is_reload_requested = register_reload_signal()?;
@@ -106,7 +105,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         false => Credentials::Radar(fleet_key.issue_unit_key(id)),
     });
     for format in FORMATS.into_iter().filter(|_| plan.receivers.contains(&id)) {
-        let input = Endpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
+        let input = InputEndpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
         let config = TransponderConfig {
             format,
             input,

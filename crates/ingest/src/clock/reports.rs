@@ -56,6 +56,9 @@ impl ReportClock {
                 self.remove_zone_offset(now, time, measure_lag_s(time))?
             }
             ReceiverStamp::Local(time) => measure_lag_s(time),
+            ReceiverStamp::TimeOfDay(time_s) => {
+                clock.measure_lag_s(now, Stamp::TimeOfDay(time_s), known_base)
+            }
         };
         Some(age_s.max(0.0))
     }

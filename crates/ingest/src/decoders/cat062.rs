@@ -7,7 +7,7 @@ use trackmesh_formats::asterix::{
 };
 use trackmesh_types::{Domain, FeedFault, UnixTime};
 
-use super::interface::Decoder;
+use super::{datagram::report_datagram_error, interface::Decoder};
 use crate::{
     chunk::Chunk,
     config::SensorConfig,
@@ -16,12 +16,12 @@ use crate::{
 };
 
 /// The altitude that a tracker can state for a ship.
-const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
+pub(super) const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
 /// The largest height of a ship above the ellipsoid, from which the sea is up to 106 m away.
 const MAX_SHIP_ELLIPSOID_HEIGHT_M: f64 = 110.0;
 /// A track without a record for this long has ended at any scan period.
-const TRACK_TIMEOUT_S: f64 = 40.0;
-const MAX_TRACK_COUNT: usize = 1 << 17;
+pub(super) const TRACK_TIMEOUT_S: f64 = 40.0;
+pub(super) const MAX_TRACK_COUNT: usize = 1 << 17;
 
 pub struct Cat062Decoder {
     expects_ships: bool,
@@ -140,23 +140,8 @@ impl Decoder for Cat062Decoder {
     fn decode_chunk(&mut self, now: UnixTime, chunk: Chunk<'_>, messages: &mut Vec<Message>) {
         let mut emit =
             |sender, content| messages.push(Message { sender, port: 0, arrival: now, content });
-        let records = match asterix::decode_datagram(chunk.bytes) {
-            Err(error) if error.is_in_tracks(chunk.bytes) => {
-                return emit(
-                    SenderKey::Unknown,
-                    Content::Invalid { number: None, error: error.into() },
-                );
-            }
-            Err(error) => {
-                emit(SenderKey::Unknown, Content::Ignored { cause: FeedFault::UndecodableData });
-                return emit(SenderKey::Unknown, Content::Error(error.into()));
-            }
-            Ok(records) => records,
-        };
-        if records.is_empty() {
-            emit(SenderKey::Unknown, Content::Ignored { cause: FeedFault::UnsupportedData });
-        }
-        for record in records {
+        let result = asterix::decode_datagram(chunk.bytes);
+        for record in report_datagram_error(result, chunk.bytes, 62, &mut emit) {
             match record {
                 Record::Track(track) => self.decode_track(now, &track, |content| {
                     emit(SenderKey::Asterix(track.source), content)

@@ -2,7 +2,13 @@
 //! `FeedConfig`.
 
 mod cat062;
+mod datagram;
 mod interface;
+mod mavlink;
+mod monosensor;
 mod nmea;
 
-pub use self::{cat062::Cat062Decoder, interface::Decoder, nmea::NmeaDecoder};
+pub use self::{
+    cat062::Cat062Decoder, interface::Decoder, mavlink::MavlinkDecoder,
+    monosensor::MonosensorDecoder, nmea::NmeaDecoder,
+};

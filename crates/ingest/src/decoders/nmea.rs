@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_formats::nmea::{self, Framer, Line, Sentence, Target};
+use trackmesh_formats::nmea::{self, Framer, Line, PackedTarget, Sentence, Target};
 use trackmesh_types::{FeedFault, UnixTime};
 
 use super::interface::Decoder;
@@ -14,15 +14,27 @@ use crate::{
 };
 
 const RADAR_TALKER: &str = "RA";
-const SIGN_OF_LIFE: Content = Content::Status { is_nogo: None, renumbering_bit: None };
 /// A target with status L that has moved this often is still being tracked.
 const MIN_LOST_MOVE_COUNT: u8 = 3;
+/// Exceeds two of the slowest scans.
+const PREFERENCE_TIMEOUT_S: f64 = 30.0;
+const MAX_DEVICE_COUNT: usize = 4 * crate::MAX_SENSOR_COUNT;
+
+/// Of a radar that sends its targets in several sentences, only the greatest is used.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum TargetSentence {
+    Tll,
+    Ttd,
+    Ttm,
+}
 
 pub struct NmeaDecoder {
     framer: Framer,
     is_lost_status_tracked: bool,
     /// The last state of each target with status L, and how often it has changed since status T.
     lost_targets: BTreeMap<u16, ([f64; 2], u8)>,
+    /// The greatest recent sentence of each device, and when it last arrived.
+    preferences: Vec<(SenderKey, TargetSentence, UnixTime)>,
 }
 
 fn convert_target(target: Target) -> Content {
@@ -35,12 +47,29 @@ fn convert_target(target: Target) -> Content {
     )
 }
 
+fn convert_packed_target(target: PackedTarget) -> Content {
+    match target {
+        PackedTarget::Lost { number } => Content::End { number },
+        PackedTarget::Unlocated { number } => Content::Held { number },
+        PackedTarget::Tracked { number, range_m, bearing_deg, motion, is_motion_relative } => {
+            let position = Position::Polar { range_m, bearing_deg, is_from_heading: false };
+            let motion = motion.map_or(Motion::Unknown, |[speed_mps, course_deg]| Motion::Polar {
+                speed_mps,
+                course_deg,
+                is_relative: is_motion_relative,
+            });
+            Content::Observation(Observation::new(number, position, motion).into())
+        }
+    }
+}
+
 impl NmeaDecoder {
     pub fn new(config: &SensorConfig) -> Self {
         Self {
             framer: Framer::default(),
             is_lost_status_tracked: config.lost_status_is_tracked,
             lost_targets: BTreeMap::new(),
+            preferences: Vec::new(),
         }
     }
 
@@ -52,6 +81,7 @@ impl NmeaDecoder {
         let mut emit =
             |content| messages.push(Message { sender: sender.clone(), port, arrival, content });
         match nmea::parse_sentence(&line.bytes) {
+            Ok(sentence) if self.is_superseded(arrival, &sender, &sentence) => {}
             Ok(Sentence::Target(target)) => {
                 self.lost_targets.remove(&target.number);
                 emit(convert_target(target));
@@ -66,10 +96,17 @@ impl NmeaDecoder {
                     emit(Content::Error(SensorError::LostTargetMoves { number }));
                 }
             }
-            Ok(Sentence::UnsupportedTarget) => {
-                emit(Content::Invalid { number: None, error: SensorError::UnsupportedTarget })
+            Ok(Sentence::TargetPosition { number, position: Some(point), time_of_day_s }) => {
+                let observation =
+                    Observation::new(number, Position::Geodetic(point), Motion::Unknown);
+                emit(Content::Observation(Observation { time_of_day_s, ..observation }.into()));
             }
-            Ok(Sentence::RadarStatus) => emit(SIGN_OF_LIFE),
+            Ok(Sentence::TargetPosition { number, .. }) => emit(Content::End { number }),
+            Ok(Sentence::PackedTargets(targets)) => {
+                emit(Content::SIGN_OF_LIFE);
+                targets.into_iter().map(convert_packed_target).for_each(emit);
+            }
+            Ok(Sentence::RadarStatus) => emit(Content::SIGN_OF_LIFE),
             Ok(Sentence::OwnShip { navigation, water_motion }) => {
                 // The velocity of OSD can be a sum of a log and a guess of the current.
                 emit(Content::Navigation { navigation, rank: 0 });
@@ -78,7 +115,7 @@ impl NmeaDecoder {
             Ok(Sentence::Navigation(navigation)) => {
                 emit(Content::Navigation { navigation, rank: 1 });
                 if is_radar_talker {
-                    emit(SIGN_OF_LIFE);
+                    emit(Content::SIGN_OF_LIFE);
                 }
             }
             Ok(Sentence::Other) => emit(Content::Ignored { cause: FeedFault::UnsupportedData }),
@@ -93,6 +130,25 @@ impl NmeaDecoder {
                 emit(Content::Error(error.into()));
             }
         }
+    }
+
+    /// Records `sentence`, and returns whether its device also sends the targets in a greater one.
+    fn is_superseded(&mut self, now: UnixTime, sender: &SenderKey, sentence: &Sentence) -> bool {
+        let kind = match sentence {
+            Sentence::Target(_) | Sentence::TargetLost { .. } => TargetSentence::Ttm,
+            Sentence::PackedTargets(targets) if !targets.is_empty() => TargetSentence::Ttd,
+            Sentence::TargetPosition { .. } => TargetSentence::Tll,
+            _ => return false,
+        };
+        self.preferences.retain(|(key, preferred, time)| {
+            now.seconds_since(*time) <= PREFERENCE_TIMEOUT_S
+                && (*preferred > kind || !key.is_same_device(sender))
+        });
+        let is_superseded = self.preferences.iter().any(|(key, ..)| key.is_same_device(sender));
+        if !is_superseded && self.preferences.len() < MAX_DEVICE_COUNT {
+            self.preferences.push((sender.clone(), kind, now));
+        }
+        is_superseded
     }
 
     fn count_lost_moves(&mut self, target: Target) -> u8 {

@@ -118,8 +118,20 @@ impl Sensor {
                 age_s.max(self.build_profile().compute_coasting_age_s() + MAX_LEAD_S)
             }
         };
-        let track =
-            geometry::locate_target(&self.config, surroundings, sender, observation, time, age_s)?;
+        let (config, velocities) = (&self.config, &mut self.tracks.velocities);
+        let Some(track) = geometry::locate_target(
+            config,
+            surroundings,
+            sender,
+            observation,
+            time,
+            age_s,
+            velocities,
+        )?
+        else {
+            self.tracks.hold_track(now, number);
+            return Ok(());
+        };
         if observation.is_first && self.tracks.is_older(number, track.time) {
             self.tracks.end_track(number);
         }
@@ -133,8 +145,8 @@ impl Sensor {
                 || observation.age == PlotAge::Coasting(age_s),
             description: observation.description.as_ref(),
         };
-        let result =
-            self.tracks.update_track(now, surroundings.own_ship.get_last_position(), update);
+        let [_, last_position] = surroundings.find_sensor_positions(&self.config, now);
+        let result = self.tracks.update_track(now, last_position, update);
         let (previous_time, track) = result.ok_or(SensorError::Capacity)?;
         self.has_barometric_altitude |=
             observation.is_altitude_barometric && track.altitude_m.is_some();
@@ -164,13 +176,8 @@ impl Sensor {
         self.config.compute_track_timeout_s() + FEED_TIMEOUT_MARGIN_S
     }
 
-    pub fn take_output(
-        &mut self,
-        now: UnixTime,
-        index: usize,
-        surroundings: Surroundings<'_>,
-    ) -> SensorOutput {
-        let Surroundings { clock, own_ship, senders } = surroundings;
+    pub fn take_output(&mut self, now: UnixTime, surroundings: Surroundings<'_>) -> SensorOutput {
+        let Surroundings { clock, senders, sensor_index: index, .. } = surroundings;
         let profile = self.build_profile();
         // An end cannot be undone, so it allows for a scan that is slower than declared. The
         // tracks are stale meanwhile.
@@ -191,10 +198,9 @@ impl Sensor {
         };
         let mut tracks = self.tracks.take_tracks(now, &timeouts);
         tracks.iter_mut().for_each(|track| track.time = clock.to_wall_time(track.time));
-        let position = own_ship.find_position(now);
+        let [position, last_position] = surroundings.find_sensor_positions(&self.config, now);
         let liveness = senders.find_liveness(now, index, feed_timeout_s);
         let is_scan_slow = self.observer.estimate_scan_period_s() > Some(timeouts.displaced_s);
-        let last_position = position.or(own_ship.get_last_position());
         SensorOutput {
             unlocated_numbers: last_position
                 .map_or_else(|| self.tracks.list_unobserved_numbers(), |_| Vec::new()),
@@ -207,6 +213,8 @@ impl Sensor {
                 unobserved_numbers: self.tracks.list_unobserved_numbers(),
             }),
             fault: (self.health.find_fault(now, liveness, feed_timeout_s, self.config.latency_s))
+                // A node without a sensor expects no data.
+                .filter(|_| profile.domains.contains(Domain::Unknown))
                 .or(position.is_none().then_some(FeedFault::NoOwnPosition))
                 .or(is_scan_slow.then_some(FeedFault::SlowScan)),
             descriptions: self.tracks.list_descriptions(now),

@@ -4,5 +4,9 @@ mod continuity;
 mod description;
 mod lists;
 mod table;
+mod velocity;
 
-pub use self::table::{Timeouts, TrackTable, Update};
+pub use self::{
+    table::{Timeouts, TrackTable, Update},
+    velocity::VelocityEstimator,
+};

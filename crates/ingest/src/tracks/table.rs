@@ -12,6 +12,7 @@ use trackmesh_types::{
 use super::{
     continuity::{Evidence, measure_continuation_m},
     description::StatedDescription,
+    velocity::VelocityEstimator,
 };
 use crate::profile::{MAX_LATENCY_S, MAX_SCAN_INTERVAL_S};
 
@@ -61,6 +62,7 @@ pub struct Update<'a> {
 /// Its size is bounded by the 16-bit track numbers.
 #[derive(Default)]
 pub struct TrackTable {
+    pub velocities: VelocityEstimator,
     pub(super) entries: BTreeMap<EntryKey, Entry>,
     used_numbers: BTreeSet<TrackNumber>,
     /// How many tracks have ended under each number of the list.
@@ -187,6 +189,7 @@ impl TrackTable {
     /// If `number` names several targets, the one that is no longer updated times out soon.
     pub fn end_track(&mut self, number: u16) {
         self.unlocated_numbers.remove(&number);
+        self.velocities.remove_history(number);
         if let [key] = self.displace_tracks(number)[..] {
             self.remove_entry(key);
         }
@@ -194,6 +197,7 @@ impl TrackTable {
 
     pub fn end_all_tracks(&mut self) {
         self.unlocated_numbers.clear();
+        self.velocities = VelocityEstimator::default();
         self.remove_entries(|_, _| true);
     }
 
@@ -208,6 +212,7 @@ impl TrackTable {
             is_timed_out
         });
         self.timed_out_tracks.extend(timed_out_tracks);
+        self.velocities.remove_expired_histories(now);
         self.timed_out_tracks.retain(|_, track| {
             now.seconds_since(track.time) <= MAX_SCAN_INTERVAL_S + MAX_LATENCY_S
         });

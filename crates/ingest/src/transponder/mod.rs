@@ -5,6 +5,7 @@ mod memory;
 use std::{collections::BTreeMap, net::IpAddr};
 
 use trackmesh_formats::{
+    asterix::{AsterixError, Cat021Edition},
     nmea::Framer,
     transponder::{
         AisDecoder, DistressStatement, Transmission, TransponderError, TransponderFormat,
@@ -30,6 +31,8 @@ const EMERGENCY_SQUAWKS: [u16; 3] = [0o7500, 0o7600, 0o7700];
 pub enum ReceiverError {
     #[error(transparent)]
     Format(#[from] TransponderError),
+    #[error(transparent)]
+    Asterix(#[from] AsterixError),
     #[error(
         "over {MAX_LINES_PER_SECOND} lines arrive in a second; of the rest, only distress signals are used"
     )]
@@ -41,14 +44,15 @@ pub enum ReceiverError {
     TooOld { id: TransponderId, age_s: f64 },
 }
 
-enum LineDecoder {
+enum MessageDecoder {
     Ais(Framer, AisDecoder),
     BaseStation,
+    Cat021(&'static Cat021Edition),
 }
 
 pub struct TransponderInput {
     pub clock: Clock,
-    lines: LineDecoder,
+    decoder: MessageDecoder,
     time_base: TimeBase,
     receiver_clocks: BTreeMap<Option<IpAddr>, ReportClock>,
     memory: AddressMemory,
@@ -70,11 +74,13 @@ impl TransponderInput {
     pub fn new(format: TransponderFormat, time_base: TimeBase) -> Self {
         Self {
             clock: Clock::default(),
-            lines: match format {
+            decoder: match format {
                 TransponderFormat::Ais => {
-                    LineDecoder::Ais(Framer::default(), AisDecoder::default())
+                    MessageDecoder::Ais(Framer::default(), AisDecoder::default())
                 }
-                TransponderFormat::BaseStation => LineDecoder::BaseStation,
+                TransponderFormat::BaseStation => MessageDecoder::BaseStation,
+                TransponderFormat::Cat021 => MessageDecoder::Cat021(&Cat021Edition::CURRENT),
+                TransponderFormat::LegacyCat021 => MessageDecoder::Cat021(&Cat021Edition::LEGACY),
             },
             time_base,
             receiver_clocks: BTreeMap::new(),
@@ -96,16 +102,20 @@ impl TransponderInput {
             self.dropped_count += 1;
             return Err(ReceiverError::Flood);
         }
-        let results: Vec<_> = match &mut self.lines {
-            LineDecoder::Ais(framer, decoder) => {
+        let results: Vec<_> = match &mut self.decoder {
+            MessageDecoder::Ais(framer, decoder) => {
                 let lines = framer.add_bytes(now, chunk.address, chunk.bytes);
                 lines.iter().map(|line| decoder.decode_line(line)).collect()
             }
-            LineDecoder::BaseStation => {
+            MessageDecoder::BaseStation => {
                 let text = String::from_utf8_lossy(chunk.bytes);
                 let lines =
                     text.split_inclusive(['\r', '\n']).filter(|line| !line.trim().is_empty());
                 lines.map(decode_base_station_line).collect()
+            }
+            MessageDecoder::Cat021(edition) => {
+                let result = edition.decode_datagram(chunk.bytes).inspect_err(|_| self.rate.1 += 1);
+                result?.into_iter().map(Some).map(Ok).collect()
             }
         };
         self.rate.1 += u64::from(results.is_empty());

@@ -2,9 +2,11 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::json;
+use trackmesh_formats::{mavlink::MavlinkScanner, transponder::TransponderFormat};
 use trackmesh_ingest::Chunk;
+use trackmesh_types::GeoPoint;
 
-use crate::support::*;
+use crate::{mavlink, monosensor::*, support::*, target_sentences::*};
 
 fn mutate_bytes(mut bytes: Vec<u8>, edits: &[(usize, u8)]) -> Vec<u8> {
     for &(index, value) in edits {
@@ -42,6 +44,53 @@ proptest! {
             let _ = sensor.add_asterix_datagram(MIDNIGHT, &datagram);
         }
         assert_valid_list(&mut sensor);
+    }
+
+    #[test]
+    fn no_sensor_record_panics_or_gives_an_invalid_position(
+        noise in prop::collection::vec(any::<u8>(), 0..200),
+        edits in prop::collection::vec(any::<(usize, u8)>(), 0..5),
+    ) {
+        let mut sensors = [create_cat048_sensor(json!({"clock": "arrival"})), create_cat010_sensor()];
+        let mut formats = [TransponderFormat::Cat021, TransponderFormat::LegacyCat021].into_iter().cycle();
+        for valid in [build_cat034(1, SITE, 0), build_cat048(&[]), build_cat010(&[]), build_cat021(&[])] {
+            let block = [&[valid[0], 0, 3 + noise.len() as u8][..], &noise].concat();
+            for datagram in [mutate_bytes(valid, &edits), block] {
+                sensors.iter_mut().for_each(|sensor| _ = sensor.add_asterix_datagram(MIDNIGHT, &datagram));
+                let reports = formats.by_ref().take(2).flat_map(|format| decode_cat021(format, &datagram));
+                for fix in reports.filter_map(|report| report.fix) {
+                    prop_assert!(GeoPoint::from(fix.position).is_valid());
+                }
+            }
+        }
+        sensors.iter_mut().for_each(assert_valid_list);
+    }
+
+    #[test]
+    fn no_noise_hides_a_mavlink_frame(
+        noise in prop::collection::vec(any::<u8>(), 0..100),
+        edits in prop::collection::vec(any::<(usize, u8)>(), 1..5),
+    ) {
+        let (frame, mut scanner) = (mavlink::decode_hex(mavlink::VERSION_2), MavlinkScanner::default());
+        scanner.add_bytes(&[noise, mutate_bytes(frame.clone(), &edits)].concat());
+        prop_assert_eq!(scanner.add_bytes(&frame).pop().and_then(|it| it.navigation.position), Some(SITE));
+    }
+
+    #[test]
+    fn no_tll_or_ttd_panics_or_gives_an_invalid_track(
+        edits in prop::collection::vec((any::<usize>(), "[0-w,.é-]|NaN|inf|9{30}"), 0..4),
+        intervals_s in prop::array::uniform4(0.0..3.0),
+    ) {
+        for body in [build_tll(7, [900.0, 0.0], 'T'), build_ttd(&[build_structure(7, 4095, 4, true)])] {
+            let (mut sensor, mut seconds) = (create_fixed_sensor(), -6.0);
+            let mut parts: Vec<_> = body.chars().map(String::from).collect();
+            for (scan, interval_s) in intervals_s.into_iter().enumerate() {
+                edits.get(scan).inspect(|(index, text)| parts[index % body.len()] = text.clone());
+                seconds += interval_s;
+                let _ = add_sentences(&mut sensor, seconds, &[&parts.concat()]);
+            }
+            assert_valid_list(&mut sensor);
+        }
     }
 
     #[test]

@@ -153,7 +153,7 @@ fn each_unusable_feed_has_its_cause() {
         (&[], Some(NoData)),
         (&["HEHDT,x,T"], Some(UndecodableData)),
         (&["AIVDM,1,1,,A,0,0"], Some(UnsupportedData)),
-        (&[FIX, status, position], Some(UnsupportedData)),
+        (&[FIX, status, &position.replace("6301", "x")], Some(TargetsRejected)),
         (&[FIX, "GPGSV,1,1,0"], Some(OtherSenderOnly)),
         (&[FIX, status, "RATTM,7,1,90,T,0,0,T,,,X,,T"], Some(TargetsRejected)),
         (&[FIX, "RATTM,7,1,90,R,0,0,T,,,N,,T"], Some(NoOwnMotion)),

@@ -5,6 +5,7 @@ use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_ingest::{
     Channel, Chunk, SensorError, SensorOutput, TrackFeed,
     clock::TimeBase,
+    config::SensorConfig,
     decoders::{Cat062Decoder, Decoder, NmeaDecoder},
     message::Message,
     transponder::{ReceiverError, TransponderInput},
@@ -100,6 +101,16 @@ pub fn create_sensor(mut settings: Value) -> Sensor {
     settings["range_km"] = json!(20);
     settings["scan_period_s"] = json!(2);
     Sensor::new(settings)
+}
+
+pub fn create_sensor_with(
+    mut settings: Value,
+    create_decoder: fn(&SensorConfig) -> Box<dyn Decoder>,
+) -> Sensor {
+    (settings["range_km"], settings["scan_period_s"]) = (json!(20), json!(2));
+    let config = serde_json::from_value(settings).unwrap();
+    let decoder = create_decoder(&config);
+    Sensor { feed: TrackFeed::new(config, decoder), descriptions: Vec::new() }
 }
 
 pub fn create_fixed_sensor() -> Sensor {

@@ -3,11 +3,12 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use anyhow::{Context, ensure};
+use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_replication::MAX_MEMBER_COUNT;
 use trackmesh_types::{Alignment, Role};
 
 use super::{Config, RadioConfig, host::is_conflicting};
-use crate::{endpoint::Endpoint, feed::FeedConfig};
+use crate::feed::{FeedConfig, InputEndpoint};
 
 const RATE_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 const MAX_OFFSET_M: f32 = 100e3;
@@ -92,21 +93,30 @@ fn check_alignment(config: &Config) -> anyhow::Result<()> {
 fn check_transponders(config: &Config) -> anyhow::Result<()> {
     let feed_inputs = config.feed.as_ref().map(FeedConfig::list_endpoints).unwrap_or_default();
     for (index, receiver) in config.transponders.iter().enumerate() {
-        let (input, key) = (receiver.input, format!("transponders[{index}]"));
-        let is_shared = |other: &Endpoint| match (input, *other) {
-            (Endpoint::Udp(own), Endpoint::Udp(other)) => {
+        let (input, key) = (&receiver.input, format!("transponders[{index}]"));
+        let is_shared = |other: &InputEndpoint| match (input, other) {
+            (&InputEndpoint::Udp(own), &InputEndpoint::Udp(other)) => {
                 is_conflicting(own, other) && !own.ip().is_multicast()
+            }
+            (InputEndpoint::Serial { path, .. }, InputEndpoint::Serial { path: other, .. }) => {
+                path == other
             }
             _ => false,
         };
         ensure!(
-            !feed_inputs.iter().any(is_shared),
-            "{key}.input {input} has the port of [feed]; give it its own"
+            config.feed.as_ref().is_some_and(|feed| feed.carries_receiver(receiver))
+                || !feed_inputs.iter().any(is_shared),
+            "{key}.input {input} has the port of [feed]; give it its own, or repeat the NMEA input exactly for AIS"
         );
-        let mut earlier = config.transponders[..index].iter().map(|other| other.input);
+        let mut earlier = config.transponders[..index].iter().map(|other| &other.input);
         ensure!(
-            !earlier.any(|other| other == input || is_shared(&other)),
+            !earlier.any(|other| other == input || is_shared(other)),
             "{key}.input {input} repeats an earlier input"
+        );
+        ensure!(
+            matches!(receiver.format, TransponderFormat::Ais | TransponderFormat::BaseStation)
+                || matches!(input, InputEndpoint::Udp(_)),
+            "{key}.input {input} must be udp:// for CAT021"
         );
         ensure!(
             receiver.multicast_interface.is_none() || input.is_ipv4_multicast(),
@@ -141,7 +151,10 @@ fn check_link(table: &str, rate_mbit_s: f64, mtu_bytes: usize) -> anyhow::Result
 
 fn check_root(config: &Config) -> anyhow::Result<()> {
     let replica_count = config.replicas.len();
-    ensure!(replica_count > 0, "a radar needs a [feed] table, and a root needs replicas");
+    ensure!(
+        replica_count > 0,
+        "a radar needs a [feed] table, and a root needs replicas; a node without a sensor has feed.format = \"none\""
+    );
     ensure!(
         replica_count <= MAX_MEMBER_COUNT,
         "replicas has {replica_count} IDs, and the limit is {MAX_MEMBER_COUNT}"

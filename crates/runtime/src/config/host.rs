@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{bail, ensure};
 
 use super::{Config, paths::resolve_path};
-use crate::{endpoint::Endpoint, feed::FeedConfig};
+use crate::feed::{FeedConfig, InputEndpoint};
 
 impl Config {
     /// If the addresses of both nodes put them on one host, checks that they can run side by side.
@@ -38,9 +38,10 @@ impl Config {
     /// Returns the UDP addresses of the inputs that no other socket can share.
     fn list_unicast_inputs(&self) -> impl Iterator<Item = SocketAddr> {
         let feed_inputs = self.feed.iter().flat_map(FeedConfig::list_endpoints);
-        let inputs = feed_inputs.chain(self.transponders.iter().map(|receiver| receiver.input));
+        let inputs =
+            feed_inputs.chain(self.transponders.iter().map(|receiver| receiver.input.clone()));
         inputs.filter_map(|input| match input {
-            Endpoint::Udp(address) if !address.ip().is_multicast() => Some(address),
+            InputEndpoint::Udp(address) if !address.ip().is_multicast() => Some(address),
             _ => None,
         })
     }

@@ -80,8 +80,8 @@ pub(super) fn parse_keywords(text: &str) -> anyhow::Result<Spanned<DeTable<'_>>>
 }
 
 /// The keys, in any table, whose value is a keyword in any letter case.
-pub(super) const KEYWORD_KEYS: [&str; 5] =
-    ["clustering", "format", "domain", "clock", "relative_course_from"];
+pub(super) const KEYWORD_KEYS: [&str; 6] =
+    ["clustering", "format", "navigation_format", "domain", "clock", "relative_course_from"];
 
 fn lowercase_keywords(table: &mut DeTable<'_>) {
     for (key, value) in table.iter_mut() {

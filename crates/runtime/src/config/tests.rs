@@ -99,7 +99,21 @@ fn each_error_names_its_key() {
         (format!("{RADAR}[api]\nlisten = \"0.0.0.0:80\""), "needs api.token_file"),
         (add_receivers(RADAR, &["udp://0.0.0.0:7410"]), "transponders[0].input udp://0.0.0.0:7410"),
         (add_receivers(ROOT, &["tcp://192.0.2.9:1"; 2]), "transponders[1].input"),
-        (add_receivers(ROOT, &["192.0.2.9:1"]), "is not udp://IP:PORT"),
+        (add_receivers(ROOT, &["192.0.2.9:1"]), "is not udp://HOST:PORT"),
+        (add_receivers(ROOT, &["tcp://192.0.2.300:1"]), "is not udp://HOST:PORT"),
+        (add_receivers(ROOT, &["serial:///dev/ttyS0"]), "serial:///PATH?baud=RATE"),
+        (add_receivers(ROOT, &["serial:///dev/ttyS0?baud=4801"]), "baud rate 4801 is not one of"),
+        (
+            add_receivers(
+                ROOT,
+                &["serial:///dev/ttyS0?baud=4800", "serial:///dev/ttyS0?baud=9600"],
+            ),
+            "repeats an earlier input",
+        ),
+        (
+            add_receivers(ROOT, &["tcp://ais:1"]).replace("AIS", "cat021"),
+            "must be udp:// for CAT021",
+        ),
         (ROOT.replace("[1, 2, 3]", "[1, 2, 3, 4, 5, 6]"), "replicas has 6 IDs"),
         (ROOT.replace("[1, 2, 3]", "[1, 2, 4]"), "backbone.addresses lacks replica 4"),
         (ROOT.replace("id = 2", "id = 9"), "replicas lacks id 9"),

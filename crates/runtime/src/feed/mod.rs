@@ -1,83 +1,33 @@
 //! The inputs through which a sensor hands its tracks to a radar node.
 
+mod chunker;
+mod config;
+mod input_endpoint;
 #[cfg(test)]
 mod input_tests;
 mod interface;
 mod native;
 mod port;
+mod resolver;
 mod sensor;
+mod serial;
 mod stream;
 mod transponders;
 mod unit;
 
-use std::net::SocketAddr;
-
-use anyhow::ensure;
-use serde::Deserialize;
-use trackmesh_ingest::{
-    config::NativeConfig,
-    decoders::{Cat062Decoder, Decoder, NmeaDecoder},
-};
+use trackmesh_ingest::decoders::{Cat062Decoder, Decoder, MonosensorDecoder, NmeaDecoder};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, NodeId, Now, UnixTime};
 
 use self::sensor::SensorFeed;
 pub use self::{
+    config::{FeedConfig, SensorFeedConfig},
+    input_endpoint::InputEndpoint,
     interface::Feed,
-    sensor::SensorFeedConfig,
     transponders::{TransponderConfig, open_transponder_feed},
     unit::add_unit_track,
 };
-use crate::{endpoint::Endpoint, socket::Descriptors};
-
-/// The `[feed]` table of a radar.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(tag = "format", rename_all = "lowercase", deny_unknown_fields)]
-pub enum FeedConfig {
-    /// The datagrams of `trackmesh_formats::native_feed`.
-    Native {
-        listen: SocketAddr,
-        #[serde(default)]
-        sensor: NativeConfig,
-    },
-    /// ASTERIX CAT062.
-    Cat062(SensorFeedConfig),
-    /// NMEA 0183 TTM.
-    Ttm(SensorFeedConfig),
-}
-
-impl FeedConfig {
-    pub fn list_endpoints(&self) -> Vec<Endpoint> {
-        match self {
-            Self::Native { listen, .. } => vec![Endpoint::Udp(*listen)],
-            Self::Cat062(feed) | Self::Ttm(feed) => {
-                feed.navigation.into_iter().chain([feed.input]).collect()
-            }
-        }
-    }
-
-    pub fn check_rules(&self, id: NodeId) -> anyhow::Result<()> {
-        let feed = match self {
-            Self::Native { sensor, .. } => return Ok(sensor.check_ranges()?),
-            Self::Cat062(feed) | Self::Ttm(feed) => feed,
-        };
-        feed.sensor.check_ranges()?;
-        feed.check_further_ids(id)?;
-        ensure!(feed.navigation != Some(feed.input), "feed.navigation equals feed.input");
-        if let Self::Cat062(_) = self {
-            ensure!(matches!(feed.input, Endpoint::Udp(_)), "a cat062 feed.input must be udp://");
-            ensure!(
-                feed.navigation.is_some() || feed.sensor.position.is_some(),
-                "a cat062 feed needs feed.navigation or feed.sensor.position"
-            );
-            ensure!(
-                feed.sensor.sender.is_none(),
-                "a cat062 feed takes feed.sensor.source, not sender"
-            );
-        }
-        Ok(())
-    }
-}
+use crate::socket::Descriptors;
 
 /// All inputs of one node.
 impl Feed for Vec<Box<dyn Feed>> {
@@ -102,14 +52,27 @@ impl Feed for Vec<Box<dyn Feed>> {
     }
 }
 
-/// `id` is that of the node.
-pub fn open_feed(id: NodeId, config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {
-    let (feed, decoder): (_, Box<dyn Decoder>) = match config {
+/// `id` is that of the node. The feed also reads those of `receivers` that `config` carries.
+pub fn open_feed(
+    id: NodeId,
+    config: &FeedConfig,
+    receivers: &[TransponderConfig],
+) -> anyhow::Result<Box<dyn Feed>> {
+    let open_sensor = |feed, decoder: Box<dyn Decoder>| SensorFeed::open(id, feed, decoder);
+    let mut feed = match config {
         FeedConfig::Native { listen, sensor } => {
             return Ok(Box::new(native::NativeFeed::bind(*listen, sensor)?));
         }
-        FeedConfig::Cat062(feed) => (feed, Box::new(Cat062Decoder::new(&feed.sensor))),
-        FeedConfig::Ttm(feed) => (feed, Box::new(NmeaDecoder::new(&feed.sensor))),
-    };
-    Ok(Box::new(SensorFeed::open(id, feed, decoder)?))
+        FeedConfig::Cat062(feed) => open_sensor(feed, Box::new(Cat062Decoder::new(&feed.sensor))),
+        FeedConfig::Cat048(feed) => {
+            open_sensor(feed, Box::new(MonosensorDecoder::for_cat048(&feed.sensor)))
+        }
+        FeedConfig::Cat010(feed) => {
+            open_sensor(feed, Box::new(MonosensorDecoder::for_cat010(&feed.sensor)))
+        }
+        FeedConfig::Ttm(feed) => open_sensor(feed, Box::new(NmeaDecoder::new(&feed.sensor))),
+        FeedConfig::None(feed) => SensorFeed::open_platform(id, feed),
+    }?;
+    receivers.iter().filter(|r| config.carries_receiver(r)).for_each(|r| feed.add_receiver(r));
+    Ok(Box::new(feed))
 }

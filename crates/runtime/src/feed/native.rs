@@ -12,7 +12,7 @@ use trackmesh_node::Input;
 use trackmesh_types::{FeedFault, Instant, Now, UnixTime};
 
 use super::{interface::Feed, port::Port};
-use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
+use crate::{log_limit::LogLimit, socket::Descriptors};
 
 /// The longest time between two polls while the feed has a fault, or is dated by arrival.
 const POLL_INTERVAL: Duration = Duration::from_millis(1200);
@@ -32,7 +32,7 @@ pub struct NativeFeed {
 impl NativeFeed {
     pub fn bind(address: SocketAddr, config: &NativeConfig) -> anyhow::Result<Self> {
         Ok(Self {
-            port: Port::open(Endpoint::Udp(address), None).context("cannot open the feed")?,
+            port: Port::open_udp(address, None).context("cannot open the feed")?,
             input: ListInput::new(config.clock),
             lists: ListReceiver::new(config.clone()),
             is_dated_by_arrival: config.clock == TimeBase::Arrival,

@@ -1,7 +1,7 @@
-//! A non-blocking input: a UDP socket, a multicast group, or a TCP connection.
+//! A non-blocking input: a UDP socket, a multicast group, a TCP connection or a serial port.
 
 use std::{
-    net::{IpAddr, Ipv4Addr, UdpSocket},
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
     os::fd::{AsFd, BorrowedFd},
 };
 
@@ -9,9 +9,10 @@ use nix::{ifaddrs::getifaddrs, sys::socket::SockaddrStorage};
 use trackmesh_ingest::Chunk;
 use trackmesh_types::Instant;
 
-use super::stream::LineStream;
+use super::{
+    chunker::Framing, input_endpoint::InputEndpoint, serial::SerialPort, stream::TcpInput,
+};
 use crate::{
-    endpoint::Endpoint,
     multicast::{MulticastMembership, bind_input_socket},
     socket::{BatchReceiver, Datagram, MAX_DATAGRAM_BYTES},
 };
@@ -19,7 +20,8 @@ use crate::{
 pub enum Port {
     Udp(UdpSocket, BatchReceiver),
     Multicast(MulticastMembership, BatchReceiver),
-    Tcp(LineStream),
+    Tcp(TcpInput),
+    Serial(SerialPort),
 }
 
 /// Returns whether a socket that is bound to `address` receives broadcasts, of which each listener
@@ -52,12 +54,26 @@ fn receive_datagrams(
 }
 
 impl Port {
+    /// `framing` applies to a stream.
+    pub fn open(
+        endpoint: &InputEndpoint,
+        multicast_interface: Option<Ipv4Addr>,
+        framing: Framing,
+    ) -> anyhow::Result<Self> {
+        match endpoint.clone() {
+            InputEndpoint::Udp(address) => Self::open_udp(address, multicast_interface),
+            InputEndpoint::Tcp(server) => Ok(Self::Tcp(TcpInput::new(server, framing))),
+            InputEndpoint::Serial { path, baud } => {
+                SerialPort::new(path, baud, framing).map(Self::Serial)
+            }
+        }
+    }
+
     /// A multicast address is joined on `multicast_interface`, or on that of the routing table.
-    pub fn open(endpoint: Endpoint, multicast_interface: Option<Ipv4Addr>) -> anyhow::Result<Self> {
-        let address = match endpoint {
-            Endpoint::Udp(address) => address,
-            Endpoint::Tcp(address) => return Ok(Self::Tcp(LineStream::new(address))),
-        };
+    pub fn open_udp(
+        address: SocketAddr,
+        multicast_interface: Option<Ipv4Addr>,
+    ) -> anyhow::Result<Self> {
         let receiver = BatchReceiver::new(MAX_DATAGRAM_BYTES);
         Ok(match address.ip() {
             IpAddr::V4(group) if group.is_multicast() => Self::Multicast(
@@ -84,13 +100,18 @@ impl Port {
                 membership.renew_membership(now);
             }
             Self::Tcp(stream) => return stream.receive(now, was_paused, handle),
+            Self::Serial(port) => return port.receive(now, was_paused, handle),
         }
         Ok(())
     }
 
     /// Returns whether a stream has no connection, or may still get the backlog of its last one.
     pub fn is_interrupted(&self, now: Instant) -> bool {
-        matches!(self, Self::Tcp(stream) if stream.is_interrupted(now))
+        match self {
+            Self::Tcp(stream) => stream.is_interrupted(now),
+            Self::Serial(port) => port.get_descriptor().is_none(),
+            Self::Udp(..) | Self::Multicast(..) => false,
+        }
     }
 
     pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -98,6 +119,7 @@ impl Port {
             Self::Udp(socket, _) => Some(socket.as_fd()),
             Self::Multicast(membership, _) => membership.get_socket().map(AsFd::as_fd),
             Self::Tcp(stream) => stream.get_descriptor(),
+            Self::Serial(port) => port.get_descriptor(),
         }
     }
 }

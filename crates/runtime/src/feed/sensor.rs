@@ -3,65 +3,32 @@
 #[cfg(test)]
 mod clock_tests;
 
-use std::{collections::BTreeSet, net::Ipv4Addr};
+use std::net::Ipv4Addr;
 
-use anyhow::{Context, ensure};
-use serde::Deserialize;
+use anyhow::Context;
 use trackmesh_ingest::{
-    Channel, ListSchedule, MAX_SENSOR_COUNT, SensorOutput, TrackFeed, config::SensorConfig,
-    decoders::Decoder,
+    Channel, ListSchedule, SensorOutput, TrackFeed,
+    config::SensorConfig,
+    decoders::{Decoder, MavlinkDecoder, NmeaDecoder},
 };
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, NodeId, Now, UnixTime};
 
-use super::{interface::Feed, port::Port};
-use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
-
-/// By default, the further sensors of node 17 are the radars 10017, 20017 and so on.
-const FURTHER_ID_STEP: usize = 10_000;
-const MAX_NODE_ID: u16 = u16::MAX - 1;
-
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SensorFeedConfig {
-    pub input: Endpoint,
-    /// A second source of NMEA sentences, for own position and heading.
-    pub navigation: Option<Endpoint>,
-    /// The address of the interface on which to join a multicast `input` or `navigation`.
-    pub multicast_interface: Option<Ipv4Addr>,
-    /// The radar IDs of the second and further senders of targets, in place of the default ones.
-    #[serde(default)]
-    pub further_ids: Vec<NodeId>,
-    pub sensor: SensorConfig,
-}
-
-impl SensorFeedConfig {
-    /// Returns the radar ID of each sensor that the feed of node `id` can have.
-    fn list_radar_ids(&self, id: NodeId) -> Vec<NodeId> {
-        let derive_id = |index: usize| {
-            let offset = usize::from(id.0.saturating_sub(1)) + index * FURTHER_ID_STEP;
-            NodeId((offset % usize::from(MAX_NODE_ID)) as u16 + 1)
-        };
-        let mut ids = [&[id][..], &self.further_ids].concat();
-        ids.extend((ids.len()..MAX_SENSOR_COUNT).map(derive_id));
-        ids
-    }
-
-    pub fn check_further_ids(&self, id: NodeId) -> anyhow::Result<()> {
-        let ids = self.list_radar_ids(id);
-        ensure!(
-            ids.len() == MAX_SENSOR_COUNT
-                && BTreeSet::from_iter(&ids).len() == ids.len()
-                && self.further_ids.iter().all(|id| (1..=MAX_NODE_ID).contains(&id.0)),
-            "feed.further_ids must hold at most {} IDs in 1..={MAX_NODE_ID} that differ from each other, from id {id} and from the default IDs of later senders",
-            MAX_SENSOR_COUNT - 1
-        );
-        Ok(())
-    }
-}
+use super::{
+    chunker::Framing,
+    config::{NavigationFormat, PlatformFeedConfig, SensorFeedConfig},
+    input_endpoint::InputEndpoint,
+    interface::Feed,
+    port::Port,
+    transponders::{Receiver, TransponderConfig},
+};
+use crate::{log_limit::LogLimit, socket::Descriptors};
 
 pub struct SensorFeed {
+    /// Navigation is read first, so that a target finds the position that arrived with it.
     ports: Vec<(Channel, Port)>,
+    /// For each of `ports`, its endpoint, and the receiver of the AIS sentences on it.
+    receivers: Vec<(InputEndpoint, Option<Receiver>)>,
     feed: TrackFeed,
     schedule: ListSchedule,
     radar_ids: Vec<NodeId>,
@@ -77,25 +44,81 @@ impl SensorFeed {
         config: &SensorFeedConfig,
         decoder: Box<dyn Decoder>,
     ) -> anyhow::Result<Self> {
-        let navigation = config.navigation.map(|endpoint| (Channel::Navigation, endpoint));
-        let open_port = |(channel, endpoint)| {
-            let port = Port::open(endpoint, config.multicast_interface);
-            Ok((channel, port.context("cannot open the feed")?))
-        };
-        // Navigation is read first, so that a target finds the position that arrived with it.
-        let ports = navigation.into_iter().chain([(Channel::Tracks, config.input)]).map(open_port);
-        Ok(Self {
-            ports: ports.collect::<anyhow::Result<_>>()?,
-            feed: TrackFeed::new(config.sensor.clone(), decoder),
-            schedule: ListSchedule::new(config.sensor.scan_period_s),
-            radar_ids: config.list_radar_ids(id),
+        let mut feed = Self::new(config.list_radar_ids(id), config.sensor.clone(), decoder);
+        feed.open_navigation(
+            config.navigation.as_ref(),
+            config.navigation_format,
+            config.multicast_interface,
+        )?;
+        feed.open_port(Channel::Tracks, &config.input, config.multicast_interface, Framing::Lines)?;
+        Ok(feed)
+    }
+
+    /// Opens a feed whose lists have own position and no track.
+    pub fn open_platform(id: NodeId, config: &PlatformFeedConfig) -> anyhow::Result<Self> {
+        let sensor = config.sensor.to_sensor_config();
+        let decoder = Box::new(NmeaDecoder::new(&sensor));
+        let mut feed = Self::new(vec![id], sensor, decoder);
+        feed.open_navigation(
+            config.navigation.as_ref(),
+            config.navigation_format,
+            config.multicast_interface,
+        )?;
+        Ok(feed)
+    }
+
+    fn new(radar_ids: Vec<NodeId>, sensor: SensorConfig, decoder: Box<dyn Decoder>) -> Self {
+        Self {
+            ports: Vec::new(),
+            receivers: Vec::new(),
+            schedule: ListSchedule::new(sensor.scan_period_s),
+            feed: TrackFeed::new(sensor, decoder),
+            radar_ids,
             warmup_deadlines: Vec::new(),
             further_inputs: Vec::new(),
             log_limit: LogLimit::default(),
-        })
+        }
     }
 
-    fn read_ports(&mut self, now: Instant, time: UnixTime) {
+    fn open_navigation(
+        &mut self,
+        endpoint: Option<&InputEndpoint>,
+        format: NavigationFormat,
+        multicast_interface: Option<Ipv4Addr>,
+    ) -> anyhow::Result<()> {
+        let Some(endpoint) = endpoint else { return Ok(()) };
+        let framing = match format {
+            NavigationFormat::Nmea => Framing::Lines,
+            NavigationFormat::Mavlink => {
+                self.feed.set_navigation_decoder(Box::<MavlinkDecoder>::default());
+                Framing::Bytes
+            }
+        };
+        self.open_port(Channel::Navigation, endpoint, multicast_interface, framing)
+    }
+
+    fn open_port(
+        &mut self,
+        channel: Channel,
+        endpoint: &InputEndpoint,
+        multicast_interface: Option<Ipv4Addr>,
+        framing: Framing,
+    ) -> anyhow::Result<()> {
+        let port = Port::open(endpoint, multicast_interface, framing);
+        self.ports.push((channel, port.context("cannot open the feed")?));
+        self.receivers.push((endpoint.clone(), None));
+        Ok(())
+    }
+
+    /// Passes the input of the port with the endpoint of `config` to a transponder decoder too.
+    pub fn add_receiver(&mut self, config: &TransponderConfig) {
+        let entries = self.receivers.iter_mut().filter(|entry| entry.0 == config.input);
+        entries.for_each(|entry| entry.1 = Some(Receiver::new(config)));
+    }
+
+    /// Returns the inputs of the transponder receivers.
+    fn read_ports(&mut self, clocks: Now, time: UnixTime) -> Vec<Input<'static>> {
+        let (now, mut inputs) = (clocks.monotonic, Vec::new());
         let pause_s = self.schedule.measure_pause_s(now);
         if let Some(pause_s) = pause_s {
             self.feed.record_pause(time, pause_s);
@@ -105,12 +128,14 @@ impl SensorFeed {
                 tracing::warn!(%error, error_count, "cannot use feed input");
             }
         };
-        for (channel, port) in &mut self.ports {
+        for ((channel, port), (_, receiver)) in self.ports.iter_mut().zip(&mut self.receivers) {
             let result = port.receive(now, pause_s.is_some(), |chunk| {
                 self.feed
                     .add_chunk(time, *channel, chunk)
                     .unwrap_or_else(|error| log_error(&error));
+                receiver.iter_mut().for_each(|receiver| receiver.add_chunk(clocks, chunk));
             });
+            inputs.extend(receiver.iter_mut().flat_map(|r| r.take_inputs(clocks, port)));
             // After a timeout, the next connection is already open.
             if *channel == Channel::Tracks && (result.is_err() || port.is_interrupted(now)) {
                 self.feed.record_lost_input(time);
@@ -118,14 +143,14 @@ impl SensorFeed {
             result.unwrap_or_else(|error| log_error(&error));
         }
         self.feed.flush_input(time).unwrap_or_else(|error| log_error(&error));
+        inputs
     }
 }
 
 impl Feed for SensorFeed {
     fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
         let time = self.feed.clock.read_time(now);
-        self.read_ports(now.monotonic, time);
-        let mut inputs = Vec::new();
+        let mut inputs = Vec::from_iter(self.read_ports(now, time).into_iter().map(|it| (0, it)));
         for index in self.warmup_deadlines.len()..self.feed.count_sensors() {
             let until = now.monotonic + self.schedule.get_warmup_time();
             self.warmup_deadlines.push(until);
@@ -160,6 +185,8 @@ impl Feed for SensorFeed {
 
     fn set_clock_error(&mut self, error_s: f64) {
         self.feed.clock.error_s = error_s;
+        let receivers = self.receivers.iter_mut().filter_map(|entry| entry.1.as_mut());
+        receivers.for_each(|receiver| receiver.decoder.clock.error_s = error_s);
     }
 
     fn take_further_inputs(&mut self) -> Vec<(NodeId, Input<'static>)> {

@@ -1,4 +1,4 @@
-//! A TCP connection that delivers whole lines, and is opened again when it fails.
+//! A TCP connection that is opened again when it fails.
 
 use std::{
     io::{self, ErrorKind, Read},
@@ -12,7 +12,12 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use trackmesh_ingest::Chunk;
 use trackmesh_types::Instant;
 
-const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+use super::{
+    chunker::{Chunker, Framing},
+    resolver::Resolver,
+};
+
+pub const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// The server's kernel answers a keepalive probe even if it has nothing to send. Linux takes no less.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
 /// Two unanswered probes close the connection. Probes are not retransmitted, so one must not
@@ -23,18 +28,12 @@ const LINK_TIMEOUT: Duration = KEEPALIVE_PERIOD.saturating_mul(3);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A server with one queue for all connections sends its old lines on the new one, within this time.
 const BACKLOG_FLUSH_TIME: Duration = Duration::from_millis(300);
-/// NMEA allows 82 bytes. The rest is room for tag blocks and for senders that exceed the limit.
-const MAX_LINE_BYTES: usize = 1024;
 /// gpsd greets each client with this, and sends NMEA only after the request.
 const GPSD_BANNER: &[u8] = br#"{"class":"VERSION""#;
 const GPSD_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"nmea\":true};\n";
-const READ_BYTES: usize = 16 << 10;
+pub const READ_BYTES: usize = 16 << 10;
 /// Bounds one call, so that a flood cannot starve the timers.
-const MAX_READ_COUNT: usize = 64;
-
-fn is_line_end(byte: &u8) -> bool {
-    b"\r\n".contains(byte)
-}
+pub const MAX_READ_COUNT: usize = 64;
 
 /// The kernel reports `LINK_TIMEOUT` as the last routing error, if there was one.
 fn is_link_outage(error: &io::Error) -> bool {
@@ -42,24 +41,29 @@ fn is_link_outage(error: &io::Error) -> bool {
     matches!(errno, Some(Errno::ETIMEDOUT | Errno::EHOSTUNREACH | Errno::ENETUNREACH))
 }
 
-pub struct LineStream {
-    address: SocketAddr,
+pub struct TcpInput {
+    resolver: Resolver,
     socket: Option<Socket>,
+    address: Option<SocketAddr>,
+    is_established: bool,
     /// When to give up a silent connection, or to open the next one.
     deadline: Instant,
-    incomplete_line: Vec<u8>,
+    chunker: Chunker,
     is_gpsd: bool,
     /// `Instant::NEVER` from a link outage until the next connection is established.
     backlog_until: Instant,
 }
 
-impl LineStream {
-    pub fn new(address: SocketAddr) -> Self {
+impl TcpInput {
+    /// `server` is `HOST:PORT`.
+    pub fn new(server: String, framing: Framing) -> Self {
         Self {
-            address,
+            resolver: Resolver::new(server),
             socket: None,
+            address: None,
+            is_established: false,
             deadline: Instant(0),
-            incomplete_line: Vec::new(),
+            chunker: Chunker::new(framing),
             is_gpsd: false,
             backlog_until: Instant(0),
         }
@@ -82,28 +86,38 @@ impl LineStream {
         // Part of the backlog of a pause is in the server's buffers, which only a new connection empties.
         if was_paused && self.socket.is_some() {
             // The new connection makes an error of the old one irrelevant.
-            let _ = self.read_lines(now, |chunk| handle(Chunk { is_backlog: true, ..chunk }));
-            let backlog_until = self.backlog_until.max(now + BACKLOG_FLUSH_TIME);
-            *self = Self { backlog_until, ..Self::new(self.address) };
+            let _ = self.read_chunks(now, |chunk| handle(Chunk { is_backlog: true, ..chunk }));
+            self.backlog_until = self.backlog_until.max(now + BACKLOG_FLUSH_TIME);
+            self.close_connection(now);
         }
-        self.read_lines(now, handle).map_err(|error| {
-            let backlog_until =
-                if is_link_outage(&error) { Instant::NEVER } else { self.backlog_until };
-            *self =
-                Self { deadline: now + RECONNECT_DELAY, backlog_until, ..Self::new(self.address) };
+        self.read_chunks(now, handle).map_err(|error| {
+            if is_link_outage(&error) {
+                self.backlog_until = Instant::NEVER;
+            }
+            if !self.is_established {
+                self.resolver.discard_address();
+            }
+            self.close_connection(now + RECONNECT_DELAY);
             // A timeout limits the rate of attempts itself, and a delay would lose lines.
             if error.kind() == ErrorKind::TimedOut {
                 self.connect(now).ok();
             }
-            io::Error::new(error.kind(), format!("tcp://{}: {error}", self.address))
+            io::Error::new(error.kind(), format!("tcp://{}: {error}", self.resolver.server))
         })
     }
 
-    fn read_lines(&mut self, now: Instant, mut handle: impl FnMut(Chunk<'_>)) -> io::Result<()> {
+    fn close_connection(&mut self, reconnect_time: Instant) {
+        (self.socket, self.deadline) = (None, reconnect_time);
+        (self.is_established, self.is_gpsd) = (false, false);
+        self.chunker.discard_incomplete_line();
+    }
+
+    fn read_chunks(&mut self, now: Instant, mut handle: impl FnMut(Chunk<'_>)) -> io::Result<()> {
         let Some(socket) = &mut self.socket else {
             return if now < self.deadline { Ok(()) } else { self.connect(now) };
         };
-        if self.backlog_until == Instant::NEVER && socket.peer_addr().is_ok() {
+        self.is_established = self.is_established || socket.peer_addr().is_ok();
+        if self.backlog_until == Instant::NEVER && self.is_established {
             self.backlog_until = now + BACKLOG_FLUSH_TIME;
         }
         let mut buffer = [0; READ_BYTES];
@@ -114,38 +128,36 @@ impl LineStream {
                 result => result?,
             };
             self.deadline = now + SILENCE_TIMEOUT;
-            self.incomplete_line.extend(&buffer[..length]);
-            if let Some(end) = self.incomplete_line.iter().rposition(is_line_end) {
-                let lines = self.incomplete_line.drain(..=end);
-                if !self.is_gpsd && lines.as_slice().starts_with(GPSD_BANNER) {
+            self.chunker.add_bytes(&buffer[..length], |lines| {
+                if !self.is_gpsd && lines.starts_with(GPSD_BANNER) {
                     self.is_gpsd = true;
                     socket.send_with_flags(GPSD_REQUEST, MSG_NOSIGNAL)?;
                 }
-                let (address, is_backlog) = (Some(self.address), now < self.backlog_until);
+                let (address, is_backlog) = (self.address, now < self.backlog_until);
                 let mut handle_lines = |bytes: &[u8]| handle(Chunk { address, bytes, is_backlog });
                 match self.is_gpsd {
-                    true => (lines.as_slice().split_inclusive(|&byte| byte == b'\n'))
+                    true => (lines.split_inclusive(|&byte| byte == b'\n'))
                         .filter(|line| !line.starts_with(b"{"))
                         .for_each(handle_lines),
-                    false => handle_lines(lines.as_slice()),
+                    false => handle_lines(lines),
                 }
-            }
-            if self.incomplete_line.len() > MAX_LINE_BYTES {
-                return Err(io::Error::other(format!("a line exceeds {MAX_LINE_BYTES} bytes")));
-            }
+                Ok(())
+            })?;
         }
         if now >= self.deadline { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 
     fn connect(&mut self, now: Instant) -> io::Result<()> {
-        let domain = Domain::for_address(self.address);
+        self.address = self.resolver.poll_address()?;
+        let Some(address) = self.address else { return Ok(()) };
+        let domain = Domain::for_address(address);
         let socket = Socket::new(domain, Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_keepalive(
             &TcpKeepalive::new().with_time(KEEPALIVE_PERIOD).with_interval(KEEPALIVE_PERIOD),
         )?;
         socket.set_tcp_user_timeout(Some(LINK_TIMEOUT))?;
         // A read reports the outcome of a connection that is in progress.
-        if let Err(error) = socket.connect(&self.address.into())
+        if let Err(error) = socket.connect(&address.into())
             && error.raw_os_error() != Some(Errno::EINPROGRESS as i32)
         {
             return Err(error);
@@ -167,7 +179,7 @@ mod tests {
     use socket2::SockRef;
 
     use super::*;
-    use crate::{endpoint::Endpoint, feed::port::Port};
+    use crate::feed::{chunker::MAX_LINE_BYTES, port::Port};
 
     fn wait_for_input(port: &mut Port, now: Instant) -> io::Result<Vec<u8>> {
         let entry = PollFd::new(port.get_descriptor().unwrap(), PollFlags::POLLIN);
@@ -182,7 +194,8 @@ mod tests {
     #[test]
     fn a_stream_joins_split_lines_and_reconnects_after_each_failure() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut port = Port::open(Endpoint::Tcp(listener.local_addr().unwrap()), None).unwrap();
+        let mut port =
+            Port::Tcp(TcpInput::new(listener.local_addr().unwrap().to_string(), Framing::Lines));
         let accept_connection = |port: &mut Port, now| {
             port.receive(now, false, |_| panic!("no input expected")).unwrap();
             listener.accept().unwrap().0
@@ -211,7 +224,8 @@ mod tests {
 
     fn open_connection() -> (TcpListener, Port, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut port = Port::open(Endpoint::Tcp(listener.local_addr().unwrap()), None).unwrap();
+        let mut port =
+            Port::Tcp(TcpInput::new(listener.local_addr().unwrap().to_string(), Framing::Lines));
         port.receive(Instant(0), false, |_| {}).unwrap();
         let server = listener.accept().unwrap().0;
         (listener, port, server)

@@ -5,12 +5,12 @@ use std::{net::Ipv4Addr, time::Duration};
 use anyhow::Context;
 use serde::Deserialize;
 use trackmesh_formats::transponder::TransponderFormat;
-use trackmesh_ingest::{clock::TimeBase, transponder::TransponderInput};
+use trackmesh_ingest::{Chunk, clock::TimeBase, transponder::TransponderInput};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 
-use super::{interface::Feed, port::Port};
-use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
+use super::{chunker::Framing, input_endpoint::InputEndpoint, interface::Feed, port::Port};
+use crate::{log_limit::LogLimit, socket::Descriptors};
 
 /// A poll without input opens a TCP connection again, and shows that the process was not paused.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,53 +22,50 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
 #[serde(deny_unknown_fields)]
 pub struct TransponderConfig {
     pub format: TransponderFormat,
-    pub input: Endpoint,
+    pub input: InputEndpoint,
     /// The address of the interface on which to join a multicast `input`.
     pub multicast_interface: Option<Ipv4Addr>,
     #[serde(default)]
     pub clock: TimeBase,
 }
 
-struct TransponderFeed {
-    input: Endpoint,
-    port: Port,
-    decoder: TransponderInput,
-    deadline: Instant,
+/// The decoder of one input, which can be that of a sensor.
+pub(super) struct Receiver {
+    input: InputEndpoint,
+    pub decoder: TransponderInput,
+    has_been_polled: bool,
     log_limit: LogLimit,
 }
 
-pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<dyn Feed>> {
-    let TransponderConfig { format, input, multicast_interface, clock } = *config;
-    let port = Port::open(input, multicast_interface);
-    Ok(Box::new(TransponderFeed {
-        input,
-        port: port.with_context(|| format!("cannot open transponders.input {input}"))?,
-        decoder: TransponderInput::new(format, clock),
-        deadline: Instant(0),
-        log_limit: LogLimit::default(),
-    }))
-}
+impl Receiver {
+    pub fn new(config: &TransponderConfig) -> Self {
+        Self {
+            input: config.input.clone(),
+            decoder: TransponderInput::new(config.format, config.clock),
+            has_been_polled: false,
+            log_limit: LogLimit::default(),
+        }
+    }
 
-impl Feed for TransponderFeed {
-    fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
-        let was_paused = now.monotonic > self.deadline + MAX_POLL_DELAY;
+    pub fn add_chunk(&mut self, now: Now, chunk: Chunk<'_>) {
         let time = self.decoder.clock.read_time(now);
-        // An empty list tells the node that it has an input.
-        let is_first_poll = self.deadline == Instant(0);
-        self.deadline = now.monotonic + POLL_INTERVAL;
-        let mut log_error = |error: &dyn std::fmt::Display| {
-            if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
-                let input = self.input;
-                tracing::warn!(%input, %error, error_count, "cannot use transponder input");
-            }
-        };
-        let result = self.port.receive(now.monotonic, was_paused, |chunk| {
-            self.decoder.add_chunk(time, chunk).unwrap_or_else(|error| log_error(&error));
-        });
-        result.unwrap_or_else(|error| log_error(&error));
-        if !self.port.is_interrupted(now.monotonic) {
+        self.decoder.add_chunk(time, chunk).unwrap_or_else(|error| self.log_error(now, &error));
+    }
+
+    fn log_error(&mut self, now: Now, error: &dyn std::fmt::Display) {
+        if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
+            tracing::warn!(input = %self.input, %error, error_count, "cannot use transponder input");
+        }
+    }
+
+    /// Call it after the waiting input of `port` has been read.
+    pub fn take_inputs(&mut self, now: Now, port: &Port) -> Vec<Input<'static>> {
+        let time = self.decoder.clock.read_time(now);
+        if !port.is_interrupted(now.monotonic) {
             self.decoder.record_live_input(time);
         }
+        // An empty list tells the node that it has an input.
+        let is_first_poll = !std::mem::replace(&mut self.has_been_polled, true);
         let reports = self.decoder.take_reports();
         let dropped_count = self.decoder.take_dropped_count();
         let reports = (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports));
@@ -76,6 +73,33 @@ impl Feed for TransponderFeed {
         let unlocated =
             self.decoder.take_unlocated_mmsis().into_iter().map(Input::UnlocatedDistress);
         reports.into_iter().chain(dropped).chain(unlocated).collect()
+    }
+}
+
+struct TransponderFeed {
+    port: Port,
+    receiver: Receiver,
+    deadline: Instant,
+}
+
+pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<dyn Feed>> {
+    let port = Port::open(&config.input, config.multicast_interface, Framing::Lines);
+    Ok(Box::new(TransponderFeed {
+        port: port.with_context(|| format!("cannot open transponders.input {}", config.input))?,
+        receiver: Receiver::new(config),
+        deadline: Instant(0),
+    }))
+}
+
+impl Feed for TransponderFeed {
+    fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
+        let was_paused = now.monotonic > self.deadline + MAX_POLL_DELAY;
+        self.deadline = now.monotonic + POLL_INTERVAL;
+        let result = self
+            .port
+            .receive(now.monotonic, was_paused, |chunk| self.receiver.add_chunk(now, chunk));
+        result.unwrap_or_else(|error| self.receiver.log_error(now, &error));
+        self.receiver.take_inputs(now, &self.port)
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
@@ -87,6 +111,6 @@ impl Feed for TransponderFeed {
     }
 
     fn set_clock_error(&mut self, error_s: f64) {
-        self.decoder.clock.error_s = error_s;
+        self.receiver.decoder.clock.error_s = error_s;
     }
 }

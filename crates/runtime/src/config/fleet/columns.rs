@@ -36,10 +36,11 @@ enum Kind {
 }
 
 /// The keys whose column may have only the last part of the path as its name.
-const SHORT_KEYS: [(&str, Kind); 11] = [
+const SHORT_KEYS: [(&str, Kind); 12] = [
     ("clustering", Kind::Keyword),
     ("feed.format", Kind::Keyword),
-    ("feed.navigation", Kind::Keyword),
+    ("feed.navigation", Kind::Text),
+    ("feed.navigation_format", Kind::Keyword),
     ("feed.sensor.range_km", Kind::Number),
     ("feed.sensor.scan_period_s", Kind::Number),
     ("feed.sensor.heading_deg", Kind::Number),

@@ -203,7 +203,7 @@ fn build_node(
     set_transponder_inputs(&mut table, cells);
     let format = table.get("feed").and_then(|feed| feed.get("format")?.as_str());
     let is_native = format == Some("native");
-    if let Some(input) = cells.get_text(INPUT).map(|input| input.to_lowercase()) {
+    if let Some(input) = cells.get_text(INPUT).map(lowercase_scheme) {
         let (path, input) = match is_native {
             true => ("feed.listen", input.trim_start_matches("udp://")),
             false => ("feed.input", input.as_str()),
@@ -235,10 +235,17 @@ fn build_node(
     Ok((id, Node { line: cells.row.line, name, is_root, backbone, table }))
 }
 
+/// The path of a serial port keeps its letter case.
+fn lowercase_scheme(mut input: String) -> String {
+    let scheme_length = input.find("://").unwrap_or(0);
+    input[..scheme_length].make_ascii_lowercase();
+    input
+}
+
 fn set_transponder_inputs(table: &mut Table, cells: &Cells<'_>) {
     let columns = [(columns::AIS_INPUT, "ais"), (columns::ADS_B_INPUT, "basestation")];
     let inputs = columns.into_iter().filter_map(|(names, format)| {
-        let input = cells.get_text(names)?.to_lowercase();
+        let input = lowercase_scheme(cells.get_text(names)?);
         Some(toml::toml! { format = format input = input })
     });
     let inputs: Vec<Table> = inputs.collect();

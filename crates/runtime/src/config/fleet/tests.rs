@@ -58,7 +58,7 @@ fn each_fleet_error_names_its_line_and_cause() {
         ("63.1,4.4", "63.1,", "line 5: a root or a fixed radar needs both"),
         ("63.1,4.4", ",", "line 5: a cat062 feed needs feed.navigation"),
         ("cat062,udp", "cat062,tcp", "line 5: a cat062 feed.input must be udp://"),
-        ("tcp://", "", "line 6: \"192.0.2.10:10110\" is not udp://IP:PORT"),
+        ("tcp://", "", "line 6: \"192.0.2.10:10110\" is not udp://HOST:PORT"),
         ("22.2,2.5", "22.2,25", "line 6: feed.sensor.scan_period_s 25 is not in"),
         ("22.2,2.5", ",2.5", "line 6: missing field `range_km`"),
         ("192.0.2.3:7402", "", "backbone.addresses lacks replica 3"),

@@ -7,10 +7,10 @@ use std::{
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
-use trackmesh_ingest::decoders::NmeaDecoder;
 use trackmesh_types::Cycle;
 
 use super::*;
+use crate::feed::config::MAX_NODE_ID;
 
 pub fn open_ttm_feed(text: &str) -> SensorFeed {
     let config: SensorFeedConfig = toml::from_str(text).unwrap();

@@ -1,0 +1,169 @@
+//! The target reports and service messages of one sensor: ASTERIX CAT048 with CAT034, or CAT010.
+
+use std::collections::BTreeMap;
+
+use trackmesh_formats::asterix::{
+    self, AltitudeKind, AsterixError, DataSource, ReportedPosition, SensorRecord, SensorStatus,
+    TargetReport,
+};
+use trackmesh_types::{Domain, FeedFault, UnixTime};
+
+use super::{
+    cat062::{MAX_SHIP_ALTITUDE_M, MAX_TRACK_COUNT, TRACK_TIMEOUT_S},
+    datagram::report_datagram_error,
+    interface::Decoder,
+};
+use crate::{
+    chunk::Chunk,
+    config::SensorConfig,
+    error::SensorError,
+    message::{Content, Message, Motion, Observation, PlotAge, Position, SenderKey},
+};
+
+/// A sender that has had a track within this time has a tracker, which leaves some plots unassociated.
+const TRACKER_TIMEOUT_S: f64 = 60.0;
+/// An error of 1% in it moves a target at 400 km by 2 m.
+const EARTH_RADIUS_M: f64 = 6_371_000.0;
+
+type DatagramDecoder = fn(&[u8]) -> Result<Vec<SensorRecord>, AsterixError>;
+
+#[derive(Default)]
+struct SenderState {
+    last_track_time: Option<UnixTime>,
+    height_m: Option<f64>,
+    /// A radar can repeat the flag of a reset in several messages.
+    is_reset: bool,
+    renumbering_bit: bool,
+}
+
+pub struct MonosensorDecoder {
+    decode_datagram: DatagramDecoder,
+    target_category: u8,
+    height_m: Option<f64>,
+    /// Its size is bounded by the 16 bits of a source.
+    senders: BTreeMap<DataSource, SenderState>,
+    /// The last altitude of each track. It corrects the range in a scan with a garbled Mode C reply.
+    altitudes_m: BTreeMap<(DataSource, u16), (UnixTime, f64)>,
+}
+
+/// Returns the distance, in the horizontal plane of the antenna, of the point below the target.
+fn convert_slant_range_m(range_m: f64, antenna_height_m: f64, altitude_m: f64) -> f64 {
+    let radii_product = (EARTH_RADIUS_M + antenna_height_m) * (EARTH_RADIUS_M + altitude_m);
+    let squared_chord = (range_m.powi(2) - (altitude_m - antenna_height_m).powi(2)) / radii_product;
+    EARTH_RADIUS_M * (2.0 * (squared_chord.max(0.0).sqrt() / 2.0).asin()).sin()
+}
+
+impl MonosensorDecoder {
+    pub fn for_cat048(config: &SensorConfig) -> Self {
+        Self::new(config, asterix::decode_cat048_datagram, 48)
+    }
+
+    pub fn for_cat010(config: &SensorConfig) -> Self {
+        Self::new(config, asterix::decode_cat010_datagram, 10)
+    }
+
+    fn new(config: &SensorConfig, decode_datagram: DatagramDecoder, target_category: u8) -> Self {
+        Self {
+            decode_datagram,
+            target_category,
+            height_m: config.height_m,
+            senders: BTreeMap::new(),
+            altitudes_m: BTreeMap::new(),
+        }
+    }
+
+    fn convert_status(&mut self, status: SensorStatus, mut emit: impl FnMut(Content)) {
+        let sender = self.senders.entry(status.source).or_default();
+        let is_reset = status.is_reset.unwrap_or(sender.is_reset);
+        // The first message of a sender can be the one with the reset.
+        emit(Content::Status { is_nogo: None, renumbering_bit: Some(sender.renumbering_bit) });
+        sender.renumbering_bit ^= is_reset && !sender.is_reset;
+        sender.is_reset = is_reset;
+        emit(Content::Status {
+            is_nogo: status.is_nogo,
+            renumbering_bit: Some(sender.renumbering_bit),
+        });
+        if let Some((position, height_m)) = status.site {
+            sender.height_m = Some(height_m);
+            emit(Content::Site(position));
+        }
+    }
+
+    fn convert_target(&mut self, now: UnixTime, report: TargetReport) -> Content {
+        if report.is_simulated {
+            return Content::SIGN_OF_LIFE;
+        }
+        let sender = self.senders.entry(report.source).or_default();
+        let Some(number) = report.number else {
+            return match sender.last_track_time {
+                Some(time) if now.seconds_since(time) <= TRACKER_TIMEOUT_S => Content::SIGN_OF_LIFE,
+                _ => Content::Invalid { number: None, error: SensorError::Plots(report.source) },
+            };
+        };
+        sender.last_track_time = Some(now);
+        let altitude_m = report.altitude.map(|altitude| altitude.value_m);
+        let key = (report.source, number);
+        let last_altitude =
+            altitude_m.map(|value_m| (now, value_m)).or(self.altitudes_m.remove(&key));
+        let is_kept = !report.is_last && self.altitudes_m.len() < MAX_TRACK_COUNT;
+        self.altitudes_m.extend(last_altitude.filter(|_| is_kept).map(|entry| (key, entry)));
+        let position = match report.position {
+            _ if report.is_last => return Content::End { number },
+            _ if report.is_tentative => return Content::Tentative { number },
+            None if report.is_coasting => return Content::Held { number },
+            None => {
+                let cause = FeedFault::TargetsRejected;
+                let error = SensorError::Missing { number, quantity: "a position", cause };
+                return Content::Invalid { number: Some(number), error };
+            }
+            Some(ReportedPosition::Geodetic(point)) => Position::Geodetic(point),
+            Some(ReportedPosition::Cartesian(offset_m)) => Position::Cartesian(offset_m),
+            Some(ReportedPosition::Polar { range_m, azimuth_deg }) => {
+                let height_m = self.height_m.or(sender.height_m).unwrap_or(0.0);
+                let range_m = convert_slant_range_m(
+                    range_m,
+                    height_m,
+                    last_altitude.map_or(0.0, |entry| entry.1),
+                );
+                Position::Polar { range_m, bearing_deg: azimuth_deg, is_from_heading: false }
+            }
+        };
+        let is_aircraft = report.is_aircraft || altitude_m > Some(MAX_SHIP_ALTITUDE_M);
+        let motion = report.velocity_mps.map_or(Motion::Unknown, Motion::Ground);
+        Content::Observation(Box::new(Observation {
+            time_of_day_s: report.time_of_day_s,
+            age: if report.is_coasting { PlotAge::AtLeast(0.0) } else { PlotAge::Current(0.0) },
+            domain: is_aircraft.then_some(Domain::Air),
+            altitude_m,
+            is_altitude_barometric: report
+                .altitude
+                .is_some_and(|a| a.kind == AltitudeKind::Barometric),
+            description: Some(report.description).filter(|description| !description.is_empty()),
+            ..Observation::new(number, position, motion)
+        }))
+    }
+}
+
+impl Decoder for MonosensorDecoder {
+    fn decode_chunk(&mut self, now: UnixTime, chunk: Chunk<'_>, messages: &mut Vec<Message>) {
+        let mut emit =
+            |sender, content| messages.push(Message { sender, port: 0, arrival: now, content });
+        let result = (self.decode_datagram)(chunk.bytes);
+        for record in report_datagram_error(result, chunk.bytes, self.target_category, &mut emit) {
+            match record {
+                SensorRecord::Target(report) => {
+                    emit(SenderKey::Asterix(report.source), self.convert_target(now, report));
+                }
+                SensorRecord::Status(status) => {
+                    self.convert_status(status, |content| {
+                        emit(SenderKey::Asterix(status.source), content)
+                    });
+                }
+            }
+        }
+    }
+
+    fn flush_input(&mut self, now: UnixTime, _: &mut Vec<Message>) {
+        self.altitudes_m.retain(|_, (time, _)| now.seconds_since(*time) <= TRACK_TIMEOUT_S);
+    }
+}

@@ -1,0 +1,71 @@
+//! Own position from MAVLink. The frames are from pymavlink.
+
+use serde_json::{Value, json};
+use trackmesh_formats::mavlink::MavlinkScanner;
+use trackmesh_ingest::{Channel, Chunk, decoders::MavlinkDecoder};
+use trackmesh_types::FeedFault;
+
+use crate::support::*;
+
+/// System 1 at `SITE`, with 5 m/s to the north, 2 m/s to the west, and a heading of 90°.
+const VERSION_1: &str = "fe1c00010121e803000080098d25c05a51fd0000000000000000f40138ff00002823757c";
+pub const VERSION_2: &str =
+    "fd1c0000000101210000e803000080098d25c05a51fd0000000000000000f40138ff000028237610";
+/// The same without a heading, and with a signature.
+const SIGNED: &str = "fd1c0100000201210000e803000080098d25c05a51fd0000000000000000f40138ff0000ffffdfad0001000000000021c2240ce707";
+/// System 2, heading north, whose payload lacks its trailing zeros.
+const TRUNCATED: &str = "fd160000000201210000e803000080098d25c05a51fd0000000000000000f401d474";
+const HEARTBEAT: &str = "fd090000000201000000000000000203000403340f";
+const WITHOUT_FIX: &str = "fd020000000201210000e8032e82";
+
+pub fn decode_hex(text: &str) -> Vec<u8> {
+    (0..text.len() / 2)
+        .map(|index| u8::from_str_radix(&text[2 * index..][..2], 16).unwrap())
+        .collect()
+}
+
+#[test]
+fn each_valid_position_frame_is_read_once_wherever_the_stream_is_cut() {
+    let corrupt = VERSION_2.replace("8d25", "8d26");
+    let frames = [
+        VERSION_1,
+        HEARTBEAT,
+        &VERSION_2[..30],
+        VERSION_2,
+        WITHOUT_FIX,
+        SIGNED,
+        &corrupt,
+        TRUNCATED,
+    ];
+    let stream = decode_hex(&frames.concat());
+    for chunk_bytes in 1..=stream.len() {
+        let mut scanner = MavlinkScanner::default();
+        let positions = stream.chunks(chunk_bytes).flat_map(|chunk| scanner.add_bytes(chunk));
+        let states = positions.map(|it| {
+            assert_eq!(it.navigation.position, Some(SITE));
+            (it.system_id, it.navigation.velocity_mps.unwrap(), it.navigation.heading_deg)
+        });
+        let turned = (1, [-2.0, 5.0], Some(90.0));
+        let expected = [turned, turned, (2, [-2.0, 5.0], None), (2, [0.0, 5.0], Some(0.0))];
+        assert_eq!(Vec::from_iter(states), expected, "{chunk_bytes}");
+    }
+}
+
+fn create_drone(settings: Value, frames: &[&str]) -> Sensor {
+    let mut sensor = create_sensor(settings);
+    sensor.feed.set_navigation_decoder(Box::<MavlinkDecoder>::default());
+    let chunk = Chunk { address: None, bytes: &decode_hex(&frames.concat()), is_backlog: false };
+    sensor.feed.add_chunk(get_time(1.0), Channel::Navigation, chunk).unwrap();
+    let _ = add_sentences(&mut sensor, 1.0, &["RATTM,7,1,0,R,0,0,R,,,K,,T"]);
+    sensor
+}
+
+#[test]
+fn a_relative_target_is_located_with_the_selected_autopilot() {
+    let frames = [VERSION_2, TRUNCATED];
+    assert_state(&mut create_drone(json!({}), &frames), [1000.0, 0.0], [-2.0, 5.0]);
+    let settings = json!({"position_sender": "2", "heading_sender": "2"});
+    assert_state(&mut create_drone(settings, &frames), [0.0, 1000.0], [0.0, 5.0]);
+    let mut sensor = create_drone(json!({}), &[WITHOUT_FIX]);
+    assert_eq!(find_fault(&mut sensor, 1.0), Some(FeedFault::NoOwnPosition));
+}
