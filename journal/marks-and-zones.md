@@ -89,3 +89,24 @@ Found in the browser:
 
 Newest first is the usual order of alarms, but each new one moves the button under the officer's finger. So new
 rows are added at the end, and an acknowledged row stays for 30 s, and for as long as the pointer is on the list.
+
+## The steps
+
+The annotations of a picture are those of its predecessor in the log, after three steps:
+
+| step | when | depends on |
+|---|---|---|
+| Evaluation: entries, stale tracks, the limits of alarms | 100 ms after the predecessor is saved, on the `codec` thread of every replica | the predecessor alone, which lists the **occupants** of the zones, and the tracks whose path has entered one |
+| Continuation: marks follow merges and ends, and each track's path is tested against the alarm zones | on the leader, before it proposes the picture | the two pictures |
+| Edits, at most 128 | the same, by the [write path of the roster](../docs/roster.md#how-a-change-is-saved) | |
+
+An alarm exists once the picture with it is saved. If the leader fails before that, its successor has computed the same alarm from the same saved picture.
+
+Median processor time for a picture of 20,000 tracks, from `cargo run -p trackmesh-sim --example annotation_cost` on a busy host. No alarm is acknowledged. Only the second column of times lies on the way to the client.
+
+| annotations | evaluation | continuation, encoding and one decoding | delta | keyframe |
+|---|---|---|---|---|
+| none | 0 | 0.03 ms | 0 | 0 |
+| 50 marks, 10 zones of 8 vertices | 4 ms | 6 ms | 0.17 kB | 25 kB |
+| 1,000 marks, 64 zones of 100 vertices | 13 ms | 14 ms | 1.3 kB | 280 kB |
+| the same, each zone over half the sector | 107 ms | 191 ms | 34 kB | 470 kB |

@@ -58,3 +58,30 @@ positions, so the sentences of `up` and of `tools/check_transponders.py` are gen
 log of received sentences was replayed. Of the distinct messages in the tests of pyais 3.3.1 (MIT) that have a
 type we use, 95 gave the same MMSI, position and name as pyais. The other 24 were truncated, virtual, without a
 position or a name, or fragments of different messages.
+
+## On the radio
+
+A node with an input reports at least every 2 cycles. It sends its new fixes to the root merge once a
+cycle, in the idle half and at the lowest priority. A fix takes under 30 bytes, with a 16-bit digest in
+place of its description. An address that is heard without a position takes 7 bytes every 5 cycles. On a busy channel a radar sends them every second or third cycle.
+
+| the root replies | when |
+|---|---|
+| send the description | it lacks that digest. It asks one receiver for each, so a name crosses the radio once |
+| the ID of its track | that has changed. Each fix repeats it, so a partition keeps the ID, and the leader names a partition's ID in `replaces` |
+| repeat a description or a statement | a differing value hides it, and its last observation decides which is newer |
+| forget this fix | it has a newer one, which would time out sooner |
+| pause this address for 60 to 120 s | another node already reports it |
+| resume it | the reporting node is out of contact, or its fix is late |
+| a new epoch: send everything | the root merge is new, or has not heard this node for 6 cycles, or the node has reported to another |
+
+## Association
+
+After each picture the root compares each new fix with the radar tracks nearby, by the [fit](../docs/fusion.md#the-score) of
+radar sources. When a cycle closes, only its new radar tracks are tested.
+
+- Each pair has a balance: its time together less its time apart, down to −300 s. A pair with a negative balance is two
+  targets. Time together counts more at speed, and only at speed for a neighbour that a radar has held beside the transponder's echo.
+- A ship at rest would report its departure, so a track must also match its velocity.
+- Of two transponders at one echo, the one that has it keeps it, unless the other fits much better on average.
+- A position that its address cannot have reached is a second transmitter, or a jump if the first then stops.

@@ -175,9 +175,8 @@ def check_file(decoder: Path, path: Path) -> None:
         for record, (category, fields) in zip(records, reference, strict=True):
             assert_equal_records(record, build_expected_record(category, fields))
     record_count = sum(len(reference or []) for reference in references)
-    print(
-        f"ok: {path.name}: {record_count} equal records, {sum(r is None for r in references)} malformed"
-    )
+    malformed_count = sum(reference is None for reference in references)
+    print(f"ok: {path.name}: {record_count} equal records, {malformed_count} malformed datagrams")
 
 
 def main() -> None:

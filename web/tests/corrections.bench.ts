@@ -16,11 +16,11 @@ import type { Annotations } from "../src/marks/api";
 import * as browser from "./support/browser";
 import { startLauncher } from "./support/launcher";
 
-const ROUND_COUNT = 5;
+const ROUND_COUNT = Number(process.env.ROUND_COUNT ?? 5);
 const WARMUP_MS = 25_000;
 const POLL_INTERVAL_MS = 20;
 
-const launcher = startLauncher(process.env.SCENARIO ?? "tiny");
+const launcher = startLauncher(process.env.SCENARIO ?? "tests/marks.toml");
 const samples = new Map<string, { durationS: number; cycleCount?: number }[]>();
 
 /** `action` returns the cycle of the first picture with the effect, if it knows it. */

@@ -45,8 +45,9 @@ pub(super) fn parse_packed_targets(fields: &Fields<'_>) -> Result<Vec<PackedTarg
         fields.get_text(PAYLOAD_INDEX).bytes().map(decode_character).collect();
     let codes = codes.ok_or_else(|| fields.build_error(PAYLOAD_INDEX))?;
     let (mut rest, mut targets) = (&codes[..], Vec::new());
-    // Later protocol versions hold the closest approach, in structures of other lengths.
-    while rest.first().is_some_and(|code| code >> 4 == 0) {
+    // Later protocol versions hold the closest approach, in structures of other lengths. A last
+    // character can pad the payload to whole bytes.
+    while rest.len() > 1 && rest[0] >> 4 == 0 {
         let structure = rest.split_off(..STRUCTURE_LENGTH);
         targets
             .extend(parse_structure(structure.ok_or_else(|| fields.build_error(PAYLOAD_INDEX))?));

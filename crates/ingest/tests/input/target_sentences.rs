@@ -1,5 +1,6 @@
 //! TLL and TTD, and the velocity of a track that states none.
 
+use trackmesh_formats::nmea::{PackedTarget, Sentence, parse_sentence};
 use trackmesh_types::{GeoPoint, LocalPlane};
 
 use crate::support::*;
@@ -100,6 +101,19 @@ fn ttd_gives_the_tracked_radar_targets() {
     assert_eq!(assert_state(&mut sensor, [3704.0, 0.0], [0.0; 2]).number, 4);
     assert_eq!(count_tracks(&mut sensor, 3.0), Some(1));
     assert!(add_sentences(&mut sensor, 3.0, &[&build_ttd(&[lost[..14].into()])]).is_err());
+}
+
+#[test]
+fn ttd_has_the_layout_of_the_test_vector_of_swift_nmea() {
+    let expected = PackedTarget::Tracked {
+        number: 123,
+        range_m: 163.0 * 1852.0,
+        bearing_deg: 123.4,
+        motion: Some([15.5 * KNOT_MPS, 135.7]),
+        is_motion_relative: true,
+    };
+    let sentence = parse_sentence(b"!RATTD,01,01,,1sCB2KE=wwSvdR00,0");
+    assert_eq!(sentence, Ok(Sentence::PackedTargets(vec![expected])));
 }
 
 #[test]
