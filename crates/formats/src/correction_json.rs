@@ -69,15 +69,9 @@ impl RequestJson {
 
 /// Exactly one of `mmsi` and `icao` must be given.
 pub fn parse_address(mmsi: Option<&str>, icao: Option<&str>) -> Result<TransponderId, String> {
-    let parse_digits = |text: &str, radix, max_length| {
-        let is_valid = text.len() <= max_length && text.chars().all(|c| c.is_digit(radix));
-        u32::from_str_radix(text, radix).ok().filter(|_| is_valid)
-    };
-    match (mmsi.map(str::trim), icao.map(str::trim)) {
-        (Some(text), None) => (parse_digits(text, 10, 9).map(TransponderId::Mmsi))
-            .ok_or_else(|| format!("mmsi is {text:?}; expected up to 9 decimal digits")),
-        (None, Some(text)) => (parse_digits(text, 16, 6).map(TransponderId::Icao))
-            .ok_or_else(|| format!("icao is {text:?}; expected up to 6 hexadecimal digits")),
+    match (mmsi, icao) {
+        (Some(text), None) => TransponderId::parse_mmsi(text),
+        (None, Some(text)) => TransponderId::parse_icao(text),
         _ => Err("expected exactly one of mmsi and icao".into()),
     }
 }

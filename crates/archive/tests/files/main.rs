@@ -394,8 +394,11 @@ fn the_section_of_the_annotations_is_written_unchanged() {
             trackmesh_wire::generate_sample_annotations(&picture.annotations, cycle);
     }
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
-    let [released, current] = ["annotations.bin", "annotations-3.bin"]
-        .map(|name| std::fs::read(directory.join(name)).unwrap());
+    let [released, current, corrected] =
+        ["annotations.bin", "annotations-3.bin", "corrections.bin"]
+            .map(|name| std::fs::read(directory.join(name)).unwrap());
+    assert_eq!(trackmesh_wire::encode_picture(&picture, None), corrected);
+    picture.annotations.corrections = Default::default();
     assert_eq!(trackmesh_wire::encode_picture(&picture, None), current);
     assert_eq!(trackmesh_wire::decode_picture(&released, None), Ok(picture));
 }

@@ -7,6 +7,7 @@ use trackmesh_types::GeoPoint;
 use super::{error::NmeaError, vector::convert_polar};
 
 pub const NAUTICAL_MILE_M: f64 = 1852.0;
+pub const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
 pub const MAGNITUDE_RANGE: RangeInclusive<f64> = 0.0..=10_000.0;
 const ANGLE_RANGE_DEG: RangeInclusive<f64> = 0.0..=360.0;
 const EAST_WEST_SIGNS: [(&str, f64); 2] = [("E", 1.0), ("W", -1.0)];

@@ -19,6 +19,6 @@ pub use self::{
     vector::{add_vectors, convert_polar},
 };
 pub(crate) use self::{
-    fields::NAUTICAL_MILE_M,
-    sentence::{KNOT_MPS, split_line},
+    fields::{KNOT_MPS, NAUTICAL_MILE_M},
+    sentence::split_line,
 };

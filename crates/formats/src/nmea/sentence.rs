@@ -4,12 +4,10 @@ use trackmesh_types::GeoPoint;
 
 use super::{
     error::NmeaError,
-    fields::{Fields, MAGNITUDE_RANGE, NAUTICAL_MILE_M},
+    fields::{Fields, KNOT_MPS, MAGNITUDE_RANGE},
     target_data::{PackedTarget, parse_packed_targets},
     vector::add_vectors,
 };
-
-pub(crate) const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Sentence {

@@ -2,8 +2,7 @@
 
 use super::{
     error::NmeaError,
-    fields::{Fields, NAUTICAL_MILE_M},
-    sentence::KNOT_MPS,
+    fields::{Fields, KNOT_MPS, NAUTICAL_MILE_M},
 };
 
 const PAYLOAD_INDEX: usize = 4;
