@@ -131,7 +131,7 @@ fn record_export(
     format: Format,
     ranges: &[RangeInclusive<Cycle>],
 ) {
-    let Arguments { from, to, bbox, ids, epoch, partial, .. } = arguments;
+    let Arguments { from, to, bbox, ids, mmsi, icao, epoch, partial, .. } = arguments;
     let format_bound = |bound: &Option<Bound>| match bound {
         Some(Bound::Cycle(cycle)) => cycle.to_string(),
         Some(Bound::Time(time)) => format_unix_second(*time),
@@ -145,6 +145,7 @@ fn record_export(
         partial.then(|| format!("partitions from {} to {}", format_bound(from), format_bound(to))),
         epoch.map(|epoch| format!("epoch {epoch}")),
         bbox.map(|area| format!("area {area}")),
+        mmsi.or(*icao).map(|address| format!("{} {address}", address.get_kind_name())),
         (ids.len() > MAX_RECORDED_ID_COUNT).then(|| format!("{} tracks", ids.len())),
     ];
     let tracks = ids.iter().take(MAX_RECORDED_ID_COUNT).map(|id| format!("track {id}"));
