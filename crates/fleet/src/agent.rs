@@ -18,7 +18,7 @@ use trackmesh_wire::messages::{
 };
 
 use crate::{
-    Credentials, FleetKey, KEY_CHANGE_RANGE_S, UnitKey,
+    Credentials, FleetKey, KEY_CHANGE_RANGE_S, RootAuthenticator, UnitKey,
     fetcher::{FetchStep, Fetcher, Neighbour},
     handshake::write_response,
     key_schedule::KeySchedule,
@@ -176,6 +176,15 @@ impl Agent {
             self.signed = self.sign_state(&self.signed.bytes).unwrap_or_default();
         }
         self.update_sealing(now);
+    }
+
+    /// It changes only with the sealing. The first group key shows that all roots have the fleet key,
+    /// and its lockout that all have learned of it.
+    pub fn create_root_authenticator(&self) -> RootAuthenticator {
+        let Credentials::Root(key) = &self.config.credentials else { return Default::default() };
+        let has_group_key = self.signed.group_key.is_some();
+        let requires_mac = has_group_key && !self.schedule.has_configured_keys();
+        RootAuthenticator::new(key.derive_key("root message key", &[]), has_group_key, requires_mac)
     }
 
     /// Names the nodes that get the announcements of this one over the backbone.

@@ -21,7 +21,7 @@ impl FleetKey {
         Self(Self(key.0).derive_key("fleet key", &[]))
     }
 
-    fn derive_key(&self, label: &str, context: &[u8]) -> [u8; 32] {
+    pub(crate) fn derive_key(&self, label: &str, context: &[u8]) -> [u8; 32] {
         let mut key = [0; 32];
         (Hkdf::<Sha256>::new(Some(b"trackmesh"), &self.0))
             .expand_multi_info(&[label.as_bytes(), &[0], context], &mut key)

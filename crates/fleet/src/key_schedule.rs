@@ -66,6 +66,10 @@ impl KeySchedule {
         self.0.drain(..self.0.iter().rposition(|entry| entry.lockout_time <= now).unwrap_or(0));
     }
 
+    pub fn has_configured_keys(&self) -> bool {
+        self.0.iter().any(|entry| entry.key.is_none())
+    }
+
     pub fn has_earlier_keys(&self) -> bool {
         self.0.len() > 1
     }

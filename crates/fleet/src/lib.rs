@@ -10,6 +10,7 @@ mod fetcher;
 mod handshake;
 mod key_schedule;
 mod responder;
+mod root_authenticator;
 mod signed_state;
 #[cfg(test)]
 mod tests;
@@ -17,3 +18,4 @@ mod tests;
 pub use agent::{Agent, AgentConfig, Sealing};
 pub use credentials::{Credentials, FleetKey, UnitKey};
 pub use edits::*;
+pub use root_authenticator::{AUTHENTICATED_TAG, RootAuthenticator};

@@ -52,8 +52,14 @@ impl Roles {
 
     pub(crate) fn handle_payload(&mut self, context: &mut Context, origin: NodeId, bytes: Vec<u8>) {
         let now = context.now;
-        let Some(payload) = Payload::parse(&bytes) else { return };
+        let authentic = self.sink.authenticator.unwrap_payload(origin, context.id, &bytes);
+        let Some(payload) = Payload::parse(authentic.unwrap_or(&bytes)) else { return };
         match payload {
+            Payload::Replication(_) | Payload::Message(Message::Edit(_))
+                if authentic.is_none() && self.sink.authenticator.requires_mac() =>
+            {
+                tracing::debug!(%origin, "ignoring a message between roots that has no MAC")
+            }
             Payload::Detoured { .. } | Payload::Forwarded { .. }
                 if self.is_possible_duplicate(context, &bytes) => {}
             Payload::RadarReport => self.intake.receive_report(

@@ -55,7 +55,7 @@ impl FleetLink {
         self.saved_report = Some((report, context.mesh.get_epoch()));
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, sink: &mut Sink) {
         let now = context.now.monotonic;
         if let Some(sender) = context.mesh.take_new_key_mismatch() {
             self.agent.handle_key_mismatch(now, sender);
@@ -67,6 +67,7 @@ impl FleetLink {
             context.mesh.send_unsealed_frame(frame);
         }
         if let Some(sealing) = self.agent.take_sealing() {
+            sink.authenticator = self.agent.create_root_authenticator();
             apply_sealing(context.mesh, sealing.clone());
             context.outputs.push_back(Output::Sealing(sealing));
         }

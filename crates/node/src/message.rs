@@ -1,6 +1,7 @@
 //! The messages between nodes. The first byte names the kind; the frame names the format version.
 
 use serde::{Deserialize, Serialize};
+use trackmesh_fleet::AUTHENTICATED_TAG;
 use trackmesh_fusion::{BiasStatistics, SyncRequest, TransponderReply, TransponderReport};
 use trackmesh_mesh::Priority;
 use trackmesh_types::{BoundingBox, Cycle, Edit, EditResult, NodeId};
@@ -97,7 +98,10 @@ fn split_node(bytes: &[u8]) -> Option<(NodeId, &[u8])> {
 
 /// Returns whether `payload` is cheap to handle and must not wait behind reports.
 pub fn is_urgent(payload: &[u8]) -> bool {
-    matches!(payload.first(), Some(&(REPLICATION_TAG | CLUSTER_MESSAGE_TAG | RETURNED_TAG)))
+    matches!(
+        payload.first(),
+        Some(&(REPLICATION_TAG | AUTHENTICATED_TAG | CLUSTER_MESSAGE_TAG | RETURNED_TAG))
+    )
 }
 
 /// The most bytes that a wrapping adds. Reports leave room for them, so that they stay one frame.

@@ -171,7 +171,7 @@ impl Roles {
         if context.is_due(self.idle_phase_deadline) {
             self.run_idle_phase(context);
         }
-        self.fleet.iter_mut().for_each(|fleet| fleet.advance(context));
+        self.fleet.iter_mut().for_each(|fleet| fleet.advance(context, &mut self.sink));
         if context.is_due(self.own_picture_deadline) {
             self.own_picture_deadline = Instant::NEVER;
             if let Some(radar) = &self.radar

@@ -16,6 +16,8 @@ pub struct Options {
     /// Gives each node a unit key and a fleet agent, and returns its build at a start at this many
     /// seconds. Without an operator's command that adds 0.02% to the bytes on air (journal/fleet-state.md).
     pub select_build: Option<fn(NodeId, f64) -> Build>,
+    /// Implies unit keys. An operator changes the group key at each multiple of this time.
+    pub key_change_period_s: Option<u32>,
     /// A job of the root merge takes this multiple of its modelled computing time. That shows an
     /// overloaded root. It is 0 by default, because a small network computes for under 1 ms, and the
     /// standby merges cost processor time. Set it from 10,000 targets on (journal/simulator.md).

@@ -12,11 +12,14 @@ use std::{
 };
 
 use anyhow::Context;
+use trackmesh_fleet::DEFAULT_KEY_CHANGE_S;
 use trackmesh_scenario::{
     ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, RadarClient,
     Scenario, Selector, SharedChannel, TRANSMISSION_DELAY_S, Transceiver, World,
 };
-use trackmesh_types::{Instant, Interface, NodeId, NodeStatus, Picture, Role, TrackList};
+use trackmesh_types::{
+    Edit, FleetEdit, Instant, Interface, NodeId, NodeStatus, Picture, Role, TrackList,
+};
 use trackmesh_verify::recording::{
     Entry, EventLog, Manifest, Mode, NodeList, NodeListEntry, prepare_run_directory,
 };
@@ -84,6 +87,7 @@ enum Action {
     MoveBoxes,
     ProbeReads,
     ChangeBackbone,
+    ChangeKey,
 }
 
 pub(crate) struct Simulation {
@@ -199,6 +203,7 @@ impl Simulation {
         if let Some(change) = options.backbone_change {
             simulation.timeline.insert((to_instant(change.at_s), Action::ChangeBackbone));
         }
+        simulation.schedule_key_change();
         let mut roots = simulation.list_roots();
         for _ in 0..scenario.clients {
             let entry = simulation.clients.start_client(Instant(0), roots.clone(), None);
@@ -261,8 +266,29 @@ impl Simulation {
             }
             Action::ProbeReads => self.probe_reads(),
             Action::ChangeBackbone => self.change_backbone(),
+            Action::ChangeKey => self.change_key(),
         }
         Ok(())
+    }
+
+    fn schedule_key_change(&mut self) {
+        let Some(period_s) = self.environment.options.key_change_period_s else { return };
+        let time = self.now + Duration::from_secs(period_s.into());
+        if time < to_instant(self.environment.scenario.duration_s.into()) {
+            self.timeline.insert((time, Action::ChangeKey));
+        }
+    }
+
+    /// The roots take turns. One that is down loses its command.
+    fn change_key(&mut self) {
+        let (roots, request_id) = (self.list_roots(), self.now.0);
+        let period_s = self.environment.options.key_change_period_s.unwrap_or(1);
+        let root = roots[(self.now.0 / 1_000_000 / u64::from(period_s)) as usize % roots.len()];
+        let (revoked_units, duration_s) = (Vec::new(), DEFAULT_KEY_CHANGE_S);
+        let edit = Edit::Fleet(FleetEdit::ChangeKey { revoked_units, duration_s, is_forced: true });
+        let event = HostEvent::Input(HostInput::Edit { request_id, edit: Box::new(edit) });
+        self.scheduler.update_host(root, |host| host.schedule_event(self.now, event));
+        self.schedule_key_change();
     }
 
     fn change_backbone(&mut self) {

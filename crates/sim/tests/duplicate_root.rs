@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use trackmesh_archive::{Archive, MemoryFileSystem};
+use trackmesh_fleet::{AgentConfig, Credentials, FleetKey};
 use trackmesh_node::{Input, Node, NodeConfig, Output};
 use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::{
-    ClusteringPolicy, Instant, KeyRing, LinkConfig, MemberFault, MemberFaultKind, NetworkKey,
-    NodeId, Now, SendQueue, UnixTime,
+    Author, AuthorKind, Build, ClusteringPolicy, Edit, FleetEdit, Instant, KeyRing, LinkConfig,
+    MemberFault, MemberFaultKind, NetworkKey, NodeId, Now, SendQueue, UnixTime,
 };
 
 fn create_now(time_ms: u64) -> Now {
@@ -45,9 +46,20 @@ fn create_root(id: NodeId, seed: u8) -> Node {
 
 /// Runs roots with `ids` on one radio for 8 s, and returns the faults that the first reports.
 fn list_member_faults(ids: &[u16]) -> Vec<MemberFault> {
+    run_roots(ids, 8000, |_, _| {})
+}
+
+/// Calls `intervene` in each millisecond.
+fn run_roots(
+    ids: &[u16],
+    duration_ms: u64,
+    intervene: impl Fn(u64, &mut [Node]),
+) -> Vec<MemberFault> {
     let mut nodes: Vec<Node> =
         ids.iter().zip(1..).map(|(&id, seed)| create_root(NodeId(id), seed)).collect();
-    for now in (0..8000).map(create_now) {
+    for time_ms in 0..duration_ms {
+        intervene(time_ms, &mut nodes);
+        let now = create_now(time_ms);
         for sender in 0..nodes.len() {
             let node = &mut nodes[sender];
             node.handle_input(now, Input::Timeout);
@@ -67,7 +79,7 @@ fn list_member_faults(ids: &[u16]) -> Vec<MemberFault> {
             }
         }
     }
-    nodes[0].get_status(create_now(8000)).replica.unwrap().member_faults.unwrap()
+    nodes[0].get_status(create_now(duration_ms)).replica.unwrap().member_faults.unwrap()
 }
 
 #[test]
@@ -75,4 +87,45 @@ fn the_status_of_a_root_names_a_member_whose_id_two_nodes_use() {
     assert_eq!(list_member_faults(&[1, 2, 3]), []);
     let expected = MemberFault { id: NodeId(3), kind: MemberFaultKind::DuplicateId };
     assert!(list_member_faults(&[1, 2, 3, 3]).contains(&expected));
+}
+
+#[test]
+fn a_node_with_the_group_key_but_without_the_fleet_key_cannot_act_as_a_root() {
+    const FLEET_KEY: FleetKey = FleetKey([3; 32]);
+    let create_config = |id, credentials| AgentConfig {
+        id: NodeId(id),
+        seed: [id as u8; 32],
+        build: Build::get_current(),
+        credentials,
+        configured_keys: KeyRing { primary: NetworkKey([2; 32]), secondary: None },
+        radio: LinkConfig::new(1e7, 1200),
+        stored_state: Vec::new(),
+    };
+    let unreachable = MemberFault { id: NodeId(3), kind: MemberFaultKind::Unreachable };
+    let radar_credentials = Credentials::Radar(FLEET_KEY.issue_unit_key(NodeId(3)));
+    for (credentials, expected) in
+        [(Credentials::Root(FLEET_KEY), None), (radar_credentials, Some(unreachable))]
+    {
+        let faults = run_roots(&[1, 2, 3], 25_000, |time_ms, nodes| match time_ms {
+            0 => nodes.iter_mut().zip(1..).for_each(|(node, id)| {
+                node.start_fleet_agent(create_config(id, Credentials::Root(FLEET_KEY)))
+            }),
+            8000 => {
+                let edit = FleetEdit::ChangeKey {
+                    revoked_units: Vec::new(),
+                    duration_s: 2,
+                    is_forced: false,
+                };
+                let (author, edit) = (Author::new(AuthorKind::Operator, "test"), Edit::Fleet(edit));
+                nodes[0]
+                    .handle_input(create_now(time_ms), Input::Edit { request_id: 1, author, edit });
+            }
+            13_000 => {
+                nodes[2].start_fleet_agent(create_config(3, credentials.clone()));
+            }
+            24_999 => assert_eq!(nodes[2].get_status(create_now(time_ms)).neighbours.len(), 2),
+            _ => {}
+        });
+        assert_eq!(faults, Vec::from_iter(expected));
+    }
 }

@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use trackmesh_fleet::RootAuthenticator;
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{
@@ -132,7 +133,17 @@ impl Edits {
     }
 
     /// Call it after each change of the state of `replica`.
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        authenticator: &RootAuthenticator,
+    ) {
+        let send_message = |context: &mut Context, receiver, message| {
+            let message = Message::Edit(message);
+            let payload = authenticator.wrap_payload(context.id, receiver, message.encode());
+            context.send_payload(Destination::Node(receiver), message.get_priority(), payload);
+        };
         let (now, saved) = (context.now.monotonic, replica.get_newest_saved());
         let find_saved_result = |origin, request: &EditRequest| {
             find_answer(&saved.as_ref()?.control_state, origin, request)
@@ -142,7 +153,7 @@ impl Edits {
                 return replica.is_leader() && expiry > now;
             };
             let answer = EditMessage::Answer { request_id: request.request_id, result };
-            context.send_message(Destination::Node(origin), &Message::Edit(answer));
+            send_message(context, origin, answer);
             false
         });
         let saved_cycle = get_saved_cycle(replica);
@@ -161,7 +172,7 @@ impl Edits {
                 submitted.retry_time = now + RETRY_PERIOD;
                 if let Some(leader) = replica.get_leader().filter(|_| submitted.answer.is_none()) {
                     let request = EditMessage::Request(submitted.request.clone());
-                    context.send_message(Destination::Node(leader), &Message::Edit(request));
+                    send_message(context, leader, request);
                 }
             }
             true

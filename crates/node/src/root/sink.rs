@@ -3,6 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use trackmesh_fleet::RootAuthenticator;
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Author, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
@@ -62,6 +63,7 @@ pub struct Sink {
     pub edits: Edits,
     pub crew_changes: CrewChanges,
     pub fleet_ledger: FleetLedger,
+    pub authenticator: RootAuthenticator,
     zone_relay: SinkRelay,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
@@ -99,6 +101,7 @@ impl Sink {
             edits: Edits::default(),
             crew_changes: CrewChanges::default(),
             fleet_ledger: FleetLedger::default(),
+            authenticator: RootAuthenticator::default(),
             zone_relay: SinkRelay::default(),
             has_worker: false,
             suspended_merge: None,
@@ -414,7 +417,7 @@ impl Sink {
                         Destination::Node(to),
                         priority,
                         lifetime,
-                        wrap_replication(&bytes),
+                        self.authenticator.wrap_payload(context.id, to, wrap_replication(&bytes)),
                     );
                     context.mesh.discover_backbone_peer(to);
                 }
@@ -431,7 +434,7 @@ impl Sink {
         context
             .outputs
             .extend(std::iter::from_fn(|| replica.poll_job(now)).map(Output::ReplicaJob));
-        self.edits.advance(context, replica);
+        self.edits.advance(context, replica, &self.authenticator);
         let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
             SinkOffer::Global

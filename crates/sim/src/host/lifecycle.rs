@@ -7,7 +7,7 @@ use rand::Rng;
 use trackmesh_fleet::{AgentConfig, Credentials, FleetKey};
 use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
-use trackmesh_types::{Boot, Instant, KeyRing, NetworkKey, NodeId, Role};
+use trackmesh_types::{Boot, Build, Instant, KeyRing, NetworkKey, NodeId, Role};
 use trackmesh_verify::recording::Entry;
 
 use super::{Host, HostEvent, Notification, environment::Environment, queue::EventQueue};
@@ -39,7 +39,10 @@ impl Host {
             declared_radars: Vec::new(),
             alignment: None,
         };
-        let agent_config = options.select_build.map(|select_build| AgentConfig {
+        let select_current: fn(NodeId, f64) -> Build = |_, _| Build::get_current();
+        let select_build =
+            options.select_build.or(options.key_change_period_s.map(|_| select_current));
+        let agent_config = select_build.map(|select_build| AgentConfig {
             id,
             seed: config.seed,
             build: select_build(id, now.0 as f64 / 1e6),

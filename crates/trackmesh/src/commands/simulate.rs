@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Writes the tasks of each root leader to merge-ID.jobs, for the benchmark replay_merge
     #[arg(long, conflicts_with = "central")]
     record_merge: bool,
+    /// Gives the nodes unit keys, and changes the group key at this period
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    key_change_every_s: Option<u32>,
     /// The number of threads, which does not change the result [default: the cores, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -46,7 +49,7 @@ fn parse_compute_factor(text: &str) -> Result<f64, String> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    let Arguments { scenario: name, run, central, compute_factor, record_merge, threads } =
+    let Arguments { scenario: name, run, central, compute_factor, record_merge, threads, .. } =
         arguments;
     let scenario = run.apply_overrides(Scenario::load(&name)?);
     let run_directory = run.get_run_directory(&name);
@@ -59,6 +62,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         is_central: central,
         compute_factor,
         records_merge: record_merge,
+        key_change_period_s: arguments.key_change_every_s,
         ..Options::default()
     };
     let report_progress = |cycle_count| {

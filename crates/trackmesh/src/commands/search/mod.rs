@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Runs the central reference associator in place of the nodes
     #[arg(long, requires = "scenario", conflicts_with = "clustering")]
     central: bool,
+    /// Gives the nodes unit keys, and changes the group key at this period
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    key_change_every_s: Option<u32>,
     /// Another trackmesh program to run on the same seeds. Exits 1 only if this one is worse
     #[arg(long, value_name = "PROGRAM")]
     against: Option<PathBuf>,
@@ -77,6 +80,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         options: Options {
             clustering: clustering.unwrap_or_default(),
             is_central: arguments.central,
+            key_change_period_s: arguments.key_change_every_s,
             ..Options::default()
         },
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
