@@ -33,22 +33,32 @@ impl<'a> UnitOverview<'a> {
         let saved_reports = fleet.units.iter().filter(|report| is_listed(report.id));
         let reports = saved_reports.chain(fleets.clone().map(|fleet| &fleet.own_report));
         let mut reports: BTreeMap<_, _> = reports.map(|report| (report.id, report)).collect();
+        reports.retain(|id, _| !fleet.state.revoked.contains(id));
         let is_known = |id: &NodeId| {
             fleet.state.revoked.contains(id)
                 || reports
                     .values()
                     .any(|report| report.id == *id || report.hosted_radars.contains(id))
         };
-        let unreported_ids = radars.iter().map(|it| it.id).filter(|id| !is_known(id)).collect();
-        reports.retain(|id, _| !fleet.state.revoked.contains(id));
+        // Only a root has reports.
+        let unreported = radars.iter().filter(|radar| !root_ids.is_empty() && !is_known(&radar.id));
+        let unreported_ids = unreported.clone().map(|radar| radar.id).collect();
+        // A release without a protocol range has left only its version in the roster.
+        let earlier_builds = unreported
+            .filter(|it| it.is_on_duty() && it.is_silent() && it.health.version == [0, 1, 0])
+            .filter(|it| it.health.version != fleet.own_report.build.version)
+            .map(|it| (it.id, Build { version: it.health.version, ..Build::default() }));
         // A notice of a neighbour can be older than an upgrade, so it counts only for a silent node.
         let is_running = |id: NodeId| {
             radars.iter().any(|radar| radar.id == id && !radar.is_silent())
                 || statuses.iter().any(|status| status.id == id)
         };
         let notices = fleets.flat_map(|it| &it.incompatible_units).filter(|it| !is_running(it.0));
-        let builds =
-            reports.values().map(|report| (report.id, report.build)).chain(notices.copied());
+        let builds = reports
+            .values()
+            .map(|report| (report.id, report.build))
+            .chain(notices.copied())
+            .chain(earlier_builds);
         let incompatible_builds =
             builds.filter(|it| !it.1.protocols.contains(fleet.protocol)).collect();
         Some(Self { fleet, reports, root_ids, incompatible_builds, unreported_ids })
@@ -140,4 +150,66 @@ fn format_groups(entries: impl Iterator<Item = (String, NodeId)>) -> Vec<String>
         .into_iter()
         .filter_map(|(title, ids)| Some(format!("{title}: {}", join_node_ids(ids)?)))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{ProtocolRange, RadarStatus, Setting, SettingsReport};
+
+    use super::*;
+
+    #[test]
+    fn nodes_that_are_too_old_or_behind_are_named() {
+        let create_build = |minor: u8| Build {
+            version: [0, minor, 0],
+            protocols: ProtocolRange { min: 1, max: u16::from(minor) - 1 },
+        };
+        let setting = Setting {
+            unit: Some(NodeId(15)),
+            key: "k".into(),
+            value: "1".into(),
+            revision: 2,
+            revert_timeout_s: 9,
+        };
+        let create_report = |id, minor, revision| UnitReport {
+            id: NodeId(id),
+            build: create_build(minor),
+            revision,
+            ..Default::default()
+        };
+        let mut units = [(11, 2, 1), (12, 3, 2), (13, 3, 2), (15, 3, 2)]
+            .map(|(id, minor, revision)| create_report(id, minor, revision));
+        let digest = compute_settings_digest([&setting]);
+        units[3].settings = SettingsReport { digest, outcome: SettingsOutcome::Reverted };
+        let mut fleet = FleetStatus {
+            protocol: 2,
+            own_report: create_report(1, 3, 2),
+            units: units.into(),
+            ..Default::default()
+        };
+        (fleet.state.revision, fleet.state.settings) = (2, vec![setting]);
+        // Radar 13 has been upgraded again since its notice.
+        fleet.incompatible_units = [12, 13].map(|id| (NodeId(id), create_build(2))).into();
+        let mut radars = [(11, 9), (12, 9), (13, 0), (14, 9), (15, 0)].map(|(id, age_cycles)| {
+            RadarStatus { id: NodeId(id), age_cycles, ..Default::default() }
+        });
+        radars[3].health.version = [0, 1, 0];
+        let status: NodeStatus = serde_json::from_value(serde_json::json!({
+            "id": 1, "role": "root", "version": "", "cycle": 0, "clock_offset_ms": 0, "local_track_count": 0,
+            "neighbours": [], "heads": [], "counters": {}, "radars": radars, "fleet": fleet,
+            "replica": { "state": "leader", "members": [1], "history_complete": true },
+        }))
+        .unwrap();
+        let overview = UnitOverview::new(&[&status], Some(&status)).unwrap();
+        let expected = [
+            "build 0.1.0 (protocol 0) is too old for protocol 2 of the fleet: 14",
+            "build 0.2.0 (protocol 1) is too old for protocol 2 of the fleet: 11, 12",
+            "settings reverted for lack of contact: 15",
+        ];
+        assert_eq!(overview.list_alarms(), expected);
+        assert_eq!([12, 13].map(|id| overview.explains_silence(NodeId(id))), [true, false]);
+        let mut report = Vec::new();
+        overview.write_report(&mut report).unwrap();
+        assert!(String::from_utf8(report).unwrap().contains("behind this revision: 11\n"));
+    }
 }
