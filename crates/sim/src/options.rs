@@ -14,7 +14,7 @@ pub struct Options {
     pub is_central: bool,
     pub backbone_change: Option<BackboneChange>,
     /// Gives each node a unit key and a fleet agent, and returns its build at a start at this many
-    /// seconds. Without an operator's command that adds 0.02% to the bytes on air (journal/fleet-state.md).
+    /// seconds. Without an operator's command that adds 0.1% to the bytes on air (journal/fleet-state.md).
     pub select_build: Option<fn(NodeId, f64) -> Build>,
     /// Implies unit keys. An operator changes the group key at each multiple of this time.
     pub key_change_period_s: Option<u32>,
