@@ -72,7 +72,8 @@ impl Responder {
         let fragment_bytes = MAX_FRAGMENT_BYTES.min(link.mtu_bytes - FRAGMENT_OVERHEAD_BYTES);
         let chunks = response.bytes.chunks(fragment_bytes);
         let (exchange_id, count) = (request.exchange_id, chunks.len() as u32);
-        let age_ms = (now - response.time).as_millis() as u32;
+        // Rounding up keeps a lockout from moving later with each hop.
+        let age_ms = (now - response.time).as_micros().div_ceil(1000) as u32;
         let fragments: Vec<_> = (0..u64::BITS)
             .zip(chunks)
             .filter(|(index, _)| request.received_mask >> index & 1 == 0)
