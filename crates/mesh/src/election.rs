@@ -242,18 +242,23 @@ impl Election {
     }
 
     /// Makes or renews the candidacy of this node, if it is the best candidate that it knows of.
-    /// `rank` is `None` if this node is jammed. It would then miss most reports, so it lets its
-    /// candidacy expire and makes the lowest one.
+    /// `rank` is `None` if this node is jammed. It would then miss most reports, so its candidacy
+    /// has the lowest rank meanwhile. The scope stays, so its pictures go on until a successor exists.
     pub fn renew_own_candidacy(&mut self, now: Micros, cycle: Cycle, rank: Option<u32>) {
-        if rank.is_none() && self.own_candidacy.is_some_and(|own| !is_jammed(own)) {
-            self.withdraw_own_candidacy();
+        let (root, is_replica) = (self.own_id, self.is_replica && rank.is_some());
+        let rank = rank.map_or(JAMMED_RANK, |rank| rank.saturating_add(1));
+        let create_candidacy = |since| Candidacy::Partial { is_replica, rank, root, since };
+        if let Some(old @ Candidacy::Partial { since, .. }) = self.own_candidacy
+            && is_jammed(old) != (rank == JAMMED_RANK)
+        {
+            let new = *self.own_candidacy.insert(create_candidacy(since));
+            let entries = self.candidacies.iter_mut().filter(|known| known.candidacy == old);
+            entries.for_each(|known| known.candidacy = new);
+            self.candidacies.sort_by_key(|known| std::cmp::Reverse(known.candidacy));
         }
         self.remove_beaten_candidacies(now);
         if self.own_candidacy.is_none() && now >= self.listen_until {
-            let since = self.get_unused_since(cycle);
-            let is_replica = self.is_replica && rank.is_some();
-            let rank = rank.map_or(JAMMED_RANK, |rank| rank.saturating_add(1));
-            let candidacy = Candidacy::Partial { is_replica, rank, root: self.own_id, since };
+            let candidacy = create_candidacy(self.get_unused_since(cycle));
             if self.candidacies.iter().all(|known| self.may_challenge(now, candidacy, known)) {
                 self.own_candidacy = Some(candidacy);
                 self.reserve_since(cycle);
