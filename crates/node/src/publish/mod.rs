@@ -185,11 +185,16 @@ impl Pictures {
         self.reads.answer_all_reads(context);
     }
 
-    pub fn handle_message(&mut self, context: &Context, sender: NodeId, bytes: &[u8]) {
+    pub fn handle_message(&mut self, context: &mut Context, sender: NodeId, bytes: &[u8]) {
         let now = context.now.monotonic;
-        let Ok(PictureMessage { scope_id, cycle, body }) = PictureMessage::decode(bytes) else {
+        let Ok(PictureMessage { scope_id, cycle, broadcast_number, body }) =
+            PictureMessage::decode(bytes)
+        else {
             return;
         };
+        if let Some(number) = broadcast_number.filter(|_| scope_id == self.relay.scope_id) {
+            self.relay.record_broadcast(context, sender, number, cycle);
+        }
         match body {
             PictureBody::ConfirmationRequest { sequence } => {
                 self.reads.handle_request(now, sender, sequence)
@@ -201,6 +206,9 @@ impl Pictures {
             }
             PictureBody::Chunks(chunks) if scope_id == self.relay.scope_id => {
                 self.relay.handle_chunks(context, sender, &chunks)
+            }
+            PictureBody::Status(status) if scope_id == self.relay.scope_id => {
+                self.relay.handle_status(context, sender, status)
             }
             PictureBody::Request(request) if scope_id == self.relay.scope_id => {
                 for &name in request.needs.keys() {

@@ -4,14 +4,10 @@
 //! node prefers the objects that its neighbours need too: the deltas between successive pictures,
 //! and the keyframes and longer deltas of round cycles.
 
-use trackmesh_types::{Cycle, Instant};
+use trackmesh_types::Cycle;
 use trackmesh_wire::messages::pictures::{Base, Directory, ObjectName, Part};
 
-use super::{
-    relay::Relay,
-    source::{KEYFRAME_PERIOD_CYCLES, USE_LIFETIME},
-    store::Store,
-};
+use super::{relay::Relay, source::KEYFRAME_PERIOD_CYCLES, store::Store};
 
 /// An object, and the cycle of the version that it is decoded against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,66 +16,95 @@ pub struct Link {
     pub base_cycle: Option<Cycle>,
 }
 
+/// A view that is behind skips to a multiple of this. So few distinct deltas exist, whatever the
+/// cycles at which the views are.
+pub const JUMP_PERIOD_CYCLES: u64 = 4;
+
 pub struct Planner<'a> {
-    pub now: Instant,
     pub relay: &'a Relay,
     pub store: &'a Store,
     /// Of the picture that is to be fetched.
     pub directory: &'a Directory,
-    /// The view takes only round cycles.
-    pub is_slow: bool,
+    /// The view is behind, and takes no pushes.
+    pub is_pulled: bool,
+    pub is_near: bool,
+    /// Of the last picture of the view.
+    pub last_cycle: Option<Cycle>,
 }
 
 impl Planner<'_> {
     /// Returns the objects to decode in turn.
     pub fn plan_part(&self, part: Part) -> Vec<Link> {
         let Directory { cycle, previous_cycle, ref kept_cycles, .. } = *self.directory;
-        let held = self.store.find_version(self.relay.scope, part, cycle);
-        let start_cycle = held.map(|(cycle, _)| cycle).max(self.find_last_empty_cycle(part));
+        let held_cycle = self.store.find_version(self.relay.scope, part, cycle);
         let is_kept = |start: &Cycle| kept_cycles.contains(start) || Some(*start) == previous_cycle;
+        // The sink also keeps the picture of a fetch that was slow.
+        let held_cycle = held_cycle.filter(|held| self.is_pulled || is_kept(held));
         let mut links = Vec::new();
-        let mut base_cycle = match start_cycle.filter(is_kept) {
-            Some(start) if self.is_slow && Some(start) < previous_cycle => {
-                return vec![create_link(part, cycle, Some(start))];
-            }
-            Some(start) => start,
-            // Every subscriber gets these unasked.
-            None if let Some(&first) = kept_cycles.first()
-                && self.directory.starts_with_keyframes
-                && cycle < first + KEYFRAME_PERIOD_CYCLES =>
-            {
+        let start_cycle = match self.find_first_cycle(part) {
+            Some(first) if held_cycle.is_none_or(|held| held + 1 < first) => {
                 links.push(Link { name: ObjectName::from_step(first, part), base_cycle: None });
                 first
             }
-            None => {
-                // The sink keeps the picture of a keyframe that is slow to arrive.
-                let base_cycle = held
-                    .filter(|&(cycle, time)| {
-                        (self.is_slow || cycle.0 % KEYFRAME_PERIOD_CYCLES == 0)
-                            && self.now - time < USE_LIFETIME / 2
-                    })
-                    .map(|(cycle, _)| cycle);
+            _ => held_cycle.unwrap_or_else(|| {
                 let round_cycle = self.select_round_cycle(part);
-                links.push(create_link(
-                    part,
-                    round_cycle,
-                    base_cycle.filter(|&it| it < round_cycle),
-                ));
+                links.push(create_link(part, round_cycle, None));
                 round_cycle
-            }
+            }),
         };
-        for &next in kept_cycles.iter().filter(move |&&next| next > base_cycle) {
-            let name = ObjectName::from_step(next, part);
-            links.push(Link { name, base_cycle: Some(std::mem::replace(&mut base_cycle, next)) });
+        let mut base_cycle = start_cycle;
+        while let Some(link) = self.select_delta(part, base_cycle) {
+            base_cycle = link.name.cycle;
+            links.push(link);
         }
         links
     }
 
-    /// Returns the last earlier cycle in which a tile is known to have had no tracks.
-    fn find_last_empty_cycle(&self, part: Part) -> Option<Cycle> {
-        let Part::Tile(tile) = part else { return None };
-        let mut earlier = self.relay.directories.range(..self.directory.cycle).rev();
-        earlier.find(|(_, directory)| !directory.tiles.contains(&tile)).map(|(&cycle, _)| cycle)
+    /// Returns the next object after the version of `base_cycle`, unless that is the last one.
+    fn select_delta(&self, part: Part, base_cycle: Cycle) -> Option<Link> {
+        let Directory { cycle, previous_cycle, ref kept_cycles, .. } = *self.directory;
+        let later_cycles = &kept_cycles[kept_cycles.partition_point(|&it| it <= base_cycle)..];
+        let name = ObjectName::from_step(*later_cycles.first()?, part);
+        let step = Link { name, base_cycle: Some(base_cycle) };
+        if Some(base_cycle) == previous_cycle {
+            return Some(step);
+        }
+        if !kept_cycles.contains(&base_cycle) {
+            return Some(create_link(part, cycle, Some(base_cycle)));
+        }
+        if !self.is_pulled && self.last_cycle.is_some_and(|last| last <= base_cycle) {
+            // It has been pushed.
+            return Some(step);
+        }
+        let create_jump = |&end: &Cycle| match end == name.cycle {
+            true => step,
+            false => create_link(part, end, Some(base_cycle)),
+        };
+        let is_cached = |name| self.relay.cache.get_bytes(name).is_some();
+        let mut round_cycles = later_cycles.iter().filter(|it| it.0 % JUMP_PERIOD_CYCLES == 0);
+        let cached = round_cycles.clone().rev().map(create_jump).find(|link| is_cached(link.name));
+        // Many near views share a tile, and few distant ones.
+        let end = if self.is_near { round_cycles.next() } else { round_cycles.next_back() };
+        let skipped_cycles = later_cycles.iter().take_while(|&it| Some(it) <= end);
+        let has_steps = skipped_cycles.map(|&it| ObjectName::from_step(it, part)).all(is_cached);
+        cached.or(end.filter(|_| !has_steps).map(create_jump)).or(Some(step))
+    }
+
+    /// Returns a recent cycle whose delta of `part` is a keyframe, which every subscriber gets unasked.
+    fn find_first_cycle(&self, part: Part) -> Option<Cycle> {
+        let Directory { cycle, ref kept_cycles, starts_with_keyframes, .. } = *self.directory;
+        let mut earlier = self.relay.directories.range(..cycle).rev();
+        let empty = match part {
+            Part::Tile(tile) => earlier.find(|(_, it)| !it.tiles.contains_key(&tile)),
+            _ => None,
+        };
+        let first_cycle = match empty {
+            Some((empty_cycle, _)) if kept_cycles.contains(empty_cycle) => {
+                kept_cycles.iter().find(|&kept| kept > empty_cycle)
+            }
+            _ => kept_cycles.first().filter(|_| starts_with_keyframes),
+        };
+        first_cycle.copied().filter(|&first| cycle < first + KEYFRAME_PERIOD_CYCLES)
     }
 
     /// Prefers a keyframe that is already on the air.

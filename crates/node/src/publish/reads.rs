@@ -169,6 +169,11 @@ impl Reads {
 }
 
 fn send_body(context: &mut Context, destination: Destination, cycle: Cycle, body: PictureBody) {
-    let message = PictureMessage { scope_id: compute_scope_id(Scope::Global), cycle, body };
+    let message = PictureMessage {
+        scope_id: compute_scope_id(Scope::Global),
+        cycle,
+        broadcast_number: None,
+        body,
+    };
     context.send_payload(destination, Priority::Background, message.encode());
 }

@@ -173,7 +173,9 @@ impl Source {
         let base = base_cycle.and_then(|cycle| Some(&self.recent[self.find_index(scope, cycle)?]));
         match name.part {
             Part::Directory => {
-                let tiles = source.get_tiles().keys().copied().collect();
+                let tiles = source.get_tiles().iter();
+                let tiles =
+                    tiles.map(|(&tile, indexes)| (tile, indexes.len().ilog2() + 1)).collect();
                 let ambiguous_cycles = change_log.ambiguous_cycles;
                 let find_previous = |&index: &usize| {
                     self.find_index(scope, self.recent[index].picture.previous_cycle?)

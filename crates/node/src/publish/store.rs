@@ -51,10 +51,10 @@ impl Store {
         }
     }
 
-    /// Returns the newest cycle up to `cycle` of which `part` is here, and when it was decoded.
-    pub fn find_version(&self, scope: Scope, part: Part, cycle: Cycle) -> Option<(Cycle, Instant)> {
+    /// Returns the newest cycle up to `cycle` of which `part` is here.
+    pub fn find_version(&self, scope: Scope, part: Part, cycle: Cycle) -> Option<Cycle> {
         let mut versions = self.versions.range((scope, part, Cycle(0))..=(scope, part, cycle));
-        versions.next_back().map(|(&(_, _, cycle), version)| (cycle, version.decoded_at))
+        versions.next_back().map(|(&(_, _, cycle), _)| cycle)
     }
 
     /// Decodes a summary, a tile or a record against the version of `base_cycle`.

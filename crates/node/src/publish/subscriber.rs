@@ -22,8 +22,9 @@ use crate::context::Context;
 const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_VIEW_COUNT: usize = 8;
 const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
-/// A fetch without progress is given up, since the sink may no longer have its picture.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A fetch without progress is given up after the first of these if the newest directory no longer
+/// lists its picture. That directory can be of another replica, hence the second.
+const STALL_TIMEOUTS: [Duration; 2] = [Duration::from_millis(2500), Duration::from_secs(10)];
 
 #[derive(Default)]
 pub struct Subscriber {
@@ -156,10 +157,13 @@ impl Subscriber {
         fetch.missing.iter().for_each(|link| relay.add_demand(now, link.name, &need));
         let byte_count =
             fetch.missing.iter().map(|link| relay.cache.count_held_bytes(link.name)).sum();
+        let mut kept_cycles =
+            relay.directories.values().rev().take(1).flat_map(|it| &it.kept_cycles);
+        let is_kept = kept_cycles.any(|&cycle| cycle == fetch.directory.cycle);
         if fetch.progress.0 != (fetch.missing.len(), byte_count) {
             self.progress_at = self.progress_at.max((byte_count > 0).then_some(now));
             fetch.progress = ((fetch.missing.len(), byte_count), now);
-        } else if now > fetch.progress.1 + STALL_TIMEOUT
+        } else if now > fetch.progress.1 + STALL_TIMEOUTS[usize::from(is_kept)]
             && relay.get_newest_cycle() > fetch.directory.cycle
         {
             tracing::debug!(cycle = %fetch.directory.cycle, "giving up a picture");
@@ -179,8 +183,11 @@ impl Subscriber {
         let mut is_changed = view.fetch.is_none();
         if is_changed {
             let last_cycle = view.get_last_cycle(scope);
-            let fetch = view.start_fetch(now, relay, &self.store)?;
-            self.changes.request_changes(now, relay, change_log, fetch, last_cycle);
+            let rate_bit_s = context.mesh.get_radio_rate_bit_s();
+            let fetch = view.start_fetch(now, (relay, rate_bit_s), &self.store)?;
+            if !fetch.is_preliminary {
+                self.changes.request_changes(now, relay, change_log, fetch, last_cycle);
+            }
         }
         let fetch = view.fetch.as_mut()?;
         loop {
@@ -206,6 +213,9 @@ impl Subscriber {
         if is_changed {
             fetch.missing.iter().for_each(|link| relay.add_demand(now, link.name, &need));
         }
+        if view.fetch.take_if(|it| it.is_preliminary && it.missing.is_empty()).is_some() {
+            return self.advance_view(context, relay, change_log, index);
+        }
         // A one-way link or a neighbour's cache still brings global pictures to a node that is cut
         // off, and each would hide a partial one.
         let Directory { cycle, previous_cycle, .. } = *view.fetch.as_ref()?.directory;
@@ -218,7 +228,8 @@ impl Subscriber {
         // The next input may confirm the sink.
         relay.has_new_objects |= has_arrived && !is_joined;
         let is_complete = has_arrived && is_joined && !self.changes.is_due_soon(now, cycle);
-        view.adapt_period(now, relay.get_newest_cycle(), is_complete);
+        view.update_pace(now, relay.get_newest_cycle(), is_complete);
+        relay.has_new_objects |= view.fetch.is_none();
         let fetch = view.fetch.take_if(|_| is_complete)?;
         let picture =
             self.store.assemble_picture(self.store.find_summary(scope, cycle)?, &fetch.tiles);

@@ -142,7 +142,7 @@ fn a_cycle_before_the_partition_does_not_count_as_a_fetch_of_its_changes() {
     };
     relay.directories.insert(directory.cycle, directory.into());
     let mut view = super::view::View::new(None, Instant::NEVER);
-    let fetch = view.start_fetch(Instant(0), &relay, &Default::default()).unwrap();
+    let fetch = view.start_fetch(Instant(0), (&relay, 1e7), &Default::default()).unwrap();
     for (after, expected_count) in [(90, 0), (106, 1)] {
         fetcher.after = Some(Cycle(after));
         fetcher.request_changes(Instant(0), &mut relay, &ChangeLog::default(), fetch, None);
@@ -209,7 +209,7 @@ fn only_a_replica_that_the_leader_has_confirmed_answers_a_read() {
         let sequence = context.mesh.get_network_time(context.now).0 as u64;
         let scope_id = compute_scope_id(Scope::Partial { root: NodeId(2), since: FIRST_CYCLE });
         let body = PictureBody::Confirmation { sequence };
-        let answer = PictureMessage { scope_id, cycle: FIRST_CYCLE, body };
+        let answer = PictureMessage { scope_id, cycle: FIRST_CYCLE, broadcast_number: None, body };
         radar.handle_message(context, NodeId(2), &answer.encode());
     });
     network.run_cycles(&pictures[2..4]);

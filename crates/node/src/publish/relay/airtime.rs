@@ -1,8 +1,8 @@
 //! When in a cycle pictures may use the radio, and how much of it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use trackmesh_types::{Cycle, Instant};
+use trackmesh_types::{Cycle, Instant, NodeId};
 
 use crate::context::Context;
 
@@ -12,9 +12,13 @@ const TRACKS_GUARD: Duration = Duration::from_millis(15);
 const MAX_PAUSE: Duration = Duration::from_millis(600);
 /// A picture is late this long after the latest of the last few.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(50);
-/// The share of its radio that a relay may use even where the tracks leave none. It keeps small
-/// areas within their 3 s.
-const MIN_SHARE: f64 = 0.12;
+/// Tracks that keep a channel busy for a share of the cycle have passed this much later.
+const TRACKS_LATENCY: Duration = Duration::from_millis(150);
+/// The share of the channel that pictures may use beyond the spare one. It keeps small areas within
+/// their 3 s.
+const MIN_SHARE: f64 = 0.2;
+/// The relays that a node hears mostly do not hear each other, and so send at the same time.
+const SPARE_FACTOR: f64 = 2.0;
 
 #[derive(Default)]
 pub struct Airtime {
@@ -24,6 +28,10 @@ pub struct Airtime {
     arrival_phases: [Duration; 4],
     budget_cycle: Cycle,
     used_share: f64,
+    /// The airtime of the pictures that each neighbour has sent in `budget_cycle`.
+    heard_shares: BTreeMap<NodeId, f64>,
+    /// When in this cycle the tracks around this node and on its route have passed.
+    max_pause: Duration,
 }
 
 impl Airtime {
@@ -47,21 +55,32 @@ impl Airtime {
 
     /// Returns the earliest time from `time` on at which the tracks do not have the channel.
     pub fn postpone_time(&self, context: &Context, time: Instant) -> Instant {
-        let (time, cycle) = (time.max(context.now.monotonic), context.get_cycle());
-        if time + TRACKS_GUARD < context.get_cycle_start(cycle + 1) {
-            time.max(self.get_overdue_time(context, cycle))
-        } else {
-            time.max(self.get_overdue_time(context, cycle + 1))
+        let (time, mut cycle) = (time.max(context.now.monotonic), context.get_cycle());
+        if time + TRACKS_GUARD >= context.get_cycle_start(cycle + 1) {
+            cycle = cycle + 1;
+        }
+        let pause_end = context.get_cycle_start(cycle) + self.max_pause;
+        time.max(self.get_overdue_time(context, cycle).min(pause_end))
+    }
+
+    pub fn begin_cycle_if_due(&mut self, context: &Context) {
+        if std::mem::replace(&mut self.budget_cycle, context.get_cycle()) != self.budget_cycle {
+            let busy_time = Duration::from_secs_f64(context.mesh.get_path_busy_share());
+            (self.used_share, self.max_pause) = (0.0, busy_time + TRACKS_LATENCY);
+            self.heard_shares.clear();
         }
     }
 
-    /// Returns whether this relay may send more in this cycle. Relays within reach of each other
-    /// divide the spare airtime by their carrier sense.
-    pub fn has_budget(&mut self, context: &Context) -> bool {
-        if std::mem::replace(&mut self.budget_cycle, context.get_cycle()) != self.budget_cycle {
-            self.used_share = 0.0;
-        }
-        self.used_share < MIN_SHARE.max(context.mesh.get_spare_share())
+    /// Returns whether this relay may send more in this cycle. The relays within reach of each other
+    /// divide the spare airtime by max-min fairness.
+    pub fn has_budget(&self, context: &Context) -> bool {
+        let heard_share: f64 = self.heard_shares.values().map(|it| it.min(self.used_share)).sum();
+        self.used_share + heard_share < MIN_SHARE + SPARE_FACTOR * context.mesh.get_spare_share()
+    }
+
+    pub fn record_heard_bytes(&mut self, context: &Context, sender: NodeId, byte_count: usize) {
+        *self.heard_shares.entry(sender).or_default() +=
+            compute_airtime(context, byte_count).as_secs_f64();
     }
 
     /// Returns the airtime of `byte_count`.

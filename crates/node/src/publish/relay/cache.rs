@@ -116,6 +116,6 @@ impl Cache {
         let Range { start, end } = entry.held.intersection(ranges).next()?;
         let bytes = &entry.bytes[start as usize..end as usize];
         let bytes = bytes[..bytes.len().min(max_byte_count)].to_vec();
-        Some(Chunk { name, version: entry.version, offset: start, bytes, subscriber_count: 0 })
+        Some(Chunk { name, version: entry.version, offset: start, bytes })
     }
 }

@@ -32,6 +32,7 @@ impl Relay {
     ) {
         let Some(subscription) = request.subscription else {
             self.children.remove(&sender);
+            self.status_schedule.schedule_check(now);
             return;
         };
         let receiver = request.is_routed.then_some(sender);
@@ -49,8 +50,9 @@ impl Relay {
         );
         if is_changed {
             self.handle_subscription_change(now);
+            self.status_schedule.schedule_check(now);
         }
-        self.owes_answer |= request.needs_answer && !request.is_routed;
+        self.status_schedule.owes_answer |= request.needs_answer && !request.is_routed;
         let newest_cycle = self.get_newest_cycle();
         let directory = ObjectName::from_step(newest_cycle, Part::Directory);
         if child_cycle < newest_cycle && self.cache.get_bytes(directory).is_some() {
@@ -84,13 +86,12 @@ impl Relay {
         let mut subscribers = BTreeMap::new();
         for child in self.children.values().filter(|child| child.cycle < name.cycle) {
             if let Some(urgency) = child.subscription.find_urgency(name.part) {
-                let (known, count) = subscribers.entry(child.receiver).or_insert((urgency, 0u8));
-                (*known, *count) = (urgency.min(*known), count.saturating_add(1));
+                let known = subscribers.entry(child.receiver).or_insert(urgency);
+                *known = urgency.min(*known);
             }
         }
-        for (receiver, (urgency, count)) in subscribers {
+        for (receiver, urgency) in subscribers {
             self.add_child_need(now, receiver, name, &create_whole_need(urgency));
-            self.outboxes.entry(receiver).or_default().set_subscriber_count(name, count);
         }
     }
 
@@ -104,15 +105,6 @@ impl Relay {
 
     /// Returns when there may be more to send.
     pub(super) fn send_chunks(&mut self, context: &mut Context) -> Instant {
-        let next_time = self.send_queued_chunks(context);
-        // Any broadcast answers all polls, also one that is still queued.
-        if std::mem::take(&mut self.owes_answer) && context.mesh.count_queued_datagrams() == 0 {
-            self.send_body(context, None, false, PictureBody::Chunks(Vec::new()));
-        }
-        next_time
-    }
-
-    fn send_queued_chunks(&mut self, context: &mut Context) -> Instant {
         let now = context.now.monotonic;
         while self.outboxes.values().any(Outbox::has_queued_objects) {
             let start_time = self.airtime.postpone_time(context, self.send_time);
@@ -132,25 +124,29 @@ impl Relay {
         Instant::NEVER
     }
 
-    fn send_frame(&mut self, context: &mut Context, receiver: Option<NodeId>) {
-        let (now, cycle) = (context.now.monotonic, self.get_newest_cycle());
-        let Some(outbox) = self.outboxes.get_mut(&receiver) else { return };
+    /// Returns the longest message that reaches the children of the outbox `receiver`.
+    pub(super) fn find_frame_capacity(&self, context: &Context, receiver: Option<NodeId>) -> usize {
         let children = self.children.values().filter(|child| child.receiver == receiver);
         let limits = children.map(|child| child.max_datagram_bytes.max(MIN_LIMIT_BYTES));
-        let capacity = limits.fold(usize::MAX, usize::min).min(match receiver {
+        limits.fold(usize::MAX, usize::min).min(match receiver {
             None => context.mesh.get_max_datagram_bytes(),
             Some(_) => context.mesh.get_max_payload_bytes(),
-        });
-        let flight = now..now + context.mesh.get_answer_timeout();
-        let room = capacity.saturating_sub(MAX_HEADER_BYTES);
-        let chunks = outbox.take_chunks(&self.cache, (cycle, room), flight);
+        })
+    }
+
+    fn send_frame(&mut self, context: &mut Context, receiver: Option<NodeId>) {
+        let (now, cycle) = (context.now.monotonic, self.get_newest_cycle());
+        let room = self.find_frame_capacity(context, receiver).saturating_sub(MAX_HEADER_BYTES);
+        let Some(outbox) = self.outboxes.get_mut(&receiver) else { return };
+        let round_trip = context.mesh.get_answer_timeout();
+        let chunks = outbox.take_chunks(&self.cache, (cycle, room), (now, round_trip));
         if chunks.is_empty() {
             return;
         }
         let byte_count = self.send_body(context, receiver, true, PictureBody::Chunks(chunks));
         let airtime = self.airtime.record_bytes(context, byte_count);
         match receiver {
-            None => self.owes_answer = false,
+            None => self.status_schedule.owes_answer = false,
             // The queue of the mesh has no limit that would pace these.
             Some(_) => self.send_time = self.send_time.max(now) + airtime * 3 / 2,
         }

@@ -9,7 +9,10 @@ mod airtime;
 mod cache;
 mod downstream;
 mod frame_limit;
+mod losses;
 mod outbox;
+mod status;
+mod status_schedule;
 mod tree;
 mod uplink;
 mod upstream;
@@ -32,6 +35,7 @@ use self::{
     airtime::Airtime,
     frame_limit::FrameLimit,
     outbox::{MAX_NEED_COUNT, MergedNeed, Outbox},
+    status_schedule::StatusSchedule,
     tree::Tree,
     uplink::Uplink,
 };
@@ -73,13 +77,14 @@ pub struct Relay {
     /// The deltas that have been put into the outboxes of their subscribers.
     offered: BTreeSet<ObjectName>,
     demands: BTreeMap<ObjectName, Demand>,
-    /// A child waits for a sign that its link works.
-    owes_answer: bool,
+    status_schedule: StatusSchedule,
     airtime: Airtime,
     pub frame_limit: FrameLimit,
     tree: Tree,
+    broadcast_number: u8,
     uplink: Option<Uplink>,
     selection_time: Instant,
+    refresh_time: Instant,
     /// Until then, requests are routed messages.
     routed_until: Instant,
     /// Until then, the partition root is the parent.
@@ -106,12 +111,14 @@ impl Relay {
             outboxes: BTreeMap::new(),
             offered: BTreeSet::new(),
             demands: BTreeMap::new(),
-            owes_answer: false,
+            status_schedule: StatusSchedule::default(),
             airtime: Airtime::default(),
             frame_limit: FrameLimit::default(),
             tree: Tree::default(),
+            broadcast_number: 0,
             uplink: None,
             selection_time: Instant(0),
+            refresh_time: Instant(0),
             routed_until: Instant(0),
             direct_until: Instant(0),
             send_time: Instant(0),
@@ -169,14 +176,22 @@ impl Relay {
 
     /// On the sink: takes an object that it has encoded.
     pub fn insert_object(&mut self, context: &Context, name: ObjectName, bytes: Vec<u8>) {
-        let chunk = Chunk {
-            name,
-            version: ObjectVersion::from_bytes(&bytes),
-            offset: 0,
-            bytes,
-            subscriber_count: 0,
-        };
+        let chunk = Chunk { name, version: ObjectVersion::from_bytes(&bytes), offset: 0, bytes };
         self.insert_chunk(context, &chunk, true);
+    }
+
+    /// Takes the header of a broadcast, whose sender has the directory of `cycle`.
+    pub fn record_broadcast(
+        &mut self,
+        context: &Context,
+        sender: NodeId,
+        number: u8,
+        cycle: Cycle,
+    ) {
+        self.tree.losses.record_broadcast(context.now.monotonic, sender, number);
+        if cycle > self.get_newest_cycle() {
+            self.airtime.record_announcement(context, cycle);
+        }
     }
 
     pub fn handle_chunks(&mut self, context: &Context, sender: NodeId, chunks: &[Chunk]) {
@@ -186,11 +201,12 @@ impl Relay {
         if is_from_parent {
             uplink.record_parent_frame(now);
         }
+        self.airtime.record_heard_bytes(
+            context,
+            sender,
+            chunks.iter().map(|it| it.bytes.len()).sum(),
+        );
         for chunk in chunks {
-            if chunk.subscriber_count > 0 {
-                self.tree.record_chunk(sender, chunk);
-                self.airtime.record_announcement(context, chunk.name.cycle);
-            }
             self.insert_chunk(context, chunk, is_from_parent);
         }
     }
@@ -231,7 +247,7 @@ impl Relay {
             self.airtime.record_announcement(context, cycle);
             self.uplink.iter_mut().for_each(|uplink| uplink.restart_timer(now));
             self.offered.retain(|name| name.cycle >= cycle);
-            let tiles = directory.tiles.iter().copied().map(Part::Tile);
+            let tiles = directory.tiles.keys().copied().map(Part::Tile);
             for part in tiles.chain([Part::Summary]) {
                 self.offer_step(now, ObjectName::from_step(cycle, part));
             }
@@ -241,30 +257,42 @@ impl Relay {
     /// Sends what is due. A node that `is_sink` has no parent.
     pub fn advance(&mut self, context: &mut Context, is_sink: bool) {
         let now = context.now.monotonic;
+        self.airtime.begin_cycle_if_due(context);
         if context.is_due(self.cleanup_time) {
             self.cleanup_time = now + CLEANUP_PERIOD;
             self.cache.remove_expired_objects(now);
             self.demands.retain(|_, demand| now < demand.need.expiry);
             self.remove_expired_children(now);
+            self.tree.remove_expired_entries(now);
         }
         let is_active = self.own_subscription.is_some() || self.has_children();
         let request_time = self.send_requests(context, is_active && !is_sink);
-        self.deadline = request_time.min(self.send_chunks(context));
+        let chunk_time = self.send_chunks(context);
+        self.deadline = request_time.min(chunk_time).min(self.send_status(context, is_sink));
     }
 
     fn create_message(&self, body: PictureBody) -> PictureMessage {
-        PictureMessage { scope_id: self.scope_id, cycle: self.get_newest_cycle(), body }
+        PictureMessage {
+            scope_id: self.scope_id,
+            cycle: self.get_newest_cycle(),
+            broadcast_number: None,
+            body,
+        }
     }
 
     /// Sends a datagram, unless it `is_routed`. Returns its length.
     fn send_body(
-        &self,
+        &mut self,
         context: &mut Context,
         receiver: Option<NodeId>,
         is_routed: bool,
         body: PictureBody,
     ) -> usize {
-        let message = self.create_message(body);
+        let mut message = self.create_message(body);
+        if receiver.is_none() {
+            self.broadcast_number = self.broadcast_number.wrapping_add(1);
+            message.broadcast_number = Some(self.broadcast_number);
+        }
         let bytes = message.encode();
         let byte_count = bytes.len();
         match receiver.filter(|_| is_routed).map(Destination::Node) {

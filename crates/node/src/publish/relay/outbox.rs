@@ -20,23 +20,19 @@ pub const NEED_LIFETIME: Duration = Duration::from_millis(1500);
 pub const MAX_NEED_COUNT: usize = 8192;
 /// A frame with less room is full.
 const MIN_CHUNK_BYTES: usize = 24;
+/// While a relay sends, its frames and the requests of its children wait for the channel.
+const BUSY_ROUND_TRIP_FACTOR: u32 = 2;
 
 /// The union of the needs for one object.
 pub struct MergedNeed {
     pub urgency: Urgency,
     pub ranges: RangeSet<u32>,
     pub expiry: Instant,
-    subscriber_count: u8,
 }
 
 impl MergedNeed {
     pub fn create_empty() -> Self {
-        Self {
-            urgency: Urgency::Distant,
-            ranges: RangeSet::new(),
-            expiry: Instant(0),
-            subscriber_count: 0,
-        }
+        Self { urgency: Urgency::Distant, ranges: RangeSet::new(), expiry: Instant(0) }
     }
 
     pub fn merge_need(&mut self, now: Instant, need: &Need) {
@@ -54,8 +50,10 @@ pub struct Outbox {
     /// nor one that is in step starves.
     queues: [[BTreeSet<ObjectName>; 2]; 2],
     turn: usize,
-    /// What may still be on its way, each with the time by which it has arrived.
+    /// What may still be on its way, each with the time at which it was sent.
     in_flight: VecDeque<(Instant, ObjectName, Range<u32>)>,
+    /// The round trip on an idle channel.
+    round_trip: Duration,
 }
 
 impl Outbox {
@@ -66,16 +64,15 @@ impl Outbox {
         let merged = self.needs.entry(name).or_insert_with(MergedNeed::create_empty);
         merged.merge_need(now, need);
         // The request has crossed these.
-        for (arrival_time, sent_name, range) in &self.in_flight {
-            if *sent_name == name && now < *arrival_time {
+        let is_sending =
+            self.in_flight.back().is_some_and(|(time, ..)| now < *time + self.round_trip);
+        let round_trip = self.round_trip * if is_sending { BUSY_ROUND_TRIP_FACTOR } else { 1 };
+        for (sent_at, sent_name, range) in &self.in_flight {
+            if *sent_name == name && now < *sent_at + round_trip {
                 merged.ranges.remove(range.clone());
             }
         }
         self.queue_object(name);
-    }
-
-    pub fn set_subscriber_count(&mut self, name: ObjectName, subscriber_count: u8) {
-        self.needs.entry(name).and_modify(|need| need.subscriber_count = subscriber_count);
     }
 
     /// Call it when the cache has got bytes of `name`.
@@ -97,15 +94,17 @@ impl Outbox {
         }
     }
 
-    /// Takes the chunks for a message of `cycle` with `room` bytes, which is in flight for `flight`.
+    /// Takes the chunks for a message of `cycle` with `room` bytes.
     pub fn take_chunks(
         &mut self,
         cache: &Cache,
         (cycle, mut room): (Cycle, usize),
-        flight: Range<Instant>,
+        (now, round_trip): (Instant, Duration),
     ) -> Vec<Chunk> {
-        while self.in_flight.pop_front_if(|(time, ..)| *time <= flight.start).is_some() {}
-        self.turn ^= 1;
+        let has_arrived =
+            |(time, ..): &mut (Instant, _, _)| *time + round_trip * BUSY_ROUND_TRIP_FACTOR <= now;
+        while self.in_flight.pop_front_if(has_arrived).is_some() {}
+        (self.turn, self.round_trip) = (self.turn ^ 1, round_trip);
         let mut chunks = Vec::new();
         for queues in &mut self.queues {
             for index in [self.turn, self.turn ^ 1] {
@@ -120,7 +119,6 @@ impl Outbox {
                         queues[index].pop_first();
                         continue;
                     };
-                    chunk.subscriber_count = need.subscriber_count;
                     // Cutting a whole object adds its version to the chunk.
                     while let Some(excess @ 1..) =
                         chunk.count_encoded_bytes(cycle).checked_sub(room)
@@ -132,7 +130,7 @@ impl Outbox {
                     let range =
                         chunk.offset..if end == chunk.version.length { u32::MAX } else { end };
                     need.ranges.remove(range.clone());
-                    self.in_flight.push_back((flight.end, name, range));
+                    self.in_flight.push_back((now, name, range));
                     chunks.push(chunk);
                 }
             }

@@ -4,63 +4,90 @@
 //! So each node minimizes its share of the bytes that its parent broadcasts. This is a fair
 //! cost-sharing game, whose moves gather the nodes around few relays and come to rest.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use trackmesh_mesh::UpstreamNeighbour;
-use trackmesh_types::{Cycle, Instant, NodeId};
-use trackmesh_wire::messages::pictures::{Chunk, Part, Subscription};
+use trackmesh_types::{Instant, NodeId};
+use trackmesh_wire::messages::pictures::{Directory, RelayStatus, Subscription};
 
-/// What a neighbour has broadcast counts for this many cycles, unless it has stopped altogether.
-const HEARD_CYCLE_COUNT: u64 = 2;
+use super::losses::Losses;
+
+/// Outlasts one lost status.
+const STATUS_LIFETIME: Duration = Duration::from_millis(2500);
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(2);
-const MAX_HEARD_COUNT: usize = 8192;
-// The terms of the cost of a parent, in which one good link is 1.5.
+const MAX_RELAY_COUNT: usize = 256;
+const MAX_DEPTH: usize = 120;
+// The bytes of a subscription beside its tracks, in tracks.
+/// The directory and the summary.
+const COMMON_WEIGHT: f32 = 300.0;
+const TILE_WEIGHT: f32 = 10.0;
+/// Stands for all tiles while the picture has none.
+const WHOLE_WEIGHT: f32 = 1000.0;
+// The terms of the cost of a parent.
+const GOOD_LINK_COST: f32 = 1.5;
 /// Each hop only adds about 10 ms, while a bad link adds repairs.
-const ROUTE_WEIGHT: f32 = 0.7;
+const ROUTE_WEIGHT: f32 = 0.9;
 /// The cost of all bytes of the subscription.
 const BYTE_WEIGHT: f32 = 8.0;
 /// All nodes rank the neighbours alike, which starts the first shared relays.
 const MAX_TIE_BREAK: f32 = 1.0;
-const HYSTERESIS: f32 = 0.5;
-const SETTLED_HYSTERESIS: f32 = 10.0;
-/// For a neighbour that is no nearer to the sink, and so may close a loop.
+/// For a neighbour of unknown ancestors that is no nearer to the sink, and so may close a loop.
 const DETOUR_COST: f32 = 20.0;
 const SUSPECT_COST: f32 = 1000.0;
-
-struct Broadcast {
-    byte_count: u32,
-    subscriber_count: u8,
-    cycle: Cycle,
-}
+const LOOP_COST: f32 = 2.0 * SUSPECT_COST;
 
 #[derive(Default)]
 pub struct Tree {
-    /// The last delta of each part that each neighbour has sent.
-    broadcasts: BTreeMap<(Part, NodeId), Broadcast>,
+    pub losses: Losses,
+    /// The last status of each neighbour that has children, with an expiry.
+    relays: BTreeMap<NodeId, (RelayStatus, Instant)>,
     /// The neighbours that have stopped answering, each with an expiry.
     suspects: BTreeMap<NodeId, Instant>,
 }
 
 /// What the choice of a parent depends on, besides the neighbours.
 pub struct Position<'a> {
+    pub id: NodeId,
     pub parent: Option<NodeId>,
-    /// The node changes its parent only for a much better one.
-    pub is_settled: bool,
+    /// Another parent has to be cheaper by this much.
+    pub hysteresis: f32,
     pub children: &'a [NodeId],
     /// Of this node and its descendants.
     pub subscription: &'a Subscription,
+    pub directory: Option<&'a Directory>,
+}
+
+impl Position<'_> {
+    /// Returns the share of the bytes of this node that the other children of `relay` bear.
+    fn compute_saving(&self, relay: &RelayStatus) -> f32 {
+        let own_count = u32::from(!relay.children.contains(&self.id));
+        let (mut total_weight, mut saved_weight) = (0.0, 0.0);
+        let mut add_part = |weight: f32, child_count: u32| {
+            total_weight += weight;
+            saved_weight += weight - weight / child_count.saturating_add(own_count).max(1) as f32;
+        };
+        add_part(COMMON_WEIGHT, relay.children.len() as u32);
+        let tiles = self.subscription.list_tiles().unwrap_or_else(|| {
+            add_part(WHOLE_WEIGHT, relay.whole_child_count);
+            self.directory.iter().flat_map(|it| it.tiles.keys().copied()).collect()
+        });
+        for tile in tiles {
+            let track_count = self.directory.map_or(0.0, |it| it.estimate_track_count(tile));
+            let child_count = relay.tile_child_counts.get(&tile).copied().unwrap_or(0);
+            add_part(
+                TILE_WEIGHT + track_count,
+                child_count.saturating_add(relay.whole_child_count),
+            );
+        }
+        saved_weight / total_weight
+    }
 }
 
 impl Tree {
-    pub fn record_chunk(&mut self, sender: NodeId, chunk: &Chunk) {
-        let Chunk { name, version, subscriber_count, .. } = *chunk;
-        if self.broadcasts.len() < MAX_HEARD_COUNT {
-            let broadcast =
-                Broadcast { byte_count: version.length, subscriber_count, cycle: name.cycle };
-            self.broadcasts.insert((name.part, sender), broadcast);
+    pub fn record_status(&mut self, now: Instant, sender: NodeId, status: RelayStatus) {
+        self.relays.remove(&sender);
+        if !status.children.is_empty() && self.relays.len() < MAX_RELAY_COUNT {
+            self.relays.insert(sender, (status, now + STATUS_LIFETIME));
         }
     }
 
@@ -72,57 +99,41 @@ impl Tree {
         self.suspects.contains_key(&id)
     }
 
-    fn remove_old_broadcasts(&mut self) {
-        let newest_cycle = self.broadcasts.values().map(|it| it.cycle).max().unwrap_or_default();
-        let current = self.broadcasts.iter().filter(|(_, it)| it.cycle == newest_cycle);
-        let relays = BTreeSet::from_iter(current.map(|(&(_, sender), _)| sender));
-        self.broadcasts.retain(|(_, sender), broadcast| {
-            relays.contains(sender) && newest_cycle < broadcast.cycle + HEARD_CYCLE_COUNT
-        });
+    pub fn remove_expired_entries(&mut self, now: Instant) {
+        self.losses.remove_expired_senders(now);
+        self.suspects.retain(|_, expiry| now < *expiry);
+        self.relays.retain(|_, (_, expiry)| now < *expiry);
     }
 
-    /// Returns the share of the bytes of `position` that the other children of each neighbour bear.
-    fn compute_savings(&self, position: &Position) -> BTreeMap<NodeId, f32> {
-        let is_subscribed = |part| position.subscription.find_urgency(part).is_some();
-        let broadcasts = || self.broadcasts.iter().filter(|&(&(part, _), _)| is_subscribed(part));
-        let sizes =
-            BTreeMap::from_iter(broadcasts().map(|(&(part, _), it)| (part, it.byte_count as f32)));
-        let total_size = sizes.values().sum::<f32>().max(1.0);
-        let mut savings = BTreeMap::new();
-        for (&(part, sender), broadcast) in broadcasts() {
-            let count =
-                f32::from(broadcast.subscriber_count) + f32::from(position.parent != Some(sender));
-            *savings.entry(sender).or_default() += sizes[&part] / total_size * (1.0 - 1.0 / count);
-        }
-        savings
+    /// Returns the ancestors of `child` below `parent`, unless they are unknown or form a loop.
+    pub fn list_ancestors(&self, child: NodeId, parent: NodeId) -> Option<Vec<NodeId>> {
+        let ancestors = self.relays.get(&parent)?.0.ancestors.as_ref()?;
+        (ancestors.len() < MAX_DEPTH && !ancestors.contains(&child))
+            .then(|| [&ancestors[..], &[parent]].concat())
     }
 
     pub fn select_parent(
-        &mut self,
-        now: Instant,
+        &self,
         neighbours: &[UpstreamNeighbour],
         position: &Position,
     ) -> Option<NodeId> {
-        self.suspects.retain(|_, expiry| now < *expiry);
-        self.remove_old_broadcasts();
-        let savings = self.compute_savings(position);
-        let hysteresis = if position.is_settled { SETTLED_HYSTERESIS } else { HYSTERESIS };
         let get_path_cost = |next: &UpstreamNeighbour| next.link_cost + next.route_cost;
         let own_cost = neighbours.iter().map(get_path_cost).min_by(f32::total_cmp)?;
         let compute_cost = |next: &UpstreamNeighbour| {
-            let is_detour = next.route_cost >= own_cost && !position.children.is_empty();
+            let status = self.relays.get(&next.id).map(|(status, _)| status);
+            let is_detour = next.route_cost >= own_cost;
+            let route_cost = match status.and_then(|status| status.ancestors.as_ref()) {
+                Some(ancestors) if ancestors.contains(&position.id) => LOOP_COST,
+                Some(ancestors) => ROUTE_WEIGHT * GOOD_LINK_COST * ancestors.len() as f32,
+                None if is_detour && position.children.contains(&next.id) => LOOP_COST,
+                None => ROUTE_WEIGHT * next.route_cost + if is_detour { DETOUR_COST } else { 0.0 },
+            };
             // A multiplicative hash, since IDs follow the kinds of units.
             let tie_break = f32::from(next.id.0.wrapping_mul(40503)) / f32::from(u16::MAX);
-            next.link_cost + ROUTE_WEIGHT * next.route_cost
-                - BYTE_WEIGHT * savings.get(&next.id).unwrap_or(&0.0)
+            self.losses.compute_link_cost(next) + route_cost
+                - BYTE_WEIGHT * status.map_or(0.0, |status| position.compute_saving(status))
                 + if next.route_cost == 0.0 { 0.0 } else { MAX_TIE_BREAK * tie_break }
-                - if position.parent == Some(next.id) { hysteresis } else { 0.0 }
-                + if is_detour { DETOUR_COST } else { 0.0 }
-                + if is_detour && position.children.contains(&next.id) {
-                    2.0 * SUSPECT_COST
-                } else {
-                    0.0
-                }
+                - if position.parent == Some(next.id) { position.hysteresis } else { 0.0 }
                 + if self.is_suspect(next.id) { SUSPECT_COST } else { 0.0 }
         };
         let costs = neighbours.iter().map(|next| (compute_cost(next), next.id));

@@ -10,7 +10,7 @@ use crate::context::Context;
 
 /// New needs wait this long for others to share their request.
 const BATCH_DELAY: Duration = Duration::from_millis(3);
-pub const REFRESH_PERIOD: Duration = Duration::from_secs(1);
+const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// The parent has failed after this many polls in a row without a frame from it.
 const MAX_UNANSWERED_COUNT: u32 = 3;
 /// A poll waits for this many frames of other senders, besides the idle round trip.
@@ -32,6 +32,7 @@ pub struct Uplink {
     pub update_time: Instant,
     /// The last frame of the parent, or the time since which this node has lacked something.
     active_at: Instant,
+    pub heard_at: Instant,
     /// The last poll, or the time since which this node has lacked something.
     polled_at: Instant,
     unanswered_count: u32,
@@ -48,6 +49,7 @@ impl Uplink {
             requested_at: now,
             update_time: now,
             active_at: now,
+            heard_at: Instant(0),
             polled_at: now,
             unanswered_count: 0,
             fruitless_count: 0,
@@ -58,8 +60,15 @@ impl Uplink {
         self.update_time = self.update_time.min(now + BATCH_DELAY);
     }
 
+    /// Call it when the parent states that it does not know this node.
+    pub fn repeat_request(&mut self, context: &Context) {
+        if context.is_due(self.requested_at + 2 * context.mesh.get_answer_timeout()) {
+            self.schedule_update(context.now.monotonic);
+        }
+    }
+
     pub fn record_parent_frame(&mut self, now: Instant) {
-        (self.active_at, self.unanswered_count) = (now, 0);
+        (self.active_at, self.heard_at, self.unanswered_count) = (now, now, 0);
     }
 
     pub fn record_progress(&mut self) {
@@ -85,7 +94,7 @@ impl Uplink {
     /// Before its first directory, a node whose parent has answered may wait for cycles.
     pub fn get_first_poll_time(&self) -> Instant {
         let is_idle = self.fruitless_count > 0 && self.unanswered_count == 0;
-        self.polled_at + if is_idle { REFRESH_PERIOD } else { Duration::ZERO }
+        self.polled_at + if is_idle { IDLE_POLL_PERIOD } else { Duration::ZERO }
     }
 
     /// Returns whether no poll has left since the last bytes that were needed.
@@ -97,8 +106,9 @@ impl Uplink {
         self.unanswered_count >= MAX_UNANSWERED_COUNT
     }
 
-    /// Returns when to ask for what is still missing. While the parent sends, it may yet come.
-    pub fn get_poll_time(&self, context: &Context) -> Instant {
+    /// Returns when to ask for what is still missing. While the parent sends, it may yet come,
+    /// but a node that `is_eager` does not wait for the end.
+    pub fn get_poll_time(&self, context: &Context, is_eager: bool) -> Instant {
         let queued_bytes = QUEUED_FRAME_COUNT * context.mesh.get_max_datagram_bytes();
         let timeout = (context.mesh.get_answer_timeout() + compute_airtime(context, queued_bytes))
             * if self.is_routed { ROUTED_TIMEOUT_FACTOR } else { 1 };
@@ -107,6 +117,7 @@ impl Uplink {
             return latest_time.min(self.polled_at + timeout * (1 + self.unanswered_count) / 2);
         }
         let backoff = timeout * (1 << self.fruitless_count.saturating_sub(1).min(8));
-        latest_time.min(self.active_at.max(self.polled_at) + backoff)
+        let eager_time = if is_eager { self.polled_at + 2 * timeout } else { Instant::NEVER };
+        latest_time.min(eager_time).min(self.active_at.max(self.polled_at) + backoff)
     }
 }

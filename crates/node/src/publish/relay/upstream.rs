@@ -3,19 +3,28 @@
 use std::{hash::BuildHasher, time::Duration};
 
 use rustc_hash::FxBuildHasher;
-use trackmesh_types::{Instant, NodeId, Scope};
-use trackmesh_wire::messages::pictures::{Need, PictureBody, Request, Subscription};
+use trackmesh_types::{Cycle, Instant, NodeId, Scope};
+use trackmesh_wire::messages::pictures::{Base, Need, PictureBody, Request, Subscription};
 
-use super::{
-    Relay,
-    tree::Position,
-    uplink::{REFRESH_PERIOD, Uplink},
-};
+use super::{Relay, status::STATUS_PHASE, tree::Position, uplink::Uplink};
 use crate::context::Context;
 
-/// The parent is chosen anew between these times of each cycle, when the picture has mostly passed.
-const SELECTION_PHASE: Duration = Duration::from_millis(800);
-const SELECTION_SPREAD_MS: u16 = 120;
+/// The parent is chosen anew after once to twice this, so that few neighbours move at the same time.
+const SELECTION_PERIOD_MS: u64 = 200;
+/// A later move might not reach the ancestors before the next picture.
+const LAST_MOVE_PHASE: Duration = Duration::from_millis(900);
+// What another parent has to save: while the node waits for nothing, for old objects that a new
+// parent may lack, and for the present picture.
+const IDLE_HYSTERESIS: f32 = 0.5;
+const BACKLOG_HYSTERESIS: f32 = 2.0;
+const BUSY_HYSTERESIS: f32 = 10.0;
+/// The subscription is renewed between these times of each cycle, after the status of the parent.
+const REFRESH_PHASE: Duration = STATUS_PHASE.saturating_add(Duration::from_millis(40));
+const REFRESH_SPREAD_MS: u16 = 120;
+/// A renewal is left out if another request has left within this time.
+const MIN_REFRESH_PERIOD: Duration = Duration::from_millis(900);
+/// A partition's picture is overdue at this time of its cycle.
+const DIRECT_PHASE: Duration = Duration::from_millis(800);
 const SELECTION_RETRY_PERIOD: Duration = Duration::from_millis(50);
 /// A node that no neighbour answers uses routed messages for this long. They take detours, and
 /// pass a link that drops long frames.
@@ -29,8 +38,11 @@ impl Relay {
     fn merge_subscriptions(&self) -> Subscription {
         let mut merged = self.own_subscription.clone().unwrap_or_default();
         self.children.values().for_each(|child| merged.merge_subscription(&child.subscription));
-        let Subscription { near_tiles, distant_tiles, has_all_tiles, .. } = &mut merged;
-        distant_tiles.retain(|tile| !*has_all_tiles && !near_tiles.contains(tile));
+        let Subscription { near_tiles, distant_tiles, pulled_tiles, has_all_tiles, .. } =
+            &mut merged;
+        for tiles in [distant_tiles, pulled_tiles] {
+            tiles.retain(|tile| !*has_all_tiles && !near_tiles.contains(tile));
+        }
         merged
     }
 
@@ -70,10 +82,30 @@ impl Relay {
             self.select_parent(context);
         }
         let is_poll_due = self.get_poll_time(context) <= now;
+        let needs_link_test = context.is_due(self.refresh_time) && self.schedule_refresh(context);
         if is_poll_due || self.get_update_time(context) <= now {
-            self.send_request(context, is_poll_due);
+            self.send_request(context, is_poll_due || needs_link_test);
         }
-        self.selection_time.min(self.get_poll_time(context)).min(self.get_update_time(context))
+        let request_time = self.get_poll_time(context).min(self.get_update_time(context));
+        request_time.min(self.selection_time).min(self.refresh_time)
+    }
+
+    /// Returns whether the status of the parent is missing. Its link is then tested before the next
+    /// picture needs it.
+    fn schedule_refresh(&mut self, context: &Context) -> bool {
+        let (now, cycle) = (context.now.monotonic, context.get_cycle());
+        let phase =
+            REFRESH_PHASE + Duration::from_millis((context.id.0 % REFRESH_SPREAD_MS).into());
+        let is_due = context.is_due(context.get_cycle_start(cycle) + phase);
+        self.refresh_time = context.get_cycle_start(cycle + u64::from(is_due)) + phase;
+        let Some(uplink) = self.uplink.as_mut().filter(|_| is_due) else { return false };
+        let is_silent = !uplink.is_routed
+            && !uplink.is_waiting_for_answer()
+            && uplink.heard_at < context.get_cycle_start(cycle) + STATUS_PHASE;
+        if is_silent || now - uplink.requested_at > MIN_REFRESH_PERIOD {
+            uplink.update_time = now;
+        }
+        is_silent
     }
 
     fn get_update_time(&self, context: &Context) -> Instant {
@@ -83,11 +115,18 @@ impl Relay {
 
     fn get_poll_time(&self, context: &Context) -> Instant {
         let Some(uplink) = &self.uplink else { return Instant::NEVER };
-        let mut time = uplink.get_poll_time(context);
+        // The repairs of a long transfer are not left for its end, since they add up along the path.
+        let is_long = |it: &Subscription| it.has_all_tiles || it.pulls_all_tiles;
+        let is_eager = (self.has_children() || uplink.subscription.as_ref().is_some_and(is_long))
+            && self
+                .demands
+                .last_key_value()
+                .is_some_and(|(name, _)| name.cycle >= context.get_cycle());
+        let mut time = uplink.get_poll_time(context, is_eager);
         if self.directories.is_empty() {
             time = time.max(uplink.get_first_poll_time());
         }
-        if self.demands.is_empty() {
+        if self.demands.is_empty() && (uplink.is_routed || !uplink.is_waiting_for_answer()) {
             let next_cycle = (self.get_newest_cycle() + 1).min(context.get_cycle() + 1);
             time = time.max(self.airtime.get_overdue_time(context, next_cycle));
         }
@@ -99,15 +138,27 @@ impl Relay {
         let subscription = self.merge_subscriptions();
         let children: Vec<NodeId> = self.children.keys().copied().collect();
         let parent = self.uplink.as_ref().map(|uplink| uplink.parent);
-        // A new parent would have to fetch a backlog again. And two nodes that moved in the same
-        // cycle could just exchange their parents.
-        let has_backlog = self.demands.keys().any(|name| name.cycle < context.get_cycle());
-        let is_settled =
-            has_backlog || FxBuildHasher.hash_one((context.id, context.get_cycle())) & 1 == 0;
-        let position =
-            Position { parent, is_settled, children: &children, subscription: &subscription };
+        let cycle = context.get_cycle();
+        let is_picture_near = context.is_due(context.get_cycle_start(cycle) + LAST_MOVE_PHASE)
+            || now < self.airtime.postpone_time(context, now);
+        let hysteresis = match self.demands.keys().map(|name| name.cycle).min() {
+            _ if is_picture_near => BUSY_HYSTERESIS,
+            None if self.get_newest_cycle() >= cycle || self.directories.is_empty() => {
+                IDLE_HYSTERESIS
+            }
+            Some(oldest_cycle) if oldest_cycle + 1 < cycle => BACKLOG_HYSTERESIS,
+            _ => BUSY_HYSTERESIS,
+        };
+        let position = Position {
+            id: context.id,
+            parent,
+            hysteresis,
+            children: &children,
+            subscription: &subscription,
+            directory: self.directories.values().next_back().map(|it| &**it),
+        };
         let neighbours = context.mesh.list_upstream_neighbours();
-        let neighbour = self.tree.select_parent(now, &neighbours, &position);
+        let neighbour = self.tree.select_parent(&neighbours, &position);
         if neighbour.is_some_and(|id| self.tree.is_suspect(id)) && neighbour != parent {
             self.routed_until = now + ROUTED_DURATION;
         }
@@ -115,17 +166,10 @@ impl Relay {
             .or(self.select_direct_root(context).map(|id| (id, true)))
             .or(neighbour.map(|id| (id, now < self.routed_until)));
         self.replace_parent(context, parent);
-        let spread = Duration::from_millis((context.id.0 % SELECTION_SPREAD_MS).into());
-        let time = context.get_cycle_start(context.get_cycle()) + SELECTION_PHASE + spread;
-        self.selection_time = match &mut self.uplink {
+        let jitter_ms = FxBuildHasher.hash_one((context.id, now)) % SELECTION_PERIOD_MS;
+        self.selection_time = match self.uplink {
             None => now + SELECTION_RETRY_PERIOD,
-            Some(_) if now < time => time,
-            Some(uplink) => {
-                if now - uplink.requested_at > REFRESH_PERIOD * 9 / 10 {
-                    uplink.update_time = now;
-                }
-                time + REFRESH_PERIOD
-            }
+            Some(_) => now + Duration::from_millis(SELECTION_PERIOD_MS + jitter_ms),
         };
     }
 
@@ -134,7 +178,10 @@ impl Relay {
     fn select_direct_root(&mut self, context: &Context) -> Option<NodeId> {
         let Scope::Partial { root, .. } = self.scope else { return None };
         let (&newest_cycle, _) = self.directories.last_key_value()?;
-        if context.is_due(context.get_cycle_start(newest_cycle + 1) + SELECTION_PHASE)
+        let demanded_cycles = self.demands.keys().filter(|it| it.base == Base::Previous);
+        let missing_cycle =
+            demanded_cycles.map(|name| name.cycle).fold(newest_cycle + 1, Cycle::min);
+        if context.is_due(context.get_cycle_start(missing_cycle) + DIRECT_PHASE)
             && context.mesh.get_spare_share() > MIN_DIRECT_SPARE_SHARE
         {
             self.direct_until = context.now.monotonic + ROUTED_DURATION;
@@ -155,6 +202,7 @@ impl Relay {
             self.send_body(context, Some(old.parent), old.is_routed, farewell);
         }
         self.demands.values_mut().for_each(|demand| demand.is_expected = false);
+        self.status_schedule.schedule_check(context.now.monotonic);
     }
 
     /// A poll repeats all needs, and any other request holds only the new ones. What does not fit

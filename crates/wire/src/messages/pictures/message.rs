@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use trackmesh_types::{Cycle, Scope};
+use trackmesh_types::{Cycle, NodeId, Scope};
 
 use crate::TileId;
 
@@ -92,8 +92,6 @@ pub struct Chunk {
     pub offset: u32,
     /// They end within the object.
     pub bytes: Vec<u8>,
-    /// The children of the sender that subscribe to it, or 0 in the answer to a request.
-    pub subscriber_count: u8,
 }
 
 /// The parts that a node and its descendants get in each cycle without a request.
@@ -103,6 +101,9 @@ pub struct Subscription {
     pub distant_tiles: BTreeSet<TileId>,
     pub has_all_tiles: bool,
     pub has_summary: bool,
+    /// The tiles of areas that are catching up. They are requested one by one, and never pushed.
+    pub pulled_tiles: BTreeSet<TileId>,
+    pub pulls_all_tiles: bool,
 }
 
 impl Subscription {
@@ -123,7 +124,28 @@ impl Subscription {
         self.distant_tiles.extend(&other.distant_tiles);
         self.has_all_tiles |= other.has_all_tiles;
         self.has_summary |= other.has_summary;
+        self.pulled_tiles.extend(&other.pulled_tiles);
+        self.pulls_all_tiles |= other.pulls_all_tiles;
     }
+
+    /// Returns the tiles that are pushed or pulled, or `None` for all.
+    pub fn list_tiles(&self) -> Option<BTreeSet<TileId>> {
+        let sets = [&self.near_tiles, &self.distant_tiles, &self.pulled_tiles];
+        (!self.has_all_tiles && !self.pulls_all_tiles)
+            .then(|| sets.into_iter().flatten().copied().collect())
+    }
+}
+
+/// What a relay sends anyway. Its neighbours choose their parents by it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RelayStatus {
+    /// The relays that pass the picture to the sender, from the sink on. `None` if it has no route.
+    pub ancestors: Option<Vec<NodeId>>,
+    pub children: Vec<NodeId>,
+    /// The children that take all tiles.
+    pub whole_child_count: u32,
+    /// For each tile, the other children that take it.
+    pub tile_child_counts: BTreeMap<TileId, u32>,
 }
 
 /// The bytes of one object that a node lacks.
@@ -153,6 +175,7 @@ pub struct Request {
 pub enum PictureBody {
     Chunks(Vec<Chunk>),
     Request(Request),
+    Status(RelayStatus),
     /// Asks the sink for the newest cycle that any client can have.
     ConfirmationRequest {
         sequence: u64,
@@ -169,6 +192,8 @@ pub struct PictureMessage {
     pub scope_id: u32,
     /// The newest cycle that the sender knows of.
     pub cycle: Cycle,
+    /// Counts the broadcasts of the sender, so that a receiver can measure their loss.
+    pub broadcast_number: Option<u8>,
     pub body: PictureBody,
 }
 

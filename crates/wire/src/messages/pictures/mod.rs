@@ -5,6 +5,7 @@ mod objects;
 mod protobuf;
 #[cfg(test)]
 mod tests;
+mod tile_sets;
 
 pub use self::{
     message::*,

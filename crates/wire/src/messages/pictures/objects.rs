@@ -1,11 +1,11 @@
 //! The objects that list the tiles and the changes of a picture.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use prost::Message;
 use trackmesh_types::{AmbiguousCycles, ChangeLogEntry, Changes, Cycle};
 
-use super::protobuf::{decode_tiles, encode_tiles};
+use super::tile_sets::{decode_tile_counts, encode_tile_counts};
 use crate::{DecodeError, TileId};
 
 /// Announces a picture. It tells an empty tile from one that has not arrived.
@@ -17,8 +17,8 @@ pub struct Directory {
     pub kept_cycles: Vec<Cycle>,
     /// The first of `kept_cycles` is the first that the sink has announced, so its deltas are keyframes.
     pub starts_with_keyframes: bool,
-    /// Those that have tracks.
-    pub tiles: BTreeSet<TileId>,
+    /// Those that have tracks, each with the bit length of its number of tracks.
+    pub tiles: BTreeMap<TileId, u32>,
     pub ambiguous_cycles: AmbiguousCycles,
 }
 
@@ -42,6 +42,11 @@ struct DirectoryMessage {
 }
 
 impl Directory {
+    /// Returns the number of tracks in `tile` within a factor of 1.5.
+    pub fn estimate_track_count(&self, tile: TileId) -> f32 {
+        self.tiles.get(&tile).map_or(0.0, |&bit_length| 0.7 * (1u64 << bit_length.min(32)) as f32)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let to_number = |cycle: Option<Cycle>| cycle.map(|cycle| cycle.0);
         let message = DirectoryMessage {
@@ -51,7 +56,7 @@ impl Directory {
                 .filter(|&age| age < 64)
                 .fold(0, |bits, age| bits | 1 << age),
             starts_with_keyframes: self.starts_with_keyframes,
-            tiles: encode_tiles(&self.tiles),
+            tiles: encode_tile_counts(&self.tiles),
             last_partial_cycle: to_number(self.ambiguous_cycles.last_partial),
             last_foreign_cycle: to_number(self.ambiguous_cycles.last_foreign),
         };
@@ -70,7 +75,7 @@ impl Directory {
                 .map(|age| Cycle(message.cycle - age))
                 .collect(),
             starts_with_keyframes: message.starts_with_keyframes,
-            tiles: decode_tiles(&message.tiles)?,
+            tiles: decode_tile_counts(&message.tiles)?,
             ambiguous_cycles: AmbiguousCycles {
                 last_partial: message.last_partial_cycle.map(Cycle),
                 last_foreign: message.last_foreign_cycle.map(Cycle),

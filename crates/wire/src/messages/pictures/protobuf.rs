@@ -3,22 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use prost::{Message, Oneof};
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, NodeId};
 
 use super::{
     Base, Chunk, Need, ObjectName, ObjectVersion, PICTURE_MESSAGE_TAG, Part, PictureBody,
-    PictureMessage, Request, Subscription, Urgency,
+    PictureMessage, RelayStatus, Request, Subscription, Urgency,
+    tile_sets::{
+        FIRST_TILE_CODE, decode_tile_counts, decode_tiles, encode_tile_counts, encode_tiles,
+    },
 };
-use crate::{
-    DecodeError, TileId,
-    bits::{BitReader, BitWriter},
-};
+use crate::{DecodeError, TileId};
 
 /// The most that a message adds to its chunks.
-pub const MAX_HEADER_BYTES: usize = 17;
+pub const MAX_HEADER_BYTES: usize = 20;
 /// The most that a chunk adds to its bytes.
 pub const MAX_CHUNK_OVERHEAD_BYTES: usize = 56;
-const FIRST_TILE_CODE: u32 = 4;
 
 #[derive(Message)]
 struct Envelope {
@@ -28,8 +27,10 @@ struct Envelope {
     cycle: u64,
     #[prost(message, repeated, tag = "3")]
     chunks: Vec<ObjectMessage>,
-    #[prost(oneof = "Control", tags = "4, 5, 6")]
+    #[prost(oneof = "Control", tags = "4, 5, 6, 7")]
     control: Option<Control>,
+    #[prost(uint32, optional, tag = "8")]
+    broadcast_number: Option<u32>,
 }
 
 #[derive(Oneof)]
@@ -40,6 +41,46 @@ enum Control {
     ConfirmationRequest(u64),
     #[prost(uint64, tag = "6")]
     Confirmation(u64),
+    #[prost(message, tag = "7")]
+    Status(StatusMessage),
+}
+
+#[derive(Message)]
+struct StatusMessage {
+    #[prost(uint32, repeated, tag = "1")]
+    ancestors: Vec<u32>,
+    #[prost(bool, tag = "2")]
+    is_orphan: bool,
+    #[prost(uint32, repeated, tag = "3")]
+    children: Vec<u32>,
+    #[prost(uint32, tag = "4")]
+    whole_child_count: u32,
+    #[prost(bytes, tag = "5")]
+    tile_child_counts: Vec<u8>,
+}
+
+impl StatusMessage {
+    fn from_status(status: &RelayStatus) -> Self {
+        Self {
+            ancestors: status.ancestors.iter().flatten().map(|id| id.0.into()).collect(),
+            is_orphan: status.ancestors.is_none(),
+            children: status.children.iter().map(|id| id.0.into()).collect(),
+            whole_child_count: status.whole_child_count,
+            tile_child_counts: encode_tile_counts(&status.tile_child_counts),
+        }
+    }
+
+    fn into_status(self) -> Option<RelayStatus> {
+        let to_ids = |ids: Vec<u32>| -> Option<Vec<NodeId>> {
+            ids.into_iter().map(|id| id.try_into().ok().map(NodeId)).collect()
+        };
+        Some(RelayStatus {
+            ancestors: (!self.is_orphan).then_some(to_ids(self.ancestors)?),
+            children: to_ids(self.children)?,
+            whole_child_count: self.whole_child_count,
+            tile_child_counts: decode_tile_counts(&self.tile_child_counts).ok()?,
+        })
+    }
 }
 
 #[derive(Message)]
@@ -66,6 +107,10 @@ struct SubscriptionMessage {
     has_all_tiles: bool,
     #[prost(bool, tag = "4")]
     has_summary: bool,
+    #[prost(bytes, tag = "5")]
+    pulled_tiles: Vec<u8>,
+    #[prost(bool, tag = "6")]
+    pulls_all_tiles: bool,
 }
 
 /// A chunk or a need.
@@ -98,8 +143,6 @@ struct ObjectMessage {
     /// In place of `part`: tiles that are needed whole.
     #[prost(bytes, tag = "11")]
     tiles: Vec<u8>,
-    #[prost(uint32, tag = "12")]
-    subscriber_count: u32,
 }
 
 impl ObjectMessage {
@@ -139,11 +182,7 @@ impl ObjectMessage {
 
     fn from_chunk(chunk: &Chunk, cycle: Cycle) -> Self {
         let Chunk { name, version: ObjectVersion { length, checksum }, offset, .. } = *chunk;
-        let message = Self {
-            bytes: chunk.bytes.clone(),
-            subscriber_count: chunk.subscriber_count.into(),
-            ..Self::from_name(name, cycle)
-        };
+        let message = Self { bytes: chunk.bytes.clone(), ..Self::from_name(name, cycle) };
         if chunk.bytes.len() == length as usize {
             return message;
         }
@@ -151,20 +190,13 @@ impl ObjectMessage {
     }
 
     fn into_chunk(self, cycle: Cycle) -> Option<Chunk> {
-        let (name, Self { bytes, length, checksum, offset, subscriber_count, .. }) =
-            (self.to_name(cycle)?, self);
+        let (name, Self { bytes, length, checksum, offset, .. }) = (self.to_name(cycle)?, self);
         let version = match length {
             Some(length) => ObjectVersion { length, checksum },
             None => ObjectVersion::from_bytes(&bytes),
         };
         let is_inside = u64::from(offset) + bytes.len() as u64 <= version.length.into();
-        is_inside.then_some(Chunk {
-            name,
-            version,
-            offset,
-            bytes,
-            subscriber_count: subscriber_count.try_into().ok()?,
-        })
+        is_inside.then_some(Chunk { name, version, offset, bytes })
     }
 
     fn from_needs(needs: &BTreeMap<ObjectName, Need>, cycle: Cycle) -> Vec<Self> {
@@ -217,24 +249,37 @@ impl Subscription {
     }
 
     fn to_message(&self) -> SubscriptionMessage {
-        let Self { has_all_tiles, has_summary, .. } = *self;
-        let [near_tiles, distant_tiles] = [&self.near_tiles, &self.distant_tiles].map(encode_tiles);
-        SubscriptionMessage { near_tiles, distant_tiles, has_all_tiles, has_summary }
+        SubscriptionMessage {
+            near_tiles: encode_tiles(&self.near_tiles),
+            distant_tiles: encode_tiles(&self.distant_tiles),
+            has_all_tiles: self.has_all_tiles,
+            has_summary: self.has_summary,
+            pulled_tiles: encode_tiles(&self.pulled_tiles),
+            pulls_all_tiles: self.pulls_all_tiles,
+        }
     }
 
     fn from_message(message: SubscriptionMessage) -> Result<Self, DecodeError> {
-        let SubscriptionMessage { has_all_tiles, has_summary, .. } = message;
-        let near_tiles = decode_tiles(&message.near_tiles)?;
-        let distant_tiles = decode_tiles(&message.distant_tiles)?;
-        Ok(Self { near_tiles, distant_tiles, has_all_tiles, has_summary })
+        Ok(Self {
+            near_tiles: decode_tiles(&message.near_tiles)?,
+            distant_tiles: decode_tiles(&message.distant_tiles)?,
+            has_all_tiles: message.has_all_tiles,
+            has_summary: message.has_summary,
+            pulled_tiles: decode_tiles(&message.pulled_tiles)?,
+            pulls_all_tiles: message.pulls_all_tiles,
+        })
     }
 }
 
 impl PictureMessage {
     pub fn encode(&self) -> Vec<u8> {
         let cycle = self.cycle;
-        let mut envelope =
-            Envelope { scope_id: self.scope_id, cycle: cycle.0, ..Envelope::default() };
+        let mut envelope = Envelope {
+            scope_id: self.scope_id,
+            cycle: cycle.0,
+            broadcast_number: self.broadcast_number.map(u32::from),
+            ..Envelope::default()
+        };
         envelope.control = match self.body {
             PictureBody::Chunks(ref chunks) => {
                 let messages = chunks.iter().map(|chunk| ObjectMessage::from_chunk(chunk, cycle));
@@ -248,6 +293,9 @@ impl PictureMessage {
                 is_routed: request.is_routed,
                 max_datagram_bytes: request.max_datagram_bytes,
             })),
+            PictureBody::Status(ref status) => {
+                Some(Control::Status(StatusMessage::from_status(status)))
+            }
             PictureBody::ConfirmationRequest { sequence } => {
                 Some(Control::ConfirmationRequest(sequence))
             }
@@ -262,7 +310,9 @@ impl PictureMessage {
             .ok_or(DecodeError::InvalidField("picture message"))
     }
 
-    fn from_envelope(Envelope { scope_id, cycle, chunks, control }: Envelope) -> Option<Self> {
+    fn from_envelope(envelope: Envelope) -> Option<Self> {
+        let Envelope { scope_id, cycle, chunks, control, broadcast_number } = envelope;
+        let broadcast_number = broadcast_number.map(u8::try_from).transpose().ok()?;
         let cycle = Cycle(cycle);
         let body = match control {
             None => PictureBody::Chunks(
@@ -281,37 +331,12 @@ impl PictureMessage {
                 is_routed: request.is_routed,
                 max_datagram_bytes: request.max_datagram_bytes,
             }),
+            Some(Control::Status(status)) => PictureBody::Status(status.into_status()?),
             Some(Control::ConfirmationRequest(sequence)) => {
                 PictureBody::ConfirmationRequest { sequence }
             }
             Some(Control::Confirmation(sequence)) => PictureBody::Confirmation { sequence },
         };
-        Some(Self { scope_id, cycle, body })
+        Some(Self { scope_id, cycle, broadcast_number, body })
     }
-}
-
-/// Writes the count and the gaps. A tile that follows its neighbour takes one bit.
-pub fn encode_tiles(tiles: &BTreeSet<TileId>) -> Vec<u8> {
-    if tiles.is_empty() {
-        return Vec::new();
-    }
-    let (mut writer, mut next_index) = (BitWriter::new(Vec::new()), 0);
-    writer.write_exp_golomb(tiles.len() as u64);
-    for &TileId(index) in tiles {
-        writer.write_exp_golomb(u64::from(index) - next_index);
-        next_index = u64::from(index) + 1;
-    }
-    writer.finish()
-}
-
-pub fn decode_tiles(bytes: &[u8]) -> Result<BTreeSet<TileId>, DecodeError> {
-    let (mut reader, mut next_index) = (BitReader::new(bytes), 0u64);
-    let tile_count = if bytes.is_empty() { 0 } else { reader.read_exp_golomb()? };
-    let read_tile = |_| {
-        let index = next_index.saturating_add(reader.read_exp_golomb()?);
-        next_index = index.saturating_add(1);
-        let index = u32::try_from(index).ok().filter(|&index| index <= u32::MAX - FIRST_TILE_CODE);
-        index.map(TileId).ok_or(DecodeError::InvalidField("tile"))
-    };
-    (0..tile_count).map(read_tile).collect()
 }

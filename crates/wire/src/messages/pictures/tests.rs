@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use proptest::{prelude::*, test_runner::RngSeed};
-use trackmesh_types::{AmbiguousCycles, ChangeLog, Cycle};
+use trackmesh_types::{AmbiguousCycles, ChangeLog, Cycle, NodeId};
 
 use super::*;
 use crate::{TileId, generate_sample_picture};
@@ -28,7 +28,7 @@ fn any_name() -> impl Strategy<Value = ObjectName> {
 
 fn any_chunk() -> impl Strategy<Value = Chunk> {
     let object = prop::collection::vec(any::<u8>(), 1..300);
-    (any_name(), object, any::<[u8; 3]>()).prop_map(|(name, object, [start, end, count])| {
+    (any_name(), object, any::<[u8; 2]>()).prop_map(|(name, object, [start, end])| {
         let offset = usize::from(start.saturating_sub(128)) % object.len();
         let end = object.len().min(offset + 1 + usize::from(end));
         Chunk {
@@ -36,7 +36,6 @@ fn any_chunk() -> impl Strategy<Value = Chunk> {
             version: ObjectVersion::from_bytes(&object),
             offset: offset as u32,
             bytes: object[offset..end].to_vec(),
-            subscriber_count: count,
         }
     })
 }
@@ -52,8 +51,15 @@ fn any_need() -> impl Strategy<Value = Need> {
 }
 
 fn any_message() -> impl Strategy<Value = PictureMessage> {
-    let subscription = (any_tiles(), any_tiles(), any::<[bool; 2]>()).prop_map(
-        |(near_tiles, distant_tiles, [has_all_tiles, has_summary])| Subscription {
+    let subscription = (any_tiles(), any_tiles(), any_tiles(), any::<[bool; 3]>()).prop_map(
+        |(
+            near_tiles,
+            distant_tiles,
+            pulled_tiles,
+            [has_all_tiles, has_summary, pulls_all_tiles],
+        )| Subscription {
+            pulled_tiles,
+            pulls_all_tiles,
             near_tiles,
             distant_tiles,
             has_all_tiles,
@@ -72,17 +78,34 @@ fn any_message() -> impl Strategy<Value = PictureMessage> {
             })
         },
     );
+    let tile_counts =
+        prop::collection::btree_map((0..1_300_000u32).prop_map(TileId), any::<u32>(), 0..8);
+    let status = (any::<(Option<Vec<u16>>, Vec<u16>, u32)>(), tile_counts).prop_map(
+        |((ancestors, children, whole_child_count), tile_child_counts)| {
+            let ancestors = ancestors.map(|ids| ids.into_iter().map(NodeId).collect());
+            PictureBody::Status(RelayStatus {
+                ancestors,
+                children: children.into_iter().map(NodeId).collect(),
+                whole_child_count,
+                tile_child_counts,
+            })
+        },
+    );
     let body = prop_oneof![
         request,
+        status,
         prop::collection::vec(any_chunk(), 0..4).prop_map(PictureBody::Chunks),
         any::<u64>().prop_map(|sequence| PictureBody::ConfirmationRequest { sequence }),
         any::<u64>().prop_map(|sequence| PictureBody::Confirmation { sequence }),
     ];
-    (any::<u32>(), any::<u64>(), body).prop_map(|(scope_id, cycle, body)| PictureMessage {
-        scope_id,
-        cycle: Cycle(cycle),
-        body,
-    })
+    (any::<(u32, u64, Option<u8>)>(), body).prop_map(
+        |((scope_id, cycle, broadcast_number), body)| PictureMessage {
+            broadcast_number,
+            scope_id,
+            cycle: Cycle(cycle),
+            body,
+        },
+    )
 }
 
 proptest! {
@@ -125,7 +148,7 @@ proptest! {
 fn messages_have_the_bytes_of_their_fixtures() {
     let name = ObjectName::from_step(Cycle(99), Part::Tile(TileId(7)));
     let version = ObjectVersion { length: 5, checksum: 1 };
-    let chunk = Chunk { name, version, offset: 3, bytes: vec![8, 9], subscriber_count: 2 };
+    let chunk = Chunk { name, version, offset: 3, bytes: vec![8, 9] };
     let need = Need { urgency: Urgency::Distant, ranges: vec![1..3, 4..5] };
     let request = Request {
         subscription: Some(Subscription { near_tiles: [TileId(7)].into(), ..Default::default() }),
@@ -137,7 +160,7 @@ fn messages_have_the_bytes_of_their_fixtures() {
     for (body, expected) in [
         (
             PictureBody::Chunks(vec![chunk]),
-            &[26, 19, 8, 11, 16, 2, 42, 2, 8, 9, 48, 5, 61, 1, 0, 0, 0, 64, 3, 96, 2][..],
+            &[26, 17, 8, 11, 16, 2, 42, 2, 8, 9, 48, 5, 61, 1, 0, 0, 0, 64, 3][..],
         ),
         (
             PictureBody::Request(request),
@@ -145,7 +168,8 @@ fn messages_have_the_bytes_of_their_fixtures() {
         ),
         (PictureBody::Confirmation { sequence: 6 }, &[48, 6]),
     ] {
-        let bytes = PictureMessage { scope_id: 0, cycle: Cycle(100), body }.encode();
+        let bytes = PictureMessage { scope_id: 0, cycle: Cycle(100), broadcast_number: None, body }
+            .encode();
         assert_eq!(bytes, [&[PICTURE_MESSAGE_TAG, 16, 100], expected].concat());
     }
 }
@@ -157,7 +181,9 @@ fn a_directory_and_the_changes_round_trip() {
         previous_cycle: Some(Cycle(98)),
         kept_cycles: [37, 97, 98, 100].map(Cycle).into(),
         starts_with_keyframes: true,
-        tiles: [0, 1, 2, 1_200_000].map(TileId).into(),
+        tiles: [(0, 1), (1, 9), (2, 3), (1_200_000, 3)]
+            .map(|(index, bit_length)| (TileId(index), bit_length))
+            .into(),
         ambiguous_cycles: AmbiguousCycles { last_partial: Some(Cycle(0)), last_foreign: None },
     };
     assert_eq!(Directory::decode(&directory.encode()), Ok(directory));
