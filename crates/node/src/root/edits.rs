@@ -275,7 +275,9 @@ fn get_saved_cycle(replica: &Replica) -> Option<Cycle> {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{AuthorKind, ChangeId, Scope};
+    use trackmesh_types::{
+        Alarm, AlarmCause, AuthorKind, ChangeId, Scope, TrackId, UserEdit, UserRole,
+    };
 
     use super::*;
 
@@ -310,6 +312,45 @@ mod tests {
             let result = find_result(&picture.control_state, CLIENT_ORIGIN, id.nonce).unwrap();
             assert_eq!(result.is_ok(), is_saved, "{result:?}");
         }
+    }
+
+    #[test]
+    fn an_acknowledgement_is_recorded_once_and_not_after_the_revocation_of_its_author() {
+        let mut picture = Picture::create_empty(Cycle(101), Scope::Global);
+        picture.annotations.revision = 2;
+        for id in [1, 2] {
+            picture.annotations.alarms.insert_record(Alarm {
+                id,
+                cause: AlarmCause::Entry { zone: 5 },
+                track: TrackId(9),
+                time: 0,
+                sighting: Default::default(),
+                overflow_count: 0,
+                acknowledgement_time: None,
+            });
+        }
+        let acknowledge = |id| Edit::Annotation(AnnotationEdit::Acknowledge { alarms: vec![id] });
+        let change_user = |edit| Edit::User { name: "anna".into(), edit };
+        let addition = change_user(UserEdit::Add { role: UserRole::Administrator, password: None });
+        let sequence = [
+            addition,
+            acknowledge(1),
+            acknowledge(1),
+            change_user(UserEdit::Revoke),
+            acknowledge(2),
+        ];
+        let mut edits = Edits::default();
+        for (request_id, edit) in (0..).zip(sequence) {
+            let request = create_request(request_id, Cycle(100), edit);
+            edits.handle_message(Instant::default(), NodeId(2), EditMessage::Request(request));
+        }
+        edits.apply_edits(&mut picture, None);
+        let records = &picture.root_state.access.audit.records;
+        let actions = Vec::from_iter(records.iter().map(|record| &*record.event.action));
+        assert_eq!(actions, ["user.create", "alarm.acknowledge", "user.revoke"]);
+        assert_eq!(records[1].event.subject, "alarm 1 (entry of track 9 into zone 5)");
+        assert_eq!((&*records[1].author.name, records[1].node), ("anna", NodeId(2)));
+        assert_eq!(picture.annotations.alarms[1].acknowledgement_time, None);
     }
 
     #[test]

@@ -323,6 +323,7 @@ fn the_audit_log_and_the_users_survive_a_lost_majority_and_a_restore() {
     roots.remove(&leader);
     let id = *roots.keys().next().unwrap();
     assert_eq!(sector.put_zone(id, "write.token", 1, ZONE_NAME, 3), 200);
+    assert_eq!(sector.fetch_status_code(id, "write.token", "GET /v1/tracks/7"), 200);
     // These fill more than one page.
     thread::scope(|scope| {
         for first_id in (10..55).step_by(3) {
@@ -358,6 +359,10 @@ fn the_audit_log_and_the_users_survive_a_lost_majority_and_a_restore() {
     );
     (10..55)
         .for_each(|zone_id| expect_one_record(&log, &format!("anna zone.create zone {zone_id} ")));
+    expect_one_record(
+        &log,
+        "write-token-file archive.read archive request_count:>1 requests:>/v1/tracks/7",
+    );
     expect_one_record(&log, "OPERATOR roster.change radar 5 state:on duty>off duty");
     let retention = "arguments:>--days 30 retention_cycles:unlimited>2592000";
     expect_one_record(&log, &format!("OPERATOR root.retention root {id} {retention}"));
