@@ -62,3 +62,29 @@ until it has a confirmation. The leader drops a repetition that is still on its 
 
 The series of the radars come from the saved picture, so every root has them and a failover leaves no gap. A root
 omits them unless its picture is global and live: its frozen age of 0 would hide a silent radar from `min by (radar)`.
+
+## Measurements
+
+One run of the dev profile on a busy host: three roots, two radars without tracks, and 36 writers of 12 users on four
+zones. The leader was killed three times, paused three times, and three times killed with the loss of its disk.
+
+| what | result |
+|---|---|
+| changes answered 200 | 1,886, each recorded once, with its author and the cycle of its answer |
+| changes answered 429, 503 or not at all | 526, none recorded |
+| old values | each equals the preceding new value; the three roots return the same log |
+| reading the 1,921 records | 0.04 to 0.08 s |
+| revoking a user with 3,000 streams on three roots, beside 40 clients that guess passwords | saved in 0.73 s, all closed 1.4 s after the request |
+| a login | 70 ms, and 0.53 s beside those 40 clients |
+
+Prometheus 2.42 scraped that run with the shipped files, over HTTP. It named the killed radar, the one never started and
+the one without a feed, and evaluated every query of the dashboard. No Grafana was available to draw it.
+
+Not measured: a page of the log at 20,000 tracks, and the track age with many users. `audit --to` walks from the newest
+page; a lookup in the timeline would let it start at that time.
+
+## Wrong guesses
+
+- All changes of users first shared one limit of 16 requests, so a user could hold off their own revocation with slow
+  requests for their own tokens. They now have two.
+- A page that linked to itself made `trackmesh audit` loop forever. A deliberately broken build showed that.

@@ -92,10 +92,14 @@ impl Arguments {
             else {
                 break;
             };
-            let Some(earlier) = client.fetch_audit_page(Some(cycle))? else {
+            let Some(earlier) = client.fetch_audit_page::<AuditPageJson>(Some(cycle))? else {
                 print_diagnostic!("warning: the records up to cycle {cycle} have expired");
                 break;
             };
+            anyhow::ensure!(
+                earlier.earlier_cycle < Some(cycle),
+                "the page of cycle {cycle} links to no earlier cycle, so the log is damaged"
+            );
             page = earlier;
         }
         records.truncate(max_count);
