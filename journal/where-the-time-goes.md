@@ -136,3 +136,70 @@ Mean milliseconds of one node:
 
 So the root has to do less, and the mesh has to coordinate differently. A profile of the radars and heads is flat:
 no function has over 6% of the samples in the first 140 ms, and a head needs 7 to 11 ms of CPU time in all.
+
+## Second table: commit 583ec684
+
+After the root's parallel intake and codecs, the fast path of three sources, and the radars' sync in the
+idle part of the cycle. 32 machines, of which 27 run the radars, and 45 cycles (`capacity`: 40). With more
+machines than in the first table, the times of the radars and heads do not show the code's gain alone.
+
+| | `reference` | `scale` | `capacity` |
+|---|---|---|---|
+| track age p50 / p99, ms | 127 / 203 | 291 / 542 | a picture every 4 s, 3.3 s late |
+| promises | 3 doubles in cycles 10 and 11 | formed in cycle 5; 1 double in cycle 12 | not checked |
+
+### `reference`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 600 | 2 | 5 | 24 | 79 | 421, in 9 of 35 cycles |
+| head_reported | 50 | 25 | 38 | 53 | 106 | 286, in 8 of 35 cycles |
+| head_report_arrived | 51 | 56 | 76 | 92 | 143 | 286, in 7 of 35 cycles |
+| root_closed | 1 | 102 | 102 | 102 | 146 | 2, in 35 of 35 cycles |
+| root_fused | 1 | 110 | 110 | 110 | 169 | 2, in 35 of 35 cycles |
+| synced | 5 | 118 | 124 | 124 | 212 | 3, in 15 of 35 cycles |
+| saved | 5 | 121 | 123 | 123 | 210 | 5, in 12 of 35 cycles |
+| client_decoded | 5 | 124 | 132 | 132 | 214 | 9, in 9 of 35 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 2.1 | 0.7 | 0.6 | 0.6 | 0.0 | 0.0 | 0.9 |
+| radar_reported | last 10% | 0.0 | 9.3 | 3.6 | 2.3 | 1.0 | 0.0 | 0.0 | 4.9 |
+| head_reported | first 90% | 0.0 | 25.3 | 7.4 | 7.2 | 10.7 | 0.0 | 0.0 | 7.4 |
+| head_reported | last 10% | 0.0 | 47.3 | 12.2 | 9.0 | 14.9 | 0.0 | 0.0 | 20.5 |
+| head_report_arrived | first 90% | 26.2 | 27.5 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 37.4 | 47.5 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 107.4 | 40.1 | 52.4 | 14.8 | 1.0 | 0.0 | 52.6 |
+| root_fused | first 90% | 107.4 | 8.2 | 8.1 | 14.0 | 0.3 | 0.0 | 0.0 | 0.1 |
+| saved | first 90% | 115.7 | 15.3 | 7.8 | 12.0 | 0.4 | 2.7 | 2.5 | 2.3 |
+
+### `scale`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 8 | 14 | 43 | 111 | 798, in 2 of 35 cycles |
+| head_reported | 82 | 37 | 51 | 74 | 242 | 480, in 6 of 35 cycles |
+| head_report_arrived | 84 | 71 | 96 | 130 | 296 | 798, in 8 of 35 cycles |
+| root_closed | 1 | 178 | 178 | 178 | 353 | 2, in 35 of 35 cycles |
+| root_fused | 1 | 211 | 211 | 211 | 439 | 2, in 35 of 35 cycles |
+| synced | 5 | 247 | 251 | 251 | 483 | 5, in 13 of 35 cycles |
+| saved | 5 | 256 | 273 | 273 | 486 | 5, in 14 of 35 cycles |
+| client_decoded | 200 | 287 | 310 | 370 | 763 | 14, in 4 of 35 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 7.2 | 2.7 | 1.7 | 1.3 | 0.0 | 0.0 | 3.3 |
+| radar_reported | last 10% | 0.0 | 21.4 | 7.7 | 2.9 | 2.2 | 0.0 | 0.0 | 11.7 |
+| head_reported | first 90% | 0.0 | 36.6 | 14.7 | 12.3 | 22.2 | 0.0 | 0.0 | 2.7 |
+| head_reported | last 10% | 0.0 | 64.3 | 24.2 | 15.3 | 28.4 | 0.0 | 0.1 | 13.9 |
+| head_report_arrived | first 90% | 37.4 | 34.3 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 57.4 | 65.0 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 189.1 | 129.1 | 204.9 | 74.4 | 4.3 | 0.0 | 9.4 |
+| root_fused | first 90% | 189.1 | 40.7 | 40.4 | 70.2 | 6.1 | 0.2 | 0.0 | 0.0 |
+| saved | first 90% | 229.8 | 40.5 | 37.6 | 57.5 | 6.2 | 17.3 | 0.6 | 0.0 |
+
+- No radar or head of `reference` now waits for its disk, which took 2 to 4 ms of a head before. The p99 hardly
+  fell, so the syncs were not its only cause.
+- On `scale`, 157 ms pass from the last report to the median client. The leader uses 1.6 of its 8 cores meanwhile.
+- A wrong guess: that the last clients of `scale` wait for TCP's retransmission timer. The leader had 14 timeouts in 1.3 million segments.
+- On `capacity`, each close takes 1.7 s and 8.7 s of CPU time, and that never shrinks.
