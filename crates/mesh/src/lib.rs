@@ -2,6 +2,7 @@
 //!
 //! [`Mesh`] is the interface. `docs/mesh.md` describes the protocol and the frame format.
 
+mod access;
 mod advertisements;
 mod api;
 mod clock;

@@ -12,6 +12,7 @@ use trackmesh_types::Interface;
 pub use self::segments::split_body;
 use self::{frame_limit::FrameLimit, probes::Probes, segments::SegmentBuffer};
 use crate::{
+    access::Backoff,
     driver_queue::Wait,
     medium::{Medium, QueueProfile},
     packet::{Class, Heading, PacketId},
@@ -35,6 +36,8 @@ const MAX_SHORT_BODY_BYTES: usize = 200;
 const SHORT_LOSS_SMOOTHING: f32 = 1.0 / 32.0;
 /// From this loss on, most pictures of several frames would need a second round trip.
 const MIN_RANDOM_LOSS_SHARE: f32 = 0.1;
+/// On a channel with collisions, a frame and its acknowledgement wait for about this many full frames.
+const ACCESS_WAIT_FRAMES: Micros = 5;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
 /// One copy of a packet.
@@ -99,6 +102,7 @@ pub struct Link {
     queued_at: Micros,
     /// The smoothed share of the short frames that have timed out.
     short_loss_share: f32,
+    pub backoff: Backoff,
     pub probes: Probes,
     pub frame_limit: FrameLimit,
     pub segments: SegmentBuffer,
@@ -128,6 +132,7 @@ impl Default for Link {
             lossy_until: LONG_AGO,
             queued_at: LONG_AGO,
             short_loss_share: 0.0,
+            backoff: Backoff::default(),
             probes: Probes::default(),
             frame_limit: FrameLimit::default(),
             segments: SegmentBuffer::default(),
@@ -174,6 +179,13 @@ impl Link {
         self.queued_airtime + self.flight_airtime
     }
 
+    /// Returns whether the packets of this link may share a broadcast of full length.
+    pub fn is_combinable(&self, interface: Interface) -> bool {
+        interface == Interface::Radio
+            && self.frame_limit.get_max_body_bytes().is_none()
+            && !self.frame_limit.has_due_probe()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
             && self.flights.is_empty()
@@ -193,6 +205,9 @@ impl Link {
     /// The window covers an idle round trip, and shrinks while the peer's radio has a long queue.
     pub fn has_window_room(&self, now: Micros, medium: &Medium, class: Class) -> bool {
         let (full_airtime, idle_timeout) = (medium.get_full_airtime(), medium.get_idle_timeout());
+        if medium.has_collisions() {
+            return self.flight_airtime < self.backoff.get_window(full_airtime);
+        }
         let window = idle_timeout + full_airtime;
         let queue_delay = self.estimate_queue_delay(now, medium);
         let window = window * window / (window + (queue_delay * 6 - idle_timeout).max(0));
@@ -265,6 +280,7 @@ impl Link {
         for flight in &flights {
             self.acked_departure = self.acked_departure.max(flight.departed_at);
             (self.failure_count, self.lost_frame_count) = (0, 0);
+            self.backoff.record_delivery();
             self.probes.end_test();
             self.frame_limit.record_delivery(now, flight.body_bytes);
             self.record_outcome(flight, false);
@@ -307,7 +323,10 @@ impl Link {
         }
         // The frame and its acknowledgement both queue. A long queue also varies more.
         let wait = self.estimate_queue_delay(flight.departed_at, medium);
-        let wait = if medium.queue.is_contended() {
+        let wait = if medium.has_collisions() {
+            wait + medium.get_ack_delay(flight.departed_at)
+                + medium.get_full_airtime() * ACCESS_WAIT_FRAMES
+        } else if medium.queue.is_contended() {
             // The acknowledgement is held back, and then waits for the channel as the frame did.
             wait.max(flight.departed_at - flight.stamp) * 14 / 5
         } else {
@@ -354,8 +373,11 @@ impl Link {
         }
         if self.flights.is_empty() {
             self.probes.advance_test();
-            // A saturated channel delays acknowledgements, and a policed backbone drops long frames first.
-            if medium.interface == Interface::Radio && !medium.is_saturated {
+            // A saturated channel delays acknowledgements. Collisions and a policed backbone hit long frames first.
+            if medium.interface == Interface::Radio
+                && !medium.is_saturated
+                && !medium.has_collisions()
+            {
                 self.frame_limit.plan_probes();
             }
         }
@@ -444,15 +466,20 @@ impl Link {
         self.needs_second_ack = is_repeated;
     }
 
-    /// Returns an acknowledgement with at most `max_count` stamps, if any stamp is to be reported.
+    /// Returns an acknowledgement with at most `max_count` stamps, if any stamp is left to report.
     pub fn make_ack(&self, now: Micros, max_count: usize) -> Option<Ack> {
         let mut frames = self.received_frames.iter().rev().take(max_count);
-        let last = frames.next().filter(|_| self.ack_due_at != NEVER)?;
+        let last = frames.next()?;
         Some(Ack {
             last_stamp: last.stamp as u32,
             hold_us: (now - last.received_at).clamp(0, u32::MAX.into()) as u32,
             differences: frames.map(|frame| (last.stamp - frame.stamp) as i32).collect(),
         })
+    }
+
+    /// Returns whether a frame that arrived after `time` can be named in a further acknowledgement.
+    pub fn has_repeatable_ack(&self, time: Micros) -> bool {
+        self.received_frames.back().is_some_and(|frame| frame.received_at > time)
     }
 
     pub fn record_sent_ack(&mut self, now: Micros, repeat_delay: Micros) {

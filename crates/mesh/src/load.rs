@@ -52,6 +52,11 @@ impl LoadMeter {
         self.counted_until = self.counted_until.max(end);
     }
 
+    /// Replaces the occupations of the running interval by another measurement.
+    pub fn set_busy_time(&mut self, busy_time: Micros) {
+        self.intervals[0].busy_time = busy_time;
+    }
+
     pub fn record_packet_wait(&mut self, wait: Micros) {
         self.intervals[0].packet_wait = self.intervals[0].packet_wait.max(wait);
     }

@@ -3,6 +3,7 @@
 mod acks;
 mod advertising;
 mod attempt;
+mod combined_frames;
 mod datagrams;
 mod discovery;
 mod epochs;
@@ -237,6 +238,12 @@ impl Mesh {
         }
         loop {
             let (key, first_class) = self.borrow_scheduler().choose_link()?;
+            if self.radio.has_collisions() && self.peers[&key].link.is_combinable(key.interface) {
+                match self.pop_combined_frame(key, first_class) {
+                    Some(frame) => return Some(frame),
+                    None => continue,
+                }
+            }
             if first_class.is_none()
                 && let Some(frame) = self.borrow_transmitter().make_block_ack(key)
             {
@@ -327,7 +334,7 @@ impl Mesh {
 
     /// Returns the longest payload that fits in one frame on the radio.
     pub fn get_max_payload_bytes(&self) -> usize {
-        self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
+        self.radio.get_packet_room().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
     }
 
     /// Assumes queues at all radios for `duration`, in which traffic will not repeat that of the
@@ -362,8 +369,9 @@ impl Mesh {
         (MAX_PLANNED_SHARE - self.get_path_busy_share()).max(0.0)
     }
 
+    /// Returns the rate by which to plan traffic. Collisions make it lower than the configured one.
     pub fn get_radio_rate_bit_s(&self) -> f64 {
-        self.radio.config.rate_bit_s
+        self.radio.get_usable_rate_bit_s()
     }
 
     /// Returns the longest payload of an advertisement.
@@ -587,6 +595,9 @@ impl Mesh {
         }
         self.now = self.now.max(time);
         self.radio.clock_offset = self.clock.offset;
+        if let Some(access) = &mut self.radio.access {
+            access.advance_time(self.now);
+        }
     }
 
     /// Returns the longest payload that fits in one frame on every interface of this node.

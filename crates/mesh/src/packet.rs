@@ -99,6 +99,17 @@ impl Packet {
         }
     }
 
+    /// Returns whether the packet has used no airtime yet, and may yield to those that have. A
+    /// head's report stands for many radar reports.
+    pub fn is_new(&self) -> bool {
+        self.header.hop_count == 0
+            && match self.header.priority {
+                Priority::Control => false,
+                Priority::Tracks => !matches!(self.header.target, Target::Sink { .. }),
+                Priority::Background => true,
+            }
+    }
+
     pub fn has_detours_left(&self) -> bool {
         self.header.detour_count % ROUND_STRIDE < DETOURS_PER_ROUND
     }

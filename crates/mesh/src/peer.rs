@@ -10,7 +10,7 @@ use crate::{
     link_report::LinkReport,
     load::LoadReport,
     offers::Offers,
-    records::{Candidacy, Cost, Echo},
+    records::{AirtimeReport, Candidacy, Cost, Echo},
     seal::{Header, SessionId},
     session::Session,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
@@ -29,6 +29,11 @@ const MAX_COUNTED_LOSS_RUN: u8 = 3;
 const MAX_COUNTED_GAP_RATIO: f32 = 2.5;
 /// The reception estimate forgets with this time constant, in beacons.
 const RECEPTION_MEMORY: f32 = 40.0;
+/// The weight of a combined frame, where that of a beacon is 1. A lost one counts less, since
+/// routes of only the shortest links would take more airtime than their retries save.
+const FRAME_WEIGHT: f32 = 0.25;
+const LOST_FRAME_WEIGHT: f32 = 0.14;
+const MAX_LOST_FRAME_RUN: u8 = 12;
 /// `get_proven_share` counts this many beacons as lost for a whole obsolete history, up to a limit.
 const DOUBT_WEIGHT: f32 = 25.0;
 const MAX_DOUBT_WEIGHT: f32 = 7.0;
@@ -73,6 +78,13 @@ impl ReceptionEstimate {
         let decay = 1.0 - sent_count / RECEPTION_MEMORY;
         self.received_weight = self.received_weight * decay + 1.0;
         self.sent_weight = self.sent_weight * decay + sent_count;
+    }
+
+    fn add_weights(&mut self, received_weight: f32, sent_weight: f32) {
+        let decay = 1.0 - sent_weight / RECEPTION_MEMORY;
+        self.sent_weight = self.sent_weight * decay + sent_weight;
+        self.received_weight =
+            (self.received_weight * decay + received_weight).min(self.sent_weight);
     }
 
     /// Starts low, because a new neighbour is usually at the edge of the reach.
@@ -138,6 +150,8 @@ pub struct Peer {
     pub hello_delay: Micros,
     /// How long hellos may wait for the channel on their way from the sink to this node.
     pub path_delay: Micros,
+    /// The newest one that arrived, with the stamp of its frame.
+    pub airtime_report: Option<(Micros, AirtimeReport)>,
     pub link: Link,
 }
 
@@ -177,6 +191,7 @@ impl Default for Peer {
             sends_heartbeats: false,
             hello_delay: 0,
             path_delay: 0,
+            airtime_report: None,
             link: Link::default(),
         }
     }
@@ -211,6 +226,7 @@ impl Peer {
         self.unverified_receipt = None;
         self.has_verified_own_session = false;
         self.time_offset = None;
+        self.airtime_report = None;
         self.link.clear_acks();
         has_returned
     }
@@ -254,6 +270,18 @@ impl Peer {
             .broadcast_at
             .take_if(|time| is_good && count_lost(*time) >= MIN_LOST_COUNT.into())?;
         Some(count_lost(time).min(u8::MAX.into()) as u8)
+    }
+
+    /// Records a combined frame that follows `lost_count` lost ones. Unlike beacons, these frames
+    /// meet the collisions of a burst, which spare short links.
+    pub fn record_combined_frame(&mut self, lost_count: u8) {
+        let lost_weight = LOST_FRAME_WEIGHT * f32::from(lost_count.min(MAX_LOST_FRAME_RUN));
+        self.inbound.add_weights(FRAME_WEIGHT, FRAME_WEIGHT + lost_weight);
+    }
+
+    /// Records a combined frame that `record_combined_frame` has counted as lost.
+    pub fn record_overtaken_frame(&mut self) {
+        self.inbound.add_weights(FRAME_WEIGHT, FRAME_WEIGHT - LOST_FRAME_WEIGHT);
     }
 
     pub fn record_link_report(&mut self, sent_at: Micros, report: &LinkReport) {

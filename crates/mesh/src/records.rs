@@ -8,6 +8,11 @@ use crate::{Priority, link_report::LinkReport, load::LoadReport, seal::SessionId
 
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
+/// The tag of a [`Record::Section`], its receiver and its length.
+pub const SECTION_OVERHEAD_BYTES: usize = 7;
+pub const AIRTIME_RECORD_BYTES: usize = 4;
+/// What a combined frame adds to its only packet.
+pub const COMBINING_OVERHEAD_BYTES: usize = SECTION_OVERHEAD_BYTES + AIRTIME_RECORD_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
@@ -26,6 +31,20 @@ pub enum Record<'a> {
     BackbonePeers(SmallVec<[NodeId; 8]>),
     /// A payload for the receivers of the frame, which do not acknowledge it.
     Datagram(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// In a broadcast: packets whose next hop is this node.
+    Section(NodeId, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// Ends a broadcast with sections or acknowledgements, on a channel with collisions.
+    Airtime(AirtimeReport),
+}
+
+/// Lets the neighbours of a sender measure the load of their channel, lost frames included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AirtimeReport {
+    /// The wrapping totals of the sender's frames with such a report, this one included.
+    pub frame_count: u8,
+    pub sent_airtime: u8,
+    /// The load that the sender hears.
+    pub load: u8,
 }
 
 /// Serde would write a slice byte by byte, to the same result.

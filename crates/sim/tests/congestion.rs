@@ -44,3 +44,18 @@ fn the_network_recovers_when_a_surge_ends() {
         assert!(failures.iter().all(|failure| !failure.kind.ends_with(kind)), "{failures:?}");
     }
 }
+
+#[test]
+fn a_crowd_on_a_channel_with_collisions_holds_every_promise() {
+    let text = "duration_s = 24\nwarmup_s = 14\n\
+        radio = { channel = 'csma', rate_mbit_s = 4, frame_overhead_us = 325 }\n\
+        roots = [{ position_km = [0, 20] }]\n\
+        radars = [{ kind = 'boat', count = 45, area_km = [0, 0, 70, 40], speed_mps = [5, 5] }]\n\
+        targets = [{ domain = 'surface', count = 1200, area_km = [0, 0, 70, 40], speed_mps = [1, 9] }]";
+    let scenario = Scenario::parse(text, Path::new("collisions.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let (report, failures) = common::check_run(&scenario, Options::default(), directory.path());
+    assert!(failures.is_empty(), "{failures:?}");
+    let on_air = report.resources.airtime.on_air_per_cycle;
+    assert!(on_air[&FrameKind::Retry].bytes < on_air[&FrameKind::Data].bytes, "{on_air:#?}");
+}

@@ -4,9 +4,10 @@ use trackmesh_types::{Frame, FrameKind, Interface};
 
 use super::{receive::Arrival, transmit::Transmitter};
 use crate::{
-    medium::select_medium,
+    link::Link,
+    medium::{Medium, select_medium},
     peer_key::PeerKey,
-    records::{Ack, Record, encode_into},
+    records::{Ack, Record, encode_into, get_encoded_size},
     time::{Micros, NEVER},
 };
 
@@ -15,21 +16,29 @@ use crate::{
 const MIN_ACK_BYTES: usize = 11;
 const STAMP_BYTES: usize = 5;
 const ID_BYTES: usize = 3;
+/// A combined frame repeats the acknowledgements of the frames that arrived in this many airtimes.
+const ACK_REPEAT_FRAMES: Micros = 30;
+
+/// Returns an acknowledgement that fits in `room` bytes, and records it as sent.
+fn take_ack(link: &mut Link, now: Micros, radio: &Medium, room: usize) -> Option<Ack> {
+    let ack = link.make_ack(now, 1 + room.saturating_sub(MIN_ACK_BYTES) / STAMP_BYTES);
+    match ack {
+        Some(_) => link.record_sent_ack(now, radio.get_ack_repeat_delay(now)),
+        None => link.clear_acks(),
+    }
+    ack
+}
 
 impl Transmitter<'_> {
     /// Appends what is owed to the peer of `key`, if `body` then has at most `capacity` bytes.
     pub(super) fn append_ack(&mut self, key: PeerKey, capacity: usize, body: &mut Vec<u8>) {
         let Some(link) = self.peers.get_mut(&key).map(|peer| &mut peer.link) else { return };
         let room = capacity - body.len();
-        if room >= MIN_ACK_BYTES || body.is_empty() {
-            if let Some(ack) =
-                link.make_ack(self.now, 1 + room.saturating_sub(MIN_ACK_BYTES) / STAMP_BYTES)
-            {
-                encode_into(body, &Record::Ack(ack));
-                link.record_sent_ack(self.now, self.radio.get_ack_repeat_delay(self.now));
-            } else if link.ack_due_at != NEVER {
-                link.clear_acks();
-            }
+        if link.ack_due_at != NEVER
+            && (room >= MIN_ACK_BYTES || body.is_empty())
+            && let Some(ack) = take_ack(link, self.now, self.radio, room)
+        {
+            encode_into(body, &Record::Ack(ack));
         }
     }
 
@@ -46,16 +55,9 @@ impl Transmitter<'_> {
         {
             return None;
         }
-        let (capacity, mut body) = (self.radio.get_body_capacity(), Vec::new());
-        for key in self.active_links.iter().filter(|key| key.interface == Interface::Radio) {
-            let Some(room) = capacity.checked_sub(body.len() + MIN_ACK_BYTES + ID_BYTES) else {
-                break;
-            };
-            let Some(peer) = self.peers.get_mut(key) else { continue };
-            if let Some(ack) = peer.link.make_ack(self.now, 1 + room / STAMP_BYTES) {
-                encode_into(&mut body, &Record::AckFor(key.id, ack));
-                peer.link.record_sent_ack(self.now, self.radio.get_ack_repeat_delay(self.now));
-            }
+        let mut body = Vec::new();
+        for (key, ack) in self.take_acks(&mut self.radio.get_body_capacity()) {
+            encode_into(&mut body, &Record::AckFor(key.id, ack));
         }
         if body.is_empty() {
             return None;
@@ -64,6 +66,44 @@ impl Transmitter<'_> {
         let frame =
             Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Ack, bytes };
         Some(self.record_frame(frame, None))
+    }
+
+    /// Returns the acknowledgements that are owed to radio neighbours, and subtracts their length
+    /// in a broadcast from `room`.
+    pub(super) fn take_acks(&mut self, room: &mut usize) -> Vec<(PeerKey, Ack)> {
+        self.take_selected_acks(room, |_, link| link.ack_due_at != NEVER)
+    }
+
+    /// Like [`Self::take_acks`], for recent frames that have been acknowledged, but not in `acks`.
+    /// In a frame that leaves anyway, a repetition costs far less than the retry that it may save.
+    pub(super) fn take_repeated_acks(
+        &mut self,
+        acks: &[(PeerKey, Ack)],
+        room: &mut usize,
+    ) -> Vec<(PeerKey, Ack)> {
+        let time = self.now - ACK_REPEAT_FRAMES * self.radio.get_full_airtime();
+        self.take_selected_acks(room, |key, link| {
+            link.has_repeatable_ack(time) && acks.iter().all(|&(other, _)| other != key)
+        })
+    }
+
+    fn take_selected_acks(
+        &mut self,
+        room: &mut usize,
+        is_selected: impl Fn(PeerKey, &Link) -> bool,
+    ) -> Vec<(PeerKey, Ack)> {
+        let mut acks = Vec::new();
+        for (&key, peer) in self.peers.iter_mut() {
+            if key.interface == Interface::Radio
+                && *room >= MIN_ACK_BYTES + ID_BYTES
+                && is_selected(key, &peer.link)
+                && let Some(ack) = take_ack(&mut peer.link, self.now, self.radio, *room - ID_BYTES)
+            {
+                *room = room.saturating_sub(1 + get_encoded_size(&(key.id, &ack)));
+                acks.push((key, ack));
+            }
+        }
+        acks
     }
 
     pub(super) fn handle_ack(&mut self, arrival: Arrival, ack: &Ack) {

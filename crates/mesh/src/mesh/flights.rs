@@ -57,7 +57,7 @@ impl Transmitter<'_> {
         }
         *self.link_test_at = NEVER;
         // All nodes test at once, so on a contended channel probes time out and prompt further ones.
-        if self.radio.is_saturated || self.radio.queue.is_contended() {
+        if self.radio.is_saturated || self.radio.is_shared() {
             return;
         }
         for (&key, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_usable(self.now)) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::Rng;
 use smallvec::SmallVec;
-use trackmesh_types::NodeId;
+use trackmesh_types::{Interface, NodeId};
 
 use super::{
     Mesh,
@@ -341,6 +341,13 @@ impl Mesh {
             let entry = QueueEntry { copy, heading: transmission.heading, airtime };
             peer.link.enqueue((packet.get_class(is_spare), id, index), entry);
             packet.pending_count += u8::from(!is_spare);
+        }
+        if let Some(access) = &mut self.radio.access
+            && key.interface == Interface::Radio
+            && packet.is_new()
+            && packet.attempt == 1
+        {
+            access.record_new_packet(self.now);
         }
         packet.tried_hops.push(key);
         self.active_links.insert(key);

@@ -18,6 +18,9 @@ const FIRST_BEACON_PHASE: Micros = 260 * MILLISECOND;
 /// Each hop from the sink sends this much later, so one round of beacons crosses the network.
 const BEACON_SLOT: Micros = 22 * MILLISECOND;
 const BEACON_JITTER: Micros = 10 * MILLISECOND;
+const MAX_BEACON_SPREAD: Micros = 150 * MILLISECOND;
+/// 2^16 over the golden ratio, which spreads consecutive IDs evenly.
+const FIBONACCI_MULTIPLIER: u16 = 40_503;
 /// With longer frames, the first hellos of some 30 neighbours take most of the first cycle.
 const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
@@ -81,10 +84,21 @@ impl Mesh {
         let phase = FIRST_BEACON_PHASE
             + Micros::from(slot) * BEACON_SLOT
             + self.sink.upstream_delay
+            + self.get_beacon_offset()
             + self.rng.random_range(0..BEACON_JITTER);
         let earliest = self.now + 3 * BEACON_SLOT;
         self.schedule.beacon_at =
             earliest + (phase - self.clock.get_phase(earliest)).rem_euclid(BEACON_INTERVAL);
+    }
+
+    /// Spreads the beacons of one hop on a channel with collisions. The offset follows from the ID,
+    /// so that the interval between a node's beacons stays regular.
+    fn get_beacon_offset(&self) -> Micros {
+        let sender_count =
+            self.radio.access.as_ref().map_or(0, |access| access.neighbour_count + 1);
+        let spread =
+            (2 * sender_count as Micros * self.radio.get_full_airtime()).min(MAX_BEACON_SPREAD);
+        (spread * Micros::from(self.id.0.wrapping_mul(FIBONACCI_MULTIPLIER))) >> u16::BITS
     }
 
     /// Expires and smooths state, once a beacon interval.
@@ -99,6 +113,10 @@ impl Mesh {
         self.remove_expired_packets();
         self.duplicate_ids.retain(|_, seen_at| now - *seen_at < PEER_LIFETIME);
         self.update_clock();
+        if let Some(access) = &mut self.radio.access {
+            self.radio.queue.meter.set_busy_time(access.take_busy_time());
+            access.neighbour_count = self.schedule.neighbour_count;
+        }
         self.radio.queue.meter.finish_interval(now);
         self.radio.queue.meter.report.path_busy_share = (self.get_path_busy_share() * 255.0) as u8;
         self.radio.is_saturated = self.get_channel_load().busy_share > SATURATED_SHARE;

@@ -6,13 +6,11 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::Interface;
 
 use crate::{
-    Priority,
     clock::NetworkClock,
     link::{Link, QueueKey},
     medium::{Medium, get_medium},
     packet::{Class, Packet, PacketId},
     peer_key::PeerKey,
-    records::Target,
     routes::Peers,
     time::{MILLISECOND, Micros, NEVER},
 };
@@ -37,13 +35,14 @@ pub struct LinkScheduler<'a> {
 }
 
 impl LinkScheduler<'_> {
-    /// Returns the first entry of the link's queue, and the earliest time at which it may leave.
-    fn get_ready_time(
+    /// Returns the first entry of the link's queue, the time until which it is held, and whether
+    /// its packet is new. Returns `None` while the window of the link is full.
+    fn find_next_entry(
         &self,
         interface: Interface,
         link: &Link,
         first_class: Class,
-    ) -> Option<(QueueKey, Micros)> {
+    ) -> Option<(QueueKey, Micros, bool)> {
         let (key @ (class, ..), copy) = link.get_first_entry(first_class)?;
         let medium = get_medium(self.radio, self.backbone, interface);
         if !link.has_window_room(
@@ -64,16 +63,33 @@ impl LinkScheduler<'_> {
             }
             _ => self.now,
         };
-        // A head's report stands for many radar reports, which have already used airtime.
-        let is_new = self.packets.get(&copy.packet).is_some_and(|Packet { header, .. }| {
-            header.hop_count == 0
-                && match header.priority {
-                    Priority::Control => false,
-                    Priority::Tracks => !matches!(header.target, Target::Sink { .. }),
-                    Priority::Background => true,
-                }
-        });
+        let is_new = self.packets.get(&copy.packet).is_some_and(Packet::is_new);
+        Some((key, hold_until.max(link.backoff.end), is_new))
+    }
+
+    /// Returns the first entry of the link's queue, and the earliest time at which it may leave.
+    fn get_ready_time(
+        &self,
+        interface: Interface,
+        link: &Link,
+        first_class: Class,
+    ) -> Option<(QueueKey, Micros)> {
+        let (key, hold_until, is_new) = self.find_next_entry(interface, link, first_class)?;
+        let medium = get_medium(self.radio, self.backbone, interface);
         Some((key, medium.get_next_send_time(self.now, is_new).max(hold_until)))
+    }
+
+    /// Lists the radio links whose packets may join a frame that leaves now, the most urgent first.
+    pub fn list_combinable_links(&self) -> Vec<(PeerKey, Class)> {
+        let get_entry = |(key, link): (PeerKey, &Link)| {
+            let (entry, hold_until, _) =
+                self.find_next_entry(key.interface, link, Class::Control)?;
+            (hold_until <= self.now).then_some((entry, key))
+        };
+        let links = self.get_active_links().filter(|(key, link)| link.is_combinable(key.interface));
+        let mut entries: Vec<_> = links.filter_map(get_entry).collect();
+        entries.sort_unstable();
+        entries.into_iter().map(|((class, ..), key)| (key, class)).collect()
     }
 
     fn get_active_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {

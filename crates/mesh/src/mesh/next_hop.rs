@@ -91,6 +91,7 @@ pub struct Candidate {
     pub score: i64,
     /// The expected wait for the radio of the next hop.
     pub queue_delay: Micros,
+    /// Copies would cost more than they gain.
     pub is_congested: bool,
 }
 
@@ -258,7 +259,7 @@ impl Router<'_> {
     /// Returns whether `packet` gets one detour at most. On a contended channel, the search for a
     /// node that is down would take the airtime of all its neighbours.
     pub(super) fn limits_detours(&self, packet: &Packet) -> bool {
-        self.radio.queue.is_contended()
+        self.radio.is_shared()
             && packet.header.priority != Priority::Background
             && !matches!(packet.header.target, Target::Sink { .. })
             && matches!(packet.header.kind, PayloadKind::Message | PayloadKind::TimeProbe)
@@ -278,10 +279,11 @@ impl Router<'_> {
         // Only a packet that has nowhere else to go tries a failed link before the peer is heard again.
         let probe_time =
             if packet.park_count > 0 { self.now - PROBE_INTERVAL } else { peer.heard_at };
+        // In a burst, collisions lose more frames than the mean quality shows.
+        let quality = if self.radio.has_collisions() { 0.0 } else { peer.get_quality() };
         key.interface == Interface::Radio
-            && (peer.link.has_been_down_since(probe_time, peer.get_quality())
-                || (packet.count_tries(key) >= max_try_count
-                    && peer.link.is_in_outage(peer.get_quality())))
+            && (peer.link.has_been_down_since(probe_time, quality)
+                || (packet.count_tries(key) >= max_try_count && peer.link.is_in_outage(quality)))
     }
 
     fn rate_next_hop(
@@ -294,8 +296,9 @@ impl Router<'_> {
         let (link, priority) = (&peer.link, packet.header.priority);
         let queue_delay = link.estimate_queue_delay(self.now, self.radio);
         let own_delay = self.radio.estimate_own_delay(self.now);
-        let is_congested = (queue_delay + link.get_queued_airtime()).max(own_delay)
-            > self.radio.get_idle_timeout();
+        let is_congested = self.radio.has_collisions()
+            || (queue_delay + link.get_queued_airtime()).max(own_delay)
+                > self.radio.get_idle_timeout();
         // A timeout can be a late or lost acknowledgement, and another next hop then forks the
         // packet. That pays only for an urgent packet, with airtime to spare and signs of an outage.
         let tolerated_count = Cost::from(
@@ -309,7 +312,9 @@ impl Router<'_> {
         let delay =
             link.get_pending_airtime() / 2 + if remaining_cost > 0 { queue_delay } else { 0 };
         let mut score = i64::from(cost);
-        if priority == Priority::Tracks && packet.count_tries(key) != 1 {
+        let max_retry_count = if self.radio.has_collisions() { usize::MAX } else { 1 };
+        if priority == Priority::Tracks && !(1..=max_retry_count).contains(&packet.count_tries(key))
+        {
             // Unlike a random choice, a hash uses the same links in each cycle, which are tested.
             let hash = FxBuildHasher.hash_one((packet.header.name.origin, self.id, key.id));
             let spread = if remaining_cost > 0 { (hash >> 32) % u64::from(SPREAD_COST) } else { 0 };

@@ -101,8 +101,12 @@ impl Mesh {
         else {
             return;
         };
-        match parse_body(&body, Hop { sender: arrival.peer.id, receiver: self.id }) {
-            Some(body) => self.handle_body(Arrival { stamp, ..arrival }, body),
+        self.handle_encoded_body(Arrival { stamp, ..arrival }, &body);
+    }
+
+    fn handle_encoded_body(&mut self, arrival: Arrival, bytes: &[u8]) {
+        match parse_body(bytes, Hop { sender: arrival.peer.id, receiver: self.id }) {
+            Some(body) => self.handle_body(arrival, body),
             None => self.counters.frames_malformed += 1,
         }
     }
@@ -137,7 +141,10 @@ impl Mesh {
             if echo.is_none_or(|echo| now - echo.stamp > MAX_ECHO_AGE) {
                 peer.unverified_receipt = Some(receipt);
                 self.counters.frames_unverified += 1;
-                self.handle_unverified_frame(key, header.receiver.is_none(), records);
+                let is_addressed =
+                    |record: &Record| matches!(record, Record::Section(id, _) if *id == self.id);
+                let is_for_all = header.receiver.is_none() && !records.iter().any(is_addressed);
+                self.handle_unverified_frame(key, is_for_all, records);
                 return None;
             }
             is_duplicate_id |= peer.start_session(now, header);
@@ -225,7 +232,12 @@ impl Mesh {
                 Record::AckFor(node, ack) if node == self.id => {
                     self.borrow_transmitter().handle_ack(arrival, &ack)
                 }
-                Record::AckFor(..) | Record::Segment(..) => {}
+                // The content counts as a unicast, so sections do not nest.
+                Record::Section(node, bytes) if node == self.id && arrival.is_broadcast => {
+                    self.handle_encoded_body(Arrival { is_broadcast: false, ..arrival }, bytes)
+                }
+                Record::Airtime(report) => self.handle_airtime_report(arrival, report, body_bytes),
+                Record::AckFor(..) | Record::Section(..) | Record::Segment(..) => {}
                 Record::BackbonePeers(ids) if arrival.peer.interface == Interface::Backbone => {
                     self.peers
                         .entry(arrival.peer)

@@ -43,7 +43,7 @@ impl Mesh {
         let has_backbone = |gateway: &Gateway| {
             matches!(gateway.route.role, RouteRole::GlobalGateway { has_backbone: true, .. })
         };
-        self.radio.config.rate_bit_s
+        self.radio.get_usable_rate_bit_s()
             * self.borrow_locator().get_gateways().filter(has_backbone).count().max(1) as f64
     }
 
