@@ -1,7 +1,7 @@
 //! Random access to a channel with collisions: when this node may send its next frame with packets.
 //!
 //! Carrier sense does not keep hidden senders apart, so frames survive only while the channel is
-//! idle for much of the time. Each node therefore pauses after each frame, for a multiple of its
+//! idle for part of each [slot](crate::slots). Each node therefore pauses after each frame, for a multiple of its
 //! airtime that follows the load which it and its neighbours hear. Nothing here reads the radio's
 //! queue. `journal/medium-access.md` has the measurements behind the constants.
 
@@ -10,13 +10,13 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::{
     records::AirtimeReport,
+    slots::Slots,
     time::{LONG_AGO, Micros},
 };
 
-/// The airtime of all senders in reach, over the time, at which the pauses stay constant.
-const TARGET_LOAD: f32 = 0.6;
-/// The pauses adapt once in the airtime of this many full frames.
-const INTERVAL_FRAMES: Micros = 8;
+/// The pauses stay constant while the senders in reach that have this node's slot take this share
+/// of the time. The slot itself has a third.
+const TARGET_LOAD: f32 = 0.32;
 /// After this many intervals without traffic, no further one changes the state.
 const MAX_IDLE_INTERVALS: Micros = 64;
 const LOAD_GAIN: f32 = 0.4;
@@ -27,20 +27,17 @@ const NEIGHBOUR_DECAY: f32 = 0.7;
 /// Each interval multiplies the pauses by this power of the load over its target.
 const PAUSE_EXPONENT: f32 = 0.6;
 const MIN_LOAD_RATIO: f32 = 0.3;
+const MIN_PAUSE_FACTOR: f32 = 0.3;
 const MAX_PAUSE_FACTOR: f32 = 200.0;
 /// Packets that are new to the network pause this many times as long.
 const NEW_PAUSE_RATIO: f32 = 2.0;
 /// The mean time over which the first frames of a burst spread, in full frames for each sender.
 const SPREAD_FRAMES: f32 = 1.0;
-/// An acknowledgement waits for this many full frames, and this share of the pause after one.
-const MIN_ACK_FRAMES: f32 = 2.0;
-const ACK_PAUSE_SHARE: f32 = 0.2;
-const MAX_ACK_FRAMES: f32 = 20.0;
 /// The mean backoff after a first timeout, in full frames. Each level doubles it.
 const BACKOFF_FRAMES: f32 = 2.0;
-const MAX_BACKOFF_LEVEL: u8 = 4;
+const MAX_BACKOFF_LEVEL: u8 = 2;
 /// The full frames that a link has in flight at level 0. Each level halves them.
-const WINDOW_FRAMES: Micros = 4;
+const WINDOW_FRAMES: Micros = 32;
 /// `AirtimeReport::sent_airtime` counts a full frame as this many units.
 const UNITS_PER_FULL_FRAME: Micros = 8;
 /// The `AirtimeReport::load` of a load of 1.
@@ -49,12 +46,14 @@ const LOAD_SCALE: f32 = 64.0;
 pub struct RandomAccess {
     rng: Pcg64Mcg,
     full_airtime: Micros,
+    pub slots: Slots,
     pub neighbour_count: usize,
     /// The totals of this node's frames with reports.
     frame_count: u8,
     sent_airtime: Micros,
     interval_end: Micros,
-    /// The airtime that this node and its neighbours have used in the running interval.
+    /// The airtime that this node and its neighbours have used in the running interval, but for
+    /// that of other slots.
     interval_airtime: Micros,
     /// The smoothed ratio of that airtime to the time.
     load: f32,
@@ -76,6 +75,7 @@ impl RandomAccess {
             // The local clock starts at a random time.
             rng: Pcg64Mcg::seed_from_u64(now as u64),
             full_airtime,
+            slots: Slots::new(now as u64, full_airtime),
             neighbour_count: 0,
             frame_count: 0,
             sent_airtime: 0,
@@ -83,27 +83,21 @@ impl RandomAccess {
             interval_airtime: 0,
             load: 0.0,
             neighbour_load: 0.0,
-            pause_factor: 1.0,
+            pause_factor: MIN_PAUSE_FACTOR,
             busy_time: 0,
             send_at: LONG_AGO,
             admit_at: LONG_AGO,
         }
     }
 
-    pub fn get_send_time(&self, is_new: bool) -> Micros {
-        if is_new { self.send_at.max(self.admit_at) } else { self.send_at }
+    pub fn get_send_time(&self, earliest: Micros, is_new: bool) -> Micros {
+        let admit_at = if is_new { self.admit_at } else { LONG_AGO };
+        self.slots.find_send_time(earliest.max(self.send_at).max(admit_at))
     }
 
-    /// Returns how long an acknowledgement waits for a frame that it can share.
-    pub fn get_ack_delay(&self) -> Micros {
-        let frame_count =
-            (MIN_ACK_FRAMES + self.pause_factor * ACK_PAUSE_SHARE).min(MAX_ACK_FRAMES);
-        (self.full_airtime as f32 * frame_count) as Micros
-    }
-
-    /// Adapts the pauses to the intervals that have ended by `now`.
+    /// Adapts the pauses to the intervals that have ended by `now`. Each has one slot of this node.
     pub fn advance_time(&mut self, now: Micros) {
-        let interval = self.full_airtime * INTERVAL_FRAMES;
+        let interval = self.slots.get_period();
         self.interval_end = self.interval_end.max(now - MAX_IDLE_INTERVALS * interval);
         while self.interval_end <= now {
             self.interval_end += interval;
@@ -112,7 +106,8 @@ impl RandomAccess {
             let ratio = self.load.max(self.neighbour_load * NEIGHBOUR_WEIGHT) / TARGET_LOAD;
             self.neighbour_load *= NEIGHBOUR_DECAY;
             let growth = libm::powf(ratio.max(MIN_LOAD_RATIO), PAUSE_EXPONENT);
-            self.pause_factor = (self.pause_factor * growth).clamp(1.0, MAX_PAUSE_FACTOR);
+            self.pause_factor =
+                (self.pause_factor * growth).clamp(MIN_PAUSE_FACTOR, MAX_PAUSE_FACTOR);
             self.busy_time += (interval as f32 * ratio.clamp(0.0, 1.0)) as Micros;
         }
     }
@@ -134,6 +129,9 @@ impl RandomAccess {
         airtime: Micros,
         previous: Option<AirtimeReport>,
     ) {
+        if report.slot_index != self.slots.own_index {
+            return self.record_airtime(-airtime);
+        }
         self.neighbour_load = self.neighbour_load.max(f32::from(report.load) / LOAD_SCALE);
         let unit_count =
             previous.map_or(0, |old| report.sent_airtime.wrapping_sub(old.sent_airtime));
@@ -149,6 +147,7 @@ impl RandomAccess {
         AirtimeReport {
             frame_count: self.frame_count,
             sent_airtime: (self.sent_airtime * UNITS_PER_FULL_FRAME / self.full_airtime) as u8,
+            slot_index: self.slots.own_index,
             load: (self.load * LOAD_SCALE) as u8,
         }
     }
@@ -204,7 +203,7 @@ impl Backoff {
 
     /// Returns the airtime in flight below which the link may send.
     pub fn get_window(&self, full_airtime: Micros) -> Micros {
-        ((full_airtime * WINDOW_FRAMES) >> self.level).max(1)
+        (full_airtime * WINDOW_FRAMES) >> self.level
     }
 }
 
@@ -219,12 +218,13 @@ mod tests {
         let mut senders: Vec<_> = (0..sender_count)
             .map(|index| (RandomAccess::new(index as Micros, MILLISECOND), None))
             .collect();
+        senders.iter_mut().for_each(|(access, _)| access.slots.set_hop_count(1));
         let mut frame_count = 0;
         for now in (1000..2 * SECOND).step_by(100) {
             senders.iter_mut().for_each(|(access, _)| access.advance_time(now));
             for index in 0..sender_count {
                 let (access, last_heard) = &mut senders[index];
-                if access.get_send_time(false) > now {
+                if access.get_send_time(now, false) > now {
                     continue;
                 }
                 access.start_pause(now, MILLISECOND, false);
@@ -249,24 +249,24 @@ mod tests {
     fn backlogged_senders_keep_the_target_load_also_if_half_of_the_frames_are_lost() {
         for (sender_count, heard_period) in [(3, 1), (40, 1), (40, 2)] {
             let load = measure_load(sender_count, heard_period);
-            assert!((0.45..0.75).contains(&load), "{sender_count}, {heard_period}: {load}");
+            assert!((0.24..0.45).contains(&load), "{sender_count}, {heard_period}: {load}");
         }
     }
 
     #[test]
     fn a_sender_that_hears_no_load_yields_to_that_of_its_neighbour() {
         let mut access = RandomAccess::new(0, MILLISECOND);
-        for now in (0..100).map(|index| index * MILLISECOND) {
+        for now in (0..300).map(|index| index * MILLISECOND) {
             access.advance_time(now);
             access.record_report(
-                AirtimeReport { frame_count: 0, sent_airtime: 0, load: 90 },
+                AirtimeReport { frame_count: 0, sent_airtime: 0, slot_index: 0, load: 60 },
                 0,
                 None,
             );
         }
         assert!(access.pause_factor > 20.0, "{}", access.pause_factor);
-        assert!(access.take_busy_time() > 90 * MILLISECOND);
-        access.advance_time(SECOND);
-        assert_eq!(access.pause_factor, 1.0);
+        assert!(access.take_busy_time() > 250 * MILLISECOND);
+        access.advance_time(2 * SECOND);
+        assert_eq!(access.pause_factor, MIN_PAUSE_FACTOR);
     }
 }

@@ -30,6 +30,7 @@ mod route_list;
 mod routes;
 mod seal;
 mod session;
+mod slots;
 mod time;
 mod transfer;
 mod wall_votes;

@@ -12,7 +12,7 @@ use trackmesh_types::Interface;
 pub use self::segments::split_body;
 use self::{frame_limit::FrameLimit, probes::Probes, segments::SegmentBuffer};
 use crate::{
-    access::Backoff,
+    access::{Backoff, RandomAccess},
     driver_queue::Wait,
     medium::{Medium, QueueProfile},
     packet::{Class, Heading, PacketId},
@@ -36,8 +36,6 @@ const MAX_SHORT_BODY_BYTES: usize = 200;
 const SHORT_LOSS_SMOOTHING: f32 = 1.0 / 32.0;
 /// From this loss on, most pictures of several frames would need a second round trip.
 const MIN_RANDOM_LOSS_SHARE: f32 = 0.1;
-/// On a channel with collisions, a frame and its acknowledgement wait for about this many full frames.
-const ACCESS_WAIT_FRAMES: Micros = 5;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
 /// One copy of a packet.
@@ -103,6 +101,8 @@ pub struct Link {
     /// The smoothed share of the short frames that have timed out.
     short_loss_share: f32,
     pub backoff: Backoff,
+    /// On a channel with collisions, the slot in which the peer sends.
+    pub peer_slot_index: Option<u8>,
     pub probes: Probes,
     pub frame_limit: FrameLimit,
     pub segments: SegmentBuffer,
@@ -133,6 +133,7 @@ impl Default for Link {
             queued_at: LONG_AGO,
             short_loss_share: 0.0,
             backoff: Backoff::default(),
+            peer_slot_index: None,
             probes: Probes::default(),
             frame_limit: FrameLimit::default(),
             segments: SegmentBuffer::default(),
@@ -311,6 +312,14 @@ impl Link {
     pub fn get_loss_time(&self, medium: &Medium) -> Micros {
         let Some(flight) = self.flights.front() else { return NEVER };
         let idle_timeout = medium.get_idle_timeout();
+        if let Some(RandomAccess { slots, .. }) = &medium.access {
+            let arrival = flight.departed_at + flight.airtime + idle_timeout / 2;
+            let ack_time = (self.peer_slot_index).map_or(arrival + slots.get_period(), |index| {
+                slots.find_last_start(index, arrival)
+            });
+            let queue_delay = self.excess_delay.max(medium.get_usual_stall());
+            return ack_time + medium.get_full_airtime() + idle_timeout / 2 + queue_delay;
+        }
         // The acknowledgement can find the peer's radio in the middle of a frame.
         let idle_deadline =
             flight.departed_at + flight.airtime + idle_timeout + medium.get_full_airtime();
@@ -323,10 +332,7 @@ impl Link {
         }
         // The frame and its acknowledgement both queue. A long queue also varies more.
         let wait = self.estimate_queue_delay(flight.departed_at, medium);
-        let wait = if medium.has_collisions() {
-            wait + medium.get_ack_delay(flight.departed_at)
-                + medium.get_full_airtime() * ACCESS_WAIT_FRAMES
-        } else if medium.queue.is_contended() {
+        let wait = if medium.queue.is_contended() {
             // The acknowledgement is held back, and then waits for the channel as the frame did.
             wait.max(flight.departed_at - flight.stamp) * 14 / 5
         } else {

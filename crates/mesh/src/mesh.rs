@@ -596,6 +596,7 @@ impl Mesh {
         self.now = self.now.max(time);
         self.radio.clock_offset = self.clock.offset;
         if let Some(access) = &mut self.radio.access {
+            access.slots.clock_offset = self.clock.offset;
             access.advance_time(self.now);
         }
     }

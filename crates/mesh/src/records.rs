@@ -10,7 +10,7 @@ use crate::{Priority, link_report::LinkReport, load::LoadReport, seal::SessionId
 pub const MAX_PATH_LENGTH: usize = 5;
 /// The tag of a [`Record::Section`], its receiver and its length.
 pub const SECTION_OVERHEAD_BYTES: usize = 7;
-pub const AIRTIME_RECORD_BYTES: usize = 4;
+pub const AIRTIME_RECORD_BYTES: usize = 5;
 /// What a combined frame adds to its only packet.
 pub const COMBINING_OVERHEAD_BYTES: usize = SECTION_OVERHEAD_BYTES + AIRTIME_RECORD_BYTES;
 
@@ -43,7 +43,8 @@ pub struct AirtimeReport {
     /// The wrapping totals of the sender's frames with such a report, this one included.
     pub frame_count: u8,
     pub sent_airtime: u8,
-    /// The load that the sender hears.
+    pub slot_index: u8,
+    /// The load that the sender hears in its slot.
     pub load: u8,
 }
 

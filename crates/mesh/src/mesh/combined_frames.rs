@@ -60,6 +60,7 @@ impl Mesh {
             peer.record_overtaken_frame();
             return access.record_airtime(-airtime);
         }
+        peer.link.peer_slot_index = Some(report.slot_index);
         let previous = peer.airtime_report.replace((arrival.stamp, report));
         let frame_count =
             previous.map_or(1, |(_, old)| report.frame_count.wrapping_sub(old.frame_count));

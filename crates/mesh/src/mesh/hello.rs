@@ -115,6 +115,7 @@ impl Mesh {
         self.update_clock();
         if let Some(access) = &mut self.radio.access {
             self.radio.queue.meter.set_busy_time(access.take_busy_time());
+            self.sink.hop_count.inspect(|&hop_count| access.slots.set_hop_count(hop_count));
             access.neighbour_count = self.schedule.neighbour_count;
         }
         self.radio.queue.meter.finish_interval(now);
