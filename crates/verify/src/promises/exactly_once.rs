@@ -21,9 +21,29 @@ struct ExtraStreaks {
 #[derive(Default)]
 pub struct ExactlyOnceChecker {
     extra_streaks: FxHashMap<TargetId, ExtraStreaks>,
-    /// The first step without a source of each track that has neither a source nor a transponder,
-    /// or 0 if it could have gone on listing one.
-    sourceless_steps: FxHashMap<TrackId, Step>,
+    sourceless_tracks: FxHashMap<TrackId, SourcelessTrack>,
+}
+
+/// A track that has neither a source nor a transponder.
+struct SourcelessTrack {
+    /// Its first step without a source, or 0 if it could have gone on listing one.
+    first_step: Step,
+    /// The sources that it listed last, each with the step in which that use of the number ended.
+    ends: Vec<(Source, Step)>,
+}
+
+impl SourcelessTrack {
+    fn new(matched: &MatchedPicture, id: TrackId) -> Self {
+        let (scene, previous) = (matched.scene, matched.previous.as_ref());
+        let sources = previous.and_then(|it| it.find_track(id)).map_or(&[][..], |it| &it.sources);
+        let find_end = |&source: &Source| {
+            Some((source, scene.truth.sources.find_replaced(source)?.last_step + 1))
+        };
+        match sources.iter().map(find_end).collect() {
+            Some(ends) => Self { first_step: scene.step, ends },
+            None => Self { first_step: 0, ends: Vec::new() },
+        }
+    }
 }
 
 impl ExactlyOnceChecker {
@@ -54,19 +74,13 @@ impl ExactlyOnceChecker {
         let tracks = matched.picture.tracks.iter();
         let sourceless =
             tracks.filter(|track| track.sources.is_empty() && !track.is_self_reported());
-        let is_reused = |&source: &Source| scene.truth.sources.find_replaced(source).is_some();
-        let find_step = |id| {
-            let old_track = matched.previous.as_ref().and_then(|picture| picture.find_track(id));
-            let is_excused = old_track.is_none_or(|track| track.sources.iter().all(is_reused));
-            self.sourceless_steps.get(&id).copied().unwrap_or(if is_excused {
-                scene.step
-            } else {
-                0
-            })
-        };
-        self.sourceless_steps = sourceless.map(|track| (track.id, find_step(track.id))).collect();
+        let mut old_tracks = std::mem::take(&mut self.sourceless_tracks);
+        for &Track { id, .. } in sourceless {
+            let track = old_tracks.remove(&id).unwrap_or_else(|| SourcelessTrack::new(matched, id));
+            self.sourceless_tracks.insert(id, track);
+        }
         if !scene.is_overloaded() {
-            check_ghosts(matched, &self.sourceless_steps, tally);
+            check_ghosts(matched, &self.sourceless_tracks, tally);
         }
     }
 
@@ -154,28 +168,31 @@ fn add_case(
 }
 
 /// A stale track cannot list an ended source whose number is in use again. It then stays without
-/// sources for the cycles in which it can resume.
+/// sources for the cycles in which it can resume, but no longer than it could with them.
 fn check_ghosts(
     matched: &MatchedPicture,
-    sourceless_steps: &FxHashMap<TrackId, Step>,
+    sourceless_tracks: &FxHashMap<TrackId, SourcelessTrack>,
     tally: &mut Tally,
 ) {
     let scene = matched.scene;
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
         let is_held =
             resolved.sources.iter().flatten().any(|record| record.last_step == scene.step);
-        let can_resume = |&first_step: &Step| {
-            track.is_stale() && u64::from(scene.step - first_step) <= RESUME_CYCLES
-        };
-        if is_held
-            || track.sources.is_empty() && sourceless_steps.get(&track.id).is_none_or(can_resume)
-        {
+        let sourceless = sourceless_tracks.get(&track.id);
+        if is_held || (track.sources.is_empty() && sourceless.is_none()) {
             continue;
         }
-        let last_end_step = track.sources.iter().try_fold(0, |last_step, &source| {
-            Some(
-                matched.known_ends.find_final_end_step(scene, source, GHOST_CYCLES)?.max(last_step),
-            )
+        let resumable = sourceless.filter(|it| {
+            track.is_stale() && u64::from(scene.step - it.first_step) <= RESUME_CYCLES
+        });
+        if resumable.is_some_and(|it| it.ends.is_empty()) {
+            continue;
+        }
+        let find_end = |&source| Some((source, scene.truth.sources.find_end_step(source)?));
+        let former_ends = resumable.iter().flat_map(|it| &it.ends).map(|&end| Some(end));
+        let mut ends = track.sources.iter().map(find_end).chain(former_ends);
+        let last_end_step = ends.try_fold(0, |last_step, end| {
+            Some(matched.known_ends.find_final_end_step(scene, end?, GHOST_CYCLES)?.max(last_step))
         });
         let Some(end_step) = last_end_step.filter(|_| scene.step >= GHOST_CYCLES) else { continue };
         tally.add_case(Case::new(ViolationKind::Ghost, scene.step, track.id.0), |case| {

@@ -102,14 +102,15 @@ impl KnownEnds {
         self.find_known_step(scene, source, end_step, min_age_cycles)
     }
 
-    /// Like `find_end_step`, but the radar must also have been able to report a restart of `source`.
+    /// Like `find_end_step`, for a `source` that ended in `end_step`. Its radar must also have been
+    /// able to report a restart.
     pub fn find_final_end_step(
         &self,
         scene: &Scene,
-        source: Source,
+        (source, end_step): (Source, Step),
         min_age_cycles: Step,
     ) -> Option<Step> {
-        self.find_known_step(scene, source, find_conclusive_step(scene, source)?, min_age_cycles)
+        self.find_known_step(scene, source, skip_cut_steps(scene, source, end_step), min_age_cycles)
     }
 
     fn find_known_step(
@@ -134,11 +135,14 @@ impl KnownEnds {
 /// returns the step after the last such one. The local track can restart in the first 3, and a cut that
 /// begins within the third shows only in the fourth.
 pub fn find_conclusive_step(scene: &Scene, source: Source) -> Option<Step> {
-    let end_step = scene.truth.sources.find_end_step(source)?;
+    Some(skip_cut_steps(scene, source, scene.truth.sources.find_end_step(source)?))
+}
+
+fn skip_cut_steps(scene: &Scene, source: Source, end_step: Step) -> Step {
     let is_cut_off = |&step: &Step| {
         scene.truth.sources.find(source).is_some()
             && !scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
     };
     let mut steps = end_step..=(end_step + GRACE_CYCLES + 1).min(scene.step);
-    Some(steps.rfind(is_cut_off).map_or(end_step, |step| step + 1))
+    steps.rfind(is_cut_off).map_or(end_step, |step| step + 1)
 }

@@ -33,6 +33,31 @@ fn a_track_may_lack_sources_only_after_their_reuse_while_stale_and_for_a_resumpt
     }
 }
 
+/// The ships vanish at 20 s, and the aircraft that appear at 26 s reuse some of their numbers.
+#[test]
+fn a_track_without_sources_is_a_ghost_8_cycles_after_their_ends() {
+    let mut run = Run::new(
+        "duration_s = 40
+        targets = [
+            { domain = 'surface', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], end_s = 20 },
+            { domain = 'air', count = 100, area_km = [2, 2, 8, 8], speed_mps = [0, 0], start_s = 26 },
+        ]
+        radars = [{ kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], track_break_rate = 0, false_track_rate = 0, number_reuse_s = 1 }]",
+    );
+    let is_reused =
+        |ship: &&Track| run.pictures[26].tracks.iter().any(|it| it.sources == ship.sources);
+    let mut ship = run.pictures[23].tracks.iter().find(is_reused).unwrap().clone();
+    for step in 24..40 {
+        predict_track(&mut ship);
+        ship.sources = if step < 26 { ship.sources } else { [].into() };
+        run.pictures[step].tracks.retain(|track| track.id != ship.id);
+        run.pictures[step].tracks.insert(0, ship.clone());
+        run.pictures[step].tracks.sort_by_key(|track| track.id);
+    }
+    let kinds = run.verify().promises.exactly_once.kinds;
+    assert_eq!(kinds[&Ghost].by_step.keys().next(), Some(&28));
+}
+
 /// Radar 5 is cut off from step 15. Its tracks of the ships break, and aircraft appear at 90 s.
 #[test]
 fn a_fresh_track_in_the_first_picture_means_the_earlier_use_only_for_its_own_target() {
