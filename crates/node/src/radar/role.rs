@@ -548,13 +548,16 @@ impl Radar {
         // After a pause, a request can precede the next list.
         let list_age_s = (context.now.monotonic - self.last_list_time).as_secs() as f64;
         let cycle_start = self.cycle_start.add_seconds(list_age_s);
+        // A list that was pending at the pause is handled after it.
+        let is_list_old =
+            list_age_s > 1.0 || self.last_list.as_ref().is_some_and(|l| l.0 + 1 < cycle);
         let sensor = Some(SensorState {
             position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
             track_count: self.count_tracks(),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
             is_starting: (!is_for_open_picture && self.is_awaiting_tracks())
-                || (feed_fault.is_none() && list_age_s > 1.0),
+                || (feed_fault.is_none() && is_list_old),
             unscanned_percent: list.map_or(0, |list| {
                 let elapsed_s = self.count_sensor_lists() as f64;
                 (100.0 * (1.0 - list.profile.compute_scanned_share(elapsed_s))) as u8

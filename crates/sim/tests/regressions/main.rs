@@ -91,6 +91,34 @@ define_regression_tests! {
     aligned_adjacent_radars: "true_picture/accuracy_pessimistic",
 }
 
+/// The list of a lone radar waits for a link when the radar is paused.
+#[test]
+fn a_list_from_before_a_pause_proves_no_coverage() {
+    let text = "
+        duration_s = 64
+        clients = 1
+        radio = { range_km = 30 }
+        roots = [{ position_km = [2, 4] }]
+        radars = [
+            { kind = 'boat', count = 2, area_km = [1, 1, 6, 8], speed_mps = [5, 10] },
+            { kind = 'boat', count = 1, area_km = [14, 1, 18, 8], speed_mps = [5, 10], track_break_rate = 0.01 },
+        ]
+        targets = [{ domain = 'surface', count = 80, area_km = [0, 0, 30, 8], speed_mps = [1, 15] }]
+        faults = [
+            { action = 'partition', area_km = [10, -9, 30, 19], at_s = 10, duration_s = 15 },
+            { action = 'pause', area_km = [10, -9, 30, 19], at_s = 20.1, duration_s = 40 },
+            { action = 'pause', select = 'root', at_s = 20.1, duration_s = 39.9 },
+        ]";
+    for seed in 41_000..41_003 {
+        let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("pause.toml")).unwrap() };
+        let directory = tempfile::tempdir().unwrap();
+        let result =
+            check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
+        let mut kinds = result.failures.iter().map(|failure| &failure.kind);
+        assert!(kinds.all(|kind| kind != "true_picture/false_coverage"), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_request_that_precedes_the_first_list_after_a_pause_proves_no_coverage() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues/long_pause.toml");
