@@ -18,6 +18,7 @@ use super::{
     common_bias::update_common_biases,
     corrections::{command_correction, get_gross_bias, to_alignment, undoes_correction},
     frame_errors::{compute_displacement_m, restore_frame_errors},
+    pair_errors::update_pair_errors,
     radar::{MIN_RADAR_COUNT, RadarState},
     range_bias::clear_range_biases,
     repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
@@ -193,6 +194,7 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
     }
     search_transforms((store, survey), solver, suspects, cycle);
     update_common_biases(store, solver, cycle);
+    update_pair_errors(store, solver);
 }
 
 /// Clears each suspected error that would move tracks away from a radar of another platform.

@@ -146,6 +146,9 @@ pub struct AlignmentState {
     pub commanded: Option<Alignment>,
     /// A gross error that the bias solver corrects.
     pub gross_bias: Option<Alignment>,
+    /// While `gross_bias` of it or of the only other platform that it overlaps is a guess at their
+    /// shares: the whole error, if it is that of this radar.
+    pub pair_error: Option<Alignment>,
     /// The correction in its configuration. It precedes its lists, and it accepts no other.
     pub declared: Option<Alignment>,
     /// The correction that its tracks may need, for which two independent references are lacking.
@@ -270,12 +273,17 @@ impl AlignmentState {
     }
 
     pub fn is_contradicted(&self) -> bool {
-        self.suspected_error.is_some()
+        self.suspected_error.or(self.pair_error).is_some()
             || self.range_bias.sigma_m > 0
             || self.is_remote
             || self.jumping_since.is_some()
             || self.displaced_from.is_some()
             || self.contradiction_cycles >= ALARM_DELAY_CYCLES
+    }
+
+    /// Returns the gross error that is known to be its own.
+    pub fn get_misalignment(&self) -> Option<Alignment> {
+        self.applied.or(self.gross_bias.filter(|_| self.pair_error.is_none()))
     }
 
     /// Returns whether the radar has yet to remove its correction.

@@ -43,7 +43,7 @@ pub fn update_common_biases(store: &mut Store, solver: &BiasSolver, cycle: Cycle
 }
 
 /// Returns the connected components of the radars that share tracks.
-fn list_groups(store: &Store) -> Vec<BTreeSet<NodeId>> {
+pub fn list_groups(store: &Store) -> Vec<BTreeSet<NodeId>> {
     let mut neighbours = FxHashMap::<_, Vec<_>>::default();
     let list_neighbours = |(&id, radar): (&NodeId, &RadarState)| {
         let sample = radar.bindings.values().step_by(radar.bindings.len() / SAMPLE_COUNT + 1);

@@ -29,6 +29,7 @@ mod ingest;
 mod jumps;
 mod log_prefix;
 mod overdue;
+mod pair_errors;
 mod passes;
 mod picture;
 mod pin;
@@ -373,9 +374,12 @@ impl Registry {
                 unconfirmed_share: radar.unconfirmed_count as f32
                     / radar.count_tracks().max(1) as f32,
                 duplicate_id: cycle < radar.duplicate_alarm_until,
-                misalignment: radar.alignment.applied.or(radar.alignment.gross_bias),
+                misalignment: radar.alignment.get_misalignment(),
                 contradicted: radar.alignment.is_contradicted(),
-                suspected_misalignment: radar.alignment.suspected_error,
+                suspected_misalignment: radar
+                    .alignment
+                    .suspected_error
+                    .or(radar.alignment.pair_error),
             })
         });
         let mut statuses: Vec<_> = statuses.collect();

@@ -147,3 +147,22 @@ fn the_duplicates_of_two_radars_that_contradict_each_other_are_linked() {
         );
     }
 }
+
+/// The error moves no track out of its gate, so the bias solver divides it between both radars.
+#[test]
+fn of_two_radars_with_near_targets_neither_is_called_misaligned_and_each_states_the_whole_error() {
+    for faulty_index in [0, 1] {
+        let mut sector = Sector::new(1, 2, create_group(1, 40, 0.0, 1200.0));
+        (sector.radars[0].position_m, sector.radars[1].position_m) = ([-250.0, 0.0], [250.0, 0.0]);
+        sector.radars[faulty_index].true_bias = HEADING_ERROR;
+        sector.run_cycles(40);
+        let statuses = sector.registry.list_radar_statuses(sector.cycle);
+        assert!(
+            statuses.iter().all(|it| it.contradicted && it.misalignment.is_none()),
+            "{statuses:?}"
+        );
+        let error = statuses[faulty_index].suspected_misalignment.unwrap();
+        let offset_m = error.offset_m[0].hypot(error.offset_m[1]);
+        assert!((error.heading_deg - 10.0).abs() < 1.0 && offset_m < 30.0, "{error:?}");
+    }
+}
