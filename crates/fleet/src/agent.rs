@@ -18,7 +18,7 @@ use trackmesh_wire::messages::{
 };
 
 use crate::{
-    Credentials, FleetKey, KEY_CHANGE_RANGE_S, RootAuthenticator, UnitKey,
+    Credentials, FleetKey, RootAuthenticator, UnitKey,
     fetcher::{FetchStep, Fetcher, Neighbour},
     handshake::write_response,
     key_schedule::KeySchedule,
@@ -63,8 +63,8 @@ pub struct Agent {
     rng: ChaCha20Rng,
     signed: SignedState,
     schedule: KeySchedule,
-    /// A stored state has only the newest key. The first grant brings those that are still in use.
-    may_lack_earlier_keys: bool,
+    /// A stored state has only the newest key. Until this time, a neighbour may have others in use.
+    incomplete_keys_until: Instant,
     key_deadline: Instant,
     new_sealing: Option<Sealing>,
     is_state_stored: bool,
@@ -92,7 +92,7 @@ impl Agent {
             rng: ChaCha20Rng::from_seed(seed.into()),
             signed: SignedState::default(),
             schedule: KeySchedule::new(None),
-            may_lack_earlier_keys: false,
+            incomplete_keys_until: now,
             key_deadline: Instant::NEVER,
             new_sealing: None,
             is_state_stored: true,
@@ -106,13 +106,13 @@ impl Agent {
             frames: VecDeque::new(),
             incompatible_neighbour: None,
         };
-        agent.restore_state();
+        agent.restore_state(now);
         agent.schedule_announcement(now, INITIAL_ANNOUNCEMENT_INTERVAL);
         agent.update_sealing(now);
         agent
     }
 
-    fn restore_state(&mut self) {
+    fn restore_state(&mut self, now: Instant) {
         let bytes = std::mem::take(&mut self.config.stored_state);
         let restore = |grant: Grant| match self.has_unit_key() {
             true => SignedState::verify(&self.unit_key, &grant),
@@ -123,7 +123,7 @@ impl Agent {
             _ if bytes.is_empty() => {}
             Some(signed) => {
                 self.schedule = KeySchedule::new(signed.group_key.clone());
-                self.may_lack_earlier_keys = signed.group_key.is_some();
+                self.incomplete_keys_until = now + signed.get_key_change_duration();
                 self.signed = signed;
             }
             None => {
@@ -202,8 +202,7 @@ impl Agent {
         let Some(signed) = self.sign_state(bytes).filter(is_newer) else { return };
         if let (Some(key), Some(change)) = (&signed.group_key, signed.state.key_change) {
             let age = Duration::from_secs(cycle.cycles_since(change.cycle));
-            let duration = Duration::from_secs(change.duration_s.into());
-            self.schedule.add_key(now, key.clone(), duration, age);
+            self.schedule.add_key(now, key.clone(), signed.get_key_change_duration(), age);
         } else {
             self.schedule = KeySchedule::new(None);
         }
@@ -271,19 +270,23 @@ impl Agent {
             }
         }
         if now >= self.announcement_time {
-            self.send_announcement();
+            self.send_announcement(now);
             (self.last_announcement_time, self.announcement_time) = (now, Instant::NEVER);
             self.schedule_announcement(now, 2 * self.announcement_interval);
         }
     }
 
-    fn send_announcement(&mut self) {
+    fn has_earlier_keys(&self, now: Instant) -> bool {
+        now >= self.incomplete_keys_until && self.schedule.has_earlier_keys()
+    }
+
+    fn send_announcement(&mut self, now: Instant) {
         let (revision, digest) = self.signed.rank;
         let body = FrameBody::Announcement(Announcement {
             authority_id: self.unit_key.get_authority_id(),
             revision,
             digest,
-            has_earlier_keys: self.schedule.has_earlier_keys(),
+            has_earlier_keys: self.has_earlier_keys(now),
             incompatible_build: (!self.is_compatible()).then(|| self.config.build.into()),
         });
         let is_routine = self.announcement_interval >= INITIAL_ANNOUNCEMENT_INTERVAL;
@@ -341,10 +344,10 @@ impl Agent {
             self.incompatible_neighbour = Some((sender.1, build));
         }
         let rank = (announcement.revision, announcement.digest);
-        let own_rank = (self.signed.rank, self.schedule.has_earlier_keys());
+        let own_rank = (self.signed.rank, self.has_earlier_keys(now));
         let timeout = compute_response_timeout(self.config.radio);
         let jitter = timeout.mul_f64(self.rng.random());
-        if (rank, announcement.has_earlier_keys && self.may_lack_earlier_keys) > own_rank {
+        if (rank, announcement.has_earlier_keys && now < self.incomplete_keys_until) > own_rank {
             self.fetcher.add_candidate(sender, now + jitter, &mut self.rng);
         } else if (rank, announcement.has_earlier_keys) < own_rank {
             self.record_contact(sender);
@@ -356,9 +359,10 @@ impl Agent {
     }
 
     fn handle_request(&mut self, now: Instant, sender: Neighbour, request: &StateRequest) {
+        let may_lack_keys = now < self.incomplete_keys_until;
         let Self { responder, signed, schedule, unit_key, rng, config, .. } = self;
         let fragments = responder.handle_request(now, config.radio, sender.1, request, || {
-            let grant = signed.to_grant(schedule.encode(now));
+            let grant = Grant { may_lack_keys, ..signed.to_grant(schedule.encode(now)) };
             write_response(unit_key, rng.random(), sender.1, &request.handshake, grant)
         });
         for fragment in fragments.into_iter().flatten() {
@@ -374,18 +378,18 @@ impl Agent {
         grant_time: Instant,
     ) -> Option<()> {
         let signed = SignedState::verify(&self.unit_key, grant)?;
-        if (signed.rank, self.may_lack_earlier_keys) <= (self.signed.rank, false)
+        let completes_keys = now < self.incomplete_keys_until && !grant.may_lack_keys;
+        if (signed.rank, completes_keys) <= (self.signed.rank, false)
             || signed.state.revoked.contains(&sender)
         {
             return None;
         }
-        let duration_s = signed.state.key_change.map_or(0, |change| change.duration_s);
-        let max_delay = Duration::from_secs(duration_s.min(*KEY_CHANGE_RANGE_S.end()).into());
         // A revision without a new key must not bring back the keys that this node has dropped.
-        if signed.group_key != self.signed.group_key || self.may_lack_earlier_keys {
-            self.schedule = KeySchedule::decode(grant_time, &grant.keys, max_delay)?;
+        if signed.group_key != self.signed.group_key || completes_keys {
+            let duration = signed.get_key_change_duration();
+            self.schedule = KeySchedule::decode(grant_time, &grant.keys, duration)?;
+            self.incomplete_keys_until = if grant.may_lack_keys { now + duration } else { now };
         }
-        self.may_lack_earlier_keys = false;
         self.adopt_state(now, signed);
         Some(())
     }

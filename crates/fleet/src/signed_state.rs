@@ -1,5 +1,7 @@
 //! A fleet state with the signature of the roots.
 
+use std::time::Duration;
+
 use trackmesh_types::{FleetState, NetworkKey};
 use trackmesh_wire::messages::{
     WireMessage,
@@ -44,9 +46,14 @@ impl SignedState {
         Some(Self { state, bytes: bytes.into(), group_key, rank, signature: signature.into() })
     }
 
+    /// Returns the longest time for which keys before `group_key` can remain in use.
+    pub fn get_key_change_duration(&self) -> Duration {
+        Duration::from_secs(self.state.key_change.map_or(0, |change| change.duration_s).into())
+    }
+
     pub fn to_grant(&self, keys: Vec<ScheduledKey>) -> Grant {
         let (state, signature) = (self.bytes.clone(), self.signature.clone());
-        Grant { certificate: Vec::new(), state, signature, keys }
+        Grant { certificate: Vec::new(), state, signature, keys, may_lack_keys: false }
     }
 }
 

@@ -218,6 +218,21 @@ fn a_unit_that_restarts_during_a_key_change_regains_the_earlier_key_until_the_lo
 }
 
 #[test]
+fn a_unit_that_gets_a_key_from_a_restarted_neighbour_still_asks_for_the_earlier_key() {
+    let mut network = Network::new(3, 2, 0.0, 1200);
+    network.cut_indices = [2].into();
+    network.commit_edit(create_revocation(&[]));
+    network.run_for(1);
+    network.cut_indices = [0].into();
+    network.restart_station(1);
+    network.run_for(6);
+    assert_eq!(network.list_revisions(), [1; 3]);
+    network.cut_indices.clear();
+    network.run_for(10);
+    assert!(network.can_open(1, 0) && network.can_open(2, 0));
+}
+
+#[test]
 fn a_revoked_unit_gets_no_state_under_the_id_or_the_certificate_of_another() {
     let [own_key, other_key] = [1, 2].map(|id| FLEET_KEY.issue_unit_key(NodeId(id)));
     let stolen_certificate = UnitKey { private_key: own_key.private_key, ..other_key.clone() };

@@ -51,7 +51,7 @@ pub struct Announcement {
     /// Orders the states of one revision, which two epochs can issue.
     #[prost(fixed32, tag = "3")]
     pub digest: u32,
-    /// The sender still opens frames with an earlier group key.
+    /// The sender has all the keys of a change that is under way.
     #[prost(bool, tag = "4")]
     pub has_earlier_keys: bool,
     /// Set if the build of the sender lacks the protocol of its state.
@@ -102,6 +102,9 @@ pub struct Grant {
     /// Oldest first.
     #[prost(message, repeated, tag = "4")]
     pub keys: Vec<ScheduledKey>,
+    /// The sender has restarted, or has `keys` from such a node, so earlier ones may be in use too.
+    #[prost(bool, tag = "5")]
+    pub may_lack_keys: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -68,8 +68,14 @@ fn frames_have_the_bytes_of_their_fixtures() {
     );
     let keys = vec![ScheduledKey { key: vec![4], activation_delay_ms: 5, lockout_delay_ms: 6 }];
     assert_fixture(
-        Grant { certificate: vec![1], state: vec![2], signature: vec![3], keys },
-        &[10, 1, 1, 18, 1, 2, 26, 1, 3, 34, 7, 10, 1, 4, 16, 5, 24, 6],
+        Grant {
+            certificate: vec![1],
+            state: vec![2],
+            signature: vec![3],
+            keys,
+            may_lack_keys: true,
+        },
+        &[10, 1, 1, 18, 1, 2, 26, 1, 3, 34, 7, 10, 1, 4, 16, 5, 24, 6, 40, 1],
     );
 }
 
