@@ -155,10 +155,6 @@ impl Agent {
         &self.signed.state
     }
 
-    pub fn get_encoded_state(&self) -> &[u8] {
-        &self.signed.bytes
-    }
-
     /// Returns the protocol that the fleet sends, which this build may lack.
     pub fn get_protocol(&self) -> u16 {
         self.signed.state.protocol.unwrap_or(self.config.build.protocols.min)
@@ -202,7 +198,13 @@ impl Agent {
         let Some(signed) = self.sign_state(bytes).filter(is_newer) else { return };
         if let (Some(key), Some(change)) = (&signed.group_key, signed.state.key_change) {
             let age = Duration::from_secs(cycle.cycles_since(change.cycle));
-            self.schedule.add_key(now, key.clone(), signed.get_key_change_duration(), age);
+            let duration = signed.get_key_change_duration();
+            self.schedule.add_key(now, key.clone(), duration, age);
+            // A root that catches up from the log sees only the last of several changes.
+            let known_generation = self.signed.state.key_change.map_or(0, |known| known.generation);
+            if change.generation > known_generation + 1 {
+                self.incomplete_keys_until = now + duration;
+            }
         } else {
             self.schedule = KeySchedule::new(None);
         }

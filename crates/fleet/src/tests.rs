@@ -233,6 +233,21 @@ fn a_unit_that_gets_a_key_from_a_restarted_neighbour_still_asks_for_the_earlier_
 }
 
 #[test]
+fn a_root_that_skips_a_key_in_its_log_gets_it_from_a_neighbour() {
+    let mut network = Network::new(2, 1, 0.0, 1200);
+    network.stations[1] = network.create_station(1, Credentials::Root(FLEET_KEY), Vec::new());
+    network.cut_indices = [1].into();
+    network.commit_edit(create_revocation(&[]));
+    network.run_for(15);
+    network.commit_edit(create_revocation(&[]));
+    let bytes = network.stations[0].agent.get_state().to_bytes();
+    network.stations[1].agent.publish_saved_state(network.now, &bytes, CYCLE);
+    network.cut_indices.clear();
+    network.run_for(10);
+    assert_eq!(network.stations[1].sealing, network.stations[0].sealing);
+}
+
+#[test]
 fn a_revoked_unit_gets_no_state_under_the_id_or_the_certificate_of_another() {
     let [own_key, other_key] = [1, 2].map(|id| FLEET_KEY.issue_unit_key(NodeId(id)));
     let stolen_certificate = UnitKey { private_key: own_key.private_key, ..other_key.clone() };

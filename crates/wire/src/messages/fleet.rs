@@ -102,7 +102,7 @@ pub struct Grant {
     /// Oldest first.
     #[prost(message, repeated, tag = "4")]
     pub keys: Vec<ScheduledKey>,
-    /// The sender has restarted, or has `keys` from such a node, so earlier ones may be in use too.
+    /// The sender, or the node that it has `keys` from, has restarted or has skipped a key.
     #[prost(bool, tag = "5")]
     pub may_lack_keys: bool,
 }
