@@ -7,7 +7,10 @@ use trackmesh_wire::messages::{WireMessage, crew_changes::CrewMessage, fleet::Re
 use crate::{
     Event, Output, SpoolInput,
     context::Context,
-    message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent, unwrap_radar_report},
+    message::{
+        Attempt, Message, Payload, Redirection, is_detoured, is_report, is_urgent,
+        unwrap_radar_report,
+    },
     radar::dispatch::notify_radar,
     roles::Roles,
     root::sink::return_payload,
@@ -82,7 +85,7 @@ impl Roles {
                     radar.dispatcher.handle_receipt(context, &self.clustering, origin, &receipt);
                 }
             }
-            Payload::Message(Message::RedirectRadarReport(request, attempt)) => {
+            Payload::Message(Message::RedirectRadarReport(Redirection(request, attempt))) => {
                 if let Some(radar) = &mut self.radar {
                     radar.dispatcher.redirect_report(
                         context,
@@ -99,7 +102,7 @@ impl Roles {
                 | Message::TransponderReport(_)
                 | Message::ZoneRelayRequest(_)
                 | Message::HeadSummary(_)
-                | Message::DetourReceipt { .. },
+                | Message::DetourReceipt(_),
             ) => {
                 self.sink.handle_payload(context, origin, &bytes);
             }

@@ -11,6 +11,7 @@ mod crew_link;
 mod demultiplexer;
 mod fleet_link;
 mod head;
+mod head_messages;
 mod io;
 mod message;
 mod node;

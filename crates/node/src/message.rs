@@ -2,17 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_fleet::AUTHENTICATED_TAG;
-use trackmesh_fusion::{BiasStatistics, SyncRequest, TransponderReply, TransponderReport};
+use trackmesh_fusion::{SyncRequest, TransponderReply, TransponderReport};
 use trackmesh_mesh::Priority;
-use trackmesh_types::{BoundingBox, Cycle, Edit, EditResult, NodeId};
+use trackmesh_types::{Cycle, Edit, EditResult, NodeId};
 use trackmesh_wire::{
-    CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG,
+    CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, RADAR_REPORT_TAG,
     messages::{
         fleet::FLEET_MESSAGE_TAG, pictures::PICTURE_MESSAGE_TAG, report_receipt::ReportReceipt,
     },
 };
 
-pub use crate::sync_messages::reply::SyncReply;
+pub use crate::{head_messages::*, sync_messages::reply::SyncReply};
 
 const MESSAGE_TAG: u8 = 0xD0;
 const SPOOL_TAG: u8 = 0xD8;
@@ -82,16 +82,6 @@ impl<'a> Payload<'a> {
     }
 }
 
-/// What has been tried to take a radar's report to one head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Attempt {
-    None,
-    /// It was sent, and no acknowledgement came. It may have arrived all the same.
-    Unconfirmed,
-    /// It arrived, and the receiver is no head.
-    Refused,
-}
-
 fn split_node(bytes: &[u8]) -> Option<(NodeId, &[u8])> {
     bytes.split_first_chunk().map(|(id, rest)| (NodeId(u16::from_le_bytes(*id)), rest))
 }
@@ -158,24 +148,19 @@ pub fn wrap_detoured(head: NodeId, attempt: Attempt, payload: &[u8]) -> Vec<u8> 
     [&[DETOURED_TAG], &head.0.to_le_bytes()[..], &[attempt as u8], payload].concat()
 }
 
-/// The messages other than reports and replication.
+/// The messages other than reports and replication. The index of a variant is its second byte on
+/// the air, so new variants go last.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     SyncRequest(#[serde(with = "crate::sync_messages::request")] Box<SyncRequest>),
     SyncReply(#[serde(with = "crate::wire_message")] Box<SyncReply>),
-    HeadSummary(HeadSummary),
+    HeadSummary(#[serde(with = "crate::wire_message")] HeadSummary),
     /// To a radar: its head lacks the base of a message.
     RadarReceipt(#[serde(with = "crate::wire_message")] ReportReceipt),
     /// To a head: a replica or the partition root lacks the base of a message.
     ClusterReceipt(#[serde(with = "crate::wire_message")] ReportReceipt),
-    /// Tells a radar that its message has not been taken in by the head that it was sent to.
-    RedirectRadarReport(ResendRequest, Attempt),
-    /// To the sink: a report of `radar` has arrived through the root tier.
-    DetourReceipt {
-        radar: NodeId,
-        message: ResendRequest,
-        is_head: bool,
-    },
+    RedirectRadarReport(#[serde(with = "crate::wire_message")] Redirection),
+    DetourReceipt(#[serde(with = "crate::wire_message")] DetourReceipt),
     Edit(EditMessage),
     TransponderReport(#[serde(with = "crate::transponder_messages::report")] TransponderReport),
     TransponderReply(#[serde(with = "crate::transponder_messages::reply")] TransponderReply),
@@ -187,7 +172,7 @@ pub enum Message {
 impl Message {
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::DetourReceipt { .. } | Self::RedirectRadarReport(..) | Self::RadarReceipt(_) => {
+            Self::DetourReceipt(_) | Self::RedirectRadarReport(..) | Self::RadarReceipt(_) => {
                 Priority::Tracks
             }
             Self::ClusterReceipt(receipt) if receipt.resend_sequence.is_some() => Priority::Tracks,
@@ -202,27 +187,6 @@ impl Message {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![MESSAGE_TAG]).expect("every field has a known length")
     }
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ResendRequest {
-    pub cycle: Cycle,
-    pub sequence: u32,
-}
-
-impl From<MessageId> for ResendRequest {
-    fn from(id: MessageId) -> Self {
-        Self { cycle: id.cycle, sequence: id.sequence }
-    }
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct HeadSummary {
-    pub cycle: Cycle,
-    pub load: u32,
-    /// Sent every few cycles, since only the status page shows it.
-    pub region: Option<Vec<BoundingBox>>,
-    pub bias_statistics: Vec<BiasStatistics>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

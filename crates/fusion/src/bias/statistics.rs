@@ -39,8 +39,8 @@ impl From<ShortFloat> for f64 {
 /// What one head has measured of one radar's bias in one cycle, in about 66 bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BiasStatistics {
-    radar: NodeId,
-    track_count: u32,
+    pub radar: NodeId,
+    pub track_count: u32,
     /// In the plane of the head.
     radar_position_m: [ShortFloat; 2],
     applied_mean: [ShortFloat; 4],
@@ -50,6 +50,41 @@ pub struct BiasStatistics {
     gradient: [ShortFloat; 4],
     residual_m: ShortFloat,
     scales: [[ShortFloat; 3]; 2],
+}
+
+impl BiasStatistics {
+    /// Returns the other fields than `radar` and `track_count`, in their order.
+    pub fn encode_values(&self) -> impl Iterator<Item = u8> {
+        let columns: [&[ShortFloat]; _] = [
+            &self.radar_position_m,
+            &self.applied_mean,
+            &self.applied_sigma,
+            &self.information_factor,
+            &self.gradient,
+            std::slice::from_ref(&self.residual_m),
+            self.scales.as_flattened(),
+        ];
+        columns.into_iter().flatten().flat_map(|value| value.0)
+    }
+
+    /// Ignores further `bytes`, and returns `None` if there are too few.
+    pub fn decode_values(radar: NodeId, track_count: u32, bytes: &[u8]) -> Option<Self> {
+        fn take_values<const N: usize>(pairs: &mut &[[u8; 2]]) -> Option<[ShortFloat; N]> {
+            Some(pairs.split_off(..N)?.first_chunk()?.map(ShortFloat))
+        }
+        let pairs = &mut bytes.as_chunks().0;
+        Some(Self {
+            radar,
+            track_count,
+            radar_position_m: take_values(pairs)?,
+            applied_mean: take_values(pairs)?,
+            applied_sigma: take_values(pairs)?,
+            information_factor: take_values(pairs)?,
+            gradient: take_values(pairs)?,
+            residual_m: take_values::<1>(pairs)?[0],
+            scales: [take_values(pairs)?, take_values(pairs)?],
+        })
+    }
 }
 
 /// `BiasStatistics` in full precision.

@@ -13,7 +13,7 @@ use crate::{
     clustering::Clustering,
     context::Context,
     head::role::Head,
-    message::{Attempt, Message, Payload},
+    message::{Attempt, DetourReceipt, Message, Payload},
     radar::dispatch::notify_radar,
 };
 
@@ -66,7 +66,7 @@ impl Intake {
             clustering.become_fallback_head(id.cycle);
         }
         let is_head = clustering.is_head(id.cycle);
-        let receipt = Message::DetourReceipt { radar: id.sender, message: id.into(), is_head };
+        let receipt = Message::DetourReceipt(DetourReceipt { id, is_head });
         context.send_message(Destination::Sink, &receipt);
         if is_head && let Some(message) = self.decode_once(context, head, id, bytes) {
             clustering.record_detour(message.report.tracks.len());

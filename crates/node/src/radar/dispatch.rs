@@ -18,7 +18,9 @@ use trackmesh_wire::{
 use crate::{
     clustering::Clustering,
     context::{Context, REPORT_LIFETIME},
-    message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, wrap_detoured},
+    message::{
+        Attempt, FORWARDING_OVERHEAD_BYTES, Message, Redirection, ResendRequest, wrap_detoured,
+    },
 };
 
 /// The part of a report that goes to one head.
@@ -239,7 +241,7 @@ pub fn notify_radar(context: &mut Context, payload: &[u8], attempt: Attempt) {
     if payload.first() == Some(&RADAR_REPORT_TAG)
         && let Ok(id) = read_message_id(payload)
     {
-        let message = Message::RedirectRadarReport(id.into(), attempt);
+        let message = Message::RedirectRadarReport(Redirection(id.into(), attempt));
         context.send_message(Destination::Node(id.sender), &message);
     }
 }

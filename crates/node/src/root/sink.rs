@@ -8,8 +8,8 @@ use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Author, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
-    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder,
-    messages::fleet::ReportMessage, read_message_id,
+    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, ReportDecoder, messages::fleet::ReportMessage,
+    read_message_id,
 };
 
 use crate::{
@@ -528,9 +528,8 @@ fn merge_payload(
                 merge.detours.add_report(context.now.monotonic, id, head, attempt, payload);
             }
         }
-        Payload::Message(Message::DetourReceipt { radar, message, is_head }) => {
-            let id = MessageId { cycle: message.cycle, sender: radar, sequence: message.sequence };
-            merge.detours.handle_receipt(id, origin, is_head);
+        Payload::Message(Message::DetourReceipt(receipt)) => {
+            merge.detours.handle_receipt(receipt.id, origin, receipt.is_head);
         }
         _ => {}
     }
