@@ -101,3 +101,36 @@ impl FleetLedger {
         self.incompatible_units.iter().map(|(&id, &(build, _))| (id, build)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Cycle, KeyChange, RadarCoverage, Scope};
+
+    use super::*;
+
+    #[test]
+    fn a_restored_leader_takes_a_revocation_back_from_the_fleet_and_renews_the_key() {
+        let key_change = Some(KeyChange { generation: 1, cycle: Cycle(90), duration_s: 40 });
+        let state = FleetState {
+            revision: 3,
+            key_change,
+            revoked: [NodeId(17)].into(),
+            ..Default::default()
+        };
+        let ledger = FleetLedger { distributed_state: Some(state.clone()), ..Default::default() };
+        let build_picture = |cycle, base: &Picture| {
+            let mut picture = Picture::create_empty(Cycle(cycle), Scope::Global);
+            picture.radars.push(RadarCoverage::create_unheard(NodeId(17)));
+            ledger.complete_picture(&mut picture, Some(base), &[NodeId(1)]);
+            picture
+        };
+        let first = build_picture(100, &Picture::create_empty(Cycle(50), Scope::Global));
+        assert_eq!(
+            (read_state(&first), first.radars[0].duty),
+            (state, trackmesh_types::Duty::OffDuty)
+        );
+        let next_day = build_picture(90_000, &first);
+        let later = read_state(&build_picture(90_001, &next_day));
+        assert_eq!((later.revision, later.key_change.map(|it| it.cycle)), (4, Some(Cycle(90_000))));
+    }
+}
