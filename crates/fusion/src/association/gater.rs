@@ -427,4 +427,34 @@ mod tests {
         }
         assert!(found_count > 100);
     }
+
+    #[test]
+    fn a_rebuilt_index_visits_the_same_gates_in_the_same_order() {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(2);
+        let mut draw_gate = || {
+            let position_m = [(); 2].map(|()| rng.random_range(-10e3..10e3));
+            Gate::new(&create_estimate(position_m, [1.0, 0.0]).into(), 1.0)
+        };
+        for gate_count in [900, 3 * MIN_SHARDED_COUNT] {
+            let (mut inserted, mut rebuilt) = (Gater::default(), Gater::default());
+            let mut batches = [(); 2].map(|()| GateBatch::default());
+            for index in 0..gate_count {
+                let gate = draw_gate();
+                inserted.insert_gate(gate, index);
+                match batches.get_mut(3 * index / gate_count) {
+                    Some(batch) => batch.push_gate(gate, index),
+                    None => rebuilt.insert_gate(gate, index),
+                }
+                if index + 1 == 2 * gate_count / 3 {
+                    rebuilt.rebuild(&batches.each_ref());
+                }
+            }
+            let mut found = [Vec::new(), Vec::new()];
+            for query in (0..200).map(|_| draw_gate()) {
+                inserted.visit_candidates(&query, |index| found[0].push(index));
+                rebuilt.visit_candidates(&query, |index| found[1].push(index));
+            }
+            assert!(found[0].len() > 100 && found[0] == found[1]);
+        }
+    }
 }

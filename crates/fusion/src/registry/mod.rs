@@ -83,7 +83,6 @@ use self::{
     responsibility::Responsibility,
     store::Store,
     survey::Survey,
-    track::Handle,
     track_corrections::TrackCorrections,
     transponders::Transponders,
 };
@@ -112,9 +111,11 @@ pub struct Registry {
     expected_count: usize,
     /// Since the last picture.
     new_source_count: usize,
+    /// The first this many unpublished tracks are those that the last picture has left out.
+    held_count: usize,
     /// The mean number of sources of a track in the last picture.
     sources_per_track: usize,
-    /// The last cycle with a backlog, in which late data is no sign of a fault.
+    /// The last cycle with a backlog of sources or of reports, in which late data is no sign of a fault.
     forming_cycle: Cycle,
 }
 
@@ -150,6 +151,7 @@ impl Registry {
             requested_cycle: Cycle(0),
             last_picture_cycle,
             new_source_count: 0,
+            held_count: 0,
             sources_per_track: 1,
             forming_cycle: Cycle(0),
         };
@@ -203,6 +205,11 @@ impl Registry {
         self.store.open_cycle = self.store.open_cycle.max(cycle);
     }
 
+    /// Notes that reports have long waited for this registry in `cycle`, so that their tracks only seem overdue.
+    pub fn record_overload(&mut self, cycle: Cycle) {
+        self.forming_cycle = self.forming_cycle.max(cycle);
+    }
+
     /// Takes in part of a head's report, of the open cycle or of an earlier one.
     pub fn add_report(&mut self, report: &ClusterReport) {
         self.add_reports(&[report]);
@@ -249,10 +256,7 @@ impl Registry {
         repairs::detect_repairs(&mut self.store, cycle);
         jumps::resolve_jumps(&mut self.store, cycle);
         self.apply_track_corrections();
-        let tracks = &self.store.tracks;
-        let is_new = |&&handle: &&Handle| tracks.states.get(handle).is_some_and(|t| t.id.is_none());
-        let selected: Vec<_> =
-            tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
+        let selected = passes::select_new_tracks(&self.store, self.held_count, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
         let has_backlog = self.has_backlog(cycle);
         backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
@@ -268,7 +272,7 @@ impl Registry {
         possibly::remove_absent_hints(&mut picture);
         self.track_corrections.complete_picture(&mut self.store, &mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
-        self.store.open_cycle = cycle + 1;
+        (self.store.open_cycle, self.held_count) = (cycle + 1, self.store.tracks.unpublished.len());
         self.last_picture_cycle = Some(cycle);
         picture
     }
@@ -284,7 +288,7 @@ impl Registry {
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
         self.transponders.reassociate(&mut self.store, &mut self.survey, cycle);
         if self.has_backlog(cycle) {
-            self.forming_cycle = cycle;
+            self.forming_cycle = self.forming_cycle.max(cycle);
         }
         self.request_tentative_sources(cycle);
         self.responsibility.assign_sources(&mut self.store, cycle);

@@ -12,7 +12,7 @@ use super::{
     regions::{Region, Selection, split_into_regions},
     resumption::resume_tracks,
     store::Store,
-    survey::Survey,
+    survey::{Survey, select_turn},
     track::Handle,
     track_table::MIN_PARALLEL_COUNT,
 };
@@ -20,6 +20,25 @@ use crate::prefetch::prefetch_value;
 
 /// Where each parallel pass cuts. The second gets the tracks at the cuts of the first.
 const CUT_SHARES: [f64; 2] = [0.5, 0.3];
+
+/// More unpublished tracks than this that have no data since their last association take turns.
+const MAX_HELD_COUNT: usize = 8000;
+
+/// Returns the tracks without an ID. The last close has tested the first `held_count` unpublished ones.
+pub fn select_new_tracks(store: &Store, held_count: usize, cycle: Cycle) -> Vec<Selection> {
+    let (mut unchanged, mut changed) = (Vec::new(), Vec::new());
+    for (index, &handle) in store.tracks.unpublished.iter().enumerate() {
+        let Some(track) = store.tracks.states.get(handle).filter(|t| t.id.is_none()) else {
+            continue;
+        };
+        let has_new_data = track.data.as_ref().is_some_and(|data| data.cycle >= cycle);
+        match held_count > MAX_HELD_COUNT && index < held_count && !has_new_data {
+            true => unchanged.push(handle),
+            false => changed.push(handle),
+        }
+    }
+    select_turn(&unchanged, MAX_HELD_COUNT, cycle).chain(changed).map(|h| (h, true)).collect()
+}
 
 /// Returns the suspects, and the tracks of the movable sources.
 pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> Vec<Selection> {

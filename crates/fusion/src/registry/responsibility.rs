@@ -26,6 +26,8 @@ use crate::{
 /// would be more than `MAX_PERIODIC_COUNT` tracks in a cycle.
 const MIN_PERIOD_CYCLES: u64 = 4;
 const MAX_PERIODIC_COUNT: usize = 12_000;
+/// More stale tracks than this take turns. A late root merge makes all tracks stale.
+const MAX_STALE_COUNT: usize = 30_000;
 /// The information of a source that is responsible already counts this much more, because each
 /// change costs a row without a residual.
 const INCUMBENT_WEIGHT: f64 = 1.4;
@@ -65,9 +67,11 @@ impl Responsibility {
         let urgent_tracks = self.find_urgent_tracks(store);
         let count_missed_cycles =
             |track: &TrackState, cycle| count_missed_cycles(store, track, cycle);
-        let tracks = store.tracks.states.par_values().filter(|track| !track.is_coasting(cycle));
-        let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
-        let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
+        let stale = store.tracks.states.par_values().filter(|t| count_missed_cycles(t, cycle) > 0);
+        let (stale_count, late_count) = (stale.map(|t| (1, usize::from(!t.is_coasting(cycle)))))
+            .reduce(|| (0_usize, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+        let stale_period_cycles = stale_count.div_ceil(MAX_STALE_COUNT).max(1) as u64;
+        let may_recall = late_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
         let period_cycles =
             MIN_PERIOD_CYCLES.max((store.tracks.states.len() / MAX_PERIODIC_COUNT) as u64);
         let select_track = |&handle: &Handle| {
@@ -76,10 +80,11 @@ impl Responsibility {
             let missed_count = count_missed_cycles(track, cycle);
             let is_unchanged = (self.assessed_sources.get(handle))
                 .is_some_and(|sources| Arc::ptr_eq(sources, &track.sources));
-            let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(period_cycles);
+            let has_turn = |period_cycles| id.0.wrapping_add(cycle.0).is_multiple_of(period_cycles);
+            let is_due =
+                has_turn(period_cycles) || (missed_count > 0 && has_turn(stale_period_cycles));
             let sources = (!is_unchanged).then(|| (handle, track.sources.clone()));
-            (!is_unchanged || missed_count > 0 || is_due)
-                .then_some(((id, track, missed_count), sources))
+            (!is_unchanged || is_due).then_some(((id, track, missed_count), sources))
         };
         let list_changes = |&(id, track, missed_count): &(TrackId, &TrackState, u64)| {
             let (mut candidates, mut source_limit, single_share) =

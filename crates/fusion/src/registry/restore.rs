@@ -15,6 +15,7 @@ use super::{
     saved_state::{DataQuality, RECENT_LABEL_CYCLES, SavedState},
     store::Store,
     track::{Handle, MAX_LATE_CYCLES, TrackData, TrackState},
+    track_table::{SHARD_LENGTH, Shard},
 };
 use crate::{
     estimate::{CovarianceExt, add_scaled},
@@ -36,7 +37,7 @@ const CHUNK_TRACK_COUNT: usize = 8192;
 
 #[derive(Default)]
 struct Chunk {
-    tracks: Vec<TrackState>,
+    shards: Vec<Shard>,
     /// By track.
     summaries: Vec<TrackSummary>,
     /// The live sources, each with the index of its track.
@@ -49,6 +50,7 @@ struct TrackSummary {
     handle: Handle,
     label: Option<TrackId>,
     label_cycle: Cycle,
+    is_fresh: bool,
 }
 
 /// Fills an empty `store` from `saved`.
@@ -67,12 +69,12 @@ pub fn restore_picture(store: &mut Store, saved: &Picture) {
     // The spare capacity keeps the first new tracks from moving all others.
     store.tracks.reserve_tracks(saved.tracks.len() + saved.tracks.len() / 4);
     for chunk in &mut chunks {
-        for track in std::mem::take(&mut chunk.tracks) {
-            let is_fresh = track.data.is_some_and(|data| data.cycle == saved.cycle);
-            let (label, label_cycle) = (track.id, track.label_cycle);
-            let handle = store.tracks.insert_track(track);
-            store.tracks.set_awaited(handle, is_fresh);
-            chunk.summaries.push(TrackSummary { handle, label, label_cycle });
+        let shards = std::mem::take(&mut chunk.shards).into_iter();
+        let handles: Vec<_> = shards.flat_map(|s| store.tracks.states.append_shard(s)).collect();
+        for (summary, handle) in chunk.summaries.iter_mut().zip(handles) {
+            summary.handle = handle;
+            store.tracks.register_track(handle, summary.label, store.scope == Scope::Global);
+            store.tracks.set_awaited(handle, summary.is_fresh);
         }
         chunk.sources.keys().for_each(|&radar| _ = store.radars.entry(radar).or_default());
     }
@@ -115,7 +117,7 @@ fn restore_radars(store: &mut Store, saved: &Picture) {
 }
 
 fn prepare_chunk(store: &Store, saved: &Picture, tracks: &[Track]) -> Chunk {
-    let mut chunk = Chunk { tracks: Vec::with_capacity(tracks.len()), ..Chunk::default() };
+    let mut chunk = Chunk::default();
     let saved_state = SavedState::new(saved);
     for (index, track) in (0..).zip(tracks.iter().filter(|track| !track.sources.is_empty())) {
         let ending = saved.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
@@ -139,7 +141,14 @@ fn prepare_chunk(store: &Store, saved: &Picture, tracks: &[Track]) -> Chunk {
             ..TrackState::default()
         };
         saved_state.restore_track(track.id, &mut state);
-        chunk.tracks.push(state);
+        let (handle, label_cycle) = (Handle::default(), state.label_cycle);
+        let is_fresh = data.cycle == saved.cycle;
+        chunk.summaries.push(TrackSummary { handle, label: state.id, label_cycle, is_fresh });
+        match chunk.shards.last_mut().filter(|shard| shard.len() < SHARD_LENGTH) {
+            Some(shard) => shard,
+            None => chunk.shards.push_mut(Vec::with_capacity(SHARD_LENGTH.min(tracks.len()))),
+        }
+        .push(Some(state));
     }
     chunk
 }
@@ -159,7 +168,7 @@ fn restore_bindings(
     radar.boot = sources.clone().map(|(source, _)| source.boot).fold(radar.boot, Ord::max);
     radar.bindings.reserve(sources.clone().count());
     let mut ended_sources = Vec::new();
-    for (source, TrackSummary { handle: track, label, label_cycle }) in sources {
+    for (source, TrackSummary { handle: track, label, label_cycle, .. }) in sources {
         if radar.boot != source.boot || radar.bindings.contains_key(&source.number) {
             ended_sources.push((track, source));
             continue;

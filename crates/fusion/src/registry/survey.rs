@@ -37,6 +37,10 @@ const MAX_YOUNG_TRACK_COUNT: usize = 4000;
 /// So do more suspects than this among the tracks that a head could have proposed. In a staged start
 /// each of those lacks most of its sources, and few are duplicates.
 const MAX_PROPOSED_SUSPECT_COUNT: usize = 16_000;
+/// The same for the other suspects.
+const MAX_SUSPECT_COUNT: usize = 32_000;
+/// And so do more recent tracks than this in the search for their predecessors.
+const MAX_RECENT_COUNT: usize = 24_000;
 /// Bounds on the parallel tasks, each of which has its own counts of all radars.
 const MIN_CHUNK_LENGTH: usize = 2048;
 const MAX_CHUNK_COUNT: usize = 28;
@@ -163,12 +167,14 @@ impl Survey {
             proposed_suspects.append(&mut findings.proposed_suspects);
             young_tracks.append(&mut findings.young_tracks);
         }
-        for (tracks, max_count) in
-            [(proposed_suspects, MAX_PROPOSED_SUSPECT_COUNT), (young_tracks, MAX_YOUNG_TRACK_COUNT)]
-        {
-            let period = tracks.len().div_ceil(max_count).max(1);
-            self.suspects.extend(tracks.iter().skip(cycle.0 as usize % period).step_by(period));
+        for (tracks, max_count) in [
+            (std::mem::take(&mut self.suspects), MAX_SUSPECT_COUNT),
+            (proposed_suspects, MAX_PROPOSED_SUSPECT_COUNT),
+            (young_tracks, MAX_YOUNG_TRACK_COUNT),
+        ] {
+            self.suspects.extend(select_turn(&tracks, max_count, cycle));
         }
+        self.recent_tracks = select_turn(&self.recent_tracks, MAX_RECENT_COUNT, cycle).collect();
     }
 
     fn examine_chunk(&self, store: &Store, handles: &[Handle], cycle: Cycle) -> Findings {
@@ -318,6 +324,16 @@ impl Survey {
             expected_support: self.coverage.sum_weights(estimate.position_m, domain),
         }
     }
+}
+
+/// Returns up to `max_count` of `tracks`, and others in the next cycles.
+pub fn select_turn(
+    tracks: &[Handle],
+    max_count: usize,
+    cycle: Cycle,
+) -> impl Iterator<Item = Handle> {
+    let period = tracks.len().div_ceil(max_count).max(1);
+    tracks.iter().copied().skip(cycle.0 as usize % period).step_by(period)
 }
 
 fn get_range_m(radar: &RadarState) -> f64 {

@@ -10,11 +10,13 @@ use crate::prefetch::prefetch_value;
 
 /// Fewer updates take under a millisecond, which does not pay for waking other threads.
 pub const MIN_PARALLEL_COUNT: usize = 2048;
-const SHARD_LENGTH: usize = 1024;
+pub const SHARD_LENGTH: usize = 1024;
 /// In items of `update_tracks`.
 const PREFETCH_DISTANCE: usize = 3;
 /// The shards of one task of a parallel scan.
 const MIN_SHARD_COUNT: usize = 4;
+
+pub type Shard = Vec<Option<TrackState>>;
 
 /// Iterates in the order of the slots of the handles. Growth moves no full shard.
 #[derive(Debug, Default)]
@@ -22,7 +24,7 @@ pub struct TrackTable {
     /// The index of each track in the concatenated shards.
     indexes: SlotMap<Handle, u32>,
     free_indexes: Vec<u32>,
-    shards: Vec<Vec<Option<TrackState>>>,
+    shards: Vec<Shard>,
 }
 
 impl TrackTable {
@@ -60,6 +62,22 @@ impl TrackTable {
             None => self.shards[shard].push(Some(track)),
         }
         self.indexes.insert(index)
+    }
+
+    /// Inserts up to `SHARD_LENGTH` tracks without moving them, and returns their handles.
+    pub fn append_shard(&mut self, mut shard: Shard) -> Vec<Handle> {
+        assert!(shard.len() <= SHARD_LENGTH && shard.iter().all(Option::is_some));
+        let start = self.shards.len() * SHARD_LENGTH;
+        // `insert` takes the next index only if all earlier ones are in use or free.
+        if let Some(last) = self.shards.last_mut() {
+            let unused = start - SHARD_LENGTH + last.len()..start;
+            self.free_indexes.extend(unused.map(|index| index as u32));
+            last.resize_with(SHARD_LENGTH, || None);
+        }
+        let indexes = start..start + shard.len();
+        shard.reserve_exact(if start == 0 { 0 } else { SHARD_LENGTH - shard.len() });
+        self.shards.push(shard);
+        indexes.map(|index| self.indexes.insert(index as u32)).collect()
     }
 
     pub fn remove(&mut self, handle: Handle) -> Option<TrackState> {
@@ -119,12 +137,21 @@ impl TrackTable {
     }
 }
 
+impl Drop for TrackTable {
+    fn drop(&mut self) {
+        std::mem::take(&mut self.shards)
+            .into_par_iter()
+            .with_min_len(MIN_SHARD_COUNT)
+            .for_each(drop);
+    }
+}
+
 /// An item of `update_tracks`, with the index and the handle of its track.
 type Item<'a, T> = (u32, Handle, &'a T);
 
 /// Applies the sorted `items` to `shards`, the first of which is `first_shard` of its table.
 fn update_run<'a, T, R>(
-    shards: &mut [Vec<Option<TrackState>>],
+    shards: &mut [Shard],
     first_shard: usize,
     items: &[Item<'a, T>],
     update: impl Fn(Handle, &mut TrackState, &mut dyn Iterator<Item = &'a T>) -> Option<R>,
@@ -210,5 +237,18 @@ mod tests {
                 assert_eq!(track.end_cycle, Cycle(if handle == successor { 0 } else { 12 }));
             }
         }
+    }
+
+    #[test]
+    fn inserted_tracks_fill_the_gaps_between_appended_shards() {
+        let create_track = |index| TrackState { end_cycle: Cycle(index), ..TrackState::default() };
+        let (mut table, mut handles) = (TrackTable::default(), Vec::new());
+        for indexes in [0..5, 5..12] {
+            handles.extend(table.append_shard(indexes.map(create_track).map(Some).collect()));
+        }
+        handles
+            .extend((12..3 * SHARD_LENGTH as u64).map(|index| table.insert(create_track(index))));
+        assert!((0..).zip(handles).all(|(index, handle)| table[handle].end_cycle == Cycle(index)));
+        assert_eq!((table.values().count(), table.shards.len()), (3 * SHARD_LENGTH, 3));
     }
 }

@@ -106,12 +106,17 @@ impl TrackManager {
     pub fn insert_track(&mut self, track: TrackState) -> Handle {
         let (id, is_published) = (track.id, track.is_published);
         let handle = self.states.insert(track);
+        self.register_track(handle, id, is_published);
+        handle
+    }
+
+    /// Call it once for each track that enters `states`.
+    pub fn register_track(&mut self, handle: Handle, id: Option<TrackId>, is_published: bool) {
         self.handles.extend(id.map(|id| (id, handle)));
         match id.filter(|_| is_published) {
             Some(id) => self.published.push((id, handle)),
             None => self.unpublished.push(handle),
         }
-        handle
     }
 
     /// Returns the track that `label` stands for, through any merges.

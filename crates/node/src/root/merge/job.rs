@@ -167,6 +167,10 @@ impl Fuser {
         self.registry.estimate_backlog(cycle, self.config.radio_rate_bit_s, sink_rate_bit_s)
     }
 
+    pub fn record_overload(&mut self, cycle: Cycle) {
+        self.registry.record_overload(cycle);
+    }
+
     pub fn set_urgent_tracks(&mut self, ids: Vec<TrackId>) {
         self.registry.set_urgent_tracks(ids);
     }
@@ -223,6 +227,8 @@ impl Fuser {
     }
 
     fn restore_picture(&mut self, saved: &Picture) {
+        // Freeing the old registry first halves the peak memory.
+        self.registry = self.config.create_registry(None);
         self.registry = self.config.create_registry(Some(saved));
         for record in &saved.roster.records {
             self.solver.restore_estimate(record.id, record.get_bias());

@@ -48,6 +48,8 @@ const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
 const MAX_URGENT_GAP_CYCLES: u64 = 4;
 /// A new partition root takes no detours of a cycle that began longer before its start.
 const MAX_DETOUR_AGE: Duration = Duration::from_millis(300);
+/// With fewer tracks, the deferred rows and their association delay a picture by under a millisecond.
+const MIN_HOLDING_TRACK_COUNT: usize = 5000;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub struct Merge {
@@ -231,7 +233,15 @@ impl Merge {
         if cycle >= arrival_cycle && !message.is_deferred {
             self.record_progress(now, track_count);
         }
-        self.queue.push_report(now, head, message, arrival_cycle);
+        let delays_picture = message.is_deferred
+            && cycle >= self.next_cycle
+            && self.track_count >= MIN_HOLDING_TRACK_COUNT
+            && self.backlog.is_empty()
+            && self.progress.is_predictable();
+        match delays_picture {
+            true => self.queue.hold_report(now, head, message, arrival_cycle),
+            false => self.queue.push_report(now, head, message, arrival_cycle),
+        }
     }
 
     fn get_typical_time(&self) -> Option<Duration> {

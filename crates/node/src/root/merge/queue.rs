@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::has_new_sources;
-use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_types::{ClusterReport, Cycle, Instant, NodeId};
 use trackmesh_wire::ClusterMessage;
 
 use super::job::Task;
@@ -16,6 +16,8 @@ use super::job::Task;
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// A request that has waited this long is dropped if its radar has made a newer one.
 const MAX_REQUEST_WAIT: Duration = Duration::from_millis(900);
+/// A report that waits longer can miss the next picture too.
+const MAX_PROMPT_WAIT: Duration = Duration::from_millis(900);
 /// Replies leave when their job ends, and a cycle closes only between two jobs. But each job waits
 /// for the event loop, which under load takes as long as a batch of this size.
 const MAX_BATCH_ROW_COUNT: usize = 32_000;
@@ -29,6 +31,22 @@ struct Entry {
     task: Task,
 }
 
+impl Entry {
+    fn new_report(
+        now: Instant,
+        head: NodeId,
+        message: ClusterMessage,
+        arrival_cycle: Cycle,
+    ) -> Self {
+        let origin = Some((head, message.report.cycle));
+        Self {
+            arrival_time: now,
+            origin,
+            task: Task::Reports { messages: vec![message], arrival_cycle },
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct TaskQueue {
     /// The other tasks wait for these, because labels make later reports far cheaper to fuse.
@@ -36,6 +54,8 @@ pub struct TaskQueue {
     /// The arrival time of each radar's newest request.
     request_times: FxHashMap<NodeId, Instant>,
     others: VecDeque<Entry>,
+    /// The deferred rows that wait for the close of their cycle.
+    held: Vec<Entry>,
     dropped_count: u64,
 }
 
@@ -57,9 +77,30 @@ impl TaskQueue {
         arrival_cycle: Cycle,
     ) {
         self.drop_expired_tasks(now);
-        let origin = Some((head, message.report.cycle));
-        let task = Task::Reports { messages: vec![message], arrival_cycle };
-        self.others.push_back(Entry { arrival_time: now, origin, task });
+        self.others.push_back(Entry::new_report(now, head, message, arrival_cycle));
+    }
+
+    /// Like `push_report`, but the rows of `message` wait for `release_reports`.
+    pub fn hold_report(
+        &mut self,
+        now: Instant,
+        head: NodeId,
+        mut message: ClusterMessage,
+        arrival_cycle: Cycle,
+    ) {
+        let report =
+            ClusterReport { tracks: std::mem::take(&mut message.report.tracks), ..message.report };
+        self.held.push(Entry::new_report(now, head, report.into(), arrival_cycle));
+        if !message.absences.is_empty() {
+            self.push_report(now, head, message, arrival_cycle);
+        }
+    }
+
+    /// Queues the held rows of the cycles before `open_cycle`.
+    pub fn release_reports(&mut self, open_cycle: Cycle) {
+        let is_closed =
+            |entry: &mut Entry| entry.origin.is_some_and(|origin| origin.1 < open_cycle);
+        self.others.extend(self.held.extract_if(.., is_closed));
     }
 
     /// Returns the next tasks that have arrived by `latest_time`, the most urgent first. Successive
@@ -73,6 +114,20 @@ impl TaskQueue {
             append_task(&mut tasks, task);
         }
         tasks
+    }
+
+    /// Returns all requests, except those that a newer one replaces.
+    pub fn take_requests(&mut self) -> Vec<Task> {
+        std::iter::from_fn(|| self.pop_request(Instant::NEVER)).collect()
+    }
+
+    /// Returns whether a report has waited for over `MAX_PROMPT_WAIT`.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.others.front().is_some_and(|entry| entry.arrival_time + MAX_PROMPT_WAIT < now)
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     /// Returns whether a report waits that has arrived in `cycle`.
@@ -90,6 +145,7 @@ impl TaskQueue {
     }
 
     fn drop_expired_tasks(&mut self, now: Instant) {
+        self.held.retain(|entry| now < entry.arrival_time + MAX_WAIT);
         for queue in [&mut self.requests, &mut self.others] {
             while queue.pop_front_if(|entry| entry.arrival_time + MAX_WAIT <= now).is_some() {
                 self.dropped_count += 1;
@@ -161,14 +217,17 @@ mod tests {
 
     /// Queues a report with a row of the label `head` and a row of a new source.
     fn push_report(queue: &mut TaskQueue, head: u16, cycle: u64) {
+        let message = create_message(head, cycle);
+        queue.push_report(Instant(cycle * 1_000_000), NodeId(head), message, Cycle(cycle));
+    }
+
+    fn create_message(head: u16, cycle: u64) -> ClusterMessage {
         let reporter = Reporter { radar: NodeId(9), boot: 1, label_version: Cycle(0) };
         let member = Member { reporter, number: Some(head), ages: SourceAges::default() };
         let rows = [(Some(TrackId(head.into())), Vec::new()), (None, vec![member])];
         let estimate = Estimate::default();
         let tracks = rows.map(|(label, members)| ClusterTrack { label, estimate, members }).into();
-        let (now, cycle) = (Instant(cycle * 1_000_000), Cycle(cycle));
-        let report = ClusterReport { cycle, origin: FixedPoint::default(), tracks };
-        queue.push_report(now, NodeId(head), ClusterMessage::from(report), cycle);
+        ClusterReport { cycle: Cycle(cycle), origin: FixedPoint::default(), tracks }.into()
     }
 
     /// Returns the head, the cycle and the row count of each report, by task.
@@ -241,6 +300,20 @@ mod tests {
             matches!(&tasks[..], [Task::Reports { messages, .. }] if messages[0].report.tracks.len() == 2)
         );
         assert_eq!(take_reports(&mut queue), [[(5, 2, 2)]]);
+    }
+
+    #[test]
+    fn held_rows_wait_for_the_close_of_their_cycle_and_their_absences_do_not() {
+        let (mut queue, mut message) = (TaskQueue::default(), create_message(4, 1));
+        message.absences.push(Absence::Coasting(TrackId(7)));
+        queue.hold_report(Instant(0), NodeId(4), message, Cycle(1));
+        queue.release_reports(Cycle(1));
+        let tasks = queue.take_batch(false, Instant::NEVER);
+        let [Task::Reports { messages, .. }] = &tasks[..] else { panic!("expected one task") };
+        let counts = messages.iter().map(|it| (it.report.tracks.len(), it.absences.len()));
+        assert_eq!(Vec::from_iter(counts), [(0, 1)]);
+        queue.release_reports(Cycle(2));
+        assert_eq!(take_reports(&mut queue), [[(4, 1, 2)]]);
     }
 
     #[test]

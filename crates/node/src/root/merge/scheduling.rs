@@ -69,7 +69,10 @@ impl Merge {
 
     /// Returns the work that is due, unless a job is running.
     pub fn start_job(&mut self, context: &mut Context) -> Option<Job> {
-        self.fuser.as_ref()?;
+        let fuser = self.fuser.as_mut()?;
+        if self.queue.is_overloaded(context.now.monotonic) {
+            fuser.record_overload(context.get_cycle());
+        }
         let tasks = self.select_tasks(context);
         let mut fuser = self.fuser.take_if(|_| !tasks.is_empty())?;
         self.urgent_ids.take().into_iter().for_each(|ids| fuser.set_urgent_tracks(ids));
@@ -145,12 +148,23 @@ impl Merge {
         }
         self.hold_deadline.take_if(|deadline| context.is_due(*deadline));
         let (cycle, is_holding) = (self.find_open_cycle(context), self.hold_deadline.is_some());
+        self.queue.release_reports(cycle);
         let is_due = context.is_due(self.get_closing_deadline(context));
+        if is_due && !is_nearly_complete(self.progress) {
+            // A late head defers rows whose tracks have no other data.
+            self.queue.release_reports(cycle + 1);
+        }
+        let reply_time = self.hold_ended_at.filter(|_| self.was_close_slow).unwrap_or_default();
+        let is_maintenance_overdue = context.is_due(self.get_maintenance_deadline())
+            && context.is_due(self.closed_at.max(reply_time) + MAX_MAINTENANCE_POSTPONEMENT);
+        let is_overdue = is_due && context.is_due(self.closed_at + MAX_CLOSING_INTERVAL);
+        // Replies leave at the end of their job, so they share none with the work after a picture.
+        if is_maintenance_overdue && !is_holding && !is_overdue && self.queue.has_requests() {
+            return self.queue.take_requests();
+        }
         let mut tasks = if !is_due {
             self.queue.take_batch(is_holding, Instant::NEVER)
-        } else if self.urgent_cycle.is_none()
-            && !context.is_due(self.closed_at + MAX_CLOSING_INTERVAL)
-        {
+        } else if self.urgent_cycle.is_none() && !is_overdue {
             // Each picture costs the same, so one without its reports would only add to an overload.
             self.queue.take_batch(is_holding, context.get_cycle_start(cycle) + MAX_CLOSING_TIME)
         } else {
@@ -162,12 +176,14 @@ impl Merge {
         if self.queue.is_empty() && tasks.iter().any(|task| matches!(task, Task::Reports { .. })) {
             tasks.push(Task::AssociateEarly);
         }
-        let reply_time = self.hold_ended_at.filter(|_| self.was_close_slow).unwrap_or_default();
-        if (tasks.is_empty()
-            || context.is_due(self.closed_at.max(reply_time) + MAX_MAINTENANCE_POSTPONEMENT))
-            && context.is_due(self.get_maintenance_deadline())
+        if is_maintenance_overdue
+            || (tasks.is_empty() && context.is_due(self.get_maintenance_deadline()))
         {
             tasks.push(Task::Maintain(self.next_cycle - 1));
+        }
+        if is_overdue {
+            // The picture lacks the queued reports, but must not list the sources that have ended.
+            tasks.extend(self.queue.take_requests());
         }
         if is_closing {
             // The restoration may have lasted into the next cycle, whose reports are still to come.
