@@ -340,6 +340,24 @@ fn repeated_requests_take_a_bounded_share_of_the_airtime() {
     assert!((1..=65).contains(&std::iter::from_fn(|| root.poll_frame()).count()));
 }
 
+/// Keys that are issued and stored outlive a build, and any two builds must complete a handshake.
+#[test]
+fn the_derived_keys_and_a_handshake_have_the_digests_of_their_fixtures() {
+    let mut network = Network::new(1, 1, 0.0, 1200);
+    network.commit_edit(create_revocation(&[9]));
+    network.run_for(1);
+    let Station { agent, stored_state, .. } = &network.stations[0];
+    let [root_key, radar_key] = [0, 1].map(|id| FLEET_KEY.issue_unit_key(NodeId(id)));
+    let request = handshake::Initiator::start(&radar_key, [1; 32]).unwrap().1;
+    let grant = WireMessage::from_bytes(stored_state).unwrap();
+    let response =
+        handshake::write_response(&root_key, [2; 32], NodeId(1), &request, grant).unwrap();
+    let message = agent.create_root_authenticator().wrap_payload(NodeId(0), NodeId(1), vec![7]);
+    let digests =
+        [stored_state, &request, &response, &message].map(|it| credentials::compute_digest(it));
+    assert_eq!(digests, [1_038_308_131, 3_878_879_107, 435_125_163, 587_663_183]);
+}
+
 #[test]
 fn an_invalid_edit_is_refused_with_its_cause() {
     let mut inventory = create_inventory();

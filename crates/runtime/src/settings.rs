@@ -19,6 +19,7 @@ use crate::{boot::replace_file, config::Config, keys::read_text_file};
 const FILE_NAME: &str = "settings.json";
 /// A trial lasts at least this long, or half of its timeout.
 const MIN_TRIAL_DURATION: Duration = Duration::from_secs(10);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REASON_CHARACTERS: usize = 100;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub struct SettingsKeeper {
     start_time: Option<Instant>,
     /// The digest of the settings to try next, and when to restart for them.
     planned_restart: Option<(u32, Instant)>,
+    /// Set while the disk refuses the settings that `report` names.
+    write_retry_time: Option<Instant>,
 }
 
 impl SettingsKeeper {
@@ -61,6 +64,7 @@ impl SettingsKeeper {
             report: SettingsReport::default(),
             start_time: None,
             planned_restart: None,
+            write_retry_time: None,
         };
         keeper.start_with(&keeper.stored.confirmed.clone(), SettingsOutcome::Applied);
         let Some(trial) = keeper.stored.trial.clone() else { return keeper };
@@ -70,7 +74,10 @@ impl SettingsKeeper {
         } else {
             match keeper.store(keeper.stored.confirmed.clone(), started_trial) {
                 Ok(()) => keeper.start_with(&trial.settings, SettingsOutcome::OnTrial),
-                Err(error) => keeper.set_report(&trial.settings, Err(error)),
+                Err(error) => {
+                    keeper.set_report(&trial.settings, Err(error));
+                    keeper.write_retry_time = Some(Instant(0));
+                }
             }
         }
         keeper
@@ -99,15 +106,16 @@ impl SettingsKeeper {
         if let Some(trial) = self.stored.trial.clone().filter(|_| is_on_trial) {
             let timeout = Duration::from_secs(trial.timeout_s.into());
             if has_contact && elapsed >= MIN_TRIAL_DURATION.min(timeout / 2) {
-                self.confirm_settings(trial.settings);
+                self.confirm_settings(now, trial.settings);
                 return false;
             }
             return elapsed >= timeout;
         }
         let settings = Vec::from_iter(state.list_settings(self.config.id).cloned());
         let digest = compute_settings_digest(&settings);
+        let is_retry_due = self.write_retry_time.is_some_and(|time| now >= time);
         // Revision 0 is a lost state, and says nothing about the settings.
-        if state.revision == 0 || digest == self.report.digest {
+        if state.revision == 0 || (digest == self.report.digest && !is_retry_due) {
             return false;
         }
         let newest = settings.iter().chain(&self.stored.confirmed).max_by_key(|it| it.revision);
@@ -117,12 +125,15 @@ impl SettingsKeeper {
                 let trial = Trial { settings: settings.clone(), timeout_s, is_started: false };
                 match self.store(self.stored.confirmed.clone(), Some(trial)) {
                     Ok(()) => return true,
-                    Err(error) => self.set_report(&settings, Err(error)),
+                    Err(error) => {
+                        self.set_report(&settings, Err(error));
+                        self.write_retry_time = Some(now + WRITE_RETRY_INTERVAL);
+                    }
                 }
             }
             Some(_) => {}
             None => match self.load_config(&settings) {
-                Ok(config) if config == self.config => self.confirm_settings(settings),
+                Ok(config) if config == self.config => self.confirm_settings(now, settings),
                 Ok(_) => {
                     // Multiples of the golden ratio spread any set of IDs evenly.
                     let share = (f64::from(self.config.id.0) * 0.618_033_988_75).fract();
@@ -136,10 +147,12 @@ impl SettingsKeeper {
     }
 
     /// The radar runs with `settings`.
-    fn confirm_settings(&mut self, settings: Vec<Setting>) {
+    fn confirm_settings(&mut self, now: Instant, settings: Vec<Setting>) {
         self.set_report(&settings, Ok(SettingsOutcome::Applied));
+        self.planned_restart = None;
         if let Err(error) = self.store(settings, None) {
-            tracing::warn!("the settings last only until the next start: {error:#}");
+            tracing::warn!("the settings would not outlast a restart: {error:#}");
+            self.write_retry_time = Some(now + WRITE_RETRY_INTERVAL);
         }
     }
 
@@ -151,6 +164,7 @@ impl SettingsKeeper {
         });
         let values = Vec::from_iter(settings.iter().map(|it| format!("{}={}", it.key, it.value)));
         tracing::info!(?values, ?outcome, "settings from shore");
+        self.write_retry_time = None;
         self.report = SettingsReport { digest: compute_settings_digest(settings), outcome };
     }
 

@@ -68,6 +68,30 @@ fn a_setting_stays_only_if_the_radar_regains_contact() {
 }
 
 #[test]
+fn a_refused_write_of_a_trial_or_of_its_confirmation_is_repeated() {
+    let directory = create_directory();
+    let (mut keeper, state) =
+        (start_radar(&directory), create_state(1, &[(None, "radio.rate_mbit_s", "5")]));
+    // A directory at the temporary path makes each write fail.
+    let obstacle = directory.path().join("settings.tmp");
+    let mut times = (0..).map(|time_s| Instant(time_s * 1_000_000));
+    let mut needs_restart = |keeper: &mut SettingsKeeper| {
+        times.by_ref().take(60).any(|now| keeper.advance(now, &state, true))
+    };
+    for expects_restart in [true, false] {
+        fs::create_dir(&obstacle).unwrap();
+        assert!(!needs_restart(&mut keeper));
+        fs::remove_dir(&obstacle).unwrap();
+        assert_eq!(needs_restart(&mut keeper), expects_restart);
+        keeper = start_radar(&directory);
+    }
+    assert_eq!(
+        (keeper.get_config().radio.rate_mbit_s, &keeper.get_report().outcome),
+        (5.0, &SettingsOutcome::Applied)
+    );
+}
+
+#[test]
 fn a_crash_during_a_trial_reverts() {
     let directory = create_directory();
     let (mut keeper, state) =
