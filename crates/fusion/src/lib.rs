@@ -36,8 +36,8 @@ pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
-    Backlog, PRIMARY_SOURCE_COUNT, Progress, Registry, find_birth_cycle, frame_errors::FrameErrors,
-    has_new_sources, is_bulk,
+    Backlog, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress, Registry,
+    find_birth_cycle, frame_errors::FrameErrors, has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
 pub use sync::{

@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
-use trackmesh_node::{RecordedTask, Replay};
+use trackmesh_node::{RecordedTask, Replay, ReplayOutput};
 use trackmesh_types::Picture;
 use trackmesh_wire::{
     decode_log_entry, decode_picture_in_place, encode_log_entry, to_client_bytes,
@@ -39,13 +39,35 @@ struct Arguments {
     /// Skips the stages that follow the merge
     #[arg(long)]
     merge_only: bool,
+    /// Logs the times and the work of each task, for tools/fit_compute_cost.py
+    #[arg(long)]
+    log_work: bool,
 }
 
 /// The elapsed, serial and parallel milliseconds of each stage, from one picture to the next.
 #[derive(Default)]
-struct CycleTimes(BTreeMap<&'static str, [f64; 3]>);
+struct CycleTimes {
+    sums: BTreeMap<&'static str, [f64; 3]>,
+    /// Of the last call.
+    last: [f64; 3],
+}
 
 impl CycleTimes {
+    fn run_task(
+        &mut self,
+        merge: &mut Replay,
+        task: RecordedTask,
+        logs_work: bool,
+    ) -> ReplayOutput {
+        let output = self.measure_stage(task.get_stage_name(), || merge.run_task(task));
+        if logs_work {
+            let [_, serial_us, parallel_us] = self.last.map(|time_ms| (1e3 * time_ms) as u64);
+            let (total_us, work) = (serial_us + parallel_us, &output.work.0);
+            eprintln!("serial_us={serial_us} total_us={total_us} work={work:?}");
+        }
+        output
+    }
+
     fn measure_stage<T>(&mut self, stage: &'static str, run: impl FnOnce() -> T) -> T {
         let read_clocks = || {
             let clocks = [ClockId::Monotonic, ClockId::ThreadCPUTime, ClockId::ProcessCPUTime];
@@ -53,9 +75,9 @@ impl CycleTimes {
         };
         let (start, result, end) = (read_clocks(), run(), read_clocks());
         let [elapsed, serial, total] = [0, 1, 2].map(|index| end[index] - start[index]);
-        let times = [elapsed, serial, total - serial];
-        let sums = self.0.entry(stage).or_default();
-        sums.iter_mut().zip(times).for_each(|(sum, time)| *sum += time);
+        self.last = [elapsed, serial, total - serial];
+        let sums = self.sums.entry(stage).or_default();
+        sums.iter_mut().zip(self.last).for_each(|(sum, time)| *sum += time);
         result
     }
 }
@@ -112,14 +134,14 @@ fn main() -> anyhow::Result<()> {
     while !reader.fill_buf()?.is_empty() {
         for task in read_job(&mut reader)? {
             let create_restoration = task.prepare_restoration();
-            let output = times.measure_stage(task.get_stage_name(), || leader.run_task(task));
+            let output = times.run_task(&mut leader, task, arguments.log_work);
             reply_hasher.write(&output.reply_bytes);
             let Some(picture) = output.picture else { continue };
             let source_count: usize = picture.tracks.iter().map(|track| track.sources.len()).sum();
             print!("{:2}: {} tracks, {source_count} sources", cycles.len(), picture.tracks.len());
             if !arguments.merge_only {
                 let task = create_restoration(picture.clone());
-                times.measure_stage(task.get_stage_name(), || standby.run_task(task));
+                times.run_task(&mut standby, task, arguments.log_work);
                 let (entry, client_length) = delivery.deliver_picture(&mut times, picture)?;
                 print!(", entry {} kB, stream {} kB", entry.len() / 1000, client_length / 1000);
                 entry_hasher.write(&entry);
@@ -137,10 +159,10 @@ fn main() -> anyhow::Result<()> {
 
 fn print_table(cold: &[CycleTimes], steady: &[CycleTimes]) {
     println!("ms: elapsed / serial / parallel | cold start, in all | steady cycle, median");
-    let stages = steady.iter().chain(cold).flat_map(|times| times.0.keys());
+    let stages = steady.iter().chain(cold).flat_map(|times| times.sums.keys());
     for stage in std::collections::BTreeSet::from_iter(stages) {
         let list_times = |cycles: &[CycleTimes], index: usize| -> Vec<f64> {
-            cycles.iter().map(|times| times.0.get(stage).map_or(0.0, |ms| ms[index])).collect()
+            cycles.iter().map(|times| times.sums.get(stage).map_or(0.0, |ms| ms[index])).collect()
         };
         let sums = [0, 1, 2].map(|index| list_times(cold, index).iter().sum::<f64>());
         let medians = [0, 1, 2].map(|index| {

@@ -67,7 +67,7 @@ fn heads_group_a_crowd_also_if_the_first_lists_are_empty() {
 
 #[test]
 fn a_slow_root_or_head_is_late_and_never_wrong() {
-    for factors in [[100.0, 1.0], [1.0, 100.0]] {
+    for factors in [[200.0, 1.0], [1.0, 100.0]] {
         let run = run_scenario("seed = 2\nduration_s = 24", "", factors);
         let formation_cycle = run.report.formation_cycles.expect("the picture has not formed");
         let is_late = formation_cycle > 4 || !run.failures.is_empty();

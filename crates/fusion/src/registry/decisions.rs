@@ -83,6 +83,8 @@ pub fn apply_decisions(
 
 fn apply_problem(store: &mut Store, survey: &mut Survey, decisions: &mut Decisions) -> Vec<Handle> {
     let Decisions { problem, rows, owners } = decisions;
+    store.work_counts.row_count += rows.len();
+    store.work_counts.element_count += problem.origins.len();
     let origins = rows.iter().map(|row| &problem.origins[row.element]);
     let survivors = rows.iter().filter_map(|row| owners[row.group?].first().copied());
     prefetch_tracks(store, origins.clone().map(|origin| origin.track).chain(survivors));

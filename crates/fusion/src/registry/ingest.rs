@@ -33,6 +33,7 @@ pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
     reports.iter().for_each(|report| store.cover_position(report.origin.into()));
     let mut chunks = classify_rows(store, &reports);
     add_updates(store, &chunks, cycle);
+    let serial_row_count: usize = chunks.iter().map(|c| c.proposals.len() + c.others.len()).sum();
     let mut new_count = add_proposals(store, &mut chunks);
     for Rows { others, .. } in &chunks {
         for batch in others.chunks(BATCH_LENGTH) {
@@ -41,6 +42,8 @@ pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
         }
     }
     store.fuse_changed_tracks();
+    store.work_counts.bound_count += new_count;
+    store.work_counts.serial_row_count += serial_row_count;
     new_count
 }
 

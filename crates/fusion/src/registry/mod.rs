@@ -70,6 +70,7 @@ use trackmesh_types::{
 
 pub use self::{
     backlog::{Backlog, PRIMARY_SOURCE_COUNT},
+    radar_updates::MIN_PARALLEL_REQUEST_COUNT,
     rows::{has_new_sources, is_bulk},
     saved_state::find_birth_cycle,
     tracks::Progress,

@@ -51,7 +51,7 @@ pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> V
 
 /// Returns the track of each tentative source that has its own estimate. A backlog leaves most
 /// tentative sources without one, and those cannot move.
-pub fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
+fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
     let radars = Vec::from_iter(&store.radars);
     let tracks = radars.par_iter().with_min_len(MIN_RADAR_COUNT).flat_map_iter(|&(&id, radar)| {
         let find_track = |&number| Some((radar.bindings.get(&number)?.track, number));

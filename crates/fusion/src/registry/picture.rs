@@ -92,6 +92,7 @@ pub fn build_picture(
                     store.tracks[handle].end_cycle = end_cycle;
                     picture.ending.push((id, end_cycle));
                 }
+                store.work_counts.stale_count += usize::from(track.age_cycles > 0);
                 picture.tracks.push(track);
                 store.tracks.set_awaited(handle, is_awaited);
                 store.tracks.published.push((id, handle));

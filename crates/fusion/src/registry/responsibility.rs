@@ -110,11 +110,13 @@ impl Responsibility {
             let (assessments, lists): (Vec<_>, Vec<_>) =
                 handles.iter().filter_map(select_track).unzip();
             let changes = iterate_in_batches(&assessments, prefetch).flat_map(list_changes);
-            (Vec::from_iter(changes), Vec::from_iter(lists.into_iter().flatten()))
+            let source_count: usize = assessments.iter().map(|it| it.1.sources.len()).sum();
+            (source_count, (Vec::from_iter(changes), Vec::from_iter(lists.into_iter().flatten())))
         };
         let handles = Vec::from_iter(store.tracks.states.keys());
-        let (changes, lists): (Vec<_>, Vec<_>) =
+        let (source_counts, (changes, lists)): (Vec<_>, (Vec<_>, Vec<_>)) =
             handles.par_chunks(CHUNK_TRACK_COUNT).map(assess_chunk).unzip();
+        store.work_counts.assessed_count += source_counts.iter().sum::<usize>();
         let replaced = lists.into_iter().flatten();
         let replaced: Vec<_> = replaced
             .filter_map(|(track, list)| self.assessed_sources.insert(track, list))

@@ -21,6 +21,21 @@ const MIN_SETTLED_CYCLES: u64 = 8;
 /// A new partition root has had a request of each of its radars after this many cycles.
 const START_CYCLES: u64 = 3;
 
+/// What a registry has processed since its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkCounts {
+    /// The movable elements of all association problems, and all their elements.
+    pub row_count: usize,
+    pub element_count: usize,
+    /// The rows of reports that were handled on one thread, and the sources that those have bound.
+    pub serial_row_count: usize,
+    pub bound_count: usize,
+    /// The sources whose responsibility was assessed.
+    pub assessed_count: usize,
+    /// The tracks that a picture has listed without data of its cycle.
+    pub stale_count: usize,
+}
+
 #[derive(Debug)]
 pub struct Store {
     pub scope: Scope,
@@ -37,6 +52,7 @@ pub struct Store {
     pub constraints: Constraints,
     /// No source is ever confirmed, so each keeps its evidence.
     pub keeps_sources_tentative: bool,
+    pub work_counts: WorkCounts,
     /// The tracks whose inputs have changed since they were fused.
     changed_tracks: Vec<Handle>,
 }
@@ -53,6 +69,7 @@ impl Store {
             radars: FxHashMap::default(),
             constraints: Constraints::default(),
             keeps_sources_tentative: false,
+            work_counts: WorkCounts::default(),
             changed_tracks: Vec::new(),
         }
     }

@@ -120,12 +120,7 @@ impl fmt::Debug for Job {
 
 impl Job {
     pub fn run(&mut self) {
-        self.run_tasks(|_, _| {});
-    }
-
-    pub(super) fn run_tasks(&mut self, mut inspect_step: impl FnMut(&[Task], &Registry)) {
         for step in split_into_steps(std::mem::take(&mut self.tasks)) {
-            inspect_step(&step, &self.fuser.registry);
             self.outcomes.extend(self.fuser.run_step(step, self.released_cycle));
         }
     }
@@ -149,6 +144,10 @@ pub fn split_into_steps(tasks: Vec<Task>) -> Vec<Vec<Task>> {
 impl Fuser {
     pub fn new(config: FuserConfig) -> Self {
         Self { registry: config.create_registry(None), solver: BiasSolver::new(), config }
+    }
+
+    pub fn get_registry(&self) -> &Registry {
+        &self.registry
     }
 
     pub fn get_progress(&self) -> Progress {

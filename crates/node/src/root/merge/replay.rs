@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use trackmesh_types::{Cycle, Picture, Scope};
 
-use super::job::{Fuser, FuserConfig, Job, Outcome, Task, split_into_steps};
+use super::{
+    Work,
+    job::{Fuser, FuserConfig, Job, Outcome, Task, split_into_steps},
+};
 use crate::message::Message;
 
 impl Job {
@@ -61,13 +64,14 @@ pub struct ReplayOutput {
     pub picture: Option<Arc<Picture>>,
     /// The encoded replies to radars, concatenated.
     pub reply_bytes: Vec<u8>,
+    pub work: Work,
 }
 
 impl Replay {
     pub fn run_task(&mut self, recorded: RecordedTask) -> ReplayOutput {
         let fuser = self.fuser.get_or_insert_with(|| Fuser::new(recorded.config));
         let mut output = ReplayOutput::default();
-        for outcome in fuser.run_step(recorded.step, recorded.released_cycle) {
+        for outcome in output.work.run_step(fuser, recorded.step, recorded.released_cycle) {
             match outcome {
                 Outcome::Picture(picture) => output.picture = Some(picture),
                 Outcome::Reply(_, reply) => {
