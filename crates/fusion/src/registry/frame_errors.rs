@@ -5,12 +5,14 @@
 
 use std::borrow::Cow;
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Alignment, GeoPoint, LocalPlane, NodeId, Picture, StateTableId, Track};
 
 use super::{
     store::Store,
     suspected_duplicates::{link_suspected_duplicates, move_position_m},
+    track_table::MIN_PARALLEL_COUNT,
     uncorrected_bias::CommonBias,
 };
 use crate::estimate::{split_vector, subtract};
@@ -70,11 +72,11 @@ pub(super) fn add_frame_errors(store: &Store, picture: &mut Picture) {
     for (&id, error) in suspects {
         link_suspected_duplicates(picture, id, &error.plane, error.suspected_error);
     }
-    for track in &mut picture.tracks {
+    picture.tracks.par_iter_mut().with_min_len(MIN_PARALLEL_COUNT).for_each(|track| {
         let (common_m, suspected_m) = errors.compute_errors_m(track);
         let accuracy_m = libm::hypot(track.accuracy_m.into(), common_m).round() as u32;
         track.accuracy_m = accuracy_m.saturating_add(suspected_m);
-    }
+    });
 }
 
 /// Returns `saved` as it was before `add_frame_errors`.

@@ -103,3 +103,67 @@ impl Registry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::*;
+
+    use super::*;
+    use crate::{LabelTable, estimate::tests::create_estimate, sync::LabelClaim};
+
+    const TARGET_COUNT: u16 = 200;
+    const CYCLE: Cycle = Cycle(100);
+
+    /// Returns a registry with a published track of three sources for each target.
+    fn create_registry() -> Registry {
+        let create_row = |target: u16| {
+            let create_member = |radar| Member {
+                reporter: Reporter { radar: NodeId(radar), boot: 1, label_version: Cycle(0) },
+                number: Some(target),
+                ages: SourceAges::default(),
+            };
+            let estimate = create_estimate([3000.0 * f64::from(target), 0.0], [0.0; 2]);
+            ClusterTrack { label: None, estimate, members: (1..=3).map(create_member).collect() }
+        };
+        let mut registry = Registry::new(Scope::Global, None, 600);
+        let tracks = (0..TARGET_COUNT).map(create_row).collect();
+        registry.begin_cycle(CYCLE);
+        registry.add_report(&ClusterReport { cycle: CYCLE, origin: FixedPoint::default(), tracks });
+        assert_eq!(registry.build_picture(CYCLE).tracks.len(), TARGET_COUNT.into());
+        registry
+    }
+
+    /// Returns a request that claims each track, and the track `repeated_id` with a second source.
+    fn create_request(repeated_id: u16) -> SyncRequest {
+        let mut request = LabelTable::default().create_request(CYCLE, 1, None, Scope::Global);
+        let create_source = |number| LiveSource { number, birth: 1, state: SourceState::Current };
+        request.log_page.time = LogTime { sequence: 1, cycle: CYCLE };
+        request.log_page.sources = (0..=TARGET_COUNT).map(create_source).collect();
+        let create_claim = |(number, id): (u16, u16)| LabelClaim {
+            number,
+            label: TrackId(id.into()),
+            is_doubtful: id < 9,
+        };
+        request.claims =
+            (0..).zip((1..=TARGET_COUNT).chain([repeated_id])).map(create_claim).collect();
+        request
+    }
+
+    #[test]
+    fn a_parallel_batch_of_requests_equals_the_same_requests_one_by_one() {
+        let radar_count = MIN_PARALLEL_REQUEST_COUNT as u16 + 4;
+        let requests =
+            Vec::from_iter((1..=radar_count).map(|i| (NodeId(50 - i), create_request(i))));
+        let requests = Vec::from_iter(requests.iter().map(|(radar, request)| (*radar, request)));
+        let (mut batched, mut serial) = (create_registry(), create_registry());
+        let replies = batched.handle_requests(&requests, CYCLE);
+        for (&(radar, request), reply) in requests.iter().zip(&replies) {
+            assert_eq!(*reply, serial.handle_sync(radar, request, CYCLE));
+            assert_eq!(reply.as_ref().unwrap().rejected_numbers, Some(vec![TARGET_COUNT]));
+        }
+        batched.store.assert_invariants();
+        let picture = batched.build_picture(CYCLE + 1);
+        assert!(picture == serial.build_picture(CYCLE + 1));
+        assert!(picture.tracks.iter().all(|it| it.sources.len() == usize::from(3 + radar_count)));
+    }
+}
