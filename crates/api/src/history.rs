@@ -13,7 +13,8 @@ use trackmesh_formats::{
     json::{EndJson, IdText, TrackJson},
 };
 use trackmesh_types::{
-    Changes, Cycle, EndedTrack, EpochId, Picture, Scope, Timeline, Track, TrackId, UnixTime,
+    Annotations, Changes, Cycle, EndedTrack, EpochId, Picture, Scope, Timeline, Track, TrackId,
+    UnixTime,
 };
 use trackmesh_wire::{
     encode_picture,
@@ -92,6 +93,8 @@ pub struct TrackHistory {
     pub ended: Vec<(Cycle, EndedTrack)>,
     /// The time of each cycle in `points` and `ended`.
     pub times: BTreeMap<Cycle, UnixTime>,
+    /// The mark, the open alarms and the drop of the track, in each cycle that has any.
+    pub annotations: BTreeMap<Cycle, Annotations>,
 }
 
 impl TrackHistory {
@@ -102,6 +105,7 @@ impl TrackHistory {
             next_track_id: TrackId(tracks.last().map_or(1, |track| track.id.0 + 1)),
             tracks,
             ended,
+            annotations: self.annotations.get(&cycle).cloned().unwrap_or_default(),
             ..Picture::create_empty(cycle, Scope::Global)
         };
         let ends = self.ended.iter().map(|&(cycle, ended)| build(cycle, vec![], vec![ended]));
@@ -151,7 +155,13 @@ impl TrackHistory {
             .map(|&(cycle, ref track)| WithCycle {
                 cycle,
                 time: self.times[&cycle].to_seconds(),
-                value: TrackJson::new(track, track.origin),
+                value: TrackJson {
+                    suppressed: self
+                        .annotations
+                        .get(&cycle)
+                        .is_some_and(|it| !it.corrections.is_empty()),
+                    ..TrackJson::new(track, track.origin)
+                },
             })
             .collect();
         let ended = (self.ended.iter())

@@ -55,3 +55,4 @@ pub use node_request::{EditReply, NodeRequest, StatusReply};
 pub use pending_events::PendingEvent;
 pub use server::ApiServer;
 pub use tls::TlsConfig;
+pub use tls::create_crypto_provider;

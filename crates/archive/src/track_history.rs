@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_types::{Cycle, EndReason, EndedTrack, Track, TrackId, UnixTime};
+use trackmesh_types::{Annotations, Cycle, EndReason, EndedTrack, Track, TrackId, UnixTime};
 use trackmesh_wire::{TrackCursor, decode_picture, read_picture_header};
 
 use crate::{ArchiveError, catalog::Store, segment::Segment};
@@ -14,6 +14,8 @@ pub struct TrackHistory {
     pub ends: Vec<(Cycle, EndedTrack)>,
     /// The time of each cycle in `points` and `ends`.
     pub times: BTreeMap<Cycle, UnixTime>,
+    /// `Annotations::select_track` of each cycle in `points` that has any.
+    pub annotations: BTreeMap<Cycle, Annotations>,
 }
 
 /// Also follows the merges before `from`, but does not list them.
@@ -108,6 +110,9 @@ fn follow_track(
         }
         if let Some(track) = cursor.get_track().filter(|_| encoded.cycle >= from) {
             history.points.push((encoded.cycle, track.clone()));
+            history
+                .annotations
+                .extend(cursor.annotations.select_track(id).map(|it| (encoded.cycle, it)));
         }
     }
     Ok(None)

@@ -181,23 +181,22 @@ impl AlarmJson {
     fn new(alarm: &Alarm) -> Self {
         let Alarm { id, track, time, sighting, overflow_count, acknowledgement_time, .. } = *alarm;
         let mut beacon = None;
-        let (cause, zone, signal) = match alarm.cause {
-            AlarmCause::Entry { zone } => ("entry", Some(zone), None),
-            AlarmCause::Stale => ("stale", None, None),
-            AlarmCause::Ended => ("ended", None, None),
-            AlarmCause::Distress { signal, .. } => ("distress", None, Some(signal)),
+        let (zone, signal) = match alarm.cause {
+            AlarmCause::Entry { zone } => (Some(zone), None),
+            AlarmCause::Stale | AlarmCause::Ended => (None, None),
+            AlarmCause::Distress { signal, .. } => (None, Some(signal)),
             AlarmCause::UnlocatedDistress {
                 beacon: UnlocatedBeacon { mmsi, receiver }, ..
             } => {
                 let id = TransponderId::Mmsi(mmsi);
                 beacon = Some(BeaconJson { mmsi: id.to_string(), receiver: receiver.0 });
-                ("unlocated_distress", None, Some(DistressSignal::from_address(id)))
+                (None, Some(DistressSignal::from_address(id)))
             }
         };
         let (track, sighting) = beacon.is_none().then(|| (IdText(track), sighting.into())).unzip();
         Self {
             id,
-            cause,
+            cause: alarm.cause.get_name(),
             zone,
             signal,
             beacon,

@@ -1,20 +1,28 @@
 //! Pictures as Cursor on Target events.
 
-use std::{collections::BTreeSet, str::FromStr};
-
-use jiff::Timestamp;
-use quick_xml::escape::escape;
-use trackmesh_types::{
-    Distress, Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, TransponderStatus,
-    UnixTime,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
 };
 
-use crate::{identity_json::IdentityJson, json::get_scope_name, send_order::rotate_items};
+use jiff::Timestamp;
+use trackmesh_types::{
+    Classification, Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, UnixTime,
+};
+
+use crate::{
+    display_label::{find_mark, find_name, is_in_distress, list_warnings},
+    identity_json::IdentityJson,
+    json::get_scope_name,
+    send_order::rotate_items,
+};
 
 /// An event that is not renewed expires after this time, so a dead feed shows.
 const VALID_TIME_S: f64 = 5.0;
 /// The value of a height or an error that is not known.
 const UNKNOWN: i32 = 9_999_999;
+/// A server repeats an emergency until it is cancelled, so the cancellation must outlast a lost batch.
+const CANCELLATION_COUNT: u8 = 10;
 
 /// The part of each UID before `.ID`. A display keys its markers by UID, so it names the network.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +51,8 @@ pub struct EventEncoder {
     /// That of the last global picture, since a partial one has none.
     network_id: u32,
     previous: Option<(UidPrefix, BTreeSet<TrackId>)>,
+    /// By the UID of its track: the name in each emergency, and the cancellations that it has yet to get.
+    emergencies: BTreeMap<String, (String, u8)>,
 }
 
 impl EventEncoder {
@@ -51,7 +61,7 @@ impl EventEncoder {
         Self { configured_prefix: uid_prefix, ..Self::default() }
     }
 
-    /// Returns one XML document for each track, and a deletion for each UID that `picture` now lacks.
+    /// Returns one XML document for each track and emergency, and an end of each that `picture` now lacks.
     pub fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
         if picture.scope == Scope::Global {
             self.network_id = picture.network_id;
@@ -62,7 +72,7 @@ impl EventEncoder {
             (format_time(picture.time), format_time(picture.time.add_seconds(VALID_TIME_S)));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
-        let mut events = Vec::with_capacity(ids.len());
+        let mut events = self.encode_emergencies(&prefix, picture, &times);
         if let Some((old_prefix, old_ids)) = &self.previous {
             let ended_ids = old_ids.iter().filter(|id| *old_prefix != prefix || !ids.contains(id));
             events.extend(ended_ids.map(|&id| format_deletion(old_prefix, id, &times)));
@@ -74,10 +84,68 @@ impl EventEncoder {
         let declaration = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
         events.iter().map(|event| format!("{declaration}\n{event}").into_bytes()).collect()
     }
+
+    fn encode_emergencies(
+        &mut self,
+        UidPrefix(prefix): &UidPrefix,
+        picture: &Picture,
+        times: &str,
+    ) -> Vec<String> {
+        let mut ceased = std::mem::take(&mut self.emergencies);
+        let mut events = Vec::new();
+        for track in picture.tracks.iter().filter(|track| is_in_distress(track)) {
+            let (uid, name) =
+                (format!("{prefix}.{}", track.id), escape_text(&find_name(picture, track)));
+            let (GeoPoint { lat_deg, lon_deg }, accuracy_m) =
+                (track.position.into(), track.accuracy_m);
+            let track_type = format_type(picture, track);
+            events.push([
+                format!(r#"<event version="2.0" uid="{uid}-9-1-1" type="b-a-o-tbl" how="m-g" {times}>"#),
+                format!(r#"<point lat="{lat_deg}" lon="{lon_deg}" hae="{UNKNOWN}" ce="{accuracy_m}" "#),
+                format!(r#"le="{UNKNOWN}"/><detail><link uid="{uid}" type="{track_type}" relation="p-p"/>"#),
+                format!(r#"<contact callsign="{name}-Alert"/><emergency type="911 Alert">{name}"#),
+                "</emergency></detail></event>".to_owned(),
+            ].concat());
+            ceased.remove(&uid);
+            self.emergencies.insert(uid, (name, CANCELLATION_COUNT));
+        }
+        for (uid, (name, remaining_count)) in ceased {
+            events.push([
+                format!(r#"<event version="2.0" uid="{uid}-9-1-1" type="b-a-o-can" how="m-g" {times}>"#),
+                format!(r#"<point lat="0" lon="0" hae="0" ce="{UNKNOWN}" le="{UNKNOWN}"/>"#),
+                format!(r#"<detail><emergency cancel="true">{name}</emergency></detail></event>"#),
+            ].concat());
+            self.emergencies
+                .extend((remaining_count > 1).then(|| (uid, (name, remaining_count - 1))));
+        }
+        events
+    }
 }
 
 fn format_time(time: UnixTime) -> String {
     format!("{:.3}", Timestamp::from_microsecond(time.0).unwrap_or(Timestamp::MAX))
+}
+
+/// XML has no form of the two noncharacters. The text of a mark has no control character that it lacks.
+fn escape_text(text: &str) -> String {
+    quick_xml::escape::escape(text.replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}")).into_owned()
+}
+
+fn format_type(picture: &Picture, track: &Track) -> String {
+    let affiliation =
+        match find_mark(picture, track).map(|mark| mark.classification).unwrap_or_default() {
+            Classification::Unknown if picture.find_unit(track).is_none() => 'u',
+            Classification::Unknown | Classification::Friendly => 'f',
+            Classification::Neutral => 'n',
+            Classification::Suspect => 's',
+            Classification::Hostile => 'h',
+        };
+    let dimension = match track.domain {
+        Domain::Surface => 'S',
+        Domain::Air => 'A',
+        Domain::Unknown => 'Z',
+    };
+    format!("a-{affiliation}-{dimension}")
 }
 
 fn format_track(
@@ -90,20 +158,9 @@ fn format_track(
     let Track { id, accuracy_m, .. } = track;
     let age = track.find_known_observation_age_s().map_or("unknown".into(), |s| format!("{s} s"));
     let GeoPoint { lat_deg, lon_deg } = track.position.into();
-    let dimension = match track.domain {
-        Domain::Surface => 'S',
-        Domain::Air => 'A',
-        Domain::Unknown => 'Z',
-    };
-    let affiliation = if picture.find_unit(track).is_some() { 'f' } else { 'u' };
-    let event_type = format!("a-{affiliation}-{dimension}");
+    let event_type = format_type(picture, track);
     // `m-p` is machine-predicted and `m-f` is machine-fused.
-    let (how, stale_label) = if track.is_stale() { ("m-p", " STALE") } else { ("m-f", "") };
-    let scope_label = match scope {
-        Scope::Global if picture.has_epoch_conflict => " CONFLICT",
-        Scope::Global => "",
-        Scope::Partial { .. } => " PARTIAL",
-    };
+    let how = if track.is_stale() { "m-p" } else { "m-f" };
     let scope_name = get_scope_name(scope);
     // `hae` is the height above the ellipsoid.
     let (height_m, altitude_remark) = match track.altitude_m {
@@ -114,38 +171,25 @@ fn format_track(
     };
     let (course_deg, speed_mps) = (track.course_deg(), track.speed_mps());
     let source_count = track.sources.len();
-    let identity = track.identity.as_deref();
-    let label = escape(identity.and_then(Identity::find_label).unwrap_or_else(|| id.to_string()));
-    let identity_remarks = escape(identity.map(|i| format_identity(*id, i)).unwrap_or_default());
-    let warnings: String = list_warnings(track).map(|word| format!(" {word}")).collect();
+    let label = escape_text(&find_name(picture, track));
+    let mark = find_mark(picture, track);
+    let note =
+        mark.filter(|mark| !mark.note.is_empty()).map(|mark| format!("; note {}", mark.note));
+    let identity = track.identity.as_deref().map(|identity| format_identity(*id, identity));
+    let text_remarks = [identity.or(mark.map(|_| format!("; track {id}"))), note];
+    let text_remarks = escape_text(&String::from_iter(text_remarks.into_iter().flatten()));
+    let warnings: String = list_warnings(picture, track).map(|word| format!(" {word}")).collect();
     let hints: String = track.possibly.iter().map(|id| format!("; possibly track {id}")).collect();
     [
         format!(r#"<event version="2.0" uid="{prefix}.{id}" type="{event_type}" how="{how}" "#),
         format!(r#"{times}><point lat="{lat_deg}" lon="{lon_deg}" hae="{height_m}" "#),
         format!(r#"ce="{accuracy_m}" le="{UNKNOWN}"/><detail>"#),
-        format!(r#"<contact callsign="{label}{warnings}{stale_label}{scope_label}"/>"#),
+        format!(r#"<contact callsign="{label}{warnings}"/>"#),
         format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.2}"/>"#),
         format!("<remarks>{scope_name} picture; age {age}; sources {source_count}{hints}"),
-        format!("{altitude_remark}{identity_remarks}</remarks></detail></event>"),
+        format!("{altitude_remark}{text_remarks}</remarks></detail></event>"),
     ]
     .concat()
-}
-
-/// Returns the words that qualify the label of `track`.
-fn list_warnings(track: &Track) -> impl Iterator<Item = &'static str> {
-    let identity = track.identity.as_deref();
-    let transponder = identity.and_then(|identity| identity.transponder);
-    let status = transponder.and_then(|transponder| match transponder.status {
-        TransponderStatus::Disagrees => Some("DISAGREES"),
-        // No radar is expected to see a life raft or a person.
-        TransponderStatus::Unseen if !transponder.id.is_distress_beacon() => Some("UNSEEN"),
-        TransponderStatus::Probable => Some("PROBABLE"),
-        _ => None,
-    });
-    let distress = identity.and_then(Identity::find_distress_signal).map(|_| "DISTRESS");
-    let is_test = transponder.is_some_and(|t| t.distress == Some(Distress::Test));
-    let hint = (!track.possibly.is_empty()).then_some("POSSIBLY DUPLICATE");
-    [distress, is_test.then_some("TEST"), status, hint].into_iter().flatten()
 }
 
 /// Lists the ID, which the label no longer shows, and each member that the JSON of `identity` has.

@@ -3,9 +3,11 @@
 use std::io::{self, Write};
 
 use serde::Serialize;
-use trackmesh_types::{Changes, Cycle, Picture};
+use trackmesh_types::{Changes, Cycle, Picture, Track, TrackOrigin};
 
-use crate::json::{PictureHeader, RadarLists, Sequence, TrackConverter, TrackJson, get_scope_name};
+use crate::json::{
+    MarkColumns, PictureHeader, RadarLists, Sequence, TrackConverter, TrackJson, get_scope_name,
+};
 
 /// Writes one feature collection. The other members of the picture become foreign members.
 pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -> io::Result<()> {
@@ -79,6 +81,8 @@ struct Properties<'a> {
     datetime: Option<String>,
     #[serde(flatten)]
     names: Option<Names<'a>>,
+    #[serde(flatten)]
+    mark: MarkColumns<'a>,
     scope: &'static str,
     #[serde(flatten)]
     track: TrackJson<'a>,
@@ -97,12 +101,17 @@ fn iterate_features<'a>(
     changes: &'a Changes,
 ) -> impl Iterator<Item = Feature<'a>> + Clone {
     let converter = TrackConverter::new(picture);
-    let convert = move |track| converter.convert_track(track, changes.find_origin(track.id));
-    picture.tracks.iter().map(move |track| Feature::new(picture, convert(track)))
+    picture.tracks.iter().map(move |it| Feature::new(&converter, it, changes.find_origin(it.id)))
 }
 
 impl<'a> Feature<'a> {
-    pub fn new(picture: &Picture, track: TrackJson<'a>) -> Self {
+    pub fn new(
+        converter: &TrackConverter<'a>,
+        track: &'a Track,
+        origin: Option<TrackOrigin>,
+    ) -> Self {
+        let (picture, mark) = (converter.picture, converter.find_mark_columns(track.id));
+        let track = converter.convert_track(track, origin);
         Self {
             geometry: Point { coordinates: [track.lon, track.lat] },
             properties: Properties {
@@ -117,6 +126,7 @@ impl<'a> Feature<'a> {
                     name: identity.name,
                     callsign: identity.callsign,
                 }),
+                mark,
                 scope: get_scope_name(picture.scope),
                 track,
             },

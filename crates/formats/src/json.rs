@@ -181,16 +181,48 @@ impl<'a> TrackJson<'a> {
     }
 }
 
+/// The mark and the open alarms of a track, as columns of a table.
+#[derive(Serialize)]
+pub struct MarkColumns<'a> {
+    #[serde(skip_serializing_if = "str::is_empty")]
+    pub mark_name: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub classification: Option<trackmesh_types::Classification>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    pub note: &'a str,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub watched: bool,
+    /// The causes, separated by spaces.
+    #[serde(skip_serializing_if = "str::is_empty")]
+    pub alarms: String,
+}
+
 /// Adds to a track what only its picture states of it.
 #[derive(Clone)]
 pub struct TrackConverter<'a> {
     pub picture: &'a Picture,
     suppressed_ids: BTreeSet<TrackId>,
+    open_alarms: BTreeSet<(TrackId, &'static str)>,
 }
 
 impl<'a> TrackConverter<'a> {
     pub fn new(picture: &'a Picture) -> Self {
-        Self { picture, suppressed_ids: picture.annotations.list_suppressed_ids() }
+        let alarms =
+            picture.annotations.alarms.iter().filter(|it| it.acknowledgement_time.is_none());
+        let open_alarms = alarms.map(|alarm| (alarm.track, alarm.cause.get_name())).collect();
+        Self { picture, suppressed_ids: picture.annotations.list_suppressed_ids(), open_alarms }
+    }
+
+    pub fn find_mark_columns(&self, id: TrackId) -> MarkColumns<'a> {
+        let mark = self.picture.annotations.marks.find_record(id.0).map(|mark| &mark.fields);
+        let alarms = self.open_alarms.range((id, "")..).take_while(|alarm| alarm.0 == id);
+        MarkColumns {
+            mark_name: mark.map_or("", |mark| &mark.name),
+            classification: mark.map(|mark| mark.classification),
+            note: mark.map_or("", |mark| &mark.note),
+            watched: mark.is_some_and(|mark| mark.watched),
+            alarms: Vec::from_iter(alarms.map(|alarm| alarm.1)).join(" "),
+        }
     }
 
     pub fn convert_track<'t>(

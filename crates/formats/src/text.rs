@@ -51,10 +51,9 @@ impl TextFormat {
         origin: Option<TrackOrigin>,
     ) {
         bytes.push(b',');
-        let track = converter.convert_track(track, origin);
         match self {
-            Self::Json => append_value(bytes, &track),
-            Self::GeoJson => append_value(bytes, &Feature::new(converter.picture, track)),
+            Self::Json => append_value(bytes, &converter.convert_track(track, origin)),
+            Self::GeoJson => append_value(bytes, &Feature::new(converter, track, origin)),
         }
     }
 }

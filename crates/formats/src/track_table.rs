@@ -7,7 +7,7 @@ use trackmesh_types::Picture;
 use crate::json::{TrackConverter, get_scope_name};
 
 /// The name of each column, and its type in GDAL.
-const COLUMNS: [(&str, &str); 33] = [
+const COLUMNS: [(&str, &str); 38] = [
     ("cycle", "Integer64"),
     ("time", "DateTime"),
     ("scope", "String"),
@@ -41,6 +41,11 @@ const COLUMNS: [(&str, &str); 33] = [
     ("on_ground", "Integer(Boolean)"),
     ("epoch", "String"),
     ("suppressed", "Integer(Boolean)"),
+    ("mark_name", "String"),
+    ("classification", "String"),
+    ("note", "String"),
+    ("watched", "Integer(Boolean)"),
+    ("alarms", "String"),
 ];
 
 /// Returns the `.csvt` file of the table. Without it, GDAL reads the address `400E12` as a number.
@@ -71,6 +76,8 @@ impl<W: Write> TableWriter<W> {
             let possibly: Vec<_> = row.possibly.iter().map(ToString::to_string).collect();
             let identity = row.identity.unwrap_or_default();
             let [name, callsign] = [identity.name, identity.callsign].map(escape_formula);
+            let mark = converter.find_mark_columns(track.id);
+            let [mark_name, note] = [mark.mark_name, mark.note].map(escape_formula);
             self.0.serialize((
                 (picture.cycle, &time, get_scope_name(picture.scope), row.id, row.domain),
                 (row.lat, row.lon, row.alt_m, row.speed_mps, row.course_deg, row.accuracy_m),
@@ -86,6 +93,7 @@ impl<W: Write> TableWriter<W> {
                 ),
                 (possibly.join(" "), identity.distress, identity.on_ground.then_some(true), &epoch),
                 row.suppressed.then_some(true),
+                (mark_name, mark.classification, note, mark.watched.then_some(true), mark.alarms),
             ))?;
         }
         Ok(())
@@ -98,6 +106,6 @@ impl<W: Write> TableWriter<W> {
 
 /// A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
 pub(crate) fn escape_formula(text: &str) -> String {
-    let prefix = if text.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    let prefix = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
     format!("{prefix}{text}")
 }

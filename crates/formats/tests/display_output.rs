@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use trackmesh_formats::{
     asterix::{AltitudeKind, DataSource, PictureEncoder, Record, SystemTrack, decode_datagram},
     cot::EventEncoder,
+    plotter::{PlotterEncoder, PlotterFormat},
 };
 use trackmesh_types::*;
 
@@ -397,7 +398,7 @@ fn displays_get_doubt_distress_and_an_unknown_age() {
     let track = &mut picture.tracks[0];
     track.identity = Some(Identity { transponder: Some(beacon), ..Default::default() }.into());
     (track.possibly, track.observation_age_s) = ([TrackId(20)].into(), Track::UNKNOWN_AGE_S);
-    let event = encode_events(&mut EventEncoder::default(), &picture).remove(0);
+    let event = encode_events(&mut EventEncoder::default(), &picture).remove(1);
     for expected in
         ["970010808 DISTRESS PROBABLE POSSIBLY DUPLICATE", "age unknown", "possibly track 20"]
     {
@@ -408,4 +409,105 @@ fn displays_get_doubt_distress_and_an_unknown_age() {
     let special_purpose =
         [&[13, 5][..], &970_010_808u32.to_be_bytes(), &[0, 0, 0, 0, 1, 0, 2]].concat();
     assert!(datagrams.concat().windows(13).any(|bytes| bytes == special_purpose));
+}
+
+fn add_mark(picture: &mut Picture, id: u64, name: &str, classification: Classification) {
+    let fields = MarkFields {
+        name: name.into(),
+        classification,
+        note: "a<b\n\u{ffff}".into(),
+        watched: false,
+    };
+    let mark = Mark { track: TrackId(id), fields, edit_time: 0, has_stale_alarm: false, end: None };
+    picture.annotations.marks.insert_record(mark.into());
+}
+
+fn set_mmsi(track: &mut Track, mmsi: u32) {
+    let transponder = Transponder::new(TransponderId::Mmsi(mmsi), TransponderStatus::Confirmed);
+    track.identity = Some(Identity { transponder: Some(transponder), ..Default::default() }.into());
+}
+
+#[test]
+fn an_event_has_the_name_the_affiliation_and_the_note_of_its_mark_as_text() {
+    use Classification::*;
+    for (classification, letter) in
+        [(Unknown, 'u'), (Friendly, 'f'), (Neutral, 'n'), (Suspect, 's'), (Hostile, 'h')]
+    {
+        let mut picture = build_picture(Scope::Global, [10]);
+        add_mark(&mut picture, 10, "\"/><x>Måløy", classification);
+        let event = encode_events(&mut EventEncoder::default(), &picture).remove(0);
+        let event_type = format!(r#"type="a-{letter}-S""#);
+        for expected in [
+            &event_type,
+            r#"callsign="&quot;/&gt;&lt;x&gt;Måløy""#,
+            "track 10; note a&lt;b\n\u{fffd}<",
+        ] {
+            assert!(event.contains(expected), "expected {expected} in {event}");
+        }
+    }
+}
+
+#[test]
+fn an_emergency_comes_first_and_is_cancelled_ten_times() {
+    let (mut encoder, mut picture) = (EventEncoder::default(), build_unrotated_picture([10, 20]));
+    set_mmsi(&mut picture.tracks[1], 970_010_808);
+    let events = encode_events(&mut encoder, &picture);
+    assert!(events[0].contains(r#"uid="trackmesh.20-9-1-1" type="b-a-o-tbl""#), "{events:?}");
+    picture.tracks.pop();
+    let is_cancelled = |_| {
+        encode_events(&mut encoder, &picture)[0]
+            .contains(r#"uid="trackmesh.20-9-1-1" type="b-a-o-can""#)
+    };
+    assert_eq!(Vec::from_iter((0..11).map(is_cancelled)), [&[true; 10][..], &[false]].concat());
+}
+
+fn encode_sentences(encoder: &mut PlotterEncoder, picture: &Picture) -> Vec<String> {
+    let text = String::from_utf8(encoder.encode_picture(picture).concat()).unwrap();
+    text.lines().inspect(|line| assert!(line.len() <= 80, "{line}")).map(String::from).collect()
+}
+
+#[test]
+fn a_tll_target_has_its_warnings_and_its_number_is_reused_after_its_end_was_repeated() {
+    let (encoder, mut picture) =
+        (&mut PlotterEncoder::new(PlotterFormat::Tll), build_picture(PARTIAL, [10]));
+    add_mark(&mut picture, 10, "a,b*$ø and a long name", Classification::Hostile);
+    let sentence = encode_sentences(encoder, &picture).remove(0);
+    let expected = "$RATLL,01,6342.6000,N,00731.2006,W,PART HOST A?B??? AND,080042.00,T,*";
+    assert!(sentence.starts_with(expected), "{sentence}");
+    let mut list_targets = |picture: &Picture| {
+        let describe =
+            |line: &String| [1, 8].map(|index| line.split(',').nth(index).unwrap()).concat();
+        Vec::from_iter(encode_sentences(encoder, picture).iter().map(describe)).join(" ")
+    };
+    picture = build_picture(PARTIAL, [10, 20]);
+    picture.tracks[0].age_cycles = 1;
+    assert_eq!([(); 5].map(|()| list_targets(&picture)), ["01L 02T"; 5]);
+    assert_eq!(list_targets(&build_picture(PARTIAL, [20, 30])), "02T 01T");
+}
+
+#[test]
+fn ais_has_each_vessel_under_its_own_mmsi_or_a_substitute_and_repeats_its_name() {
+    use trackmesh_formats::{nmea::Framer, transponder::AisDecoder};
+    let (encoder, mut picture) =
+        (&mut PlotterEncoder::new(PlotterFormat::Ais), build_picture(Scope::Global, [10, 20, 30]));
+    set_mmsi(&mut picture.tracks[0], 257_000_001);
+    picture.tracks[2].domain = Domain::Air;
+    let mut decode_names = |picture: &Picture| {
+        let lines = Framer::default().add_bytes(
+            UnixTime(0),
+            None,
+            &encoder.encode_picture(picture).concat(),
+        );
+        let mut decoder = AisDecoder::default();
+        let messages =
+            Vec::from_iter(lines.iter().filter_map(|line| decoder.decode_line(line).unwrap()));
+        let positions = Vec::from_iter(messages.iter().filter_map(|it| Some(it.fix?.position)));
+        assert_eq!(positions, [picture.tracks[0].position; 2]);
+        let names = messages.into_iter().filter(|it| it.fix.is_none());
+        Vec::from_iter(names.map(|it| format!("{} {}", it.id, it.description.name)))
+    };
+    assert_eq!(decode_names(&picture), ["257000001 257000001", "199000002 20"]);
+    add_mark(&mut picture, 20, "Trawler", Classification::Unknown);
+    assert_eq!(decode_names(&picture), ["199000002 TRAWLER"]);
+    assert_eq!((0..30).flat_map(|_| decode_names(&picture)).count(), 2);
 }

@@ -135,9 +135,9 @@ fn csv_rows_match_the_header() {
     let expected = "cycle,time,scope,id,domain,lat,lon,alt_m,speed_mps,course_deg,accuracy_m,\
         stale,age_cycles,sources,split_from,replaces,observation_age_s,\
         mmsi,icao,name,callsign,squawk,ship_type,length_m,transponder,duplicate,offset_m,radar_squawk,\
-        possibly,distress,on_ground,epoch,suppressed\n\
+        possibly,distress,on_ground,epoch,suppressed,mark_name,classification,note,watched,alarms\n\
         1800000042,2027-01-15T08:00:40Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
-        true,2,17/1/4012 230/2/77,5,,3,,,,,,,,,,,,,,,00000000000000ab,\n";
+        true,2,17/1/4012 230/2/77,5,,3,,,,,,,,,,,,,,,00000000000000ab,,,,,,\n";
     assert_eq!(String::from_utf8(bytes).unwrap(), expected);
 }
 

@@ -25,7 +25,7 @@ impl FromStr for Endpoint {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let format_error = || format!("{text:?} is not udp://HOST:PORT or tcp://HOST:PORT");
+        let format_error = || format!("{text:?} is not udp://, tcp:// or tls:// with HOST:PORT");
         let lowercase_text = text.to_lowercase();
         let (create_endpoint, address): (fn(_) -> _, _) = match lowercase_text.split_once("://") {
             Some(("udp", address)) => (Self::Udp, address),

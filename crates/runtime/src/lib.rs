@@ -22,4 +22,5 @@ pub mod sender;
 mod settings;
 pub mod socket;
 mod status_log;
+pub mod tls_client;
 pub mod unit_keys;

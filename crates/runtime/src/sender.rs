@@ -1,4 +1,4 @@
-//! Sends paced messages to a display, over UDP or a TCP connection that is opened on demand.
+//! Sends paced messages to a display, over UDP or a TCP or TLS connection that is opened on demand.
 
 use std::{
     io::{self, Write},
@@ -13,9 +13,15 @@ use nix::{
     libc,
     sys::socket::{MsgFlags, recv},
 };
+use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
 
-use crate::{clock, endpoint::Endpoint, log_limit::LogLimit};
+use crate::{
+    clock,
+    endpoint::Endpoint,
+    log_limit::LogLimit,
+    tls_client::{self, TlsClient},
+};
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
 const TCP_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,13 +46,29 @@ pub struct MessageSender {
     endpoint: Endpoint,
     rate_bit_s: Option<f64>,
     multicast: MulticastOptions,
+    tls: Option<TlsClient>,
     socket: Option<Socket>,
+    /// That of `socket`.
+    session: Option<ClientConnection>,
     log_limit: LogLimit,
 }
 
 impl MessageSender {
     pub fn new(endpoint: Endpoint, rate_bit_s: Option<f64>, multicast: MulticastOptions) -> Self {
-        Self { endpoint, rate_bit_s, multicast, socket: None, log_limit: LogLimit::default() }
+        Self {
+            endpoint,
+            rate_bit_s,
+            multicast,
+            tls: None,
+            socket: None,
+            session: None,
+            log_limit: LogLimit::default(),
+        }
+    }
+
+    /// Secures each later TCP connection.
+    pub fn set_tls_client(&mut self, client: TlsClient) {
+        self.tls = Some(client);
     }
 
     /// Blocks until a TCP display has acknowledged every message, or its connection has failed.
@@ -82,20 +104,34 @@ impl MessageSender {
 
     fn write_messages(&mut self, encode: impl FnOnce(bool) -> Vec<Vec<u8>>) -> io::Result<()> {
         // A TAK server sends its other traffic back, and would stall if nobody read it.
-        let open_socket = self.socket.take().filter(|socket| {
+        let open_socket = self.socket.take();
+        if let (Some(socket), Some(session)) = (&open_socket, &mut self.session) {
+            tls_client::discard_input(session, socket)?;
+        }
+        let open_socket = open_socket.filter(|socket| {
             matches!(self.endpoint, Endpoint::Udp(_))
+                || self.tls.is_some()
                 || recv(socket.as_raw_fd(), &mut vec![0; DISCARD_BYTES], MsgFlags::MSG_DONTWAIT)
                     .map_or_else(|error| error == Errno::EAGAIN, |byte_count| byte_count > 0)
         });
         let is_new = open_socket.is_none();
         let mut socket = open_socket.map_or_else(|| self.open_socket(), Ok)?;
+        if let Some(client) = self.tls.as_ref().filter(|_| is_new) {
+            self.session = Some(client.open_session(&socket)?);
+        }
         let messages = encode(is_new);
         let rate_bit_s = self.select_rate_bit_s(&messages);
         let mut due_time = Instant::now();
         for message in &messages {
             match self.endpoint {
                 Endpoint::Udp(address) => socket.send_to(message, &address.into()).map(drop)?,
-                Endpoint::Tcp(_) => socket.write_all(message)?,
+                Endpoint::Tcp(_) => match &mut self.session {
+                    None => socket.write_all(message)?,
+                    Some(session) => {
+                        let mut stream = rustls::Stream::new(session, &mut socket);
+                        stream.write_all(message).and_then(|()| stream.flush())?;
+                    }
+                },
             }
             due_time += Duration::from_secs_f64(message.len() as f64 * 8.0 / rate_bit_s);
             let delay = due_time.saturating_duration_since(Instant::now());
@@ -137,6 +173,7 @@ impl MessageSender {
                 // Otherwise the kernel queues pictures through an outage, and delivers them late.
                 socket.set_tcp_user_timeout(Some(TCP_ACKNOWLEDGEMENT_TIMEOUT))?;
                 socket.set_write_timeout(Some(TCP_TIMEOUT))?;
+                socket.set_read_timeout(Some(TCP_TIMEOUT))?;
                 Ok(socket)
             }
         }
@@ -162,6 +199,52 @@ mod tests {
     use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
     use super::*;
+
+    /// Returns the outcome of two batches, and what a server that demands a certificate has read.
+    fn send_over_tls(server_name: &str, has_certificate: bool) -> (bool, Option<[u8; 4]>) {
+        use rustls::{RootCertStore, ServerConfig, ServerConnection, server::WebPkiClientVerifier};
+        let directory = tempfile::tempdir().unwrap();
+        let [server, client] = ["server", "client"].map(|name| {
+            let issued = rcgen::generate_simple_self_signed([name.to_owned()]).unwrap();
+            let (path, key) = (directory.path().join(name), issued.signing_key);
+            std::fs::write(&path, issued.cert.pem() + &key.serialize_pem()).unwrap();
+            (path, issued.cert.der().clone(), key)
+        });
+        let mut roots = RootCertStore::empty();
+        roots.add(client.1).unwrap();
+        let provider = trackmesh_api::create_crypto_provider();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+        let config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_client_cert_verifier(verifier.build().unwrap())
+            .with_single_cert(vec![server.1], server.2.serialize_der().try_into().unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let multicast = MulticastOptions { ttl: 1, interface: None };
+        let mut sender =
+            MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), None, multicast);
+        let identity = has_certificate.then_some([&client.0; 2]);
+        sender.set_tls_client(TlsClient::new(server_name, &server.0, identity).unwrap());
+        let (signal, first_batch) = std::sync::mpsc::channel();
+        let reader = thread::spawn(move || {
+            let session = ServerConnection::new(config.unwrap().into()).unwrap();
+            let mut stream = rustls::StreamOwned::new(session, listener.accept().unwrap().0);
+            let mut received = [0; 4];
+            stream.read_exact(&mut received[..2]).and_then(|()| stream.write_all(b"echo")).ok()?;
+            signal.send(()).unwrap();
+            stream.read_exact(&mut received[2..]).ok().map(|()| received)
+        });
+        let is_first_sent = sender.send_messages(|_| vec![b"ab".into()]);
+        let _ = first_batch.recv();
+        (is_first_sent && sender.send_messages(|_| vec![b"cd".into()]), reader.join().unwrap())
+    }
+
+    #[test]
+    fn tls_needs_the_name_of_the_server_and_the_certificate_of_the_client() {
+        assert_eq!(send_over_tls("server", true), (true, Some(*b"abcd")));
+        assert_eq!(send_over_tls("other", true), (false, None));
+        assert_eq!(send_over_tls("server", false), (false, None));
+    }
 
     #[test]
     fn a_refused_connection_is_a_failure() {

@@ -126,8 +126,15 @@ fn corrections_take_effect_in_the_exports_and_are_undone() {
     let id = track["id"].as_str().unwrap();
     let find_track = || fetch_tracks()?.into_iter().find(|track| track["id"] == id);
 
+    let mark = format!("mark {id} run --token-file write.token --name =Trawler");
+    wait_until("the track is marked", || run(&mark).ok());
     let dropped = save(&format!("drop {id}"));
     wait_until("the track is suppressed", || find_track().filter(|it| it["suppressed"] == true));
+    for selection in [String::new(), format!("--id {id}")] {
+        let table =
+            wait_until("an export is complete", || run(&format!("export run {selection}")).ok());
+        assert!(table.contains(",true,'=Trawler,unknown,,,\n"), "{table}");
+    }
     assert!(save("list").contains(&format!("drop {id}  active")));
     let (code, message) = correct(&format!("drop {id}")).unwrap_err();
     assert!(code == Some(2) && message.contains("undo correction"), "{message}");

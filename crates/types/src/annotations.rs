@@ -67,6 +67,18 @@ impl Annotations {
         cropped
     }
 
+    /// Returns the mark, the open alarms and the drop of track `id`, or `None` if it has none of them.
+    pub fn select_track(&self, id: TrackId) -> Option<Self> {
+        let mut own = Self { revision: self.revision, ..Self::default() };
+        let alarms =
+            self.alarms.iter().filter(|it| it.track == id && it.acknowledgement_time.is_none());
+        let drops = self.corrections.iter().filter(|it| it.find_dropped_track() == Some(id));
+        self.marks.find_record(id.0).into_iter().for_each(|it| own.marks.insert_record(it.clone()));
+        alarms.for_each(|&alarm| own.alarms.insert_record(alarm));
+        drops.for_each(|it| own.corrections.insert_record(it.clone()));
+        (own.marks.len() + own.alarms.len() + own.corrections.len() > 0).then_some(own)
+    }
+
     /// Returns the tracks that officers have dropped.
     pub fn list_suppressed_ids(&self) -> BTreeSet<TrackId> {
         self.corrections.iter().filter_map(|correction| correction.find_dropped_track()).collect()
@@ -202,6 +214,19 @@ pub enum AlarmCause {
         beacon: UnlocatedBeacon,
         is_ongoing: bool,
     },
+}
+
+impl AlarmCause {
+    /// Returns the name that clients read.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Entry { .. } => "entry",
+            Self::Stale => "stale",
+            Self::Ended => "ended",
+            Self::Distress { .. } => "distress",
+            Self::UnlocatedDistress { .. } => "unlocated_distress",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

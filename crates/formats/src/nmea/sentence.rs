@@ -144,6 +144,14 @@ pub fn parse_sentence(line: &[u8]) -> Result<Sentence, NmeaError> {
     }
 }
 
+fn compute_checksum(body: &[u8]) -> u8 {
+    body.iter().fold(0, |sum, byte| sum ^ byte)
+}
+
+pub(crate) fn format_sentence(start: char, body: &str) -> String {
+    format!("{start}{body}*{:02X}\r\n", compute_checksum(body.as_bytes()))
+}
+
 /// Returns the bytes between the start character and the checksum, which is optional.
 fn check_framing(line: &[u8]) -> Result<&[u8], NmeaError> {
     let (_, text) = split_line(line).ok_or(NmeaError::Framing)?;
@@ -154,7 +162,7 @@ fn check_framing(line: &[u8]) -> Result<&[u8], NmeaError> {
     let [Some(high), Some(low)] = [high, low].map(|&digit| char::from(digit).to_digit(16)) else {
         return Err(NmeaError::Framing);
     };
-    let (stated, computed) = ((high << 4 | low) as u8, body.iter().fold(0, |sum, byte| sum ^ byte));
+    let (stated, computed) = ((high << 4 | low) as u8, compute_checksum(body));
     if stated == computed { Ok(body) } else { Err(NmeaError::Checksum { stated, computed }) }
 }
 

@@ -1,9 +1,9 @@
-//! Writes what a receiver would, for the generator of a scenario.
+//! Writes what a receiver would, for a plotter and for the generator of a scenario.
 
-use trackmesh_types::{Description, Fix, GeoPoint, SelfReport, TransponderId};
+use trackmesh_types::{Description, Distress, Fix, GeoPoint, SelfReport, TransponderId};
 
 use super::{base_station::*, format::TransponderFormat};
-use crate::nmea::KNOT_MPS;
+use crate::nmea::{KNOT_MPS, format_sentence};
 
 /// Keeps a sentence within the 82 characters of NMEA 0183.
 const MAX_PAYLOAD_LENGTH: usize = 60;
@@ -50,7 +50,12 @@ fn encode_position_report(mmsi: u32, fix: &Fix) -> Vec<bool> {
             let [speed, course] = [knots, degrees].map(|value| (value * 10.0).round() as i64);
             (speed.min(NO_SPEED - 1), course % NO_COURSE)
         });
-    let header = [(1, 6), (0, 2), (mmsi.into(), 30), (0, 4), (NO_TURN_RATE, 8)];
+    let status = match fix.distress {
+        None => 0,
+        Some(Distress::Active) => 14,
+        Some(Distress::Test) => 15,
+    };
+    let header = [(1, 6), (0, 2), (mmsi.into(), 30), (status, 4), (NO_TURN_RATE, 8)];
     let motion = [(speed, 10), (1, 1), (lon, 28), (lat, 27), (course, 12)];
     join_bits(&[&header[..], &motion, &[(NO_HEADING, 9), (NO_TIME_STAMP, 6), (0, 25)]].concat())
 }
@@ -85,7 +90,7 @@ fn encode_sentences(bits: &[bool]) -> String {
         let payload: String = part.chunks(6).map(encode_character).collect();
         let (id, fill_count) = (if count > 1 { "1" } else { "" }, 6 * payload.len() - part.len());
         let body = format!("AIVDM,{count},{number},{id},A,{payload},{fill_count}");
-        format!("!{body}*{:02X}\r\n", body.bytes().fold(0, |sum, byte| sum ^ byte))
+        format_sentence('!', &body)
     };
     parts.zip(1..).map(encode_sentence).collect()
 }

@@ -1,10 +1,11 @@
 //! Follows one track through a chain of encoded pictures, decoding one block of each.
 
-use trackmesh_types::{Cycle, EndReason, Track, TrackId};
+use trackmesh_types::{Annotations, Cycle, EndReason, Track, TrackId};
 
 use super::{
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
+    optional::read_annotations_section,
     sections::Sections,
 };
 use crate::{DecodeError, bits::BitReader};
@@ -16,11 +17,19 @@ pub struct TrackCursor {
     /// The track and its index in the picture of `cycle`.
     position: Option<(usize, Track)>,
     block: Block,
+    /// Those of the whole picture of `cycle`.
+    pub annotations: Annotations,
 }
 
 impl TrackCursor {
     pub fn new(id: TrackId) -> Self {
-        Self { id, cycle: None, position: None, block: Block::default() }
+        Self {
+            id,
+            cycle: None,
+            position: None,
+            block: Block::default(),
+            annotations: Annotations::default(),
+        }
     }
 
     /// Returns the track in the last picture, if that holds it.
@@ -42,17 +51,21 @@ impl TrackCursor {
             return Err(DecodeError::InvalidField("base cycle"));
         }
         self.cycle = Some(header.cycle);
+        // The radars, and then the blocks.
+        let section_count = 1 + track_edit.count_items().div_ceil(TRACKS_PER_BLOCK);
+        let list_sections = (0..section_count).map(|_| sections.take_section());
+        let (list_sections, version) =
+            (list_sections.collect::<Result<Vec<_>, _>>()?, sections.version);
+        let base_annotations = header.base_cycle.map(|_| std::mem::take(&mut self.annotations));
+        self.annotations =
+            read_annotations_section(sections, &base_annotations.unwrap_or_default())?;
         let kept = base.and_then(|(index, base)| Some((track_edit.map_base_index(index)?, base)));
         let find_inserted =
             || Some((track_edit.find_inserted_index(self.id.0)?, create_blank_track(self.id)));
         if let Some((index, mut track)) = kept.or_else(find_inserted) {
             let (block_index, row) = (index / TRACKS_PER_BLOCK, index % TRACKS_PER_BLOCK);
-            // Skips the radars and the earlier blocks.
-            for _ in 0..=block_index {
-                sections.take_section()?;
-            }
             let track_count = (track_edit.count_items() - (index - row)).min(TRACKS_PER_BLOCK);
-            self.block.parse(sections.take_section()?, track_count, sections.version)?;
+            self.block.parse(list_sections[1 + block_index], track_count, version)?;
             (0..row).for_each(|_| self.block.skip_track());
             self.block.update_track(&mut track, header.count_elapsed_cycles())?;
             self.position = Some((index, track));

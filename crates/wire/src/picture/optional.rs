@@ -122,6 +122,20 @@ pub fn read_optional_sections(
     Ok(())
 }
 
+/// Like `read_optional_sections`, for the annotations alone.
+pub fn read_annotations_section(
+    mut sections: Sections,
+    base: &Annotations,
+) -> Result<Annotations, DecodeError> {
+    let tagged = if sections.version == Version::One {
+        Vec::new()
+    } else {
+        sections.take_tagged_sections()?
+    };
+    let section = tagged.into_iter().find(|&(tag, _)| tag == ANNOTATIONS_TAG);
+    section.map_or(Ok(Annotations::default()), |(_, bytes)| read_annotations(bytes, base))
+}
+
 fn write_ending(writer: &mut BitWriter, picture: &Picture) {
     writer.write_exp_golomb(picture.ending.len() as u64);
     let mut previous_id = 0;
