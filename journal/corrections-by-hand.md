@@ -46,3 +46,17 @@ A drop lapses for the same reason when its track begins to transmit.
 
 **Wrong guess:** that two single sources 390 m apart stay two in the test sector. In open sea the associator merges them,
 so the first tests of a merge asserted nothing. They use 700 m.
+
+## Time to the effect
+
+`npm run bench:corrections` in `web`, on real processes, in seconds from the request until the client sees the effect. The 200 tracks ran on a
+busy host, and `reference` and `scale` three times each on 32 cores, at 6762a70e. No effect came later than 3 cycles after its request.
+
+| tracks | API: split | its undo, a merge | API: drop, or its undo | command: split | console: split |
+|---|---|---|---|---|---|
+| 200 | 1.4–1.8 | 1.3–1.9 | 0.04–1.0 | 1.2–2.1 | 1.2–2.1 |
+| 20,000 | 1.0–1.8 | 1.0–1.6 | 0.1–0.9 | 1.6–2.1 | 1.4–2.1 |
+| 100,000 | 1.2–1.3 | 1.3–2.0 | 0.1–0.8 | 1.3–2.0 | 2.9 and 6.8, without a GPU |
+
+Three of the six rounds at 100,000 tracks failed, in the two runs whose processors waited 255 and 388 s for their host: one request got 504, and
+two splits were saved and were not active 10 s later. Whether those had lapsed or were late was not traced.

@@ -57,7 +57,7 @@ def start_fleet(deployment: Deployment) -> Json:
         lambda picture: picture["scope"] == "global" and len(picture["tracks"]) == 2,
     )
     [track] = TRAWLER.find_tracks(picture, 50)
-    fields = ["--name", NAME, "--classification", "hostile", "--note", NOTE]
+    fields = ["--name", NAME, "--class", "hostile", "--note", NOTE]
     command = ["mark", track["id"], get_url(ROOT), "--token-file", "write.token", *fields]
     subprocess.check_call([deployment.binary, *command], cwd=deployment.directory)
     return track
