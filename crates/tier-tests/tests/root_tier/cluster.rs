@@ -390,6 +390,8 @@ impl Cluster {
             generate_sample_picture(base.as_deref(), cycle, self.track_count, self.rng.random());
         let previous = base.map(|base| base.annotations.clone()).unwrap_or_default();
         picture.annotations = generate_sample_annotations(&previous, cycle);
+        // The slow links of these tests are sized for entries without corrections.
+        picture.annotations.corrections = Default::default();
         if replica.propose(self.now, Arc::new(picture)).is_ok() {
             station.proposed_cycle = Some(cycle);
         }
