@@ -913,6 +913,12 @@ components:
           description: In a request, the revision that the zone must have, or 0 if it must not exist.
         name: { type: string, minLength: 1, maxLength: 64 }
         kind: { type: string, enum: [alarm, mask] }
+        trigger:
+          enum: [closest_approach, loitering, rendezvous, going_dark, false_position, dwell, watch_list]
+          description: What an alarm zone reports in place of entries. See alerts.md.
+        distance_m: { type: integer, minimum: 1, maximum: 20000 }
+        duration_s: { type: integer, minimum: 1, maximum: 86400 }
+        addresses: { type: array, items: { type: string }, maxItems: 1000 }
         vertices: { type: array, items: { $ref: "#/components/schemas/Vertex" }, minItems: 3, maxItems: 100 }
         domain: { type: [string, "null"], enum: [surface, air, null] }
         min_speed_mps: { type: [number, "null"], minimum: 0 }
@@ -923,9 +929,10 @@ components:
       required: [id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time]
       properties:
         id: { type: integer, description: A later alarm has a larger ID. }
-        cause: { type: string, enum: [entry, stale, ended, distress, unlocated_distress] }
+        cause: { type: string, enum: [entry, stale, ended, distress, unlocated_distress, closest_approach, loitering, rendezvous, going_dark, false_position, dwell, watch_list] }
+        other: { $ref: "#/components/schemas/TrackId" }
         signal: { enum: [sart, man_overboard, epirb, unlawful_interference, radio_failure, emergency] }
-        zone: { type: [integer, "null"], description: The zone of an entry. }
+        zone: { type: [integer, "null"], description: The zone of an entry or a trigger. }
         mmsi: { type: string, description: The beacon of an unlocated_distress. That alone has no track and no sighting. }
         receiver: { type: integer, description: A node that heard that beacon. }
         track: { oneOf: [{ $ref: "#/components/schemas/TrackId" }, { type: "null" }] }

@@ -303,6 +303,20 @@ void test("a split, a merge and a drop show on the other console, which undoes t
   await getPanel(tablet, "Corrections").getByLabel("Close").click();
 });
 
+void test("a zone with a trigger is drawn on one console, and its alarms show on the other", async () => {
+  await typeZone(desktop, "New alarm zone", "Roads", SECTOR_CORNERS);
+  await desktop.getByLabel("Reports").selectOption("dwell");
+  await desktop.getByLabel("For seconds").fill("2");
+  await saveForm(desktop);
+  const zone = (await fetchAnnotations()).zones.find(({ name }) => name === "Roads");
+  assert.deepEqual([zone?.trigger, zone?.duration_s], ["dwell", 2]);
+  await tablet.getByText("is staying in Roads").first().waitFor();
+  await pressButton(desktop, "Edit Roads");
+  await pressButton(desktop, "Delete");
+  await sendChange(desktop, "Really delete");
+  await waitUntil(() => isFormClosed(desktop));
+});
+
 void test("a mask hides and counts the unmarked ships, and deletes nothing", async () => {
   const countShipPixels = () => browser.countPixels(desktop, COLOR.surface);
   await desktop.evaluate(() => (location.hash = "at=-19.955,180&scale=25&hide=air"));

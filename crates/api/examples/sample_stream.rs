@@ -29,6 +29,18 @@ fn main() -> Result<(), Box<dyn Error>> {
             let beacon = UnlocatedBeacon { mmsi: 972_000_001, receiver: NodeId(300) };
             let cause = AlarmCause::UnlocatedDistress { beacon, is_ongoing: true };
             picture.annotations.alarms.insert_record(Alarm { id: (1 << 40) + 1, cause, ..alarm });
+            let kind = AlertKind::ALL[cycle.0 as usize % AlertKind::ALL.len()];
+            let other = Some(track).filter(|_| cycle.0.is_multiple_of(2));
+            let cause = AlarmCause::Alert { zone: 1 << 41, kind, other };
+            picture.annotations.alarms.insert_record(Alarm { id: (1 << 40) + 2, cause, ..alarm });
+            let addresses = [TransponderId::Mmsi(2_570_001), TransponderId::Icao(0xA2D6)];
+            let addresses =
+                addresses.into_iter().filter(|_| kind == AlertKind::WatchList).collect();
+            let mut zone =
+                Zone::clone(picture.annotations.zones.first().ok_or("the sample has no zone")?);
+            (zone.id, zone.fields.kind) =
+                (1 << 41, ZoneKind::Alert(AlertRule { addresses, ..AlertRule::new(kind) }));
+            picture.annotations.zones.insert_record(zone.into());
         }
         let cursor = Some(Cursor::from_first_picture(PictureId::from_picture(&picture)));
         let changes = Changes { cursor, ..Changes::from_picture(&picture) };

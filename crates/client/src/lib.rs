@@ -23,6 +23,7 @@ mod load;
 mod mailbox;
 mod marks;
 mod query;
+mod webhook;
 
 pub use client::Client;
 pub use config::ClientConfig;
@@ -32,5 +33,6 @@ pub use load::{LoadGenerator, LoadResult, LoadStream};
 pub use mailbox::Update;
 pub use marks::MarkResult;
 pub use query::NodeClient;
-pub use reqwest::Method;
+pub use reqwest::{Method, Url};
 pub use trackmesh_wire::stream::Announcement;
+pub use webhook::Webhook;

@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Alarm, AlarmCause, Cycle, DistressSignal, Domain, EndedTrack, FixedPoint, GeoPoint, Mark,
-    MarkFields, Picture, Sighting, TransponderId, UnlocatedBeacon, Zone, ZoneFields, ZoneFilter,
-    ZoneKind, convert_to_cm_s,
+    Alarm, AlarmCause, AlertKind, AlertRule, Cycle, DistressSignal, Domain, EndedTrack, FixedPoint,
+    GeoPoint, Mark, MarkFields, Picture, Sighting, TransponderId, UnlocatedBeacon, Zone,
+    ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
 };
 
 use crate::{
     correction_json::CorrectionJson,
+    identity_json::IdentityJson,
     json::{EndJson, IdText, get_scope_name},
 };
 
@@ -98,6 +99,21 @@ fn convert_to_mps(speed_cm_s: u32) -> f64 {
     f64::from(speed_cm_s) / 100.0
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KindJson {
+    Alarm,
+    Mask,
+}
+
+/// An MMSI has at least seven digits, also without its leading zeros.
+fn parse_address(text: &str) -> Result<TransponderId, String> {
+    match text.trim().len() {
+        ..=6 => TransponderId::parse_icao(text),
+        _ => TransponderId::parse_mmsi(text),
+    }
+}
+
 /// A zone as it is read, and as it is written back.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -105,7 +121,16 @@ pub struct ZoneJson {
     pub id: Option<u64>,
     pub revision: Option<u64>,
     name: String,
-    kind: ZoneKind,
+    kind: KindJson,
+    /// Absent for a zone that reports entries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trigger: Option<AlertKind>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    distance_m: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    duration_s: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    addresses: Vec<String>,
     vertices: Vec<PositionJson>,
     domain: Option<Domain>,
     min_speed_mps: Option<f64>,
@@ -117,11 +142,20 @@ pub struct ZoneJson {
 impl ZoneJson {
     fn new(zone: &Zone) -> Self {
         let ZoneFields { name, kind, vertices, filter } = &zone.fields;
+        let rule = if let ZoneKind::Alert(rule) = kind { Some(rule) } else { None };
         Self {
             id: Some(zone.id),
             revision: Some(zone.revision),
             name: name.clone(),
-            kind: *kind,
+            kind: if *kind == ZoneKind::Mask { KindJson::Mask } else { KindJson::Alarm },
+            trigger: rule.map(|rule| rule.kind),
+            distance_m: rule.and_then(|rule| rule.distance_m),
+            duration_s: rule.and_then(|rule| rule.duration_s),
+            addresses: rule
+                .iter()
+                .flat_map(|rule| &rule.addresses)
+                .map(ToString::to_string)
+                .collect(),
             vertices: vertices.iter().map(|&vertex| vertex.into()).collect(),
             domain: filter.domain,
             min_speed_mps: filter.min_speed_cm_s.map(convert_to_mps),
@@ -151,7 +185,30 @@ impl ZoneJson {
             max_speed_cm_s: convert_speed("max_speed_mps", self.max_speed_mps)?,
             not_transmitting: self.not_transmitting,
         };
-        Ok(ZoneFields { name: self.name.trim().into(), kind: self.kind, vertices, filter })
+        Ok(ZoneFields { name: self.name.trim().into(), kind: self.to_kind()?, vertices, filter })
+    }
+
+    fn to_kind(&self) -> Result<ZoneKind, String> {
+        let has_limits =
+            self.distance_m.or(self.duration_s).is_some() || !self.addresses.is_empty();
+        match (self.kind, self.trigger.map(AlertRule::new)) {
+            (_, None) if has_limits => {
+                Err("distance_m, duration_s and addresses need a trigger".into())
+            }
+            (KindJson::Alarm, None) => Ok(ZoneKind::Alarm),
+            (KindJson::Mask, None) => Ok(ZoneKind::Mask),
+            (KindJson::Mask, Some(_)) => Err("a mask takes no trigger".into()),
+            (KindJson::Alarm, Some(default)) => Ok(ZoneKind::Alert(AlertRule {
+                distance_m: self.distance_m.or(default.distance_m),
+                duration_s: self.duration_s.or(default.duration_s),
+                addresses: self
+                    .addresses
+                    .iter()
+                    .map(|text| parse_address(text))
+                    .collect::<Result<_, _>>()?,
+                ..default
+            })),
+        }
     }
 }
 
@@ -165,6 +222,8 @@ struct AlarmJson {
     #[serde(flatten)]
     beacon: Option<BeaconJson>,
     track: Option<IdText>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    other: Option<IdText>,
     time: i64,
     sighting: Option<SightingJson>,
     overflow_count: u32,
@@ -181,23 +240,27 @@ impl AlarmJson {
     fn new(alarm: &Alarm) -> Self {
         let Alarm { id, track, time, sighting, overflow_count, acknowledgement_time, .. } = *alarm;
         let mut beacon = None;
-        let (zone, signal) = match alarm.cause {
-            AlarmCause::Entry { zone } => (Some(zone), None),
-            AlarmCause::Stale | AlarmCause::Ended => (None, None),
-            AlarmCause::Distress { signal, .. } => (None, Some(signal)),
+        let signal = match alarm.cause {
+            AlarmCause::Distress { signal, .. } => Some(signal),
             AlarmCause::UnlocatedDistress {
                 beacon: UnlocatedBeacon { mmsi, receiver }, ..
             } => {
                 let id = TransponderId::Mmsi(mmsi);
                 beacon = Some(BeaconJson { mmsi: id.to_string(), receiver: receiver.0 });
-                (None, Some(DistressSignal::from_address(id)))
+                Some(DistressSignal::from_address(id))
             }
+            _ => None,
         };
         let (track, sighting) = beacon.is_none().then(|| (IdText(track), sighting.into())).unzip();
         Self {
             id,
             cause: alarm.cause.get_name(),
-            zone,
+            zone: alarm.cause.get_zone(),
+            other: if let AlarmCause::Alert { other, .. } = alarm.cause {
+                other.map(IdText)
+            } else {
+                None
+            },
             signal,
             beacon,
             track,
@@ -207,4 +270,18 @@ impl AlarmJson {
             acknowledgement_time,
         }
     }
+}
+
+/// Returns `alarm` of `picture`, with the names that a receiver without the picture needs.
+pub fn build_notification(picture: &Picture, alarm: &Alarm) -> serde_json::Value {
+    let zone = alarm.cause.get_zone().and_then(|id| picture.annotations.zones.find_record(id));
+    let track = picture.find_track(alarm.track);
+    let mark = picture.annotations.marks.find_record(alarm.track.0);
+    serde_json::json!({
+        "alarm": AlarmJson::new(alarm),
+        "cycle": picture.cycle,
+        "zone_name": zone.map(|zone| &zone.fields.name),
+        "mark": mark.map(|mark| &mark.fields),
+        "identity": track.and_then(|track| track.identity.as_deref()).map(IdentityJson::from),
+    })
 }

@@ -13,7 +13,9 @@ const CYCLE_COUNT: u64 = 200;
 /// The name, the counts of marks, zones and vertices, and the radius of a zone in degrees.
 type Load = (&'static str, usize, u64, usize, f64);
 
-const LOADS: [Load; 4] = [
+const ALERT_LOAD: Load = ("6 zones over the sector, one for each trigger", 0, 6, 8, 0.7);
+const LOADS: [Load; 5] = [
+    ALERT_LOAD,
     ("none", 0, 0, 0, 0.0),
     ("50 marks, 10 zones of 8 vertices", 50, 10, 8, 0.05),
     ("1,000 marks, 64 zones of 100 vertices", 1000, 64, 100, 0.05),
@@ -27,7 +29,8 @@ fn measure_time<T>(times: &mut Vec<Duration>, action: impl FnOnce() -> T) -> T {
     result
 }
 
-fn add_annotations(picture: &mut Picture, (_, mark_count, zone_count, vertex_count, radius): Load) {
+fn add_annotations(picture: &mut Picture, load: Load) {
+    let (_, mark_count, zone_count, vertex_count, radius) = load;
     let annotations = &mut picture.annotations;
     for track in picture.tracks.iter().step_by(17).take(mark_count) {
         let (name, note) = (format!("Contact {}", track.id), "n".repeat(60));
@@ -46,8 +49,11 @@ fn add_annotations(picture: &mut Picture, (_, mark_count, zone_count, vertex_cou
         };
         let (vertices, filter) =
             ((0..vertex_count).map(locate_vertex).collect(), Default::default());
-        let fields =
-            ZoneFields { name: format!("Zone {id}"), kind: ZoneKind::Alarm, vertices, filter };
+        let kind = match load == ALERT_LOAD {
+            true => ZoneKind::Alert(AlertRule::new(AlertKind::ALL[id as usize])),
+            false => ZoneKind::Alarm,
+        };
+        let fields = ZoneFields { name: format!("Zone {id}"), kind, vertices, filter };
         let revision = annotations.advance_revision(picture.cycle);
         annotations.zones.insert_record(Arc::new(Zone { id, revision, fields, bit_index: None }));
     }

@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Write},
     net::TcpStream,
@@ -190,4 +191,104 @@ fn find_and_export_give_the_saved_track_of_an_mmsi_and_of_a_circle() {
         let (code, message) = run(arguments).unwrap_err();
         assert!(code == Some(2) && message.contains(cause), "{message}");
     }
+}
+
+/// Answers one request with `status`, and returns its body.
+fn answer_webhook(listener: &std::net::TcpListener, status: u16) -> Value {
+    use std::io::{BufRead, BufReader, Read, Write};
+    let stream = listener.accept().expect("the webhook gets a request").0;
+    let mut reader = BufReader::new(&stream);
+    let header = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let lengths = header.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut body = vec![0; lengths.max().unwrap()];
+    reader.read_exact(&mut body).unwrap();
+    write!(&stream, "HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n").unwrap();
+    serde_json::from_slice(&body).unwrap()
+}
+
+#[test]
+fn a_webhook_gets_each_alarm_after_a_refusal_and_after_the_loss_of_the_leader_and_of_notify() {
+    use nix::{
+        sys::signal::{Signal, kill},
+        unistd::Pid,
+    };
+    use trackmesh_client::{ClientConfig, Method, NodeClient};
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "
+        roots = [{ position_km = [0, 0] }, { position_km = [2, 0] }, { position_km = [4, 0] }]
+        radars = [{ kind = 'boat', count = 2, area_km = [0, 0, 4, 4], speed_mps = [0, 1] }]
+        targets = [{ domain = 'surface', count = 60, area_km = [0, 0, 4, 4], speed_mps = [1, 2] }]";
+    fs::write(directory.path().join("three.toml"), scenario).unwrap();
+    let _launcher = Program::start(directory.path(), "up three.toml --forever --out run");
+    let read_json = |name: &str| {
+        wait_until(name, || {
+            serde_json::from_slice::<Value>(&fs::read(directory.path().join(name)).ok()?).ok()
+        })
+    };
+    let nodes = read_json("run/nodes.json")["nodes"].as_array().unwrap().clone();
+    let roots = Vec::from_iter(nodes.iter().filter(|node| node["role"] == "root"));
+    let token = read_json("run/launch.json")["api_write_token"].as_str().map(String::from);
+    let connect = |roots: &[&Value]| {
+        let base_urls = roots.iter().map(|root| root["api"].as_str().unwrap().to_owned()).collect();
+        let config = ClientConfig { base_urls, token: token.clone(), ..Default::default() };
+        NodeClient::new(&config, std::time::Duration::from_secs(10)).unwrap()
+    };
+    let client = connect(&roots);
+    let send = |method: Method, path: &str, body: Option<Value>| {
+        wait_until(path, || client.send_json(method.clone(), path, body.clone()).ok())
+    };
+    let list_alarm_ids = || {
+        let alarms = send(Method::GET, "/v1/annotations", None)["alarms"].take();
+        Vec::from_iter(alarms.as_array().unwrap().iter().map(|alarm| alarm["id"].as_u64().unwrap()))
+    };
+    let raise_alarms = |zone: u64| {
+        let vertices = [[62, 3], [62, 5], [64, 5], [64, 3]]
+            .map(|[lat, lon]| serde_json::json!({"lat": lat, "lon": lon}));
+        let body = serde_json::json!({"name": "<b>", "kind": "alarm", "trigger": "dwell", "duration_s": 1, "vertices": vertices});
+        let old_count = list_alarm_ids().len();
+        send(Method::PUT, &format!("/v1/zones/{zone}"), Some(body));
+        wait_until("the zone raises alarms", || {
+            Some(list_alarm_ids()).filter(|ids| ids.len() > old_count + 50)
+        })
+    };
+    let mut expected_ids = BTreeSet::from_iter(raise_alarms(1));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let timeout = nix::sys::time::TimeVal::new(120, 0);
+    nix::sys::socket::setsockopt(&listener, nix::sys::socket::sockopt::ReceiveTimeout, &timeout)
+        .unwrap();
+    let command = format!(
+        "notify run --to http://{}/ --state-file state.json",
+        listener.local_addr().unwrap()
+    );
+    let notifier = Program::start(directory.path(), &command);
+    let refused = answer_webhook(&listener, 503);
+    assert_eq!(answer_webhook(&listener, 200), refused);
+    assert_eq!([&refused["alarm"]["cause"], &refused["zone_name"]], ["dwell", "<b>"]);
+    expected_ids.remove(&refused["alarm"]["id"].as_u64().unwrap());
+    let receive_alarms = |mut ids: BTreeSet<u64>| {
+        while !ids.is_empty() {
+            ids.remove(&answer_webhook(&listener, 204)["alarm"]["id"].as_u64().unwrap());
+        }
+    };
+    receive_alarms(expected_ids);
+    let delivered_revision = read_json("state.json")["revision"].as_u64().unwrap();
+    drop(notifier);
+
+    // These alarms are acknowledged with their zones, so some have left the list by the restart.
+    let mut expected_ids = BTreeSet::from_iter(raise_alarms(2));
+    let leader = wait_until("a root leads", || {
+        let status = connect(&roots).fetch_status().ok()?;
+        roots.iter().find(|root| {
+            root["id"] == serde_json::json!(status.replica.as_ref().and_then(|it| it.leader))
+        })
+    });
+    kill(Pid::from_raw(leader["pid"].as_i64().unwrap() as i32), Signal::SIGKILL).unwrap();
+    expected_ids.extend(raise_alarms(3));
+    expected_ids.retain(|&id| id > delivered_revision);
+    (1..=3).rev().for_each(|zone| _ = send(Method::DELETE, &format!("/v1/zones/{zone}"), None));
+    wait_until("alarms leave the list", || {
+        (!expected_ids.is_subset(&list_alarm_ids().into_iter().collect())).then_some(())
+    });
+    let _notifier = Program::start(directory.path(), &command);
+    receive_alarms(expected_ids);
 }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Classification, CorrectionRequest, Domain, MarkFields, Polygon, TrackId, ZoneFields};
+use crate::{
+    Classification, CorrectionRequest, Domain, MarkFields, Polygon, TrackId, ZoneFields, ZoneKind,
+};
 
 const MAX_NAME_LENGTH: usize = 64;
 const MAX_NOTE_LENGTH: usize = 500;
@@ -103,8 +105,11 @@ fn check_patch(patch: &MarkPatch) -> Result<(), String> {
     check_text("note", note, MAX_NOTE_LENGTH, &['\n', '\r', '\t'])
 }
 
-fn check_zone(ZoneFields { name, vertices, filter, .. }: &ZoneFields) -> Result<(), String> {
+fn check_zone(ZoneFields { name, kind, vertices, filter }: &ZoneFields) -> Result<(), String> {
     check_name(name)?;
+    if let ZoneKind::Alert(rule) = kind {
+        rule.validate()?;
+    }
     if name.is_empty() {
         return Err("a zone needs a name".into());
     }

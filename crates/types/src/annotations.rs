@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoundingBox, Cycle, DistressSignal, Domain, EndReason, FixedPoint, Record, Table, Track,
-    TrackCorrection, TrackId, UnlocatedBeacon, meets_bounds,
+    AlertKind, AlertRule, BoundingBox, Cycle, DistressSignal, Domain, EndReason, FixedPoint,
+    Record, Table, Track, TrackCorrection, TrackId, UnlocatedBeacon, meets_bounds,
 };
 
 /// Part of every picture, so it is saved, replayed and backed up with it.
@@ -59,7 +59,7 @@ impl Annotations {
         });
         cropped.zones.retain_records(|zone| {
             meets_bounds(area, &zone.fields.vertices)
-                || alarms.iter().any(|alarm| alarm.cause == AlarmCause::Entry { zone: zone.id })
+                || alarms.iter().any(|alarm| alarm.cause.get_zone() == Some(zone.id))
         });
         cropped.occupants.retain_records(|occupant| has_track(occupant.track));
         (cropped.corrections)
@@ -133,13 +133,14 @@ pub struct Sighting {
     pub course_deg: u16,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ZoneKind {
     /// Raises an alarm for each track that enters.
     Alarm,
     /// Hides its tracks from the console.
     Mask,
+    /// Raises an alarm for each episode of a behaviour inside it.
+    Alert(AlertRule),
 }
 
 /// The tracks that a zone applies to. The default passes all.
@@ -214,9 +215,22 @@ pub enum AlarmCause {
         beacon: UnlocatedBeacon,
         is_ongoing: bool,
     },
+    /// `other` is the second track of a pair, under the ID that it had then.
+    Alert {
+        zone: u64,
+        kind: AlertKind,
+        other: Option<TrackId>,
+    },
 }
 
 impl AlarmCause {
+    pub fn get_zone(self) -> Option<u64> {
+        match self {
+            Self::Entry { zone } | Self::Alert { zone, .. } => Some(zone),
+            _ => None,
+        }
+    }
+
     /// Returns the name that clients read.
     pub fn get_name(self) -> &'static str {
         match self {
@@ -225,6 +239,7 @@ impl AlarmCause {
             Self::Ended => "ended",
             Self::Distress { .. } => "distress",
             Self::UnlocatedDistress { .. } => "unlocated_distress",
+            Self::Alert { kind, .. } => kind.get_name(),
         }
     }
 }

@@ -18,6 +18,7 @@ pub enum StateTableId {
     FrameErrors = 12,
     FleetState = 30,
     UnitReports = 31,
+    AlertEpisodes = 40,
 }
 
 /// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.

@@ -81,11 +81,11 @@ export function drawDraft(overlay: Overlay) {
   points.forEach((point, index) => drawHandle(point, HANDLE_PIXELS, index === draft.selectedIndex));
 }
 
-/** A ring is on a track that has entered a zone, or at the last position of a watched one. */
+/** A ring is on the track of the alarm of a zone, or at the last position of a watched one. */
 export function drawAlarms({ context, view, elapsedS }: Overlay, frame: Frame) {
   let ringCount = 0;
-  for (const { track: id, cause, sighting } of marks.openAlarms.value.filter(hasTrack).reverse()) {
-    const track = cause === "entry" ? marks.findNotableTrack(frame, id) : undefined;
+  for (const { track: id, zone, sighting } of marks.openAlarms.value.filter(hasTrack).reverse()) {
+    const track = zone === null ? undefined : marks.findNotableTrack(frame, id);
     const point = track ? view.projectTrack(track, elapsedS) : view.project(sighting);
     if (!view.contains(point, ALARM_PIXELS)) continue;
     if (ringCount++ === MAX_RING_COUNT) return;

@@ -1,9 +1,10 @@
 /** Decodes the section of the annotations of docs/archive-format.md, which is in postcard. */
 
+import { ALERT_KINDS, type AlertRule } from "../marks/alerts";
 import type { Alarm, Annotations, Correction, Mark, Sighting, Vertex, Zone } from "../marks/api";
 import { CLASSIFICATIONS, DISTRESS_SIGNALS, NO_ANNOTATIONS } from "../marks/api";
 import type { BitReader } from "./bits";
-import { readCorrection } from "./corrections";
+import { readAddress, readCorrection } from "./corrections";
 import {
   readBoolean,
   readList,
@@ -87,7 +88,7 @@ function readZone(reader: BitReader): Zone {
     id: readUnsigned(reader),
     revision: readUnsigned(reader),
     name: readText(reader),
-    kind: ZONE_KINDS[readUnsigned(reader)],
+    ...readZoneKind(reader),
     vertices: readList(reader, readVertex),
     domain: readOption(reader, () => DOMAINS[readUnsigned(reader)]),
     min_speed_mps: readOption(reader, readSpeed),
@@ -99,13 +100,38 @@ function readZone(reader: BitReader): Zone {
   return zone;
 }
 
+function readZoneKind(reader: BitReader): Pick<Zone, "kind"> & AlertRule {
+  const kind = ZONE_KINDS.at(readUnsigned(reader));
+  if (kind) return { kind };
+  const trigger = ALERT_KINDS[readUnsigned(reader)];
+  const [distance_m, duration_s] = [
+    readOption(reader, readUnsigned),
+    readOption(reader, readUnsigned),
+  ];
+  const addresses = readList(reader, readAddress).flatMap((address) => Object.values(address));
+  return {
+    kind: "alarm",
+    trigger,
+    ...(distance_m !== null && { distance_m }),
+    ...(duration_s !== null && { duration_s }),
+    ...(addresses.length > 0 && { addresses }),
+  };
+}
+
+function readAlert(reader: BitReader) {
+  const [zone, cause] = [readUnsigned(reader), ALERT_KINDS[readUnsigned(reader)]];
+  const other = readOption(reader, readTrackId);
+  return { zone, cause, ...(other !== null && { other }) };
+}
+
 function readAlarm(reader: BitReader): Alarm {
-  const [id, cause] = [readUnsigned(reader), ALARM_CAUSES[readUnsigned(reader)]];
+  const [id, cause] = [readUnsigned(reader), ALARM_CAUSES.at(readUnsigned(reader))];
   const beacon = cause === "unlocated_distress" && readBeacon(reader);
   const alarm: Alarm = {
     id,
-    cause,
-    zone: cause === "entry" ? readUnsigned(reader) : null,
+    ...(cause
+      ? { cause, zone: cause === "entry" ? readUnsigned(reader) : null }
+      : readAlert(reader)),
     ...(cause === "distress" && { signal: readSignal(reader) }),
     track: readTrackId(reader),
     time: readSigned(reader),

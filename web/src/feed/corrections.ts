@@ -46,7 +46,7 @@ function readSource(reader: BitReader): [number, number, number] {
   return [readUnsigned(reader), readUnsigned(reader), readUnsigned(reader)];
 }
 
-function readAddress(reader: BitReader): { mmsi: string } | { icao: string } {
+export function readAddress(reader: BitReader): { mmsi: string } | { icao: string } {
   const [isIcao, value] = [readUnsigned(reader), readUnsigned(reader)];
   return isIcao
     ? { icao: value.toString(16).toUpperCase().padStart(6, "0") }

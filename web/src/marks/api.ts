@@ -1,5 +1,7 @@
 /** The JSON of marks, zones and alarms. See docs/marks.md. */
 
+import type { AlertKind, AlertRule } from "./alerts";
+
 export const CLASSIFICATIONS = ["unknown", "friendly", "neutral", "suspect", "hostile"] as const;
 export const DISTRESS_SIGNALS = [
   "sart",
@@ -39,7 +41,7 @@ export interface Mark extends MarkFields {
   sighting?: Sighting;
 }
 
-export interface Zone {
+export interface Zone extends AlertRule {
   id: number;
   revision: number;
   name: string;
@@ -53,13 +55,15 @@ export interface Zone {
 
 export interface Alarm {
   id: number;
-  cause: "entry" | "stale" | "ended" | "distress" | "unlocated_distress";
+  cause: "entry" | "stale" | "ended" | "distress" | "unlocated_distress" | AlertKind;
   zone: number | null;
   signal?: (typeof DISTRESS_SIGNALS)[number];
   /** An `unlocated_distress` names the beacon and a node that hears it, and has no track or sighting. */
   mmsi?: string;
   receiver?: number;
   track: string | null;
+  /** The second track of a closest approach or a rendezvous. */
+  other?: string;
   time: number;
   sighting: Sighting | null;
   overflow_count: number;

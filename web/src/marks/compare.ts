@@ -12,6 +12,10 @@ export const MARK_FIELD_LABELS = {
 export const ZONE_FIELD_LABELS = {
   name: "name",
   kind: "kind",
+  trigger: "trigger",
+  distance_m: "distance",
+  duration_s: "duration",
+  addresses: "addresses",
   vertices: "shape",
   domain: "domain",
   min_speed_mps: "minimum speed",
@@ -63,5 +67,6 @@ function isSameValue(first: unknown, second: unknown): boolean {
     return Math.abs(first - second) < SPEED_TOLERANCE_MPS;
   if (typeof first === "string" && typeof second === "string")
     return first.trim() === second.trim();
+  if (Array.isArray(first) && Array.isArray(second)) return first.join() === second.join();
   return first === second;
 }

@@ -6,6 +6,7 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 
+import { ALERTS, isAlertKind } from "../marks/alerts";
 import { CLASSIFICATION_COLORS } from "../chart/annotations";
 import type { Frame } from "../feed/frame";
 import { type Alarm, isOpen, type Mark } from "../marks/api";
@@ -205,14 +206,19 @@ function AlarmRow({
   }, [alarm.id]);
   const { track, cause, time, sighting, overflow_count, acknowledgement_time } = alarm;
   const zone = marks.annotations.value.zones.find(({ id }) => id === alarm.zone);
+  const zoneName = zone?.name ?? "a deleted zone";
   const distress = `DISTRESS: ${SIGNAL_TEXTS[alarm.signal ?? "emergency"]}`;
   const events = {
-    entry: `entered ${zone?.name ?? "a deleted zone"}`,
+    entry: `entered ${zoneName}`,
     stale: "went stale",
     ended: "ended",
     distress,
     unlocated_distress: distress,
   };
+  const otherName = alarm.other ? ` ${marks.getTrackName(alarm.other)}` : "";
+  const event = isAlertKind(cause)
+    ? `${ALERTS[cause].event}${otherName} in ${zoneName}`
+    : events[cause];
   const name = marks.getAlarmName(alarm);
   const isSent = useSignal(false);
   const acknowledge = () => {
@@ -222,7 +228,7 @@ function AlarmRow({
   return (
     <li ref={row} class={isOpen(alarm) ? "is-open" : "is-note"}>
       <button
-        title={`${name} ${events[cause]}`}
+        title={`${name} ${event}`}
         onClick={() => {
           if (track && sighting) showTrack(track, sighting);
         }}
@@ -230,7 +236,7 @@ function AlarmRow({
         <span>
           <time>{units.formatTime(time)}</time> <bdi>{name}</bdi>
         </span>
-        <bdi>{events[cause]}</bdi>
+        <bdi>{event}</bdi>
         <small>
           {sighting
             ? units.formatPosition(sighting)

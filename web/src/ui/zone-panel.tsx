@@ -3,6 +3,7 @@
 import { useSignal } from "@preact/signals";
 import { useLayoutEffect } from "preact/hooks";
 
+import { ALERTS } from "../marks/alerts";
 import { MAX_NAME_LENGTH, MAX_VERTEX_COUNT, type Vertex, type Zone } from "../marks/api";
 import { isChangePending, runChange } from "../marks/changes";
 import { isSameZone, ZONE_FIELD_LABELS, type ZoneField } from "../marks/compare";
@@ -19,6 +20,7 @@ import { parsePosition, parseSpeed } from "../parse";
 import { showZone } from "../search";
 import * as state from "../state";
 import { formatCount, formatPosition, formatSpeed, MPS_PER_KNOT, roundToKnots } from "../units";
+import { AlertFields } from "./alert-fields";
 import { Panel } from "./panel";
 
 const DOMAINS = [null, "surface", "air"] as const;
@@ -31,7 +33,10 @@ export function ZonePanel() {
   return (
     <Panel name="Zones" title="Zones" onClose={() => (showsZones.value = false)}>
       <div class="actions">
-        <button title="Reports each track that enters" onClick={() => startZone("alarm")}>
+        <button
+          title="Reports each track that enters, or behaves in a chosen way"
+          onClick={() => startZone("alarm")}
+        >
           New alarm zone
         </button>
         <button title="Hides tracks from the chart" onClick={() => startZone("mask")}>
@@ -59,8 +64,10 @@ export function ZonePanel() {
   );
 }
 
-function describeFilter({ domain, min_speed_mps, max_speed_mps, not_transmitting }: Zone): string {
+function describeFilter(zone: Zone): string {
+  const { trigger, domain, min_speed_mps, max_speed_mps, not_transmitting } = zone;
   const parts = [
+    trigger && ALERTS[trigger].label,
     domain,
     min_speed_mps !== null && `≥ ${formatSpeed(min_speed_mps)}`,
     max_speed_mps !== null && `≤ ${formatSpeed(max_speed_mps)}`,
@@ -143,6 +150,7 @@ function ZoneForm({ draft }: { draft: ZoneDraft }) {
               onInput={({ currentTarget }) => updateDraft({ name: currentTarget.value })}
             />
           </label>
+          {zone.kind === "alarm" && <AlertFields key={conflict} rule={zone} />}
           <FilterFields key={conflict} zone={zone} />
           <CornerField vertices={zone.vertices} />
           <button

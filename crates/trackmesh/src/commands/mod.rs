@@ -13,6 +13,7 @@ mod fleet;
 mod keygen;
 mod load;
 mod mark;
+mod notify;
 mod outcome;
 mod output;
 mod publish;
@@ -62,6 +63,8 @@ pub enum Command {
     Outbox(mark::OutboxArguments),
     /// Merge, split or drop tracks by hand, rebind an identity, or undo that; exits 1 without effect
     Correct(correct::Arguments),
+    /// Post each alarm to a webhook, at least once
+    Notify(notify::Arguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
     /// List the tracks that were in a circle, or had an MMSI or ICAO address, as CSV
@@ -125,6 +128,7 @@ impl Command {
             Self::Mark(arguments) => mark::run(arguments),
             Self::Outbox(arguments) => mark::run_outbox(arguments),
             Self::Correct(arguments) => correct::run(arguments),
+            Self::Notify(arguments) => notify::run(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Find(arguments) => find::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),

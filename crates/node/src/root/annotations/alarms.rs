@@ -59,7 +59,7 @@ pub fn limit_alarms(annotations: &mut Annotations) {
     let mut acknowledged = Vec::new();
     for &alarm in annotations.alarms.iter().filter(|alarm| !alarm.is_ongoing()) {
         let group = match alarm.cause {
-            AlarmCause::Entry { zone } => Group::Zone(zone),
+            AlarmCause::Entry { zone } | AlarmCause::Alert { zone, .. } => Group::Zone(zone),
             AlarmCause::Stale | AlarmCause::Ended => Group::WatchList,
             AlarmCause::Distress { .. } | AlarmCause::UnlocatedDistress { .. } => Group::Distress,
         };

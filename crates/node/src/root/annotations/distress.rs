@@ -27,7 +27,7 @@ fn find_signal(cause: &mut AlarmCause, track: TrackId) -> Option<(SignalKey, &mu
         AlarmCause::UnlocatedDistress { beacon, is_ongoing } => {
             Some((SignalKey::UnlocatedMmsi(beacon.mmsi), is_ongoing))
         }
-        AlarmCause::Entry { .. } | AlarmCause::Stale | AlarmCause::Ended => None,
+        _ => None,
     }
 }
 

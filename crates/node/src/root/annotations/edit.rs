@@ -11,6 +11,7 @@ use trackmesh_types::{
 
 use super::{
     alarms::{acknowledge_alarms, raise_alarm},
+    alerts::MAX_ALERT_ZONE_COUNT,
     zones::MAX_ALARM_ZONE_COUNT,
 };
 
@@ -201,10 +202,10 @@ fn edit_zone(
     let Some(fields) = fields else {
         annotations.zones.remove_record(id);
         annotations.advance_revision(picture.cycle);
-        acknowledge_alarms(picture, |alarm| alarm.cause == AlarmCause::Entry { zone: id });
+        acknowledge_alarms(picture, |alarm| alarm.cause.get_zone() == Some(id));
         return Ok(());
     };
-    check_zone_counts(annotations, id, fields.kind)?;
+    check_zone_counts(annotations, id, &fields.kind)?;
     let is_only_renamed =
         |old: &Arc<Zone>| ZoneFields { name: fields.name.clone(), ..old.fields.clone() } == *fields;
     let old = old.filter(|_| fields.kind == ZoneKind::Alarm);
@@ -235,13 +236,17 @@ fn remove_unmatched_occupants(picture: &mut Picture, zone_bit: u64, filter: Zone
         Table::from_sorted(occupants.collect()).expect("occupants are sorted by track");
 }
 
-fn check_zone_counts(annotations: &Annotations, id: u64, kind: ZoneKind) -> Result<(), EditError> {
+fn check_zone_counts(annotations: &Annotations, id: u64, kind: &ZoneKind) -> Result<(), EditError> {
     let others = annotations.zones.iter().filter(|zone| zone.id != id);
     let alarm_count = others.clone().filter(|zone| zone.fields.kind == ZoneKind::Alarm).count();
+    let is_alert = |kind: &ZoneKind| matches!(kind, ZoneKind::Alert(_));
+    let alert_count = others.clone().filter(|zone| is_alert(&zone.fields.kind)).count();
     let limit = if others.count() >= MAX_ZONE_COUNT {
         format!("{MAX_ZONE_COUNT} zones")
-    } else if kind == ZoneKind::Alarm && alarm_count >= MAX_ALARM_ZONE_COUNT {
+    } else if *kind == ZoneKind::Alarm && alarm_count >= MAX_ALARM_ZONE_COUNT {
         format!("{MAX_ALARM_ZONE_COUNT} alarm zones")
+    } else if is_alert(kind) && alert_count >= MAX_ALERT_ZONE_COUNT {
+        format!("{MAX_ALERT_ZONE_COUNT} zones with a trigger")
     } else {
         return Ok(());
     };

@@ -9,6 +9,7 @@
 //! 3. The officers' edits are applied.
 
 mod alarms;
+mod alerts;
 mod distress;
 mod edit;
 mod marks;
@@ -23,7 +24,7 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope};
+use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope, StateTable, StateTableId};
 
 pub use self::edit::{apply_annotation_edit, find_survivor, mark_absent_track};
 
@@ -34,7 +35,8 @@ const EVALUATION_DELAY: Duration = Duration::from_millis(100);
 /// computes it then unless a driver has called `run`.
 pub struct Evaluation {
     picture: Arc<Picture>,
-    result: OnceLock<Annotations>,
+    /// With the episodes of the alerts.
+    result: OnceLock<(Annotations, StateTable)>,
 }
 
 impl fmt::Debug for Evaluation {
@@ -49,6 +51,10 @@ impl Evaluation {
     }
 
     pub fn run(&self) -> &Annotations {
+        &self.compute_result().0
+    }
+
+    fn compute_result(&self) -> &(Annotations, StateTable) {
         self.result.get_or_init(|| {
             let mut annotations = self.picture.annotations.clone();
             returns::move_returned_marks(&mut annotations, &self.picture);
@@ -56,15 +62,17 @@ impl Evaluation {
             distress::detect_distress_signals(&mut annotations, &self.picture);
             zones::detect_entries(&mut annotations, &self.picture);
             marks::detect_stale_tracks(&mut annotations, &self.picture);
+            let episodes = alerts::detect_alerts(&mut annotations, &self.picture);
             alarms::limit_alarms(&mut annotations);
-            annotations
+            (annotations, episodes)
         })
     }
 
     /// Gives `picture`, which follows the evaluated one in the log, its annotations. It has its
     /// corrections from the root merge.
     pub fn continue_annotations(&self, picture: &mut Picture) {
-        let mut annotations = self.run().clone();
+        let (mut annotations, episodes) = self.compute_result().clone();
+        picture.root_state.set_table(StateTableId::AlertEpisodes, episodes);
         if annotations.corrections != picture.annotations.corrections {
             annotations.corrections = picture.annotations.corrections.clone();
             annotations.advance_revision(picture.cycle);

@@ -1,3 +1,4 @@
+mod alerts;
 mod distress;
 mod edit_targets;
 mod paths;

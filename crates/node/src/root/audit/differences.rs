@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
     Alarm, AlarmCause, Annotations, AuditEvent, Duty, GeoPoint, MarkFields, NodeId, Picture,
-    Record, Table, TrackCorrection, TrackId, ZoneFields,
+    Record, Table, TrackCorrection, TrackId, ZoneFields, ZoneKind,
 };
 
 type Fields = Vec<(&'static str, String)>;
@@ -103,9 +103,16 @@ fn list_zone_fields(ZoneFields { name, kind, vertices, filter }: &ZoneFields) ->
     };
     let points = vertices.iter().map(|&vertex| GeoPoint::from(vertex));
     let points: Vec<_> = points.map(|it| format!("{} {}", it.lat_deg, it.lon_deg)).collect();
+    let rule = if let ZoneKind::Alert(rule) = kind { Some(rule) } else { None };
+    let format_limit = |limit: Option<u32>| limit.map(|it| it.to_string()).unwrap_or_default();
+    let addresses = rule.iter().flat_map(|rule| &rule.addresses).map(ToString::to_string);
     vec![
         ("name", name.clone()),
-        ("kind", format_variant(kind)),
+        ("kind", format_variant(if rule.is_some() { &ZoneKind::Alarm } else { kind })),
+        ("trigger", rule.map_or("", |rule| rule.kind.get_name()).to_owned()),
+        ("distance_m", format_limit(rule.and_then(|rule| rule.distance_m))),
+        ("duration_s", format_limit(rule.and_then(|rule| rule.duration_s))),
+        ("addresses", Vec::from_iter(addresses).join(" ")),
         ("vertices", points.join(", ")),
         ("domain", filter.domain.map(format_variant).unwrap_or_default()),
         ("min_speed_mps", format_speed(filter.min_speed_cm_s)),
@@ -117,6 +124,9 @@ fn list_zone_fields(ZoneFields { name, kind, vertices, filter }: &ZoneFields) ->
 fn describe_alarm(Alarm { cause, track, .. }: &Alarm) -> String {
     match cause {
         AlarmCause::Entry { zone } => format!("entry of track {track} into zone {zone}"),
+        AlarmCause::Alert { zone, kind, .. } => {
+            format!("{} of track {track} in zone {zone}", kind.get_name())
+        }
         AlarmCause::UnlocatedDistress { beacon, .. } => format!("distress of MMSI {}", beacon.mmsi),
         AlarmCause::Distress { .. } => format!("distress of track {track}"),
         _ => format!("{} track {track}", format_variant(cause)),

@@ -1,0 +1,217 @@
+//! Each evaluation has only the saved picture, as that of a new leader has.
+
+use AlertKind::*;
+
+use super::*;
+
+fn create_log(rule: AlertRule) -> Log {
+    let zone =
+        ZoneFields { kind: ZoneKind::Alert(rule), ..build_zone(20_000.0, ZoneFilter::default()) };
+    Log::create_with_zone(Vec::new(), zone)
+}
+
+fn build_vessel(id: u64, [east_m, north_m]: [f64; 2], velocity_mps: [f64; 2]) -> Track {
+    let velocity_dm_s = velocity_mps.map(|speed_mps| (speed_mps * 10.0).round() as _);
+    Track { position: locate_point(east_m, north_m), velocity_dm_s, ..build_track(id, 0.0) }
+}
+
+fn add_transponder(track: Track, mmsi: u32, status: TransponderStatus) -> Track {
+    let transponder = Some(Transponder::new(TransponderId::Mmsi(mmsi), status));
+    Track { identity: Some(Identity { transponder, ..Default::default() }.into()), ..track }
+}
+
+/// Appends `duration_s` pictures. Returns the second of each new alarm, and its tracks.
+fn list_alarms(
+    log: &mut Log,
+    duration_s: u32,
+    list_tracks: impl Fn(f64) -> Vec<Track>,
+) -> Vec<(u32, Vec<u64>)> {
+    let mut alarms = Vec::new();
+    for time_s in 0..duration_s {
+        let old_revision = log.picture.annotations.revision;
+        log.append_ends(list_tracks(time_s.into()), &[]);
+        for alarm in log.picture.annotations.alarms.iter().filter(|it| it.id > old_revision) {
+            let AlarmCause::Alert { zone: 1, other, .. } = alarm.cause else { panic!("{alarm:?}") };
+            alarms.push((time_s, [alarm.track].into_iter().chain(other).map(|id| id.0).collect()));
+        }
+    }
+    alarms
+}
+
+/// Each alarm of `expected` may be up to 11 s late: two tests, and the picture that saves it.
+#[track_caller]
+fn assert_alarms(actual: Vec<(u32, Vec<u64>)>, expected: &[(u32, &[u64])]) {
+    assert_eq!(actual.len(), expected.len(), "{actual:?}");
+    for ((time_s, ids), &(expected_s, expected_ids)) in actual.iter().zip(expected) {
+        assert!(
+            (expected_s..=expected_s + 11).contains(time_s) && ids == expected_ids,
+            "{actual:?}"
+        );
+    }
+}
+
+#[test]
+fn a_closest_approach_raises_one_alarm_unless_it_is_wide_slow_or_in_the_air() {
+    let rule = AlertRule {
+        distance_m: Some(100),
+        duration_s: Some(60),
+        ..AlertRule::new(ClosestApproach)
+    };
+    let alarms = list_alarms(&mut create_log(rule), 400, |time_s| {
+        // Each pair passes at 200 s.
+        let build_pair = |id, north_m, miss_m, speeds_mps: [f64; 2]| {
+            [(0, 0.0), (1, miss_m)].map(|(index, offset_m)| {
+                let speed_mps = speeds_mps[index];
+                build_vessel(
+                    id + index as u64,
+                    [speed_mps * (time_s - 200.0), north_m + offset_m],
+                    [speed_mps, 0.0],
+                )
+            })
+        };
+        [
+            build_pair(1, 0.0, 90.0, [8.0, -8.0]),
+            build_pair(3, 2000.0, 110.0, [8.0, -8.0]),
+            build_pair(5, 4000.0, 10.0, [8.0, 7.0]),
+            build_pair(7, 6000.0, 10.0, [8.0, 0.0]),
+            build_pair(9, 8000.0, 10.0, [30.0, -30.0])
+                .map(|it| Track { domain: Domain::Air, ..it }),
+            build_pair(11, 30_000.0, 10.0, [8.0, -8.0]),
+        ]
+        .concat()
+    });
+    assert_alarms(alarms, &[(142, &[1, 2])]);
+}
+
+#[test]
+fn the_grid_finds_the_approaches_that_a_test_of_all_pairs_finds() {
+    let rule =
+        AlertRule { distance_m: Some(60), duration_s: Some(40), ..AlertRule::new(ClosestApproach) };
+    let states = Vec::from_iter((1..=150).map(|id| {
+        let [a, b, c, d] = [1.0, 2.0, 3.0, 4.0].map(|factor| (f64::from(id * id) * factor).sin());
+        ([a * 3000.0, b * 3000.0], [(c * 20.0).round() + 3.0f64.copysign(c), (d * 20.0).round()])
+    }));
+    let tracks = Vec::from_iter((1..).zip(&states).map(|(id, &(p, v))| build_vessel(id, p, v)));
+    let alarms = list_alarms(&mut create_log(rule), 15, |_| tracks.clone());
+    let mut certain_count = 0;
+    for (first, second) in (0..150).flat_map(|second| (0..second).map(move |first| (first, second)))
+    {
+        let [(p, v), (q, w)] = [states[first], states[second]];
+        let measure_distance_m =
+            |t: f64| (q[0] - p[0] + (w[0] - v[0]) * t).hypot(q[1] - p[1] + (w[1] - v[1]) * t);
+        let min_m = (0..=4000)
+            .map(|step| measure_distance_m(f64::from(step) / 100.0))
+            .fold(f64::MAX, f64::min);
+        let is_raised = alarms.iter().any(|it| it.1 == [first as u64 + 1, second as u64 + 1]);
+        let is_closing =
+            min_m < measure_distance_m(0.0) - 2.0 && (w[0] - v[0]).hypot(w[1] - v[1]) > 2.6;
+        let is_certain = min_m < 58.0 && is_closing;
+        assert!(if is_raised { min_m < 62.0 } else { !is_certain }, "{first}, {second}: {min_m} m");
+        certain_count += usize::from(is_certain);
+    }
+    assert!(certain_count > 20, "{certain_count}");
+}
+
+#[test]
+fn a_circling_vessel_loiters_once_and_a_passing_or_moored_one_never() {
+    let alarms = list_alarms(&mut create_log(AlertRule::new(Loitering)), 4000, |time_s| {
+        let (sin, cos) = (time_s / 100.0).sin_cos();
+        vec![
+            build_vessel(1, [300.0 * sin, 300.0 * cos], [3.0 * cos, -3.0 * sin]),
+            build_vessel(2, [1.5 * time_s, 5000.0], [1.5, 0.0]),
+            build_vessel(3, [0.0, 9000.0], [0.3, 0.0]),
+        ]
+    });
+    assert_alarms(alarms, &[(1800, &[1])]);
+}
+
+#[test]
+fn two_vessels_that_arrive_and_lie_together_are_one_rendezvous_and_moored_neighbours_none() {
+    let alarms = list_alarms(&mut create_log(AlertRule::new(Rendezvous)), 6000, |time_s| {
+        let (distance_m, speed_mps) =
+            (5.0 * (200.0 - time_s).max(0.0), if time_s < 200.0 { 5.0 } else { 0.0 });
+        vec![
+            build_vessel(1, [-distance_m, 0.0], [speed_mps, 0.0]),
+            build_vessel(2, [distance_m, 20.0], [-speed_mps, 0.0]),
+            build_vessel(3, [distance_m, 5000.0], [-speed_mps, 0.0]),
+            build_vessel(4, [0.0, 5020.0], [0.0; 2]),
+            build_vessel(5, [20.0, 5020.0], [0.0; 2]),
+        ]
+    });
+    assert_alarms(alarms, &[(1100, &[1, 2])]);
+}
+
+#[test]
+fn going_dark_and_a_false_position_raise_one_alarm_for_each_episode() {
+    for (kind, status) in [
+        (GoingDark, TransponderStatus::Silent),
+        (FalsePosition, TransponderStatus::Disagrees),
+        (FalsePosition, TransponderStatus::Unseen),
+    ] {
+        let rule = AlertRule { duration_s: Some(100), ..AlertRule::new(kind) };
+        let alarms = list_alarms(&mut create_log(rule), 1000, |time_s| {
+            // Too short; long enough; the same episode after 50 s; a new one after 200 s.
+            let periods_s = [0.0..80.0, 200.0..400.0, 450.0..600.0, 800.0..1000.0];
+            let is_abnormal = periods_s.iter().any(|period| period.contains(&time_s));
+            let status = if is_abnormal { status } else { TransponderStatus::Confirmed };
+            let moored = add_transponder(
+                build_vessel(2, [900.0, 0.0], [0.0; 2]),
+                2,
+                TransponderStatus::Silent,
+            );
+            vec![add_transponder(build_track(1, 0.0), 1, status), moored, build_track(3, 500.0)]
+        });
+        assert_alarms(alarms, &[(300, &[1]), (900, &[1])]);
+    }
+}
+
+#[test]
+fn a_dwell_outlasts_a_stale_period_and_a_merge_and_ends_with_its_zone() {
+    let rule = AlertRule { duration_s: Some(600), ..AlertRule::new(Dwell) };
+    let log = &mut create_log(rule);
+    let list_tracks = |time_s: f64| {
+        vec![Track { age_cycles: (100.0..400.0).contains(&time_s).into(), ..build_track(5, 0.0) }]
+    };
+    assert_alarms(list_alarms(log, 500, list_tracks), &[]);
+    log.append_ends(vec![build_track(2, 0.0)], &[(5, EndReason::Merged { into: TrackId(2) })]);
+    assert_alarms(list_alarms(log, 200, |_| vec![build_track(2, 0.0)]), &[(99, &[2])]);
+    log.append_ends(vec![build_track(1, 0.0)], &[(2, EndReason::Merged { into: TrackId(1) })]);
+    assert_alarms(list_alarms(log, 700, |_| vec![build_track(1, 0.0)]), &[]);
+    log.put_zone(1, None, None).unwrap();
+    log.append_tracks(vec![build_track(1, 0.0)]);
+    assert!(log.list_open_alarms().is_empty() && log.picture.root_state.tables.is_empty());
+}
+
+#[test]
+fn a_watch_list_reports_an_address_that_it_had_never_seen() {
+    let rule = AlertRule { addresses: vec![TransponderId::Mmsi(7)], ..AlertRule::new(WatchList) };
+    let alarms = list_alarms(&mut create_log(rule), 400, |time_s| {
+        let ids = if time_s < 100.0 { 6..7 } else { 6..8 };
+        ids.map(|id| {
+            add_transponder(build_track(id, 0.0), id as u32, TransponderStatus::Unverified)
+        })
+        .collect()
+    });
+    assert_alarms(alarms, &[(100, &[7])]);
+}
+
+#[test]
+fn a_rule_has_only_the_limits_of_its_kind() {
+    let cases = [
+        (AlertRule::new(WatchList), "addresses has 0 entries"),
+        (AlertRule { distance_m: Some(5), ..AlertRule::new(Dwell) }, "dwell takes no distance_m"),
+        (AlertRule { distance_m: Some(0), ..AlertRule::new(Loitering) }, "distance_m of loitering"),
+        (AlertRule { duration_s: Some(1801), ..AlertRule::new(ClosestApproach) }, "1..=1800"),
+    ];
+    for (rule, expected) in cases {
+        let fields = Some(ZoneFields {
+            kind: ZoneKind::Alert(rule),
+            ..build_zone(9.0, ZoneFilter::default())
+        });
+        let message = format!(
+            "{:?}",
+            AnnotationEdit::Zone { id: 1, fields, expected_revision: None }.validate()
+        );
+        assert!(message.contains(expected), "{message}");
+    }
+}
