@@ -708,8 +708,12 @@ components:
       name: Change-Id
       in: header
       description: >-
-        The cycle of the client's newest global picture, a hyphen, and a random 64-bit number.
-        Requests with one value take effect at most once together, on whichever roots they arrive.
+        The cycle of the client's newest global picture, a hyphen, and a random 64-bit number
+        that is new for each change. Requests with one value take effect at most once together, on
+        whichever roots they arrive, and get the same answer. If the cycle is over 20 cycles old,
+        that can be 504. To cancel an unconfirmed change, send POST /v1/acknowledgements with
+        {"alarms": []}, the newest cycle and the number of the change. After the answer 200 or 409,
+        the change has taken effect or never will. If the cancellation was first, both get 409.
       schema: { type: string, pattern: "^[0-9]+-[0-9]+$" }
     cursor:
       name: cursor

@@ -96,3 +96,13 @@ raises an alarm in `status` and has no track.
 One unanswered keepalive probe closed a connection, so that no retransmitted line could pass as
 fresh. Two probes survive an isolated loss, and admit lines of up to 3 s. Reading `TCP_INFO` to keep the
 connection through an outage was rejected: the next burst must be discarded either way.
+
+## The limits for own ship
+
+| input | use |
+|---|---|
+| a position, velocity or heading that no motion explains | ignored. If it is repeated the value is unknown, and after 2.5 s it is accepted |
+| a fix that has been repeated unchanged for 1.5 s | ignored, unless its sender has never stated a motion or another time stamp, as on a fixed site |
+| a fix that is over three scans plus `latency_s` old | ignored with `clock` `utc` or `gps`, or if its sender has fallen over 5 s behind while the targets have not. Otherwise a clock may be wrong: it is dated by its arrival, and a delay of up to 10 minutes widens `accuracy_m` |
+| a manual position (mode M, or GGA quality 7), as a `fallback` | used without a measured one, unless the last speed exceeds 1 m/s, or the last fix since its entry is over 100 m away. A water log counts, so a vessel that is moored in a current needs the set and drift in OSD, or `always` |
+| a manual speed | used if it is within 0.5 m/s of what the measured positions show |
