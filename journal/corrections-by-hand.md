@@ -35,6 +35,8 @@ one of two inputs that disagree. A merged track fuses all, and half of their spr
 
 An officer can be wrong, and a merge of two targets hides one. It therefore lapses once its parts have diverged by 500 m.
 A drop lapses for the same reason when its track begins to transmit.
+That was not enough: in 2 of 5 cases, a boat that started at a dropped echo took the track along, and entered an alarm zone unseen.
+A lapse at each new source would show every restarted clutter track again, so it also needs the track to have moved.
 
 ## Found by random corrections
 

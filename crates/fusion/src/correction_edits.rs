@@ -98,7 +98,10 @@ fn create_correction(
         CorrectionRequest::Reject { .. } => [track, other].map(CorrectionPart::from_track).into(),
         CorrectionRequest::Drop { .. } => {
             check_no_distress(track)?;
-            vec![CorrectionPart::from_track(track)]
+            vec![CorrectionPart {
+                stale_row: Some(track.into()),
+                ..CorrectionPart::from_track(track)
+            }]
         }
         CorrectionRequest::Rebind { address, .. } => {
             [track, find_rebound_track(picture, track, *address)?]

@@ -116,7 +116,8 @@ pub struct CorrectionPart {
     pub track: TrackId,
     pub sources: Vec<Source>,
     pub address: Option<TransponderId>,
-    /// Set for a stale part of a merge, which returns to this state if the merge is undone.
+    /// Set for a stale part of a merge, which returns to this state if the merge is undone, and
+    /// for a dropped track, whose movement is measured from it.
     pub stale_row: Option<StaleRow>,
 }
 

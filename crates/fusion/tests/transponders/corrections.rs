@@ -216,6 +216,34 @@ fn a_dropped_track_takes_no_source_of_a_visible_one() {
     }
 }
 
+#[test]
+fn a_drop_lapses_when_its_track_leaves_its_rest_or_moves_on_with_a_new_source() {
+    const BUOY: usize = 16;
+    for seed in SEEDS {
+        let mut harbour = Harbour::create_with_pair(seed, DISTANCE_M, 0);
+        harbour.save_change(seed, Some(Drop { track: harbour.get_radar_track(BUOY).id }));
+        harbour.assert_lasts(seed, |it| it.count_corrections() == 1);
+        for _ in 0..60 {
+            harbour.sector.targets[BUOY].velocity_mps[1] += 0.15;
+            harbour.run_cycles(1);
+        }
+        assert_eq!(harbour.count_corrections(), 0, "seed {seed}");
+
+        let mut harbour = Harbour::create_with_pair(seed, DISTANCE_M, 0);
+        let track = harbour.get_radar_track(0).id;
+        harbour.save_change(seed, Some(Drop { track }));
+        harbour.assert_lasts(seed, |it| it.count_corrections() == 1);
+        harbour.sector.radars[1].hidden_targets.clear();
+        harbour.run_cycles(15);
+        let found = harbour.get_radar_track(0);
+        assert_eq!(
+            (found.id, found.sources.len(), harbour.count_corrections()),
+            (track, 2, 0),
+            "seed {seed}"
+        );
+    }
+}
+
 /// Radar 0 is cut off, and after a turn radar 1 finds its ship. Returns the stale and the new ID.
 fn create_hint(seed: u64) -> (Harbour, [TrackId; 2]) {
     let mut harbour = Harbour::create_with_pair(seed, 5000.0, 0);
