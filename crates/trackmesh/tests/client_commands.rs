@@ -132,8 +132,9 @@ fn corrections_take_effect_in_the_exports_and_are_undone() {
     let dropped = save(&format!("drop {id}"));
     wait_until("the track is suppressed", || find_track().filter(|it| it["suppressed"] == true));
     for selection in [String::new(), format!("--id {id}")] {
-        let table =
-            wait_until("an export is complete", || run(&format!("export run {selection}")).ok());
+        let table = wait_until("an export is complete", || {
+            run(format!("export run {selection}").trim()).ok()
+        });
         assert!(table.contains(",true,'=Trawler,unknown,,,\n"), "{table}");
     }
     assert!(save("list").contains(&format!("drop {id}  active")));
@@ -193,17 +194,17 @@ fn find_and_export_give_the_saved_track_of_an_mmsi_and_of_a_circle() {
     }
 }
 
-/// Answers one request with `status`, and returns its body.
-fn answer_webhook(listener: &std::net::TcpListener, status: u16) -> Value {
+/// Answers one request with `status`, and returns its body if that is whole.
+fn answer_webhook(listener: &std::net::TcpListener, status: u16) -> Option<Value> {
     use std::io::{BufRead, BufReader, Read, Write};
-    let stream = listener.accept().expect("the webhook gets a request").0;
+    let stream = listener.accept().ok()?.0;
     let mut reader = BufReader::new(&stream);
-    let header = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let header = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
     let lengths = header.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    let mut body = vec![0; lengths.max().unwrap()];
-    reader.read_exact(&mut body).unwrap();
-    write!(&stream, "HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n").unwrap();
-    serde_json::from_slice(&body).unwrap()
+    let mut body = vec![0; lengths.max()?];
+    reader.read_exact(&mut body).ok()?;
+    write!(&stream, "HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n").ok()?;
+    serde_json::from_slice(&body).ok()
 }
 
 #[test]
@@ -253,21 +254,26 @@ fn a_webhook_gets_each_alarm_after_a_refusal_and_after_the_loss_of_the_leader_an
     };
     let mut expected_ids = BTreeSet::from_iter(raise_alarms(1));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let timeout = nix::sys::time::TimeVal::new(120, 0);
-    nix::sys::socket::setsockopt(&listener, nix::sys::socket::sockopt::ReceiveTimeout, &timeout)
-        .unwrap();
     let command = format!(
         "notify run --to http://{}/ --state-file state.json",
         listener.local_addr().unwrap()
     );
     let notifier = Program::start(directory.path(), &command);
-    let refused = answer_webhook(&listener, 503);
-    assert_eq!(answer_webhook(&listener, 200), refused);
+    let (sender, documents) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let statuses = [503].into_iter().chain(std::iter::repeat(204));
+        statuses
+            .filter_map(|status| answer_webhook(&listener, status))
+            .try_for_each(|it| sender.send(it))
+    });
+    let receive_document = || documents.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+    let refused = receive_document();
+    assert_eq!(receive_document(), refused);
     assert_eq!([&refused["alarm"]["cause"], &refused["zone_name"]], ["dwell", "<b>"]);
     expected_ids.remove(&refused["alarm"]["id"].as_u64().unwrap());
     let receive_alarms = |mut ids: BTreeSet<u64>| {
         while !ids.is_empty() {
-            ids.remove(&answer_webhook(&listener, 204)["alarm"]["id"].as_u64().unwrap());
+            ids.remove(&receive_document()["alarm"]["id"].as_u64().unwrap());
         }
     };
     receive_alarms(expected_ids);

@@ -149,7 +149,7 @@ fn follow_tracks(
             transponder.is_none_or(|transponder| Some(transponder.id) == part.address)
                 && identity.is_none_or(|identity| identity.find_distress_signal().is_none())
                 && picture.ended.iter().all(|ended| ended.reason != reason)
-                && !may_be_other_target(store, record, track)
+                && !may_be_other_target(store, &record, track)
         }
         CorrectionRequest::Rebind { address, .. } => {
             !track.sources.is_empty() && transponder.is_some_and(|t| t.has_address(address))

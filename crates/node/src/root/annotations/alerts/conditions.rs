@@ -11,8 +11,10 @@ use super::{
     pairs::{Approach, find_approaches},
 };
 
-/// A slower track may be at rest, with the noise of its sensors.
-const MIN_MOVING_SPEED_MPS: f64 = 1.0;
+/// The velocity of a moored ship reaches 2 m/s of noise, so only this distance shows that a track moves.
+const MIN_MOVE_DISTANCE_M: f64 = 100.0;
+/// A track that takes longer for that distance is at rest.
+const MAX_MOVE_CYCLES: u64 = 180;
 /// Vessels that are slower, or that close more slowly, come near each other on purpose.
 const MIN_APPROACH_SPEED_MPS: f64 = 2.5;
 const MAX_RENDEZVOUS_SPEED_MPS: f64 = 1.5;
@@ -24,6 +26,8 @@ const MAX_TRAVEL_AGE_CYCLES: u64 = 3600;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Condition {
     Present,
+    /// Like `Present`, with a new waypoint.
+    Moved,
     /// An episode goes on, but none begins or raises its alarm.
     Unknown,
     /// A new episode replaces the old one.
@@ -59,7 +63,6 @@ pub fn list_conditions(
     });
     let find_condition = |track: &Track| {
         let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
-        let is_moving = track.speed_mps() >= MIN_MOVING_SPEED_MPS;
         match rule.kind {
             AlertKind::ClosestApproach => None,
             AlertKind::Dwell => Some(Condition::Present),
@@ -75,15 +78,29 @@ pub fn list_conditions(
                 is_false.then_some(Condition::Present)
             }
             // A vessel may switch its transponder off at its berth.
-            AlertKind::GoingDark => (transponder.is_some() && !track.is_transmitting())
-                .then_some(if is_moving { Condition::Present } else { Condition::Unknown }),
-            AlertKind::Loitering => match (
-                find_episode(track).is_some_and(|it| it.is_confirmed),
-                has_left_anchor(track, distance_m),
-            ) {
-                (true, has_left) => (!has_left).then_some(Condition::Present),
-                (false, true) => Some(Condition::Restarted { is_confirmed: false }),
-                (false, false) => is_moving.then_some(Condition::Present),
+            AlertKind::GoingDark => {
+                (transponder.is_some() && !track.is_transmitting()).then(|| {
+                    match find_episode(track).is_none()
+                        || has_left_anchor(track, MIN_MOVE_DISTANCE_M)
+                    {
+                        true => Condition::Present,
+                        false => Condition::Unknown,
+                    }
+                })
+            }
+            AlertKind::Loitering => match (find_episode(track), has_left_anchor(track, distance_m))
+            {
+                (Some(episode), has_left) if episode.is_confirmed => {
+                    (!has_left).then_some(Condition::Present)
+                }
+                (Some(&Episode { waypoint: (point, cycle), .. }), false)
+                    if picture.cycle.cycles_since(cycle) <= MAX_MOVE_CYCLES =>
+                {
+                    let has_moved = measure_distance_m(point, track.position)
+                        > MIN_MOVE_DISTANCE_M.min(distance_m / 2.0);
+                    Some(if has_moved { Condition::Moved } else { Condition::Unknown })
+                }
+                _ => Some(Condition::Restarted { is_confirmed: false }),
             },
             AlertKind::Rendezvous => Some(match find_episode(track) {
                 Some(_) if !has_left_anchor(track, MIN_TRAVEL_DISTANCE_M) => Condition::Unknown,

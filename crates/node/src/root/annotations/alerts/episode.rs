@@ -5,7 +5,7 @@
 
 use trackmesh_types::{AlertKind, Cycle, FixedPoint, Picture, StateTable, StateTableId, TrackId};
 
-const FIELD_COUNT: usize = 8;
+const FIELD_COUNT: usize = 11;
 
 /// A track, or a pair of tracks in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +34,8 @@ pub struct Episode {
     pub is_confirmed: bool,
     /// Where the first track was in `start_cycle`.
     pub anchor: FixedPoint,
+    /// Where it was at the last `Condition::Moved`, or else at the start, and when.
+    pub waypoint: (FixedPoint, Cycle),
 }
 
 impl Episode {
@@ -51,11 +53,18 @@ impl Episode {
             self.is_confirmed.into(),
             self.anchor.lat_e5.into(),
             self.anchor.lon_e5.into(),
+            self.waypoint.0.lat_e5.into(),
+            self.waypoint.0.lon_e5.into(),
+            self.waypoint.1.0 as i64,
         ]
     }
 
     fn from_fields(track: u64, fields: [i64; FIELD_COUNT]) -> Option<Self> {
-        let [other, zone, kind, start, absence, is_confirmed, lat_e5, lon_e5] = fields;
+        let [other, zone, kind, start, absence, is_confirmed, .., waypoint_cycle] = fields;
+        let read_point = |index: usize| FixedPoint {
+            lat_e5: fields[index] as i32,
+            lon_e5: fields[index + 1] as i32,
+        };
         Some(Self {
             subject: Subject(TrackId(track), (other != 0).then_some(TrackId(other as u64))),
             zone: zone as u64,
@@ -63,7 +72,8 @@ impl Episode {
             start_cycle: Cycle(start as u64),
             absence_cycle: (absence != 0).then_some(Cycle(absence as u64)),
             is_confirmed: is_confirmed != 0,
-            anchor: FixedPoint { lat_e5: lat_e5 as i32, lon_e5: lon_e5 as i32 },
+            anchor: read_point(6),
+            waypoint: (read_point(8), Cycle(waypoint_cycle as u64)),
         })
     }
 }

@@ -75,13 +75,17 @@ fn test_zone(
             absence_cycle: None,
             is_confirmed,
             anchor: track.position,
+            waypoint: (track.position, cycle),
         };
         let old = old_episodes.remove(&subject).map(|old| Episode { absence_cycle: None, ..old });
         episodes.extend(match condition {
             Condition::Unknown => old,
             Condition::Restarted { is_confirmed } => Some(create_episode(is_confirmed)),
-            Condition::Present => {
+            Condition::Present | Condition::Moved => {
                 let mut episode = old.unwrap_or(create_episode(false));
+                if condition == Condition::Moved {
+                    episode.waypoint = (track.position, cycle);
+                }
                 if !episode.is_confirmed
                     && cycle.cycles_since(episode.start_cycle) >= min_duration_cycles
                 {

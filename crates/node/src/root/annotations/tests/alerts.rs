@@ -119,10 +119,11 @@ fn a_circling_vessel_loiters_once_and_a_passing_or_moored_one_never() {
         vec![
             build_vessel(1, [300.0 * sin, 300.0 * cos], [3.0 * cos, -3.0 * sin]),
             build_vessel(2, [1.5 * time_s, 5000.0], [1.5, 0.0]),
-            build_vessel(3, [0.0, 9000.0], [0.3, 0.0]),
+            build_vessel(3, [30.0 * sin, 9000.0], [2.0 * cos, 0.0]),
         ]
     });
-    assert_alarms(alarms, &[(1800, &[1])]);
+    // The alarm comes with the next 100 m of its path.
+    assert!(matches!(&alarms[..], [(1800..=1850, ids)] if ids == &[1]), "{alarms:?}");
 }
 
 #[test]
@@ -155,11 +156,15 @@ fn going_dark_and_a_false_position_raise_one_alarm_for_each_episode() {
             let is_abnormal = periods_s.iter().any(|period| period.contains(&time_s));
             let status = if is_abnormal { status } else { TransponderStatus::Confirmed };
             let moored = add_transponder(
-                build_vessel(2, [900.0, 0.0], [0.0; 2]),
+                build_vessel(2, [900.0, 0.0], [2.0, 0.0]),
                 2,
                 TransponderStatus::Silent,
             );
-            vec![add_transponder(build_track(1, 0.0), 1, status), moored, build_track(3, 500.0)]
+            vec![
+                add_transponder(build_track(1, 5.0 * time_s), 1, status),
+                moored,
+                build_track(3, 500.0),
+            ]
         });
         assert_alarms(alarms, &[(300, &[1]), (900, &[1])]);
     }
