@@ -88,8 +88,9 @@ fn the_grid_finds_the_approaches_that_a_test_of_all_pairs_finds() {
     let rule =
         AlertRule { distance_m: Some(60), duration_s: Some(40), ..AlertRule::new(ClosestApproach) };
     let states = Vec::from_iter((1..=150).map(|id| {
-        let [a, b, c, d] = [1.0, 2.0, 3.0, 4.0].map(|factor| (f64::from(id * id) * factor).sin());
-        ([a * 3000.0, b * 3000.0], [(c * 20.0).round() + 3.0f64.copysign(c), (d * 20.0).round()])
+        let [a, b, c, d] =
+            [2.0, 3.0, 5.0, 7.0].map(f64::sqrt).map(|factor| (f64::from(id * id) * factor).sin());
+        ([a * 2000.0, b * 2000.0], [(c * 20.0).round() + 3.0f64.copysign(c), (d * 20.0).round()])
     }));
     let tracks = Vec::from_iter((1..).zip(&states).map(|(id, &(p, v))| build_vessel(id, p, v)));
     let alarms = list_alarms(&mut create_log(rule), 15, |_| tracks.clone());
