@@ -24,6 +24,9 @@ use crate::{
     message::CHECKSUM_HEADER,
 };
 
+/// The users of a root are outdated if its global picture is this much newer than they are.
+const MAX_USER_LAG_CYCLES: u64 = 3;
+
 pub async fn check_access(
     State(hub): State<Arc<Hub>>,
     Extension(connection): Extension<Connection>,
@@ -72,13 +75,38 @@ async fn run_authorized(
     }
     let Some(role) = find_required_role(is_read, path) else { return Ok(next.run(request).await) };
     let account = authorize_request(hub, &request, role)?;
+    // These show an operator why the users are outdated.
+    let is_diagnostic = ["/v1/status", "/metrics"].contains(&path);
+    let needs_current_users = !is_diagnostic && account.credential.is_managed(&hub.config);
+    if needs_current_users {
+        check_user_lag(hub)?;
+    }
     // A change gets its answer even if it revokes its own credential.
-    if is_read && hub.history.is_some() {
+    if is_read && hub.history.is_some() && !is_diagnostic {
         hub.accounts.set_reader(&connection.closing, Some(account.credential.clone()));
     }
     request.extensions_mut().insert(account.author.clone());
     request.extensions_mut().insert(account);
-    Ok(next.run(request).await)
+    let response = next.run(request).await;
+    // The request itself can have fetched the picture that shows the lag.
+    if needs_current_users && is_read {
+        check_user_lag(hub)?;
+    }
+    Ok(response)
+}
+
+/// Fails if this root fetches its pictures instead of saving them, as with a full disk. Fetched
+/// pictures hold no users, so it would miss a revocation.
+pub fn check_user_lag(hub: &Hub) -> Result<(), ApiError> {
+    let newest = hub.get_newest().filter(|newest| newest.picture.scope == Scope::Global);
+    match newest.zip(hub.accounts.get_saved().cycle) {
+        Some((newest, cycle)) if newest.picture.cycle > cycle + MAX_USER_LAG_CYCLES => {
+            Err(ApiError::from_unavailable(
+                "this root is not saving, so its users are outdated; try another",
+            ))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn takes_change(hub: &Hub, path: &str) -> bool {

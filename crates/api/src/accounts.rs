@@ -36,6 +36,17 @@ pub enum Credential {
     Session(Session),
 }
 
+impl Credential {
+    /// Returns whether it needs the present users. Without `user_key`, a token file outlasts them.
+    pub fn is_managed(&self, config: &ApiConfig) -> bool {
+        match self {
+            Self::Anonymous => false,
+            Self::TokenFile { .. } => config.user_key.is_some(),
+            Self::PersonalToken { .. } | Self::Session(_) => true,
+        }
+    }
+}
+
 /// The sender of a request, as an extension of it.
 #[derive(Clone, Debug)]
 pub struct Account {
@@ -145,11 +156,12 @@ impl Accounts {
         };
     }
 
-    pub fn close_invalid_readers(&self) {
+    pub fn close_invalid_readers(&self, config: &ApiConfig, are_users_outdated: bool) {
         let saved = self.get_saved();
         lock_mutex(&self.readers).retain(|_, (closing, credential)| {
             let Some(closing) = closing.upgrade() else { return false };
-            let is_valid = saved.find_account(credential).is_some();
+            let is_valid = saved.find_account(credential).is_some()
+                && !(are_users_outdated && credential.is_managed(config));
             if !is_valid {
                 closing.notify_one();
             }

@@ -159,7 +159,8 @@ async fn close_invalid_readers(hub: Arc<Hub>) {
     loop {
         let _ = tokio::time::timeout(2 * READER_CHECK_DELAY, pictures.changed()).await;
         tokio::time::sleep(READER_CHECK_DELAY).await;
-        hub.accounts.close_invalid_readers();
+        hub.accounts
+            .close_invalid_readers(&hub.config, crate::access::check_user_lag(&hub).is_err());
     }
 }
 

@@ -69,3 +69,31 @@ fn the_client_reads_over_tls_only_with_the_right_certificate() {
     assert_eq!(response.status(), 400);
     assert!(response.text().unwrap().contains("use https://"));
 }
+
+#[test]
+fn a_root_that_fetches_its_pictures_refuses_the_accounts_that_it_cannot_check() {
+    let pictures = generate_pictures(8, 1);
+    for (has_user_key, expected) in [(true, 503), (false, 200)] {
+        let user_key = has_user_key.then(|| trackmesh_api::UserKey::new(b"user key"));
+        let config = ApiConfig { token: Some(TOKEN.into()), user_key, ..ApiConfig::default() };
+        let node = TestNode::start(config, Some(&[]));
+        node.start_confirming_reads();
+        let send_request = |path| node.build_request(path).bearer_auth(TOKEN).send().unwrap();
+        node.server.set_access_state(pictures[0].cycle, Default::default());
+        node.publish_picture(&pictures[0]);
+        let mut stream = send_request("/v1/stream");
+        assert_eq!(stream.status(), 200);
+        node.publish_pictures(&pictures[1..7]);
+        assert_eq!(send_request("/v1/picture").status(), expected);
+        assert_eq!(send_request("/v1/status").status(), 200);
+        if has_user_key {
+            let deadline = std::time::Instant::now() + crate::support::TIMEOUT;
+            while std::io::Read::read(&mut stream, &mut [0; 4096]).is_ok_and(|count| count > 0) {
+                assert!(std::time::Instant::now() < deadline, "the stream is still open");
+            }
+        }
+        node.server.set_access_state(pictures[7].cycle, Default::default());
+        node.publish_picture(&pictures[7]);
+        assert_eq!(send_request("/v1/picture").status(), 200);
+    }
+}
