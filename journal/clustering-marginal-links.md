@@ -150,3 +150,17 @@ At the start, 6 of `rejoin` seeds 101 to 120 passed, 7 broke `balance` and 6 bro
 
 For networks of under 20 heads, a table that the root merge cuts and returns with its replies would remove the cases about zones.
 It was not built, because it is a second mechanism beside the zones.
+
+## A site that moves at the moment of contact
+
+`head_overloaded` was the largest cause in `rejoin`, on 6 of 50 seeds. In all four that were traced, the returning group's zone moved its site in the cycle in which the
+shore came into reach. Its radars took it for a new zone, lost their only entered one, and turned to the shore's. Their transfers then took the advertised load to 0,
+which made the zone negligible at once, before any table had been cut. A zone with the same coordinator and start now keeps its entry. 1 of 32 seeds has an overloaded head.
+
+In that one, the returning zone had missed a list and so stated no spare candidate. The others merged their heads to match it, while it split its own.
+Stating them until 3 lists are missed gave 3 of 24 passing seeds of `lossy_radar_line` against 5, and 38 of 40 of `radar_line` against 39, so it was left out.
+
+## A head that nobody hears
+
+Nearly every failure of `returning_head_one_way` was in the cycle after a one-way cut of 1.2 s. The head still heard its sink, so it did not count as absent, and
+took its own tracks beside the fallback head. A head without a two-way link is now absent too.

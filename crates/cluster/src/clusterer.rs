@@ -132,7 +132,11 @@ impl Clusterer {
     /// in a network that it does not know of, and its tracks would miss that network's picture. The
     /// root merge may have given its range to another head, so it is none in this cycle in any case.
     pub fn begin_cycle(&mut self, network: &dyn Network, cycle: Cycle) -> Option<Duration> {
-        let is_absent = self.local.beacon.is_established && network.is_out_of_contact();
+        // The radars of a head that nobody hears have turned to another, although it hears its sink.
+        let is_unheard_head =
+            !network.has_two_way_link() && self.policy.is_head(&self.local, cycle);
+        let is_absent =
+            self.local.beacon.is_established && (network.is_out_of_contact() || is_unheard_head);
         self.absent_cycle = is_absent.then_some(cycle).or(self.absent_cycle);
         (is_absent || self.was_recently_isolated(network)).then_some(REJOINING_DELAY)
     }

@@ -24,6 +24,10 @@ pub trait Network {
     fn is_out_of_contact(&self) -> bool {
         false
     }
+    /// Returns whether a link has lately worked both ways.
+    fn has_two_way_link(&self) -> bool {
+        true
+    }
     /// Returns whether the radios around this node are so busy that routes cost more for it.
     fn is_congested(&self) -> bool {
         false

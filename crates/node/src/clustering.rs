@@ -184,6 +184,10 @@ impl Network for MeshNetwork<'_> {
         self.mesh.is_out_of_contact()
     }
 
+    fn has_two_way_link(&self) -> bool {
+        self.mesh.has_two_way_link()
+    }
+
     fn is_congested(&self) -> bool {
         self.mesh.get_channel_load().busy_share > MAX_UNCONGESTED_SHARE
     }

@@ -63,7 +63,12 @@ impl Mesh {
     pub fn is_out_of_contact(&self) -> bool {
         let fresh_candidacy = self.election.get_fresh_candidacy(self.now);
         (fresh_candidacy.is_none() || fresh_candidacy == self.election.get_own_candidacy())
-            && self.peers.values().all(|peer| peer.is_out_of_contact(self.now))
+            && !self.has_two_way_link()
+    }
+
+    /// Returns whether a link has worked both ways in the last two beacon intervals.
+    pub fn has_two_way_link(&self) -> bool {
+        self.peers.values().any(|peer| !peer.is_out_of_contact(self.now))
     }
 
     /// Returns whether to drop tracks from `key`. Their sender gets no acknowledgement, and would
