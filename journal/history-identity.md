@@ -72,4 +72,6 @@ A parent and its recovered child counted in one range. After a common loss of po
 | Move apart once the epochs meet | They can save for days before that |
 | Each new epoch moves 1 to 64 ranges of 10¹⁴ ahead | Built first. Two children shared a range once in 64 cases, but IDs passed 2⁵³ after 2 to 4 epochs, and the console showed odd IDs as their neighbours |
 | Wrap around below 2⁵³ | Merges and history queries need IDs that count up |
-| Each new epoch moves one range ahead, up to the last below 2⁵³ | Chosen. A parent never meets a child in 89 epochs. Two children share a range, and keep the distance of their offsets |
+| Each new epoch moves one range ahead, up to the last below 2⁵³ | A parent never meets a child in 89 epochs. Two children share a range, and collide after 100,000 IDs for each second between their starts |
+| A random offset of up to a tenth of the range | Two children almost never collide, but a later restore is no longer certain to count above a lost one. Rejected on paper |
+| Also one range for each former member below the epoch's members | Chosen. Children that save at once have disjoint members, and so different ranges. A recovery can use up to five. Cousins can still share one |

@@ -396,6 +396,7 @@ fn two_epochs_that_restart_in_one_cycle_issue_different_ids() {
     (0..2).for_each(|index| tier.restart_station(index));
     tier.run_for_ms(3000);
     let [first, second] = [0, 1].map(|index| tier.get_last_picture(index).next_track_id.0);
+    assert!(first.abs_diff(second) > TrackId::RANGE_LENGTH / 2, "{first} and {second}");
     assert!(
         (1000..MAX_IDS_PER_CYCLE - 1000).contains(&(first.abs_diff(second) % MAX_IDS_PER_CYCLE)),
         "{first} and {second}"

@@ -150,11 +150,11 @@ fn count_offset_cycles(base: &Picture, cycle: Cycle, time: UnixTime) -> u64 {
 /// Skips the IDs that any history can have issued before `cycle`. A count of the missing cycles does
 /// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
 ///
-/// The parent of a new epoch may still be saving, so that epoch leaves its range of IDs. Two children
-/// of one parent share a range and can skip in one cycle, so each also has its own offset.
+/// The parent of a new epoch may still be saving, and so may a sibling, so that epoch moves to a
+/// range of its own. Cousins can share a range and skip in one cycle, so each also has its own offset.
 fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle, replica: &Replica) {
     let epoch = replica.get_epoch();
-    let range_count = u64::from(base.epoch != epoch);
+    let range_count = if base.epoch == epoch { 0 } else { 1 + replica.compute_epoch_rank() };
     let range_start = base.next_track_id.find_range_start(range_count);
     let quarter = TrackId::RESERVED_PER_CYCLE / 4;
     let offset = if epoch == EpochId::RELEASED { 0 } else { quarter + epoch.0 % (2 * quarter) };

@@ -23,6 +23,14 @@ impl Replica {
         self.consensus.applied.group.epoch.min_cycle
     }
 
+    /// Returns how many former members have a lower ID than every member. Epochs that branch from one
+    /// epoch and save at once have disjoint members, so their ranks differ.
+    pub fn compute_epoch_rank(&self) -> u64 {
+        let first_member = self.get_status().members.into_iter().min();
+        let former_members = self.consensus.applied.group.epoch.former_members.iter();
+        former_members.filter(|&&id| Some(id) < first_member).count() as u64
+    }
+
     /// Returns whether the epoch has yet to save its first picture. Another epoch can then have
     /// saved any cycle up to the present one.
     pub fn may_lack_saved_cycles(&self) -> bool {
