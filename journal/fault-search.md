@@ -260,3 +260,22 @@ tests. The same review of other changed tests:
 | 960024 of `tour` | `double` | Open, as [`crowd_beside_partition`](bugs/crowd-beside-partition.md). |
 
 On top of 9c8777f, these fixes and [that of overdue tracks](bugs/lost-request-ends-wait-for-overdue-track.md) take the seeds 970000 to 970099 from 97 to 99 passes, and none fails anew. One of the two is 970091, which passes only because its timing changed.
+
+## Causes at 720449a9
+
+41 of the seeds 300000 to 300799 failed. No traced cause has over 3 of them.
+
+| class | seeds | causes |
+|---|---|---|
+| `head_overloaded`, for 1 to 3 cycles | 8 | A [moved site](clustering-marginal-links.md#a-site-that-moves-at-the-moment-of-contact) (372, fixed). Zones that change their head counts in different cycles, or for a zone that withdraws (174, 081, 507). A departing group (292), a head in an outage (373), a lone radar that rejoins (136). 756 is not traced |
+| other `balance` | 5 | Loads that count twice, and a few tracks without a head. Not traced |
+| incomplete or late partial pictures | 6 | Not traced |
+| `false_coverage` | 4 | A list that was pending at a pause counted as new, since its age ran from when it was handled (703, fixed; 368 looks the same). A restart just before a picture (712, 713) |
+| `hinted_share` | 3, with 368 | Half of the radars are away for 120 s. In three later seeds all 78 sampled hints were right, so the picture is true and the limit of 2% is what fails |
+| targets after a long gap | 4 | [A withheld first picture](resumption-and-doubt.md#the-mean-of-all-scans-and-a-merge-that-names-its-rivals) (143, fixed; 009 looks the same). 452 and 491 are not traced |
+| `ghost` | 2 | The radar or the roots fail within 4 cycles of an end, so the restart window is never stated |
+| `id_moved` | 1 | In the first cycles, a lone source is confirmed for lack of a rival. Its neighbour's sources take its track, and the swap follows a cycle later (534) |
+| others | 9 | Gaps, doubles and ages, one each |
+
+The feeder's replay moved no ID on seeds 1 to 4. Seeds 2 to 4 have 1.35% to 2.0% of the tracks beyond 3 `accuracy_m`, against a limit of 1%. Most are
+long moored ships that every radar plots 60 to 130 m towards one side.

@@ -69,3 +69,19 @@ In a paced start, a source can arrive before the one that fits its track, or bef
 neighbour 100 to 250 m away, at a score of 0 to 3. The wait for 5 nats counted from the source's birth, which it had used up. It now counts from the arrival
 for a fit that costs 7 nats or more. That left a moved or changed ID on 2 of 6 seeds of `scale`, because new tracks were exempt; they no longer are.
 Waiting for 3 cycles was not tried: a true outlier would then be a double in 4 pictures.
+
+## Restarts of two known targets
+
+`harbour-restarts` held on 2 of 16 seeds. Most doubles were a third track between two boats, with one source of each. Outside a staged start a head
+loaded no labelled track, so two restarts that erred towards each other had no rival, and an infinite margin. The root got one estimate for both, which
+fitted each boat but was blocked at both, and could split it only 3 cycles later, when the radars had labels.
+
+| seeds from 41000 | `harbour-restarts`: seeds of 16 that hold, violations of `exactly_once` and `stable_ids` | `harsh_sensors`: violations in 24 seeds |
+|---|---|---|
+| before | 2, 75 | 86 |
+| no proposal of two sources | 12, 22 | 58 |
+| no proposal at all | 11, 4 | 67 |
+| **labelled tracks take part; with over 4 for each new source, the sources go singly** | 12, 9 | 78 |
+
+The last keeps the grouping of a cold start and of a surge, and in steady state a head runs no associator. `reference` with a compute factor of 1
+formed in cycle 2 with and without it, with root inputs within 4% (one seed).

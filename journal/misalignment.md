@@ -89,3 +89,9 @@ sudden moderate error have such tracks, against 51, and 12 of 200 with the headi
 
 **Cost.** Of two radars, a heading error is no longer corrected, and shared targets stand twice until the operator declares it. Two healthy radars that lack each other's
 targets inside their stated coverage have a wide `accuracy_m` beside their alarm.
+
+## What `status` says of two radars
+
+With targets near both radars, 10° stays within the gates, and the solver gives each radar about half. `status` called both misaligned, by 3.9° to 5.5°.
+The shares come from the prior alone, so each radar is now listed as contradicted, with the error that it has if the other is right: 8.7° to 9.5° in five layouts, and 5.4° in one with chance bindings.
+The estimates are unchanged. With 8 to 12 targets within 1 km, and once with 30, the learned error scale absorbed the difference, and no alarm came; `accuracy_m` held.

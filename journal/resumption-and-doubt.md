@@ -108,3 +108,28 @@ of 3 gave 120 ambiguous cases for 145, and 19 wrong merges for 13. A merge after
 On one seed of `long_partition` with 2.0% of hints, 483 of 489 sampled hints were right. Letting them expire would only withhold true statements, so they stay.
 A lone radar that enters a dense lane of stale tracks cannot tell every ship from its neighbours within 4 cycles. Most
 other violations are clutter that joins a ship which its radar lacks, and tracks whose only plot is an outlier.
+
+## The mean of all scans, and a merge that names its rivals
+
+5 of 6 failing seeds of `tour` had a lone radar at the edge of a lane of stale tracks. A traced pair had odds of 3.8, 3.9 and −0.7 against a swap. The third
+scan reset its lead, although the first scans meet the best prediction, and the ship stood twice for the rest of the partition. And a merge at 1.5 nats named no rival.
+
+120 seeds of `crowd_beside_partition`, with about 4,500 resumptions. Wrong ones were counted from the true targets, by a patch to the checker.
+
+| rule | seeds that hold | violations / ambiguous cases in the partition | wrong resumptions | of those, without the right hint |
+|---|---|---|---|---|
+| an unbroken lead of 3 cycles, and 1.5 nats | 58 | 291 / 524 | 68 | 68 |
+| the mean odds of 3 cycles or more, and 1.5 | 66 | 242 / 455 | 79 | 79 |
+| &nbsp; of 2 cycles | 67 | 181 / 454 | 100 | 100 |
+| &nbsp; and 0.75 | 73 | 58 / 229 | 100 | 100 |
+| &nbsp; and 0 | 78 | 17 / 140 | 116 | 116 |
+| **0 against other tracks, 1.5 against a newcomer, and the merged track names its rivals** | 79 | 17 / 147 | 114 | 40 |
+| &nbsp; of 4 cycles | 75 | 16 / 157 | 91 of 4,200 | 38 |
+
+So more IDs are on a neighbour for the time of a cut (80 ambiguous `id_moved` in 120 seeds, against 26 in 60), and fewer of them without a hint.
+The lower limit applies only while the old sources last, because their labels take the ID back. The sources of such a track are tested again when its radars
+return; without that, a source stayed on a boat 60 m away. After an end or a long gap the limits are unchanged. There, 1.5 and 0.75 in place of 2.5 gave
+43 and 46 wrong resumptions for 31 on 80 seeds of `stale_ships`, and 609 and 540 cases for 937.
+
+**A track that cannot merge does not wait.** One whose only hints need an unseen manoeuvre was withheld for two cycles, like a possible duplicate.
+By then its rebooted radars were established, and the stale track counted as too old. **Wrong guess:** that the stale track ends too late. A scenario with the same reboots passed at 5 cycles, because its new tracks came in time.
