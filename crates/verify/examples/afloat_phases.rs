@@ -3,10 +3,14 @@
 //!
 //! Usage: `cargo run -p trackmesh-verify --example afloat_phases RUN_DIRECTORY`
 
-use std::{collections::BTreeMap, error::Error, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+    path::PathBuf,
+};
 
 use trackmesh_scenario::{Network, Scenario};
-use trackmesh_types::{FrameKind, NodeId, Scope};
+use trackmesh_types::{FrameKind, NodeId, Role, Scope};
 use trackmesh_verify::recording::{ClientId, Entry, Manifest, read_records};
 
 /// The bytes of pictures, and all others.
@@ -25,6 +29,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let first_cycle = manifest.first_cycle;
     let mut sent_bytes = BTreeMap::<u64, BTreeMap<NodeId, Bytes>>::new();
     let (mut clients, mut shore_times) = (BTreeMap::<ClientId, Client>::new(), BTreeMap::new());
+    let (mut peak_bytes, mut heads, mut whole_radars) =
+        (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
     read_records(&directory, |record| {
         let time_s = record.time.seconds_since(first_cycle.start_time());
         match record.entry {
@@ -35,7 +41,8 @@ fn main() -> Result<(), Box<dyn Error>> {
                         total.bytes;
                 }
             }
-            Entry::BoxRequested { client, area, .. } => {
+            Entry::BoxRequested { client, radar, area } => {
+                whole_radars.extend(area.is_none().then_some(radar));
                 clients.entry(client).or_default().takes_all = area.is_none();
             }
             Entry::ViewReceived { client, view } if view.scope == Scope::Global => {
@@ -45,6 +52,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             Entry::Received { cycle, scope: Scope::Global, .. } => {
                 shore_times.entry(cycle.cycles_since(first_cycle)).or_insert(time_s);
             }
+            Entry::ProcessUsage { node, peak_rss_bytes, .. } => {
+                peak_bytes.insert(node, peak_rss_bytes);
+            }
+            Entry::HeadDeclared { node, .. } => _ = heads.insert(node),
             _ => {}
         }
     })?;
@@ -87,15 +98,29 @@ fn main() -> Result<(), Box<dyn Error>> {
             shore_times.get(&step).map_or("-".into(), |&time_s| to_age_ms(time_s).to_string()),
         );
     }
+    peak_bytes.retain(|&id, _| network.get_node(id).is_some_and(|node| node.role == Role::Radar));
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (id, bytes) in peak_bytes {
+        groups
+            .entry((heads.contains(&id), whole_radars.contains(&id)))
+            .or_default()
+            .push(bytes / 1_000_000);
+    }
+    for ((was_head, takes_all), sizes) in groups {
+        println!(
+            "peak MB, head {was_head:5}, whole picture {takes_all:5}: {}",
+            format_percentiles(sizes)
+        );
+    }
     Ok(())
 }
 
-fn format_percentiles(mut ages_ms: Vec<u64>) -> String {
-    ages_ms.sort_unstable();
-    let format_age = |percent: usize| {
-        let age_ms = ages_ms.get(ages_ms.len().saturating_sub(1) * percent / 100);
-        let age_ms = age_ms.filter(|&&age_ms| age_ms < u64::MAX);
-        format!("{:>6}", age_ms.map_or("-".into(), u64::to_string))
+fn format_percentiles(mut values: Vec<u64>) -> String {
+    values.sort_unstable();
+    let format_value = |percent: usize| {
+        let value = values.get(values.len().saturating_sub(1) * percent / 100);
+        let value = value.filter(|&&value| value < u64::MAX);
+        format!("{:>6}", value.map_or("-".into(), u64::to_string))
     };
-    [50, 90, 100].map(format_age).concat()
+    [50, 90, 100].map(format_value).concat()
 }
