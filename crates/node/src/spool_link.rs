@@ -9,13 +9,14 @@ use crate::{context::Context, message::wrap_spool};
 /// The shares of the rates of the radio and of the backbone that an upload may take.
 const RADIO_SHARE: f64 = 0.02;
 const BACKBONE_SHARE: f64 = 0.05;
-/// An upload pauses while the channel around its sender is busier than this.
-const MAX_BUSY_SHARE: f32 = 0.7;
+/// The part of the spare airtime on its route that an upload may take. Two uploads run at a time,
+/// and a channel carries about four hops of each.
+const MAX_SPARE_FRACTION: f64 = 0.125;
 
 pub fn describe_contact(context: &Context, replica: Option<&Replica>) -> SpoolContact {
     let mesh = &context.mesh;
-    let has_airtime = mesh.get_channel_load().busy_share < MAX_BUSY_SHARE;
-    let radio_bit_s = if has_airtime { RADIO_SHARE * mesh.get_radio_rate_bit_s() } else { 0.0 };
+    let radio_share = RADIO_SHARE.min(MAX_SPARE_FRACTION * mesh.get_spare_share());
+    let radio_bit_s = radio_share * mesh.get_radio_rate_bit_s();
     let radio_budget_bytes = (radio_bit_s / 8.0) as usize;
     let find_budget = |node| match mesh.get_sink_path(node) {
         SinkPath::Local => None,

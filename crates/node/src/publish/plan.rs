@@ -30,6 +30,8 @@ pub struct Planner<'a> {
     pub is_near: bool,
     /// Of the last picture of the view.
     pub last_cycle: Option<Cycle>,
+    /// The oldest cycle that the sink kept when the view began to fetch from it.
+    pub first_kept_cycle: Cycle,
 }
 
 impl Planner<'_> {
@@ -39,7 +41,8 @@ impl Planner<'_> {
         let held_cycle = self.store.find_version(self.relay.scope, part, cycle);
         let is_kept = |start: &Cycle| kept_cycles.contains(start) || Some(*start) == previous_cycle;
         // The sink also keeps the picture of a fetch that was slow.
-        let held_cycle = held_cycle.filter(|held| self.is_pulled || is_kept(held));
+        let held_cycle = held_cycle
+            .filter(|held| is_kept(held) || (self.is_pulled && *held >= self.first_kept_cycle));
         let mut links = Vec::new();
         let start_cycle = match self.find_first_cycle(part) {
             Some(first) if held_cycle.is_none_or(|held| held + 1 < first) => {
@@ -69,8 +72,12 @@ impl Planner<'_> {
         if Some(base_cycle) == previous_cycle {
             return Some(step);
         }
+        let is_cached = |name| self.relay.cache.get_bytes(name).is_some();
         if !kept_cycles.contains(&base_cycle) {
-            return Some(create_link(part, cycle, Some(base_cycle)));
+            let round_cycle = base_cycle + (JUMP_PERIOD_CYCLES - base_cycle.0 % JUMP_PERIOD_CYCLES);
+            let cached = Some(create_link(part, round_cycle, Some(base_cycle)))
+                .filter(|link| round_cycle <= cycle && is_cached(link.name));
+            return cached.or(Some(create_link(part, cycle, Some(base_cycle))));
         }
         if !self.is_pulled && self.last_cycle.is_some_and(|last| last <= base_cycle) {
             // It has been pushed.
@@ -80,7 +87,6 @@ impl Planner<'_> {
             true => step,
             false => create_link(part, end, Some(base_cycle)),
         };
-        let is_cached = |name| self.relay.cache.get_bytes(name).is_some();
         let mut round_cycles = later_cycles.iter().filter(|it| it.0 % JUMP_PERIOD_CYCLES == 0);
         let cached = round_cycles.clone().rev().map(create_jump).find(|link| is_cached(link.name));
         // Many near views share a tile, and few distant ones.

@@ -61,6 +61,8 @@ pub struct View {
     /// The last picture that was complete, of any scope.
     pub last: Option<Arc<Picture>>,
     pace: Pace,
+    /// See [`Planner`].
+    first_kept_cycle: Option<Cycle>,
     range: Option<TileRange>,
 }
 
@@ -74,12 +76,13 @@ impl View {
             fetch: None,
             last: None,
             pace: Pace::Pushed,
+            first_kept_cycle: None,
             range,
         }
     }
 
     pub fn reset_transfer(&mut self) {
-        (self.fetch, self.pace) = (None, Pace::Pushed);
+        (self.fetch, self.pace, self.first_kept_cycle) = (None, Pace::Pushed, None);
     }
 
     pub fn get_last_cycle(&self, scope: Scope) -> Option<Cycle> {
@@ -157,6 +160,9 @@ impl View {
             is_pulled: self.pace != Pace::Pushed,
             is_near: self.urgency == Urgency::Near,
             last_cycle,
+            first_kept_cycle: *self
+                .first_kept_cycle
+                .get_or_insert(directory.kept_cycles.first().copied().unwrap_or(directory.cycle)),
         };
         let parts = [Part::Summary].into_iter().chain(tiles.iter().copied().map(Part::Tile));
         let mut missing = Vec::from_iter(parts.flat_map(|part| planner.plan_part(part)));
