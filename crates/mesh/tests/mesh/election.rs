@@ -254,7 +254,10 @@ fn a_jammed_partition_root_is_replaced() {
         network.run_for(10 * SECOND);
         assert_eq!(find_common_root(&network, &indices), Some(NodeId(0)));
         network.stations[0].is_jammed = true;
+        let scope = network.get_scope(0);
         network.run_until(7 * SECOND, |network| {
+            let own_scope = network.get_mesh(0).get_candidacy_scope();
+            assert!(own_scope.is_none() || own_scope == scope, "{own_scope:?} follows {scope:?}");
             find_common_root(network, &indices[1..]).is_some_and(|root| root != NodeId(0))
         });
     }

@@ -132,3 +132,53 @@ fn create_link(part: Part, cycle: Cycle, base_cycle: Option<Cycle>) -> Link {
     let name = ObjectName { cycle, part, base: distance.map_or(Base::None, Base::Earlier) };
     Link { name, base_cycle: distance.and(base_cycle) }
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Instant, Scope};
+    use trackmesh_wire::{TileId, encode_tile};
+
+    use super::*;
+
+    const TILE: TileId = TileId(7);
+
+    /// Returns the cycle and the base of each object that takes a view that is behind to cycle 110.
+    fn plan_tile(held_cycle: u64, is_near: bool) -> Vec<(u64, Base)> {
+        let (mut store, part) = (Store::default(), Part::Tile(TILE));
+        let name = ObjectName { cycle: Cycle(held_cycle), part, base: Base::None };
+        let bytes = encode_tile(TILE, &[], &[], 0);
+        store.decode_object(Instant(0), (Scope::Global, name), None, &bytes).unwrap();
+        let directory = Directory {
+            cycle: Cycle(110),
+            previous_cycle: Some(Cycle(109)),
+            kept_cycles: (98..=110).map(Cycle).collect(),
+            starts_with_keyframes: false,
+            tiles: [(TILE, 1)].into(),
+            ambiguous_cycles: Default::default(),
+        };
+        let planner = Planner {
+            relay: &Relay::new(Scope::Global),
+            store: &store,
+            directory: &directory,
+            is_pulled: true,
+            is_near,
+            last_cycle: Some(Cycle(held_cycle)),
+            first_kept_cycle: Cycle(95),
+        };
+        planner.plan_part(part).iter().map(|link| (link.name.cycle.0, link.name.base)).collect()
+    }
+
+    #[test]
+    fn a_view_that_is_behind_skips_to_round_cycles() {
+        let steps = [(109, Base::Previous), (110, Base::Previous)];
+        let jumps = [(104, Base::Earlier(3)), (108, Base::Earlier(4))];
+        assert_eq!(plan_tile(101, true), [jumps, steps].concat());
+        assert_eq!(plan_tile(101, false), [&[(108, Base::Earlier(7))], &steps[..]].concat());
+    }
+
+    #[test]
+    fn a_version_from_before_a_long_partition_is_replaced_by_the_shared_keyframe() {
+        assert_eq!(plan_tile(96, false), [(110, Base::Earlier(14))]);
+        assert_eq!(plan_tile(90, false)[0], (104, Base::None));
+    }
+}

@@ -27,6 +27,8 @@ const WHOLE_WEIGHT: f32 = 1000.0;
 const GOOD_LINK_COST: f32 = 1.5;
 /// Each hop only adds about 10 ms, while a bad link adds repairs.
 const ROUTE_WEIGHT: f32 = 0.9;
+/// For all tiles, since each further hop is then mostly a further relay of all bytes.
+const WHOLE_ROUTE_WEIGHT: f32 = 2.0;
 /// The cost of all bytes of the subscription.
 const BYTE_WEIGHT: f32 = 8.0;
 /// All nodes rank the neighbours alike, which starts the first shared relays.
@@ -119,14 +121,16 @@ impl Tree {
     ) -> Option<NodeId> {
         let get_path_cost = |next: &UpstreamNeighbour| next.link_cost + next.route_cost;
         let own_cost = neighbours.iter().map(get_path_cost).min_by(f32::total_cmp)?;
+        let takes_all = position.subscription.list_tiles().is_none();
+        let route_weight = if takes_all { WHOLE_ROUTE_WEIGHT } else { ROUTE_WEIGHT };
         let compute_cost = |next: &UpstreamNeighbour| {
             let status = self.relays.get(&next.id).map(|(status, _)| status);
             let is_detour = next.route_cost >= own_cost;
             let route_cost = match status.and_then(|status| status.ancestors.as_ref()) {
                 Some(ancestors) if ancestors.contains(&position.id) => LOOP_COST,
-                Some(ancestors) => ROUTE_WEIGHT * GOOD_LINK_COST * ancestors.len() as f32,
+                Some(ancestors) => route_weight * GOOD_LINK_COST * ancestors.len() as f32,
                 None if is_detour && position.children.contains(&next.id) => LOOP_COST,
-                None => ROUTE_WEIGHT * next.route_cost + if is_detour { DETOUR_COST } else { 0.0 },
+                None => route_weight * next.route_cost + if is_detour { DETOUR_COST } else { 0.0 },
             };
             // A multiplicative hash, since IDs follow the kinds of units.
             let tie_break = f32::from(next.id.0.wrapping_mul(40503)) / f32::from(u16::MAX);
@@ -138,5 +142,68 @@ impl Tree {
         };
         let costs = neighbours.iter().map(|next| (compute_cost(next), next.id));
         costs.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, id)| id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_wire::TileId;
+
+    use super::*;
+
+    const OWN_ID: NodeId = NodeId(1);
+    const NOW: Instant = Instant(0);
+
+    /// The candidates are the neighbours 2 and 3, both two hops from the sink.
+    fn select_parent(tree: &Tree, parent: Option<u16>) -> u16 {
+        let neighbours = [2, 3].map(|id| UpstreamNeighbour {
+            id: NodeId(id),
+            link_cost: GOOD_LINK_COST,
+            route_cost: 2.0 * GOOD_LINK_COST,
+        });
+        let position = Position {
+            id: OWN_ID,
+            parent: parent.map(NodeId),
+            hysteresis: 0.5,
+            children: &[],
+            subscription: &Subscription { near_tiles: [TileId(7)].into(), ..Default::default() },
+            directory: None,
+        };
+        tree.select_parent(&neighbours, &position).unwrap().0
+    }
+
+    fn create_tree(relay: u16, ancestors: [NodeId; 2]) -> Tree {
+        let status = RelayStatus {
+            ancestors: Some(ancestors.into()),
+            children: vec![NodeId(8)],
+            whole_child_count: 1,
+            tile_child_counts: BTreeMap::new(),
+        };
+        let mut tree = Tree::default();
+        tree.record_status(NOW, NodeId(relay), status);
+        tree
+    }
+
+    #[test]
+    fn a_node_moves_to_a_relay_of_its_tiles_unless_that_is_its_descendant() {
+        for (relay, other) in [(2, 3), (3, 2)] {
+            let tree = create_tree(relay, [NodeId(100), NodeId(9)]);
+            assert_eq!(select_parent(&tree, Some(other)), relay);
+            let tree = create_tree(relay, [NodeId(100), OWN_ID]);
+            assert_eq!(select_parent(&tree, Some(relay)), other);
+            assert_eq!(tree.list_ancestors(OWN_ID, NodeId(relay)), None);
+        }
+    }
+
+    #[test]
+    fn a_node_leaves_a_relay_that_loses_half_of_its_broadcasts_but_not_after_an_outage() {
+        let reordered = (0..200).map(|number| number ^ 1).collect();
+        let with_outage = (0..20).chain(180..200).collect();
+        let lossy = (0..200).step_by(2).collect();
+        for (numbers, expected_parent) in [(reordered, 2), (with_outage, 2), (lossy, 3)] {
+            let (mut tree, numbers): (_, Vec<u8>) = (create_tree(2, [100, 9].map(NodeId)), numbers);
+            numbers.iter().for_each(|&number| tree.losses.record_broadcast(NOW, NodeId(2), number));
+            assert_eq!(select_parent(&tree, Some(2)), expected_parent, "numbers {numbers:?}");
+        }
     }
 }
