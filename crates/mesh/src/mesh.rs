@@ -34,8 +34,8 @@ use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha256};
 use trackmesh_types::{
-    ChannelLoad, Frame, GeoPoint, Instant, Interface, NetworkKey, NodeId, Now, SUPPORTED_PROTOCOLS,
-    SendQueue, UnixTime,
+    ChannelLoad, Frame, FrameKind, GeoPoint, Instant, Interface, NetworkKey, NodeId, Now,
+    SUPPORTED_PROTOCOLS, SendQueue, UnixTime,
 };
 
 use self::{
@@ -79,7 +79,7 @@ const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
 #[derive(Default)]
 struct Datagrams {
     /// Each with its receiver, or `None` for a broadcast.
-    outgoing: VecDeque<(Option<NodeId>, Vec<u8>)>,
+    outgoing: VecDeque<(Option<NodeId>, FrameKind, Vec<u8>)>,
     incoming: VecDeque<(NodeId, Vec<u8>)>,
 }
 

@@ -30,9 +30,16 @@ pub enum FrameKind {
     Copy,
     /// Brings pictures to the clients on radars: their data, requests and repairs.
     Picture,
+    /// Tells the neighbours of a radar the labels of its new tracks.
+    Announcement,
 }
 
 impl FrameKind {
+    /// Returns whether the frame is unacknowledged, and takes only airtime that is left over.
+    pub fn is_datagram(self) -> bool {
+        matches!(self, Self::Picture | Self::Announcement)
+    }
+
     /// Returns whether the receiver may read the frame at its next wake-up.
     pub fn is_deferrable(self) -> bool {
         matches!(self, Self::Beacon | Self::Ack)

@@ -26,11 +26,11 @@ const RECORD_OVERHEAD_BYTES: usize = 4;
 impl Mesh {
     /// Sends `payload` once to `receiver`, or to all neighbours. It is dropped if it exceeds
     /// [`Self::get_max_datagram_bytes`].
-    pub fn send_datagram(&mut self, receiver: Option<NodeId>, payload: Vec<u8>) {
+    pub fn send_datagram(&mut self, receiver: Option<NodeId>, kind: FrameKind, payload: Vec<u8>) {
         if payload.len() <= self.get_max_datagram_bytes()
             && self.datagrams.outgoing.len() < MAX_QUEUED_COUNT
         {
-            self.datagrams.outgoing.push_back((receiver, payload));
+            self.datagrams.outgoing.push_back((receiver, kind, payload));
         }
     }
 
@@ -108,12 +108,12 @@ impl Mesh {
 
     pub(super) fn pop_datagram_frame(&mut self) -> Option<Frame> {
         let is_due = self.get_datagram_deadline() <= self.now;
-        let (receiver, payload) = self.datagrams.outgoing.pop_front_if(|_| is_due)?;
+        let (receiver, kind, payload) = self.datagrams.outgoing.pop_front_if(|_| is_due)?;
         let mut body = Vec::with_capacity(payload.len() + RECORD_OVERHEAD_BYTES);
         encode_into(&mut body, &Record::Datagram(&payload));
         let (mut transmitter, interface) = (self.borrow_transmitter(), Interface::Radio);
         let bytes = transmitter.seal_body(interface, receiver, false, &body);
-        let frame = Frame { interface, receiver, kind: FrameKind::Picture, bytes };
+        let frame = Frame { interface, receiver, kind, bytes };
         Some(transmitter.record_frame(frame, None))
     }
 }

@@ -228,7 +228,7 @@ impl Subscriber {
         // The next input may confirm the sink.
         relay.has_new_objects |= has_arrived && !is_joined;
         let is_complete = has_arrived && is_joined && !self.changes.is_due_soon(now, cycle);
-        view.update_pace(now, relay.get_newest_cycle(), is_complete);
+        view.update_pace(now, relay, is_complete);
         relay.has_new_objects |= view.fetch.is_none();
         let fetch = view.fetch.take_if(|_| is_complete)?;
         let picture =

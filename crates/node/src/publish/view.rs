@@ -191,11 +191,14 @@ impl View {
     }
 
     /// Call it while a fetch runs, and before it ends if it `is_complete`.
-    pub fn update_pace(&mut self, now: Instant, newest_cycle: Cycle, is_complete: bool) {
+    pub fn update_pace(&mut self, now: Instant, relay: &Relay, is_complete: bool) {
         let Some(fetch) = &self.fetch else { return };
+        let newest_cycle = relay.get_newest_cycle();
         let is_behind = newest_cycle >= fetch.directory.cycle + MAX_LAG_CYCLES;
         let cycle = fetch.directory.cycle;
-        let is_slow = !fetch.has_keyframes
+        // In a partition, the own picture of the radar would fill each gap of a near view.
+        let is_slow = (relay.scope == Scope::Global || self.urgency == Urgency::Distant)
+            && !fetch.has_keyframes
             && cycle.0.is_multiple_of(JUMP_PERIOD_CYCLES)
             && self.pace != Pace::Pushed
             && now - fetch.started_at > MAX_JUMP_DURATION;

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashSet;
 use trackmesh_fusion::{LabelTable, correlate_tracks};
-use trackmesh_types::{RadarReport, ReportedTrack, TrackKey, TrackNumber};
+use trackmesh_types::{FrameKind, RadarReport, ReportedTrack, TrackKey, TrackNumber};
 use trackmesh_wire::{RadarMessage, ReportDecoder, ReportEncoder};
 
 use crate::context::Context;
@@ -65,7 +65,7 @@ impl Correlator {
         let message = RadarMessage::from(RadarReport { tracks, ..*report });
         let max_bytes = context.mesh.get_max_datagram_bytes();
         for bytes in ReportEncoder::new(context.id).encode(None, &message, max_bytes) {
-            context.mesh.send_datagram(None, bytes);
+            context.mesh.send_datagram(None, FrameKind::Announcement, bytes);
         }
     }
 

@@ -24,7 +24,7 @@ use std::{
 };
 
 use trackmesh_mesh::{Destination, Priority};
-use trackmesh_types::{Cycle, Instant, NodeId, Scope};
+use trackmesh_types::{Cycle, FrameKind, Instant, NodeId, Scope};
 use trackmesh_wire::messages::pictures::{
     Base, Chunk, Directory, Need, ObjectName, ObjectVersion, Part, PictureBody, PictureMessage,
     Subscription, Urgency, compute_scope_id,
@@ -299,7 +299,7 @@ impl Relay {
             Some(node) => {
                 context.mesh.send(context.now, node, Priority::Background, ROUTED_LIFETIME, bytes)
             }
-            None => context.mesh.send_datagram(receiver, bytes),
+            None => context.mesh.send_datagram(receiver, FrameKind::Picture, bytes),
         }
         byte_count
     }
