@@ -23,7 +23,7 @@ const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_VIEW_COUNT: usize = 8;
 const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
 /// A fetch without progress is given up after the first of these if the newest directory no longer
-/// lists its picture. That directory can be of another replica, hence the second.
+/// lists all its cycles. That directory can be of another replica, hence the second.
 const STALL_TIMEOUTS: [Duration; 2] = [Duration::from_millis(2500), Duration::from_secs(10)];
 
 #[derive(Default)]
@@ -157,9 +157,8 @@ impl Subscriber {
         fetch.missing.iter().for_each(|link| relay.add_demand(now, link.name, &need));
         let byte_count =
             fetch.missing.iter().map(|link| relay.cache.count_held_bytes(link.name)).sum();
-        let mut kept_cycles =
-            relay.directories.values().rev().take(1).flat_map(|it| &it.kept_cycles);
-        let is_kept = kept_cycles.any(|&cycle| cycle == fetch.directory.cycle);
+        let kept_cycles = relay.directories.values().last().map_or(&[][..], |it| &it.kept_cycles);
+        let is_kept = fetch.missing.iter().all(|link| kept_cycles.contains(&link.name.cycle));
         if fetch.progress.0 != (fetch.missing.len(), byte_count) {
             self.progress_at = self.progress_at.max((byte_count > 0).then_some(now));
             fetch.progress = ((fetch.missing.len(), byte_count), now);
