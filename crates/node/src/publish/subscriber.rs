@@ -20,6 +20,7 @@ use super::{
 use crate::context::Context;
 
 const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(3);
+const MAX_FIRST_AGE_CYCLES: u64 = 2;
 const MAX_VIEW_COUNT: usize = 8;
 const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
 /// A fetch without progress is given up after the first of these if the newest directory no longer
@@ -182,6 +183,12 @@ impl Subscriber {
         let mut is_changed = view.fetch.is_none();
         if is_changed {
             let last_cycle = view.get_last_cycle(scope);
+            // A directory from an earlier subscription names pictures that the sink no longer keeps.
+            if last_cycle.is_none()
+                && relay.get_newest_cycle() + MAX_FIRST_AGE_CYCLES < context.get_cycle()
+            {
+                return None;
+            }
             let rate_bit_s = context.mesh.get_radio_rate_bit_s();
             let fetch = view.start_fetch(now, (relay, rate_bit_s), &self.store)?;
             if !fetch.is_preliminary {

@@ -234,6 +234,18 @@ fn a_child_changes_its_parent_within_the_cycle_in_which_their_link_fails() {
 }
 
 #[test]
+fn a_client_that_follows_an_earlier_one_does_not_wait_for_pictures_that_are_gone() {
+    let (mut network, pictures) = (Network::new(&[[0, 1], [1, 2]]), generate_pictures(32));
+    network.stations[2].clients = vec![(Some(BoundingBox::EMPTY), None)];
+    network.run_cycles(&pictures[..10]);
+    network.stations[2].clients.clear();
+    network.run_cycles(&pictures[10..30]);
+    network.stations[1].clients = vec![(None, None)];
+    network.run_cycles(&pictures[30..]);
+    assert_eq!(list_published_indexes(&network, 1, None, &pictures).last(), Some(&31));
+}
+
+#[test]
 fn a_partition_root_starts_from_the_newest_picture_of_any_area() {
     let (mut network, pictures) = (Network::new(&[[0, 1]]), generate_pictures(3));
     network.stations[1].clients = vec![(parse_area("4.2,63.1,4.6,63.4"), None)];

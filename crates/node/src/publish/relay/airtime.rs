@@ -87,6 +87,11 @@ impl Airtime {
         self.used_share + heard_share < min_share + SPARE_FACTOR * context.mesh.get_spare_share()
     }
 
+    /// Returns the airtime of the pictures that this node has sent and heard in this cycle.
+    pub fn sum_picture_shares(&self) -> f64 {
+        self.used_share + self.heard_shares.values().sum::<f64>()
+    }
+
     pub fn record_heard_bytes(&mut self, context: &Context, sender: NodeId, byte_count: usize) {
         *self.heard_shares.entry(sender).or_default() +=
             compute_airtime(context, byte_count).as_secs_f64();

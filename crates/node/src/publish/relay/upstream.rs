@@ -33,6 +33,7 @@ const SELECTION_RETRY_PERIOD: Duration = Duration::from_millis(50);
 const ROUTED_DURATION: Duration = Duration::from_secs(3);
 /// On a busier channel the picture is late for lack of airtime, and unicasts would take the rest.
 const MIN_DIRECT_SPARE_SHARE: f64 = 0.5;
+const MAX_DIRECT_PICTURE_SHARE: f64 = 0.02;
 /// Further gaps in one object wait for the next poll.
 const MAX_RANGE_COUNT: usize = 32;
 
@@ -188,6 +189,7 @@ impl Relay {
             demanded_cycles.map(|name| name.cycle).fold(newest_cycle + 1, Cycle::min);
         if context.is_due(context.get_cycle_start(missing_cycle) + DIRECT_PHASE)
             && context.mesh.get_spare_share() > MIN_DIRECT_SPARE_SHARE
+            && self.airtime.sum_picture_shares() < MAX_DIRECT_PICTURE_SHARE
         {
             self.direct_until = context.now.monotonic + ROUTED_DURATION;
         }
