@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use trackmesh_types::{Cycle, Instant, NodeId, Scope};
+use trackmesh_types::{Cycle, Instant, NodeId};
 
 use crate::context::Context;
 
@@ -17,10 +17,6 @@ const TRACKS_LATENCY: Duration = Duration::from_millis(150);
 /// The share of the channel that pictures may use beyond the spare one. It keeps small areas within
 /// their 3 s.
 const MIN_SHARE: f64 = 0.2;
-/// That share while the tracks alone saturate the channel. More would keep the global picture from
-/// forming. A partition exists for its clients, so it keeps `MIN_SHARE`.
-const SATURATED_SHARE: f64 = 0.04;
-const MIN_SATURATED_BUSY_SHARE: f64 = 0.95;
 /// The relays that a node hears mostly do not hear each other, and so send at the same time.
 const SPARE_FACTOR: f64 = 2.0;
 
@@ -36,8 +32,6 @@ pub struct Airtime {
     heard_shares: BTreeMap<NodeId, f64>,
     /// When in this cycle the tracks around this node and on its route have passed.
     max_pause: Duration,
-    /// Global tracks saturated the channel at the start of `budget_cycle`.
-    pub is_saturated: bool,
 }
 
 impl Airtime {
@@ -69,11 +63,9 @@ impl Airtime {
         time.max(self.get_overdue_time(context, cycle).min(pause_end))
     }
 
-    pub fn begin_cycle_if_due(&mut self, context: &Context, scope: Scope) {
+    pub fn begin_cycle_if_due(&mut self, context: &Context) {
         if std::mem::replace(&mut self.budget_cycle, context.get_cycle()) != self.budget_cycle {
-            let busy_share = context.mesh.get_path_busy_share();
-            self.is_saturated = scope == Scope::Global && busy_share >= MIN_SATURATED_BUSY_SHARE;
-            let busy_time = Duration::from_secs_f64(busy_share);
+            let busy_time = Duration::from_secs_f64(context.mesh.get_path_busy_share());
             (self.used_share, self.max_pause) = (0.0, busy_time + TRACKS_LATENCY);
             self.heard_shares.clear();
         }
@@ -83,8 +75,7 @@ impl Airtime {
     /// divide the spare airtime by max-min fairness.
     pub fn has_budget(&self, context: &Context) -> bool {
         let heard_share: f64 = self.heard_shares.values().map(|it| it.min(self.used_share)).sum();
-        let min_share = if self.is_saturated { SATURATED_SHARE } else { MIN_SHARE };
-        self.used_share + heard_share < min_share + SPARE_FACTOR * context.mesh.get_spare_share()
+        self.used_share + heard_share < MIN_SHARE + SPARE_FACTOR * context.mesh.get_spare_share()
     }
 
     /// Returns the airtime of the pictures that this node has sent and heard in this cycle.

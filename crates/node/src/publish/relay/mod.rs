@@ -257,7 +257,7 @@ impl Relay {
     /// Sends what is due. A node that `is_sink` has no parent.
     pub fn advance(&mut self, context: &mut Context, is_sink: bool) {
         let now = context.now.monotonic;
-        self.airtime.begin_cycle_if_due(context, self.scope);
+        self.airtime.begin_cycle_if_due(context);
         if context.is_due(self.cleanup_time) {
             self.cleanup_time = now + CLEANUP_PERIOD;
             self.cache.remove_expired_objects(now);

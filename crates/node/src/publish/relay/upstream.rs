@@ -23,8 +23,6 @@ const REFRESH_PHASE: Duration = STATUS_PHASE.saturating_add(Duration::from_milli
 const REFRESH_SPREAD_MS: u16 = 120;
 /// A renewal is left out if another request has left within this time.
 const MIN_REFRESH_PERIOD: Duration = Duration::from_millis(900);
-/// On a saturated channel, the polls of all nodes would take more airtime than the pictures.
-const SATURATED_POLL_PERIOD: Duration = Duration::from_millis(900);
 /// A partition's picture is overdue at this time of its cycle.
 const DIRECT_PHASE: Duration = Duration::from_millis(800);
 const SELECTION_RETRY_PERIOD: Duration = Duration::from_millis(50);
@@ -126,9 +124,6 @@ impl Relay {
                 .last_key_value()
                 .is_some_and(|(name, _)| name.cycle >= context.get_cycle());
         let mut time = uplink.get_poll_time(context, is_eager);
-        if self.airtime.is_saturated {
-            time = time.max(uplink.requested_at + SATURATED_POLL_PERIOD);
-        }
         if self.directories.is_empty() {
             time = time.max(uplink.get_first_poll_time());
         }
