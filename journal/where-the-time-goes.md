@@ -203,3 +203,10 @@ machines than in the first table, the times of the radars and heads do not show 
 - On `scale`, 157 ms pass from the last report to the median client. The leader uses 1.6 of its 8 cores meanwhile.
 - A wrong guess: that the last clients of `scale` wait for TCP's retransmission timer. The leader had 14 timeouts in 1.3 million segments.
 - On `capacity`, each close takes 1.7 s and 8.7 s of CPU time, and that never shrinks.
+
+## A third run: commit 051f0ca1
+
+On 32 other machines, with the leader's trace and profiler on, and without the checker. A radar took 2.2 ms of
+CPU time against 1.7, so these machines were slower. On `scale` the last report arrived at 178 ms, the close was at
+236, and half of the clients had the picture at 372. `capacity` reached 291,709 tracks by cycle 30, but they were
+all stale: a picture every 3 s, with 4.4 s of CPU time in each close.
