@@ -113,6 +113,9 @@ impl Limits {
 enum State {
     WaitingSince(Cycle),
     SentIn(Cycle),
+    /// One of at most `MAX_ORDINARY_COUNT` ordinary births, which are sent in every cycle. With one
+    /// repeat in `LABEL_DELAY_CYCLES`, the loss of that repeat would make its track too old.
+    Unpaced,
 }
 
 /// The primary or the secondary sources of one list.
@@ -164,7 +167,7 @@ impl Admission {
         let classes = self.classify_sources(report, &neighbourhood, limits);
         let [introduced_numbers, _] = self.grant_sources(classes, report.cycle, limits);
         let is_withheld = |track: &mut ReportedTrack| match track.key {
-            TrackKey::Unlabelled(number) => self.states[&number] != sent,
+            TrackKey::Unlabelled(number) => ![sent, State::Unpaced].contains(&self.states[&number]),
             _ => false,
         };
         let (spare, responsible): (Vec<_>, Vec<_>) = (report.tracks.extract_if(.., is_withheld))
@@ -189,8 +192,13 @@ impl Admission {
         // A source that precedes the primary ones of its target would form a track by itself.
         let is_ordinary = birth_count <= max_count
             && (limits.is_backlog_short() || self.primary_cycle + LABEL_DELAY_CYCLES <= cycle);
-        let birth_state =
-            if is_ordinary { State::SentIn(cycle) } else { State::WaitingSince(cycle) };
+        let unpaced_count =
+            previous_states.values().filter(|&&state| state == State::Unpaced).count();
+        let birth_state = match is_ordinary {
+            true if unpaced_count + birth_count <= MAX_ORDINARY_COUNT => State::Unpaced,
+            true => State::SentIn(cycle),
+            false => State::WaitingSince(cycle),
+        };
         let may_follow = |since: Cycle| {
             let is_overdue =
                 limits.is_backlog_short() && since + MAX_SECONDARY_DELAY_CYCLES <= cycle;
@@ -210,6 +218,7 @@ impl Admission {
                     class.demand.in_flight_count += 1;
                     continue;
                 }
+                State::Unpaced => continue,
                 State::SentIn(_) => (true, false),
                 State::WaitingSince(since) => (is_primary || may_follow(since), true),
             };

@@ -90,6 +90,18 @@ fn each_track_leaves_once_and_the_primary_sources_first() {
 }
 
 #[test]
+fn a_few_ordinary_births_are_sent_in_every_cycle_until_their_labels_arrive() {
+    let mut admission = Admission::default();
+    let sent_counts = [(0, 6), (1, 6), (2, 12), (3, 12)].map(|(index, track_count)| {
+        let cycle = Cycle(FIRST_CYCLE + index);
+        let mut report = create_report(cycle, (0..track_count).map(TrackKey::Unlabelled));
+        admission.limit_report(&mut report, Some(&create_limits(2, cycle)));
+        report.tracks.len()
+    });
+    assert_eq!(sent_counts, [6, 6, 12, 6]);
+}
+
+#[test]
 fn a_primary_source_is_repeated_when_its_label_is_overdue() {
     let turns = admit_tracks(4, 100, |cycle| create_limits(2, cycle));
     assert!(turns[0].iter().copied().eq(0..SECONDARY_NUMBERS.start));
