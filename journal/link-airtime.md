@@ -177,3 +177,33 @@ The p99 of `shared-channel` went from 403, 288, 727 and 396 ms to 301, 255, 372 
 Its cold start lasts past the warm-up, and most runs break `stable_ids` before and after. `river-chain` passed on 6 of 8 seeds with both.
 The fault search, with both channel models, passed 263 of 300 seeds before and 257 after. Most failing seeds and their kinds were the
 same, and the rest were not traced. No figure here is from real processes.
+
+## Fewer probes, copies and second acknowledgements
+
+`reference` sent 4.2 MB a cycle in 28,000 frames. Of these 12,500 were acknowledgements, 3,000 probes and 3,600 copies. Simulated, as mean
+closing times of cycles 12 to 30 in ms. The layout of the heads moves them by about 4 ms.
+
+| seeds 501 and 502 | closing time | kB |
+|---|---|---|
+| before | 83, 87 | 4,442, 4,287 |
+| no copies of radar reports; second acknowledgement from 700 bytes, not 300 | 81, 98 | 3,738, 3,663 |
+| radar reports count 0.1, not 0.3; 700 bytes; no probes on their links; batches held 25 ms | 79, 76 | 4,136, 4,019 |
+| 0.1; no second acknowledgement; no probe of a neighbour heard in the last 150 ms | 79, 79 | 4,219, 4,022 |
+
+The third row was kept, without the longer hold, which saved no frames. The changes were not timed singly.
+
+| | before | after |
+|---|---|---|
+| simulated, seeds 601 to 603: closing time | 77, 80, 80 | 83, 77, 78 |
+| p99 | 112, 140, 129 | 153, 158, 113 |
+| kB | 4,294, 4,205, 3,957 | 3,921, 3,778, 3,781 |
+| real processes, 35 cycles, seeds 701 to 703: p50 / p99 | 123 / 166, 123 / 222, 117 / 196 | 125 / 252, 121 / 182, 118 / 180 |
+| kB | 4,139, 3,991, 4,130 | 3,793, 3,588, 3,681 |
+| cores | 4.70, 4.56, 4.66 | 4.18, 4.21, 4.06 |
+
+That is a tenth of the bytes and of the CPU time, and no measurable change of the age. **2.8 MB and 100 ms are not met.**
+
+- An acknowledgement costs 68 bytes, of which 59 are the frame. That is about a tenth of the retry that its loss causes, so repeating or
+  omitting one breaks even. Shorter packet headers and acknowledgement records would save 2% [calculated], and were not built.
+- Requests and replies take about 0.9 MB with their frames and acknowledgements, and beacons 0.3 MB.
+- The p99 of 20 cycles is the slowest one. Three of the five cycles over 110 ms waited until their deadline for 2 to 5 tracks that never came.
