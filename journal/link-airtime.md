@@ -190,7 +190,8 @@ closing times of cycles 12 to 30 in ms. The layout of the heads moves them by ab
 | radar reports count 0.1, not 0.3; 700 bytes; no probes on their links; batches held 25 ms | 79, 76 | 4,136, 4,019 |
 | 0.1; no second acknowledgement; no probe of a neighbour heard in the last 150 ms | 79, 79 | 4,219, 4,022 |
 
-The third row was kept, without the longer hold, which saved no frames. The changes were not timed singly.
+The commit "Test only the links of reports for the sink, and copy fewer radar reports" is the third row without the longer hold, which
+saved no frames. The changes were not timed singly.
 
 | | before | after |
 |---|---|---|
@@ -201,7 +202,9 @@ The third row was kept, without the longer hold, which saved no frames. The chan
 | kB | 4,139, 3,991, 4,130 | 3,793, 3,588, 3,681 |
 | cores | 4.70, 4.56, 4.66 | 4.18, 4.21, 4.06 |
 
-That is a tenth of the bytes and of the CPU time, and no measurable change of the age. **2.8 MB and 100 ms are not met.**
+That is a tenth of the bytes and of the CPU time, and no measurable change of the age. **It was reverted** until `search --against` and the
+rate budgets have been run with it: where few radars see a target, a radar's report matters more than the constant says, so its relevance
+should travel with the message. Five of 83 simulator tests failed with it, and the same five without it. **2.8 MB and 100 ms are not met.**
 
 - An acknowledgement costs 68 bytes, of which 59 are the frame. That is about a tenth of the retry that its loss causes, so repeating or
   omitting one breaks even. Shorter packet headers and acknowledgement records would save 2% [calculated], and were not built.

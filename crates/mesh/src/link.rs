@@ -217,6 +217,10 @@ impl Link {
         let share = if class >= Class::Background { 2 } else { 1 };
         self.flight_airtime < (window / share).max(full_airtime * 3 / 2)
     }
+
+    pub fn start_test(&mut self, now: Micros, has_missed_beacon: bool) {
+        self.probes.start_test(now, has_missed_beacon || self.lost_frame_count > 0);
+    }
 }
 
 /// Frames in flight.

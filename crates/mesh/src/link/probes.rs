@@ -7,12 +7,13 @@ use crate::time::{LONG_AGO, Micros, SECOND};
 
 /// A test fails after this many rounds. Round `n` has `n` probes.
 const ROUND_COUNT: u8 = 3;
-/// A link is tested if it has carried tracks for the sink within this time. Routes alternate between next
+/// A link is tested if it has carried tracks within this time. Routes alternate between next
 /// hops of about the same cost.
 const USAGE_MEMORY: Micros = 15 * SECOND;
 
 pub struct Probes {
-    /// When the link last carried tracks for the sink.
+    /// When the link last carried tracks, and tracks for the sink.
+    tracks_at: Micros,
     sink_tracks_at: Micros,
     /// The round of the running test from 1, or 0.
     round: u8,
@@ -21,13 +22,16 @@ pub struct Probes {
 
 impl Default for Probes {
     fn default() -> Self {
-        Self { sink_tracks_at: LONG_AGO, round: 0, unsent_count: 0 }
+        Self { tracks_at: LONG_AGO, sink_tracks_at: LONG_AGO, round: 0, unsent_count: 0 }
     }
 }
 
 impl Probes {
-    pub fn record_sink_tracks(&mut self, now: Micros) {
-        self.sink_tracks_at = now;
+    pub fn record_tracks(&mut self, now: Micros, is_for_sink: bool) {
+        self.tracks_at = now;
+        if is_for_sink {
+            self.sink_tracks_at = now;
+        }
     }
 
     pub fn is_testing(&self) -> bool {
@@ -47,10 +51,11 @@ impl Probes {
         (self.round, self.unsent_count) = (0, 0);
     }
 
-    /// Starts a test if the link is likely to carry the next tracks for the sink. Radar reports use
-    /// ten times as many links, and a cycle seldom waits for one of them.
-    pub fn start_test(&mut self, now: Micros) {
-        if now - self.sink_tracks_at < USAGE_MEMORY {
+    /// Starts a test if the link is likely to carry the next tracks. Radar reports use ten times
+    /// as many links as those for the sink, so theirs are tested only if the link `is_suspect`.
+    pub(super) fn start_test(&mut self, now: Micros, is_suspect: bool) {
+        let used_at = if is_suspect { self.tracks_at } else { self.sink_tracks_at };
+        if now - used_at < USAGE_MEMORY {
             (self.round, self.unsent_count) = (1, 1);
         }
     }

@@ -16,7 +16,7 @@ use crate::{
 
 pub const MAX_RETARGET_COUNT: u8 = 3;
 /// The share of the late radar reports that hold a track which no other radar has reported.
-const RADAR_REPORT_RELEVANCE: f32 = 0.1;
+const RADAR_REPORT_RELEVANCE: f32 = 0.3;
 /// A head waits for its other radars for about as long as this cost takes.
 const HEAD_WAIT_COST: Cost = GOOD_LINK_COST * 3 / 2;
 /// A packet header, and the frame that acknowledges it.

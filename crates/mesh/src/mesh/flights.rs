@@ -7,6 +7,7 @@ use super::transmit::Transmitter;
 use crate::{
     Priority,
     link::{Flight, PacketCopy},
+    peer::BEACON_INTERVAL,
     peer_key::PeerKey,
     records::Target,
     time::{Micros, NEVER, SECOND},
@@ -32,11 +33,10 @@ impl Transmitter<'_> {
             (copies.first().and_then(|copy| self.packets.get(&copy.packet))).filter(|packet| {
                 packet.header.priority == Priority::Tracks && key.interface == Interface::Radio
             });
-        if tracks.is_some() {
+        if let Some(packet) = tracks {
             self.radio.record_track_airtime(airtime);
-        }
-        if tracks.is_some_and(|packet| matches!(packet.header.target, Target::Sink { .. })) {
-            link.probes.record_sink_tracks(self.now);
+            link.probes
+                .record_tracks(self.now, matches!(packet.header.target, Target::Sink { .. }));
             let lead_time = (self.radio.get_idle_timeout() * LINK_TEST_TIMEOUTS).min(SECOND / 4);
             *self.link_test_at = self.now + SECOND - self.clock.get_phase(self.now + lead_time);
         }
@@ -61,7 +61,7 @@ impl Transmitter<'_> {
             return;
         }
         for (&key, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_usable(self.now)) {
-            peer.link.probes.start_test(self.now);
+            peer.link.start_test(self.now, self.now - peer.heard_at > BEACON_INTERVAL);
             self.active_links.extend(peer.link.probes.is_testing().then_some(key));
         }
     }

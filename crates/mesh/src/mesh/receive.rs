@@ -22,7 +22,7 @@ const MAX_ECHO_AGE: Micros = 3 * SECOND;
 pub const MAX_LATENESS: Micros = 2 * SECOND;
 
 /// Sending a shorter frame again costs less than acknowledging every such frame twice.
-const MIN_BYTES_FOR_SECOND_ACK: usize = 700;
+const MIN_BYTES_FOR_SECOND_ACK: usize = 300;
 
 type Records<'a> = SmallVec<[Record<'a>; 2]>;
 
