@@ -11,32 +11,22 @@ const MAX_BATCH_LENGTH: usize = 500;
 /// their head measure their errors. It is odd, like `LoadLevel::get_audit_period`.
 const JOINT_PERIOD_CYCLES: u64 = 5;
 /// Otherwise the sources of one such square report together, which takes the fewest messages.
-const TILE_SIZE_M: f64 = 1000.0;
+const TILE_SIZE_M: f64 = 500.0;
 /// Coprime to each period, so that the turns of adjacent rows of tiles differ.
 const TILE_ROW_STRIDE: i64 = 23;
-
-/// Returns whether a radar with `track_count` tracks sends the rows that the picture does not wait for
-/// after it. A saturated channel has no time after the picture, and no room for their further messages.
-pub fn defers_rows(track_count: usize, level: LoadLevel) -> bool {
-    track_count > MAX_BATCH_LENGTH && !level.is_saturated()
-}
 
 pub struct AuditSchedule {
     radar: NodeId,
     cycle: Cycle,
     level: LoadLevel,
     track_count: usize,
+    is_deferred: bool,
 }
 
 impl AuditSchedule {
-    pub fn new(report: &RadarReport, level: LoadLevel) -> Self {
+    pub fn new(report: &RadarReport, level: LoadLevel, is_deferred: bool) -> Self {
         let (radar, cycle) = (report.reporter.radar, report.cycle);
-        Self { radar, cycle, level, track_count: report.tracks.len() }
-    }
-
-    /// Returns whether the rows follow the picture, in messages of their own.
-    pub fn is_deferred(&self) -> bool {
-        defers_rows(self.track_count, self.level)
+        Self { radar, cycle, level, track_count: report.tracks.len(), is_deferred }
     }
 
     /// Returns whether the redundant source of `label` at `position_m` reports in this cycle.
@@ -44,7 +34,7 @@ impl AuditSchedule {
         let (radar, period) = (u64::from(self.radar.0), self.level.get_audit_period());
         let (phase, period) = if self.track_count <= MAX_BATCH_LENGTH {
             (radar, period)
-        } else if compute_dither(label) < self.level.get_joint_audit_share() {
+        } else if self.is_deferred && compute_dither(label) < self.level.get_joint_audit_share() {
             (label.0, JOINT_PERIOD_CYCLES)
         } else {
             let [column, row] = position_m.map(|metres| (metres / TILE_SIZE_M).floor() as i64);

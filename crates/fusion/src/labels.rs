@@ -25,7 +25,7 @@ const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
 /// On a saturated channel a request claims labels for at most this share of the tracks, or for so many,
 /// which leaves room for the first labelled rows of the same targets.
-const MAX_CLAIM_SHARE: f64 = 0.25;
+const MAX_CLAIM_SHARE: f64 = 0.13;
 const MIN_CLAIM_COUNT: usize = 100;
 
 #[derive(Debug, Default)]
@@ -83,6 +83,8 @@ pub struct WithheldTracks {
 pub struct LabelTable {
     /// Of the channel around the radar.
     pub level: LoadLevel,
+    /// See `ReportingState::defers_rows`.
+    pub defers_rows: bool,
     /// Of the root merge that gets the next report.
     pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
@@ -248,7 +250,7 @@ impl LabelTable {
     /// Gives the tracks of `report` their keys, and takes out those that the heads do not get.
     pub fn label_report(&mut self, report: &mut RadarReport) -> WithheldTracks {
         let mut withheld = WithheldTracks::default();
-        let audits = AuditSchedule::new(report, self.level);
+        let audits = AuditSchedule::new(report, self.level, self.defers_rows);
         let has_changed_scope = self.scope != self.sink_scope;
         let is_joining = has_changed_scope || report.cycle <= self.scope_cycle + JOINING_CYCLES;
         report.tracks.retain_mut(|track| {
@@ -305,16 +307,16 @@ impl LabelTable {
                 // It is tested against the responsible sources of the same cycle.
                 let is_skipped = may_skip_cycle(self.level, label, track, report.cycle);
                 withheld.skipped_count += u32::from(is_skipped);
-                withheld.deferred.extend((!is_skipped && audits.is_deferred()).then_some(*track));
-                return !is_skipped && !audits.is_deferred();
+                withheld.deferred.extend((!is_skipped && self.defers_rows).then_some(*track));
+                return !is_skipped && !self.defers_rows;
             }
             if let TrackKey::Labelled(label) = track.key
                 && entry.is_redundant
             {
                 let is_audited = audits.is_due(label, track.position_m) && !is_coasting;
                 withheld.redundant_count += u32::from(!is_audited);
-                withheld.deferred.extend((is_audited && audits.is_deferred()).then_some(*track));
-                return is_audited && !audits.is_deferred();
+                withheld.deferred.extend((is_audited && self.defers_rows).then_some(*track));
+                return is_audited && !self.defers_rows;
             }
             if let TrackKey::Labelled(label) = track.key
                 && !is_coasting

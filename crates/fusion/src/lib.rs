@@ -23,7 +23,6 @@ mod source_log;
 mod sync;
 mod transponder;
 
-pub use audits::defers_rows;
 pub use bias::{
     BiasSolver, BiasStatistics, REALIGNMENT_CYCLES, correct_alignment, get_bias_prior,
     reset_alignment_bias, widen_ranges,
@@ -37,7 +36,7 @@ pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
     Backlog, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress, Registry,
-    find_birth_cycle, frame_errors::FrameErrors, has_new_sources, is_bulk,
+    find_birth_cycle, frame_errors::FrameErrors, get_primary_count, has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
 pub use sync::{

@@ -19,7 +19,7 @@ use crate::estimate::{CovarianceExt, split_vector};
 pub(crate) const REVOKED_LABEL: TrackId = TrackId(0);
 
 /// Between these offered airtimes, the sources that a picture waits for fall to `FAST_SOURCE_COUNT`.
-const CROWDED_AIRTIMES_MS: [f64; 2] = [20.0, 40.0];
+const CROWDED_AIRTIMES_MS: [f64; 2] = [35.0, 50.0];
 const FAST_SOURCE_COUNT: f64 = 3.0;
 /// With a lower limit, most sources that follow the three primary ones of a target are redundant.
 const MAX_SHEDDING_SOURCE_LIMIT: f64 = 6.0;
@@ -146,6 +146,12 @@ pub struct ReportingState {
 }
 
 impl ReportingState {
+    /// Returns whether the rows that a picture does not wait for follow it, in messages of their own.
+    /// A saturated channel has no time after the picture, and no room for those messages.
+    pub fn defers_rows(&self) -> bool {
+        f64::from(self.offered_airtime_ms) > CROWDED_AIRTIMES_MS[0] && !self.level.is_saturated()
+    }
+
     /// Returns how many radars report a target ahead of the picture, on average.
     pub fn get_source_limit(&self) -> f64 {
         self.level.get_source_limit().min(compute_crowd_limit(self.offered_airtime_ms.into()))

@@ -52,6 +52,11 @@ impl ArrivalTimes {
         self.typical_time = sorted.get(sorted.len() / 4).copied();
     }
 
+    /// Returns the time of the last finished cycle.
+    pub fn get_last_time(&self) -> Option<Duration> {
+        self.samples.back().copied()
+    }
+
     /// Returns the lower quartile over the last cycles, which recovers from a disturbance in two.
     pub fn get_typical_time(&self) -> Option<Duration> {
         self.typical_time

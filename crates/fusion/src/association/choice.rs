@@ -34,6 +34,11 @@ pub const MAX_DOUBT_CYCLES: u64 = 2;
 /// short duplicate does none.
 pub const EARLY_MERGE_SCORE: f64 = 5.0;
 
+/// While its radar withholds many sources, one of those may be the target of a group. So an element
+/// that fits at this cost or more joins it only with this score.
+const MAX_UNRIVALLED_COST: f64 = 4.0;
+const WITHHELD_RIVAL_SCORE: f64 = 7.0;
+
 /// One group that an element could belong to.
 #[derive(Clone, Copy)]
 pub struct Choice {
@@ -151,6 +156,12 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let was_withheld = (Cycle(1)..element.known_since).contains(&element.first_cycle);
             let is_early = score < EARLY_MERGE_SCORE
                 && if is_new_target { awaits_rivals && was_withheld } else { is_young };
+            // An ended track has no withheld source left to wait for.
+            let mut members = elements.iter().map(|&index| &self.elements[index]);
+            let may_have_better_rival = prior.has_withheld_sources
+                && !(element.has_ended || members.all(|member| member.has_ended))
+                && fit.cost >= MAX_UNRIVALLED_COST
+                && score < WITHHELD_RIVAL_SCORE;
             // A radar that restarts a track sees the same end of the hull as before.
             let overlapped = track.as_ref().filter(|track| track.has_overlapped(element));
             let is_other_echo = overlapped.is_some() && fit.long_hull_probability > 0.5;
@@ -169,7 +180,8 @@ impl<K: Copy + PartialEq> Context<'_, K> {
                 velocity_mps: summary.fused.estimate.velocity_mps.map(|value| value as f32),
                 is_blocked: compatibility == Compatibility::SameRadar,
                 is_coasting,
-                is_premature: !is_coasting && (is_early || is_other_echo || was_distinct),
+                is_premature: may_have_better_rival
+                    || (!is_coasting && (is_early || is_other_echo || was_distinct)),
             })
         };
         candidates.iter().zip(fits).filter_map(create_choice).collect()

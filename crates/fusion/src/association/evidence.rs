@@ -33,6 +33,8 @@ pub struct Prior {
     pub range_m: f64,
     /// The sum of the detection weights of all radars that cover the element.
     pub expected_support: f64,
+    /// Many sources of the radar have not arrived, so one of those may fit a candidate better.
+    pub has_withheld_sources: bool,
 }
 
 /// Scores the candidates of one element.
@@ -176,6 +178,7 @@ pub(crate) mod tests {
             radar_position_m: [0.0; 2],
             range_m: 12e3,
             expected_support: 3.0 * f64::from(radar_count),
+            has_withheld_sources: false,
         }
     }
 

@@ -48,6 +48,7 @@ pub fn assign_sources(sources: &[Item], tracks: &[Item], cycle: Cycle) -> Associ
             radar_position_m: source.measurement.estimate.position_m,
             range_m: f64::INFINITY,
             expected_support: 0.0,
+            has_withheld_sources: false,
         };
         let evidence = Some((prior, History::default()));
         associator.add_element(create_element(source, cycle), None, evidence);

@@ -6,7 +6,7 @@
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Cycle, NodeId, Source};
+use trackmesh_types::{Cycle, LoadLevel, NodeId, Source};
 
 use super::{
     radar::{MIN_RADAR_COUNT, RadarState, Tentative},
@@ -22,9 +22,15 @@ use crate::{
 
 /// The nearest radars that introduce a target ahead of the others. The root confirms a proposal of so many.
 pub const PRIMARY_SOURCE_COUNT: usize = 3;
+/// Returns how many radars introduce a target at `level`. An overloaded channel carries one.
+pub fn get_primary_count(level: LoadLevel) -> usize {
+    if level.is_overloaded() { 1 } else { PRIMARY_SOURCE_COUNT }
+}
 /// A track waits for data that is this much newer than its first. Its radars repeat it then, together
 /// with the sources that were lost.
 const MAX_HOLD_CYCLES: u64 = 3;
+/// The most that a source which has been withheld waits for the test of its rival.
+const MAX_RIVAL_TEST_CYCLES: u64 = 5;
 /// It waits while it can expect more further sources than this.
 const MAX_PENDING_COUNT: f64 = 1.0;
 /// The last unbound sources of a radar are those of one crowd, which is about this share of its tracks.
@@ -128,19 +134,36 @@ impl Backlog {
     }
 }
 
-/// Sets `is_incomplete` of each unpublished track. No track is incomplete without `has_backlog`, nor
-/// with as many sources as introduce a target.
-pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_backlog: bool) {
+/// Sets `is_incomplete` of each unpublished track. `backlog_cycle` is the last with many unbound sources.
+pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog_cycle: Cycle) {
+    let has_backlog = backlog_cycle == store.open_cycle;
     for index in 0..store.tracks.unpublished.len() {
         let handle = store.tracks.unpublished[index];
         let Some(track) = store.tracks.states.get(handle) else { continue };
         let has_been_repeated =
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
-        store.tracks[handle].is_incomplete = has_backlog
+        let states =
+            track.sources.iter().filter_map(|s| store.radars.get(&s.radar)?.get_reporting());
+        let level = states.map(|state| state.level).max().unwrap_or_default();
+        let lacks_sources = has_backlog
             && !has_been_repeated
-            && track.sources.len() < PRIMARY_SOURCE_COUNT
+            && track.sources.len() < get_primary_count(level)
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
+        let is_recent = store.open_cycle <= backlog_cycle + 2 * MAX_RIVAL_TEST_CYCLES;
+        store.tracks[handle].is_incomplete =
+            lacks_sources || (is_recent && awaits_rival_test(store, track));
     }
+}
+
+/// Returns whether `track` is a withheld source that another source of its radar keeps out of a track
+/// which it fits better. The test of both takes so long that it would be a duplicate for 4 cycles.
+fn awaits_rival_test(store: &Store, track: &TrackState) -> bool {
+    let [source] = track.sources[..] else { return false };
+    let tentative = store.radars.get(&source.radar).and_then(|r| r.tentative.get(&source.number));
+    tentative.is_some_and(|tentative| tentative.conflict.is_some())
+        && store.open_cycle < track.known_since + MAX_RIVAL_TEST_CYCLES
+        && (store.find_binding(source))
+            .is_some_and(|binding| binding.first_cycle + MAX_HOLD_CYCLES <= track.known_since)
 }
 
 /// Records that `sources` compete for one track, so that one of them is in `loser_track` instead.

@@ -69,7 +69,7 @@ use trackmesh_types::{
 };
 
 pub use self::{
-    backlog::{Backlog, PRIMARY_SOURCE_COUNT},
+    backlog::{Backlog, PRIMARY_SOURCE_COUNT, get_primary_count},
     radar_updates::MIN_PARALLEL_REQUEST_COUNT,
     rows::{has_new_sources, is_bulk},
     saved_state::find_birth_cycle,
@@ -259,8 +259,8 @@ impl Registry {
         self.apply_track_corrections();
         let selected = passes::select_new_tracks(&self.store, self.held_count, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
-        let has_backlog = self.has_backlog(cycle);
-        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
+        let backlog_cycle = if self.has_backlog(cycle) { cycle } else { self.forming_cycle };
+        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, backlog_cycle);
         self.expiry_clock.record_picture(cycle);
         let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
         self.transponders.update_tracks(&mut self.store, &mut self.survey, expiry_cycle);

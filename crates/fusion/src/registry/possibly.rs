@@ -6,6 +6,7 @@ use trackmesh_types::{Cycle, Picture, Track, TrackId};
 use super::{
     hints::{Hint, MixingError},
     problem::{Origin, Problem},
+    radar::RadarState,
     store::Store,
     track::{Handle, TrackState},
     tracks::TrackManager,
@@ -59,15 +60,18 @@ pub fn record_duplicate_hints(
         let mut hints = SmallVec::<[Hint; 4]>::new();
         let add_hints = |(_, row): &(usize, &Row<Handle>)| {
             let (old_count, own) = (hints.len(), &elements[row.element]);
+            // A source is alone for good reason while the others of its target are withheld.
+            let mut radars = own.radars.iter().filter_map(|radar| store.radars.get(radar));
+            let is_alone = members.len() == 1 && !radars.any(RadarState::has_withheld_sources);
             // One radar can list a target twice, but several radars that hold both see two targets.
             let is_open = |group: usize| {
-                (members.len() == 1 && own.radars.len() == 1)
+                (is_alone && own.radars.len() == 1)
                     || groups[group].elements.iter().all(|&e| !elements[e].shares_radar(own))
             };
             let max_loss = |group: usize| {
                 let is_vacant =
                     groups[group].elements.iter().all(|&e| !elements[e].shares_radar(own));
-                if members.len() == 1 && row.options.len() <= 2 && is_vacant {
+                if is_alone && row.options.len() <= 2 && is_vacant {
                     MAX_OUTLIER_LOSS
                 } else {
                     MAX_DUPLICATE_LOSS

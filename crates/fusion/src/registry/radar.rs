@@ -26,6 +26,7 @@ const MAX_REPLY_CYCLES: u64 = 4;
 /// A radar is not watching while the picture lacks more of its tracks than both of these.
 const MAX_UNLISTED_COUNT: usize = 2;
 const MAX_UNLISTED_SHARE: f64 = 0.08;
+const MIN_WITHHELD_COUNT: usize = 50;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 
 #[derive(Clone, Copy, Debug)]
@@ -236,6 +237,13 @@ impl RadarState {
 
     pub fn count_unbound(&self) -> usize {
         self.count_tracks() - self.bindings.len()
+    }
+
+    /// Returns whether its unbound sources are too many to be those that have just begun.
+    pub fn has_withheld_sources(&self) -> bool {
+        let unbound_count = self.count_unbound();
+        unbound_count > MIN_WITHHELD_COUNT
+            && unbound_count as f64 > MAX_UNLISTED_SHARE * self.count_tracks() as f64
     }
 
     /// Returns whether `request` comes from another position than the last request of its cycle.

@@ -29,8 +29,11 @@ const MAX_PERIODIC_COUNT: usize = 12_000;
 /// More stale tracks than this take turns. A late root merge makes all tracks stale.
 const MAX_STALE_COUNT: usize = 30_000;
 /// The information of a source that is responsible already counts this much more, because each
-/// change costs a row without a residual.
+/// change costs a row without a residual. A saturated channel can afford few of those.
 const INCUMBENT_WEIGHT: f64 = 1.4;
+const SATURATED_INCUMBENT_WEIGHT: f64 = 6.0;
+/// In a congestion, a radar is replaced only after it has been inactive for this long.
+const CONGESTED_SILENCE_CYCLES: u64 = 2;
 /// That of a source that may belong to another target counts this much.
 const TENTATIVE_WEIGHT: f64 = 0.2;
 /// For an aircraft, that of a radar without altitude counts this much.
@@ -88,7 +91,7 @@ impl Responsibility {
         };
         let list_changes = |&(id, track, missed_count): &(TrackId, &TrackState, u64)| {
             let (mut candidates, mut source_limit, single_share) =
-                list_candidates(store, track, cycle);
+                list_candidates(store, track, cycle, !may_recall);
             if is_on_surface(track) && !urgent_tracks.contains(&id) {
                 source_limit -= single_share;
             }
@@ -195,21 +198,31 @@ fn list_candidates(
     store: &Store,
     track: &TrackState,
     cycle: Cycle,
+    is_congested: bool,
 ) -> (SmallVec<[Candidate; 16]>, f64, f64) {
     let (mut limit_sum, mut share_sum, mut airtime_sum_ms) = (0.0, 0.0, 0.0);
     let to_candidate = |&source: &Source| {
         let (data, radar) = (track.data.as_ref()?, store.radars.get(&source.radar)?);
         let sensor = radar.sensor.as_ref().filter(|sensor| sensor.health.feed_ok)?;
-        let is_silent =
-            !radar.is_active(cycle) || (data.cycle < cycle && radar.compute_age_cycles(cycle) > 0);
+        // A request that is only late must not move the responsibility, since that adds to the congestion.
+        let is_saturated = sensor.reporting.is_some_and(|state| state.level.is_saturated());
+        let is_silent = match is_congested && is_saturated {
+            true => !radar.is_active(cycle - CONGESTED_SILENCE_CYCLES),
+            false => {
+                !radar.is_active(cycle)
+                    || (data.cycle < cycle && radar.compute_age_cycles(cycle) > 0)
+            }
+        };
         let reporting =
             sensor.reporting.filter(|_| !is_silent && !radar.alignment.is_suspended())?;
         let estimate = &data.fused.estimate;
         let (range_m, direction) = split_vector(subtract(estimate.position_m, radar.position_m?));
         let weigh = |applies: bool, weight: f64| if applies { weight } else { 1.0 };
         let is_redundant = radar.bindings.get(&source.number)?.is_redundant;
-        let weight = weigh(!is_redundant, INCUMBENT_WEIGHT)
-            * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
+        let weight = weigh(
+            !is_redundant,
+            if is_saturated { SATURATED_INCUMBENT_WEIGHT } else { INCUMBENT_WEIGHT },
+        ) * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
             * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
         limit_sum += reporting.level.get_source_limit();
         airtime_sum_ms += f64::from(reporting.offered_airtime_ms);

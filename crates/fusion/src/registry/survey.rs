@@ -322,6 +322,7 @@ impl Survey {
             radar_position_m: radar.position_m.unwrap_or(estimate.position_m),
             range_m: get_range_m(radar),
             expected_support: self.coverage.sum_weights(estimate.position_m, domain),
+            has_withheld_sources: radar.has_withheld_sources(),
         }
     }
 }

@@ -18,6 +18,8 @@ fn create_crowd(offered_airtime_ms: u16) -> Network {
         reported_count: TARGET_COUNT as u32,
         withheld_count: 0,
     });
+    let defers_rows = network.reporting.is_some_and(|state| state.defers_rows());
+    network.radars.iter_mut().for_each(|radar| radar.labels.defers_rows = defers_rows);
     network.run_cycles(6);
     network
 }

@@ -30,6 +30,8 @@ use crate::{
 /// The first report leaves when this share of the last cycle's load has arrived. Later tracks add
 /// little accuracy, and follow in supplements only if the first report lacks their targets.
 const FIRST_REPORT_SHARE: f64 = 0.88;
+/// On a saturated channel a target has one or two sources, so most later tracks would need a supplement.
+const SATURATED_FIRST_REPORT_SHARE: f64 = 0.96;
 /// With more unlabelled tracks than this share, the head waits until reports stop arriving.
 /// A proposal from a part of the radars would miss its rivals.
 const MAX_UNLABELLED_SHARE: f64 = 0.25;
@@ -102,8 +104,9 @@ impl CycleState {
         }
         let is_nearly_complete =
             expectation.is_some_and(|(load, _)| f64::from(self.load) >= 0.95 * f64::from(load));
+        let share = if is_saturated { SATURATED_FIRST_REPORT_SHARE } else { FIRST_REPORT_SHARE };
         let deadline = match expectation.filter(|_| is_labelled) {
-            Some((load, _)) if f64::from(self.load) >= FIRST_REPORT_SHARE * f64::from(load) => now,
+            Some((load, _)) if f64::from(self.load) >= share * f64::from(load) => now,
             Some((_, typical_time)) => {
                 // No supplement corrects a sent track, so a missing report is worth a retransmission.
                 let extra_wait = if self.has_extrapolated_aircraft {

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashSet;
 use trackmesh_fusion::{LabelTable, correlate_tracks};
-use trackmesh_types::{FrameKind, RadarReport, ReportedTrack, TrackKey, TrackNumber};
+use trackmesh_types::{Cycle, FrameKind, RadarReport, ReportedTrack, TrackKey, TrackNumber};
 use trackmesh_wire::{RadarMessage, ReportDecoder, ReportEncoder};
 
 use crate::context::Context;
@@ -14,11 +14,14 @@ use crate::context::Context;
 /// Bounds the memory of the announcements of one cycle.
 const MAX_HEARD_COUNT: usize = 100_000;
 
+/// An announcement leaves last, so on a saturated channel it can arrive in a later cycle.
+const MAX_DELAY_CYCLES: u64 = 2;
+
 #[derive(Default)]
 pub struct Correlator {
     /// Every track of the last list, with its number as the key. `None` unless new tracks are paced.
     report: Option<RadarReport>,
-    /// The primary sources whose labels are to be announced.
+    /// The sources whose labels are to be announced.
     introduced_numbers: FxHashSet<TrackNumber>,
     /// Of the cycle of `report`, and their number of tracks.
     announcements: Vec<RadarReport>,
@@ -26,7 +29,7 @@ pub struct Correlator {
 }
 
 impl Correlator {
-    /// Takes the tracks of a list, of which `introduced_numbers` have left as primary sources.
+    /// Takes the tracks of a list, of which it is to announce `introduced_numbers`.
     pub fn record_list(
         &mut self,
         report: Option<RadarReport>,
@@ -72,9 +75,10 @@ impl Correlator {
     pub fn handle_announcement(&mut self, bytes: &[u8]) {
         if let Some(own_report) = &self.report
             && self.heard_count < MAX_HEARD_COUNT
-            && let Ok(RadarMessage { report, .. }) = ReportDecoder::default().decode(bytes)
-            && report.cycle == own_report.cycle
+            && let Ok(RadarMessage { mut report, .. }) = ReportDecoder::default().decode(bytes)
+            && (own_report.cycle - MAX_DELAY_CYCLES..=own_report.cycle).contains(&report.cycle)
         {
+            predict_report(&mut report, own_report.cycle);
             self.heard_count += report.tracks.len();
             self.announcements.push(report);
         }
@@ -86,5 +90,13 @@ impl Correlator {
             labels.add_keys(&mut report);
             labels.add_claims(correlate_tracks(report, std::mem::take(&mut self.announcements)));
         }
+    }
+}
+
+fn predict_report(report: &mut RadarReport, cycle: Cycle) {
+    let seconds = cycle.cycles_since(std::mem::replace(&mut report.cycle, cycle)) as f64;
+    for ReportedTrack { position_m, velocity_mps, prediction_s, .. } in &mut report.tracks {
+        *position_m = [0, 1].map(|axis| position_m[axis] + velocity_mps[axis] * seconds);
+        *prediction_s += seconds;
     }
 }

@@ -18,6 +18,8 @@ const SPARE_FALLING_GAIN: f64 = 0.03;
 const MAX_IDLE_SHARE: f64 = 0.75;
 /// The new sources that a neighbourhood sends in a cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.004;
+/// A backlog that the radios need this much longer for than the root merge overloads them.
+const LONG_BACKLOG_CYCLES: u8 = 5;
 /// New sources that take a smaller share of a cycle are no backlog.
 const NEGLIGIBLE_CYCLES: f64 = 0.25;
 /// Until a radar knows the load of the sink, it assumes the one below for more new tracks than this.
@@ -56,6 +58,7 @@ pub struct RateControl {
     busy_share: f64,
     /// `None` until the root merge has heard the network.
     sink_load: Option<SinkLoad>,
+    is_overloaded_by_bulk: bool,
 }
 
 impl RateControl {
@@ -78,6 +81,23 @@ impl RateControl {
         }
     }
 
+    /// Call it for each list, with whether many of its tracks lack a label. If those overload the
+    /// channel, the updates make room for them at once, and until they have their labels.
+    pub fn record_list(&mut self, has_bulk: bool, busy_share: f64) {
+        let is_backlog_long = self.sink_load.is_some_and(|load| {
+            load.backlog_cycles >= load.merge_cycles.saturating_add(LONG_BACKLOG_CYCLES)
+        });
+        self.is_overloaded_by_bulk = has_bulk
+            && (self.is_overloaded_by_bulk || is_backlog_long || busy_share > MAX_IDLE_SHARE);
+        if self.is_overloaded_by_bulk {
+            self.busy_share = self.busy_share.max(f64::from(LoadLevel::BACKLOG.0) / 100.0);
+        }
+    }
+
+    fn is_busy(&self, busy_share: f64) -> bool {
+        busy_share > MAX_IDLE_SHARE || self.get_level().is_saturated()
+    }
+
     pub fn get_level(&self) -> LoadLevel {
         LoadLevel::from_share(self.busy_share)
     }
@@ -94,16 +114,17 @@ impl RateControl {
         let mut load = self.sink_load.unwrap_or_default();
         // A backlog of 1 is that of other radars.
         let has_own_backlog = load.backlog_cycles > 1;
-        let is_busy = channel.busy_share > MAX_IDLE_SHARE || self.get_level().is_saturated();
+        let is_busy = self.is_busy(channel.busy_share);
+        let source_count = estimate_source_count(unlabelled_count, channel.neighbour_count);
+        let cycle_count = source_count / (SOURCES_PER_BIT_S * channel.rate_bit_s);
+        // Claims list the rest of a backlog in a tenth of the airtime.
+        let has_remainder = channel.has_waiting_tracks && cycle_count > NEGLIGIBLE_CYCLES;
         if is_busy {
             // The root merge states a surge two cycles late.
-            let source_count = estimate_source_count(unlabelled_count, channel.neighbour_count);
-            let cycle_count = source_count / (SOURCES_PER_BIT_S * channel.rate_bit_s);
             load.backlog_cycles =
                 load.backlog_cycles.max((cycle_count + 1.0 - NEGLIGIBLE_CYCLES) as u8);
         }
-        ((is_busy || has_own_backlog || channel.has_waiting_tracks)
-            && unlabelled_count > MAX_ORDINARY_COUNT)
+        ((is_busy || has_own_backlog || has_remainder) && unlabelled_count > MAX_ORDINARY_COUNT)
             .then_some(load)
     }
 
@@ -168,6 +189,16 @@ mod tests {
         let mut control = RateControl::default();
         control.set_sink_load(SinkLoad::default());
         assert_eq!([0.3, 0.9].map(|share| find_backlog(&control, 1200, share)), [None, Some(3)]);
+    }
+
+    #[test]
+    fn a_bulk_of_new_tracks_takes_the_second_source_at_once_only_on_a_busy_channel() {
+        let shares = [0.5, 0.8].map(|busy_share| {
+            let mut control = RateControl::default();
+            control.record_list(true, busy_share);
+            control.get_level().get_single_source_share()
+        });
+        assert_eq!(shares, [0.0, 1.0]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
     ErrorProfile, LabelTable, ListedSource, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState,
-    SensorState, build_own_picture, correct_alignment, defers_rows, get_bias_prior, prepare_report,
+    SensorState, build_own_picture, correct_alignment, get_bias_prior, prepare_report,
     reset_alignment_bias, widen_ranges,
 };
 use trackmesh_mesh::{Destination, Priority};
@@ -21,7 +21,7 @@ use crate::{
     context::Context,
     message::{Message, SyncReply},
     radar::{
-        admission::{Admission, Limits, Outcome, remove_spare_sources, take_secondary_sources},
+        admission::{Admission, Limits, Outcome, remove_spare_sources, take_secondary_births},
         clutter::ClutterFilter,
         correlator::Correlator,
         dispatch::{Dispatcher, withhold_report},
@@ -187,7 +187,8 @@ impl Radar {
         let full_report = (is_global
             && (self.correlator.has_introduced_tracks() || self.lacks_labels(&list)))
         .then(|| report.clone());
-        let mut introduced_numbers = Vec::new();
+        let (mut introduced_numbers, has_bulk) = (Vec::new(), self.has_bulk(&list));
+        self.rate_control.record_list(has_bulk, context.mesh.get_path_busy_share());
         let [direct_tracks, mut deferred_tracks] =
             self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         let direct_report =
@@ -212,14 +213,13 @@ impl Radar {
         if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
-            let outcome = self.admit_tracks(context, &mut report, fallback_head.is_some());
+            let outcome =
+                self.admit_tracks(context, &mut report, has_bulk, fallback_head.is_some());
             absent_tracks.extend(outcome.samples);
             introduced_numbers = outcome.introduced_numbers;
-            if defers_rows(list.tracks.len(), self.rate_control.get_level())
-                && self.has_only_ordinary_births(&list)
-            {
+            if self.labels.defers_rows && self.shedding.redundant_count > 0 && !has_bulk {
                 let neighbours = list_radar_positions(context.now, context.mesh);
-                deferred_tracks.extend(take_secondary_sources(&mut report, &neighbours));
+                deferred_tracks.extend(take_secondary_births(&mut report, &neighbours));
             }
             if !deferred_tracks.is_empty() {
                 self.deferral_deadline =
@@ -258,10 +258,11 @@ impl Radar {
         &mut self,
         context: &mut Context,
         report: &mut RadarReport,
+        has_bulk: bool,
         has_election_ended: bool,
     ) -> Outcome {
         let (limits, track_count) =
-            (self.find_admission_limits(context, report), report.tracks.len());
+            (self.find_admission_limits(context, report, has_bulk), report.tracks.len());
         let outcome = match has_election_ended {
             true => self.admission.limit_report(report, limits.as_ref()),
             // The first election is to see the load that the heads will have.
@@ -283,7 +284,12 @@ impl Radar {
         outcome
     }
 
-    fn find_admission_limits(&self, context: &mut Context, report: &RadarReport) -> Option<Limits> {
+    fn find_admission_limits(
+        &self,
+        context: &mut Context,
+        report: &RadarReport,
+        has_bulk: bool,
+    ) -> Option<Limits> {
         let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
         let neighbours = list_radar_positions(context.now, context.mesh);
         let (busy_share, rate_bit_s) =
@@ -299,6 +305,8 @@ impl Radar {
         );
         Some(Limits {
             load: control.get_admission_load(unlabelled.count(), channel)?,
+            level: control.get_level(),
+            has_bulk,
             busy_share,
             rate_bit_s,
             track_count: self.count_tracks() as usize,
@@ -332,14 +340,7 @@ impl Radar {
         absent_tracks: &mut Vec<(Absence, Ecef)>,
     ) -> [Vec<ReportedTrack>; 2] {
         let (level, errors) = (self.rate_control.get_level(), ErrorProfile::from_report(report));
-        self.labels.level = level;
-        self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
-        let withheld = self.labels.label_report(report);
-        self.shedding.redundant_count = withheld.redundant_count;
-        self.shedding.skipped_count = withheld.skipped_count;
-        self.shedding.omitted_request_count =
-            self.rate_control.get_level().get_sync_period() as u32 - 1;
-        self.reporting = Some(ReportingState {
+        let reporting = ReportingState {
             level,
             offered_airtime_ms: estimate_airtime_ms(
                 list.tracks.len(),
@@ -348,14 +349,23 @@ impl Radar {
             ),
             errors,
             has_altitude: list.profile.measures_altitude,
-            reported_count: (report.tracks.len() + withheld.deferred.len()) as u32,
+            reported_count: 0,
             withheld_count: self.shedding.clutter_count,
-        });
+        };
+        (self.labels.level, self.labels.defers_rows) = (level, reporting.defers_rows());
+        self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
+        let withheld = self.labels.label_report(report);
+        self.shedding.redundant_count = withheld.redundant_count;
+        self.shedding.skipped_count = withheld.skipped_count;
+        self.shedding.omitted_request_count =
+            self.rate_control.get_level().get_sync_period() as u32 - 1;
+        let reported_count = (report.tracks.len() + withheld.deferred.len()) as u32;
+        self.reporting = Some(ReportingState { reported_count, ..reporting });
         let busy_share = context.mesh.get_path_busy_share();
         self.ends.select_ends(absent_tracks, level, busy_share, |list| {
             self.labels.is_acknowledged(list)
         });
-        if defers_rows(list.tracks.len(), level) {
+        if self.labels.defers_rows {
             // The request of this cycle has them, and the picture waits for none of them.
             absent_tracks.retain(|&(absence, _)| {
                 !matches!(absence, Absence::Ended { end, .. } if self.labels.is_new_redundant_end(end))
@@ -382,7 +392,7 @@ impl Radar {
         let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
         pending.count() <= MAX_PENDING_COUNT * if level.is_overloaded() { 2 } else { 1 }
             && !self.ends.has_bulk_ends
-            && !defers_rows(self.count_tracks() as usize, level)
+            && !self.labels.defers_rows
             // Nothing confirms an end in a report, and the radar may fail before its next request.
             && (level.is_saturated() || !self.labels.has_unsaved_ends())
             && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
@@ -453,7 +463,9 @@ impl Radar {
     pub fn handle_cycle(&mut self, context: &mut Context) {
         self.dispatcher.prepare_bases();
         self.rate_control.record_load(context.mesh.get_path_busy_share());
-        self.correlator.announce_labels(context, &self.labels);
+        if !self.admission.postpones_announcements {
+            self.correlator.announce_labels(context, &self.labels);
+        }
         if !self.lacks_many_labels() {
             if self.omitted_cycle != context.get_cycle() || self.labels.has_claims() {
                 self.send_sync_request(context);
@@ -500,10 +512,11 @@ impl Radar {
             && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
     }
 
-    /// Returns whether its new sources are so few that most are of targets which have a track.
-    fn has_only_ordinary_births(&self, list: &TrackList) -> bool {
+    /// Returns whether so many of its sources are new that their targets are as a rule new too.
+    fn has_bulk(&self, list: &TrackList) -> bool {
         let unlabelled = list.tracks.iter().filter(|t| self.labels.get_label(t.number).is_none());
-        (unlabelled.count() as f64) < MANY_UNLABELLED_SHARE * list.tracks.len() as f64
+        unlabelled.count()
+            > FEW_UNLABELLED_COUNT.max((MANY_UNLABELLED_SHARE * list.tracks.len() as f64) as usize)
     }
 
     fn lacks_labels(&self, list: &TrackList) -> bool {

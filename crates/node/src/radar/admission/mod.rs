@@ -15,9 +15,9 @@ mod samples;
 pub mod tests;
 
 use rustc_hash::FxHashMap;
-use trackmesh_fusion::{PRIMARY_SOURCE_COUNT, SinkLoad};
+use trackmesh_fusion::{PRIMARY_SOURCE_COUNT, SinkLoad, get_primary_count};
 use trackmesh_types::{
-    Absence, Cycle, Ecef, GeoPoint, RadarReport, ReportedTrack, TrackKey, TrackNumber,
+    Absence, Cycle, Ecef, GeoPoint, LoadLevel, RadarReport, ReportedTrack, TrackKey, TrackNumber,
 };
 
 pub use self::samples::take_waiting_positions;
@@ -35,7 +35,8 @@ const LABEL_DELAY_CYCLES: u64 = 3;
 /// this many later pictures lack it, or after the timeout.
 const SECONDARY_LOSS_CYCLES: u64 = 2;
 const SECONDARY_TIMEOUT_CYCLES: u64 = 8;
-/// A secondary source waits for this long for an announcement of its label.
+/// A secondary source waits for this long for an announcement of its label, and twice as long on an
+/// overloaded channel.
 const SECONDARY_DELAY_CYCLES: u64 = 3;
 /// In a backlog of at most this many cycles most targets have been introduced. An ordinary birth then
 /// does not wait for an announcement, and no other source for over `MAX_SECONDARY_DELAY_CYCLES`.
@@ -47,6 +48,10 @@ const MAX_ORDINARY_SHARE: f64 = 0.02;
 /// The primary sources take this share of the time of a backlog, and at most this many cycles.
 const PRIMARY_TIME_SHARE: f64 = 0.33;
 const MAX_PRIMARY_CYCLES: f64 = 4.0;
+/// With one primary source in place of three, they take this share of that time.
+const OVERLOADED_PRIMARY_FACTOR: f64 = 0.5;
+/// So many radars then announce each label, since a broadcast can be lost.
+const OVERLOADED_ANNOUNCER_COUNT: usize = 2;
 /// The busy shares up to which primary and secondary sources fill a channel.
 const GOAL_SHARES: [f64; 2] = [0.95, 0.85];
 /// The primary sources that a saturated neighbourhood still sends in a cycle, for each bit/s.
@@ -58,6 +63,9 @@ const REMAINDER_RATE: f64 = 64.0;
 /// What limits the new tracks of one list.
 pub struct Limits {
     pub load: SinkLoad,
+    pub level: LoadLevel,
+    /// Many tracks of the list lack a label.
+    pub has_bulk: bool,
     /// Of the busiest channel between the radar and the sink.
     pub busy_share: f64,
     pub rate_bit_s: f64,
@@ -77,7 +85,13 @@ pub struct Limits {
 
 impl Limits {
     fn is_backlog_short(&self) -> bool {
-        self.load.backlog_cycles <= SHORT_BACKLOG_CYCLES
+        // The estimate of the root merge assumes that a channel has room.
+        self.load.backlog_cycles <= SHORT_BACKLOG_CYCLES && !(self.has_bulk && self.is_overloaded())
+    }
+
+    /// Returns whether one radar introduces a target, and all targets precede any further source.
+    fn is_overloaded(&self) -> bool {
+        self.level.is_overloaded()
     }
 
     /// Returns the supplies of the primary and of the secondary sources.
@@ -90,7 +104,8 @@ impl Limits {
             min_rate: if self.is_backlog_short() { REMAINDER_RATE } else { 0.0 },
         };
         let primary = Supply {
-            channel_cycles: (PRIMARY_TIME_SHARE * secondary.channel_cycles).min(MAX_PRIMARY_CYCLES),
+            channel_cycles: (PRIMARY_TIME_SHARE * secondary.channel_cycles).min(MAX_PRIMARY_CYCLES)
+                * if self.is_overloaded() { OVERLOADED_PRIMARY_FACTOR } else { 1.0 },
             merge_cycles: PRIMARY_TIME_SHARE * secondary.merge_cycles,
             goal_share: GOAL_SHARES[0],
             min_rate: MIN_SOURCES_PER_BIT_S * self.rate_bit_s / (self.neighbours.len() + 1) as f64,
@@ -133,7 +148,7 @@ pub struct Outcome {
     pub samples: Vec<(Absence, Ecef)>,
     /// The number of the other tracks that it has taken out.
     pub spare_count: u32,
-    /// The primary sources of a backlog that it has left in.
+    /// The sources of a backlog whose labels the radar is to announce.
     pub introduced_numbers: Vec<TrackNumber>,
 }
 
@@ -144,6 +159,8 @@ pub struct Admission {
     credits: [Credit; 2],
     /// The last cycle with a backlog of primary sources.
     primary_cycle: Cycle,
+    /// The last list has had such a backlog on an overloaded channel.
+    pub postpones_announcements: bool,
 }
 
 impl Admission {
@@ -165,7 +182,14 @@ impl Admission {
         };
         let neighbourhood = Neighbourhood::new(report.origin, &limits.neighbours);
         let classes = self.classify_sources(report, &neighbourhood, limits);
-        let [introduced_numbers, _] = self.grant_sources(classes, report.cycle, limits);
+        self.postpones_announcements =
+            limits.is_overloaded() && classes[0].demand.waiting_count > MAX_ORDINARY_COUNT;
+        let [mut introduced_numbers, _] = self.grant_sources(classes, report.cycle, limits);
+        let announced = list_unlabelled(report).filter(|(_, track)| {
+            limits.is_overloaded()
+                && neighbourhood.count_nearer_radars(track) < OVERLOADED_ANNOUNCER_COUNT
+        });
+        introduced_numbers.extend(announced.map(|(number, _)| number));
         let is_withheld = |track: &mut ReportedTrack| match track.key {
             TrackKey::Unlabelled(number) => ![sent, State::Unpaced].contains(&self.states[&number]),
             _ => false,
@@ -199,18 +223,25 @@ impl Admission {
             true => State::SentIn(cycle),
             false => State::WaitingSince(cycle),
         };
+        let get_birth_state = |is_primary: bool| {
+            let has_room = is_primary || !limits.is_overloaded() || limits.is_backlog_short();
+            if has_room { birth_state } else { State::WaitingSince(cycle) }
+        };
+        let delay_cycles = SECONDARY_DELAY_CYCLES * (1 + u64::from(limits.is_overloaded()));
         let may_follow = |since: Cycle| {
             let is_overdue =
                 limits.is_backlog_short() && since + MAX_SECONDARY_DELAY_CYCLES <= cycle;
             let is_announcing = limits.hears_labels && limits.load.backlog_cycles > 0;
             let start = since.max(self.primary_cycle - 1);
-            is_overdue || (!is_announcing && start + SECONDARY_DELAY_CYCLES <= cycle)
+            is_overdue || (!is_announcing && start + delay_cycles <= cycle)
         };
         let mut classes = <[Class; 2]>::default();
         for (number, track) in list_unlabelled(report) {
-            let is_primary = neighbourhood.count_nearer_radars(track) < PRIMARY_SOURCE_COUNT;
+            let is_primary =
+                neighbourhood.count_nearer_radars(track) < get_primary_count(limits.level);
             let class = &mut classes[usize::from(!is_primary)];
-            let state = previous_states.get(&number).copied().unwrap_or(birth_state);
+            let state =
+                previous_states.get(&number).copied().unwrap_or(get_birth_state(is_primary));
             self.states.insert(number, state);
             let (may_leave, is_first_attempt) = match state {
                 _ if limits.claimed_numbers.binary_search(&number).is_ok() => continue,
@@ -267,17 +298,19 @@ pub fn remove_spare_sources(report: &mut RadarReport, limits: &Limits) -> Outcom
     Outcome { spare_count, ..Outcome::default() }
 }
 
-/// Takes the new sources out of `report` whose targets nearer `neighbours` are likely to report.
-pub fn take_secondary_sources(
+/// Takes the births out of `report` whose targets nearer `neighbours` are likely to report, and returns
+/// those of this list. The label of a birth that has followed the last picture is still under way.
+pub fn take_secondary_births(
     report: &mut RadarReport,
     neighbours: &[GeoPoint],
 ) -> Vec<ReportedTrack> {
     let neighbourhood = Neighbourhood::new(report.origin, neighbours);
     let is_secondary = |track: &mut ReportedTrack| {
         track.key.get_label().is_none()
+            && track.ages.held_cycles <= 1
             && neighbourhood.count_nearer_radars(track) >= PRIMARY_SOURCE_COUNT
     };
-    report.tracks.extract_if(.., is_secondary).collect()
+    report.tracks.extract_if(.., is_secondary).filter(|track| track.ages.held_cycles == 0).collect()
 }
 
 fn list_unlabelled(report: &RadarReport) -> impl Iterator<Item = (TrackNumber, &ReportedTrack)> {

@@ -43,6 +43,8 @@ fn create_limits(backlog_cycles: u8, cycle: Cycle) -> Limits {
     let neighbour = LocalPlane::new(GeoPoint::default()).unproject(position_m).to_geo_point();
     Limits {
         load: SinkLoad { backlog_cycles, merge_cycles: 1, arrival_time: None },
+        level: LoadLevel(20),
+        has_bulk: true,
         busy_share: 0.2,
         rate_bit_s: 1e6,
         source_limit: 2.0,
@@ -99,6 +101,30 @@ fn a_few_ordinary_births_are_sent_in_every_cycle_until_their_labels_arrive() {
         report.tracks.len()
     });
     assert_eq!(sent_counts, [6, 6, 12, 6]);
+}
+
+#[test]
+fn on_an_overloaded_channel_only_the_nearest_radar_introduces_a_target() {
+    let count_turns = |level| {
+        count_secondary(&admit_tracks(3, 2, |cycle| {
+            let mut limits = Limits { level: LoadLevel(level), ..create_limits(2, cycle) };
+            limits.neighbours.truncate(1);
+            limits
+        }))
+    };
+    assert_eq!([20, 90].map(count_turns), [[SECONDARY_NUMBERS.len(), 0, 0], [0; 3]]);
+}
+
+#[test]
+fn a_distant_birth_follows_the_picture_once_and_precedes_it_if_its_label_is_overdue() {
+    let cycle = Cycle(FIRST_CYCLE);
+    let counts = [0, 1, 2].map(|held_cycles| {
+        let mut report = create_report(cycle, NUMBERS.map(TrackKey::Unlabelled));
+        report.tracks.iter_mut().for_each(|track| track.ages.held_cycles = held_cycles);
+        let deferred = take_secondary_births(&mut report, &create_limits(0, cycle).neighbours);
+        (report.tracks.len(), deferred.len())
+    });
+    assert_eq!(counts, [(501, 499), (501, 0), (1000, 0)]);
 }
 
 #[test]

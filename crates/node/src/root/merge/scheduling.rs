@@ -23,7 +23,7 @@ const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
 /// took. It starts by this time, when the first requests arrive, but not within the delay below.
 const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(510);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
-/// It also waits for this multiple of the usual time of the deferred rows, up to the limit.
+/// It also waits for this multiple of the last cycle's time of the deferred rows, up to the limit.
 const DEFERRED_TIME_FACTOR: f64 = 1.2;
 const MAX_DEFERRED_TIME: Duration = Duration::from_millis(950);
 /// For this long after a picture, that work waits for the queued tasks.
@@ -130,7 +130,7 @@ impl Merge {
                     self.was_close_slow = now - job.start_time > MAX_FAST_CLOSE_DURATION;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
-                    let deferred_time = self.deferred_times.get_typical_time().unwrap_or_default();
+                    let deferred_time = self.deferred_times.get_last_time().unwrap_or_default();
                     let deferred_time =
                         deferred_time.mul_f64(DEFERRED_TIME_FACTOR).min(MAX_DEFERRED_TIME);
                     let delay = elapsed.min(room).max(deferred_time.saturating_sub(elapsed));
