@@ -88,3 +88,8 @@ A slot for each node was not built either: about 100 nodes within two hops give 
 - **The cold start** lasts as long as the warm-up. It drives the level over 86, and the halved update rate then makes tracks too old: with the
   level held at 80 to 85, 1% of the tracks were deferred instead of 10%.
 - **Wake-ups.** Every neighbour wakes for each broadcast, so real processes use 16.5 cores, against 4.2 on `reference`.
+
+## Clients on radars
+
+With 60 radars, 12 clients on them and a kill of the leader, 3 of 4 seeds have gaps of 3.0 to 3.4 s there, 8 in all; on a `shared` channel
+none has. The cause was not traced. Adding a period of the slots to the relays' timeout made it worse: 18 gaps, some without a fault.
