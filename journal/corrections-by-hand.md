@@ -52,7 +52,7 @@ so the first tests of a merge asserted nothing. They use 700 m.
 ## Time to the effect
 
 `npm run bench:corrections` in `web`, on real processes, in seconds from the request until the client sees the effect. The 200 tracks ran on a
-busy host, and `reference` and `scale` three times each on 32 cores, at 6762a70e. No effect came later than 3 cycles after its request.
+busy host, and `reference` and `scale` three times each on 32 cores, at 6762a70e. In the rounds that completed, no effect came later than 3 cycles after its request.
 
 | tracks | API: split | its undo, a merge | API: drop, or its undo | command: split | console: split |
 |---|---|---|---|---|---|
@@ -62,3 +62,8 @@ busy host, and `reference` and `scale` three times each on 32 cores, at 6762a70e
 
 Three of the six rounds at 100,000 tracks failed, in the two runs whose processors waited 255 and 388 s for their host: one request got 504, and
 two splits were saved and were not active 10 s later. Whether those had lapsed or were late was not traced.
+
+## What a drop can still hide
+
+A vessel without a transponder that stays within 100 m of a dropped echo at rest can join that track. So can one to which a radar moves the very
+source of a dropped track that was already moving.
