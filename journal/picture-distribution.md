@@ -53,7 +53,9 @@ ranking of neighbours. Twice the weight of the bytes gave the same number of rel
   cycle (`late_global_picture`: 8 of 16 seeds, then 1 of 24). A pull had proven both directions by itself.
 - **The mesh knows which frames pass.** It learns that from acknowledgements. Behind a radio that drops long frames, only the receiver can notice.
 
-## What is left
+## What was left
+
+[The second design](afloat-tree-and-catching-up.md) starts from these figures.
 
 | `afloat`, seed 7301, commit fac58198 | afloat p50 / p99, ms | ashore p99, ms | pictures, MB a cycle | violations |
 |---|---|---|---|---|

@@ -1,4 +1,4 @@
-# A second partition lacks targets after 5 cycles (open)
+# A second partition lacks targets after 5 cycles
 
 **Found by** the fault search, as seed 960036. Seed 960395 has the same kinds, during a long jam.
 
@@ -22,4 +22,13 @@ is not traced. Seeds 9 and 21 lack sources in the first partition, and are not t
 The longer lifetime also makes the root ignore a repeated request for longer, so a lost reply of one packet would delay the first
 partial picture. That cost was not measured. A shorter status timeout for small transfers was not tried.
 
-**Tests.** `overlapping_partitions::`, expected failures.
+**The cause of the remaining seeds.** The scenario jams the partition root at 50% for 3 s. It dropped its candidacy and made the lowest one, under a new scope.
+Its radars kept the old candidacy until it expired, got no pictures of that scope, and then elected the same root under a third. A jammed root now changes only its rank.
+
+| seeds 100 to 219 | hold |
+|---|---|
+| 720449a9 | 115 |
+| the new tree | 114 |
+| the new tree, and the root keeps its scope | 120 |
+
+**Tests.** `a_jammed_partition_root_is_replaced`, and the budget of `overlapping_partitions`.

@@ -1,0 +1,84 @@
+# The tree and the catching up of 600 crews
+
+## The problem
+
+On `afloat` the p99 was over 10 s, with about 200 gaps. [The first design](picture-distribution.md) has the comparison of broadcast, erasure
+code and acknowledged relaying. Its result stands: repairs are 10% to 17% of the bytes, which is what the parity would cost.
+
+Figures are single simulated runs on a shared channel unless stated. On seed 7301 the tracks alone fill the corridor's channel until cycle 9, and on
+seed 7302 until cycle 4. `cargo run -p trackmesh-verify --example afloat_phases RUN_DIRECTORY` prints the tables' figures for each cycle.
+
+## The limit
+
+| object, 20,000 tracks and 162,000 sources | kB |
+|---|---|
+| delta over 1, 2, 4, 8 cycles | 75, 85, 99, 121 |
+| keyframe | 450 |
+| first keyframe of a cold start (cycle 2), and the delta from it to cycle 8 | 356, 218 |
+
+A delta is 64 ms of air with its headers, and 71 ms with the repairs of a 10% loss. A relay in a chain shares its channel with at least two others, so the whole picture
+takes **213 ms and 6 ms a hop, about 260 ms, and 21% of the busiest channel**. With the branches of 30 clients, the best trees of the model below hear 4.2 relays on
+their worst hop: 300 ms and 30%.
+
+A relay has about 700 ms of a cycle at a quarter of the rate, 210 kB, of which near areas take up to 45. So joining takes at least **3.5 s of a free channel**
+for a keyframe and one long delta. In the cold start of seed 7301 the corridor's relay could send only 35 to 90 kB a cycle until cycle 9, so its limit is about 12.5 s.
+
+## Where the time goes
+
+Times until half, 90% and all of the crews had the picture.
+
+| phase | seed | commit | box | whole picture |
+|---|---|---|---|---|
+| join: the empty picture of cycle 0, ms | 7301 | 720449a9 | 485, 515, 550 | 489, 507, 522 |
+| first picture with tracks, s of the run | 7301 | 720449a9 | 9.6, 16.8, 17.5 | 17.7, over 34, over 34 |
+| | 7301 | 0af578a7 | 4.6, 13.5, 13.9 | 11.2, 22.9, 23.7 |
+| | 7302 | 72841d2a | 3.9, 9.3, 10.6 | 10.6, 12.6, 13.7 |
+| the same after all 600 rejoin, s after the healing | 7302 | 0af578a7 | 5.5, 7.5, 10.6 | 10.4, 12.9, 14.9 |
+| steady state, a typical cycle, ms | 7301 | 720449a9 | 400, 590, 880 | 680, none, none |
+| | 7302 | 72841d2a | 330, 530, 950 | 600, 730, 1,250 |
+
+- **Join** waits only for the picture ashore, at 424 ms.
+- **First picture.** The last crews are those behind the corridor. They wait for the tracks, then for the near areas, which are 55% of the picture there, and then take the corridor's tiles again under other names.
+- **Steady state.** Of 600 ms, 180 are the picture ashore, about 330 the stream at a quarter of the radio's rate, and about 90 the last repairs. That is 1.6 times the limit. The last ones lost their link to an outage.
+
+## What each change gained
+
+The first row was not measured part by part.
+
+| change | before | after |
+|---|---|---|
+| Relays broadcast a status, and parents are chosen three times a second, also with a backlog. A view that is behind takes long deltas | 7301: 227 gaps; three whole-picture clients never in step; 6.3 MB and about 100% of the busiest channel at cycle 30 | 124 gaps; all in step at cycle 23, then 4.9 MB and 34% |
+| Numbered broadcasts; deltas of 2 and 4 cycles; twice the spare share | a child stayed on a link that doubled its parent's bytes | 128 gaps; 90% of the boxes in step 3 s sooner |
+| Only multiples of 4 | | 132 gaps, no gain: one view that takes single deltas imposes them on its whole path |
+| A view drops single deltas once a round cycle replaces them, and waits for the next round cycle after a slow jump | last box at 21.6 s | 13.9 s; 121 gaps |
+| A hop costs 3 instead of 1.35 for the whole picture (sensors of 6 km, no corridor) | p99 666 ms, 4.57 MB | 630 ms, 4.41 MB |
+
+The rejoin showed that a view used a base from before the partition, which the root answers with a keyframe that nobody shares. That is fixed in 83033c60, and was not measured again.
+
+## What failed
+
+| attempt | result |
+|---|---|
+| Costs along the whole path (a model on a geometric graph, 3 layouts) | 41 to 43 pictures on air against 46 for the rule of one hop, and the same 4.2 relays on the worst hop. The real tree had over 60 because it froze before it had converged |
+| Hop counts instead of route costs | p99 714 and 690 ms against 666 and 630 |
+| An entropy coder for tiles (computed on a saved picture, not built) | 61 kB of columns against 64. The entropy over all tiles is 52 kB, but it lies in the lattice of the reports' quantization, which a tile of 100 tracks cannot learn |
+| 4% instead of 20% of a channel that is 95% busy (af1210e7) | The same run at 10 Mbit/s, and the same 1.0 MB at 2 Mbit/s. Presumably the measured share stays below that, since senders pause |
+
+## Wrong guesses
+
+- **Any deltas between round cycles are shared.** Views reach a round cycle at different times. The corridor's relay carried five versions of the same tiles.
+- **A fetch whose picture is kept can wait.** Its keyframe was older and gone, and a client in a partition waited 10 s.
+
+## Faults and a slow channel
+
+| run, seed 7302 | result |
+|---|---|
+| The faults of `failures` within 80 s, overlapping (0af578a7) | No saved cycle, ID or global view is wrong, and the p99 ashore is 386 ms. 67 gaps, up to 19 s for a whole picture. The partitions of 78 and 240 radars give incomplete pictures 6 to 10 s after their cuts |
+| All roots cut off for 15 s (0af578a7) | The partition of 600 radars has one radio for all reports, and its pictures stay incomplete |
+| 2 Mbit/s, 35 s (before 72841d2a) | No crew gets a picture with tracks. Boxes alone would need half of the channel, and the tracks take 120% to 170%. Pictures still take 1.0 MB and 20% to 38%, so sources are unlisted until cycle 22, against 12 without crews |
+
+## What stands in the way
+
+- A relay should choose one chain of deltas for its whole subtree. On seed 7301 the corridor's relay sent 1.9 MB until its last client was in step, and one chain is about 0.8 MB.
+- At 2 Mbit/s a view that cannot catch up should ask for nothing. The spare share does not tell a lasting overload from a cold start, in which the crews need their 20%.
+- The largest radar is a head during the cold start, with or without crews.
