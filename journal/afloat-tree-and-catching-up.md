@@ -47,7 +47,7 @@ The first row was not measured part by part.
 
 | change | before | after |
 |---|---|---|
-| Relays broadcast a status, and parents are chosen three times a second, also with a backlog. A view that is behind takes long deltas | 7301: 227 gaps; three whole-picture clients never in step; 6.3 MB and about 100% of the busiest channel at cycle 30 | 124 gaps; all in step at cycle 23, then 4.9 MB and 34% |
+| Relays broadcast a status, and parents are chosen three times a second, also with a backlog. A view that is behind takes long deltas | 7301: 227 gaps; a tenth of the whole-picture clients never in step; 6.3 MB and about 100% of the busiest channel at cycle 30 | 124 gaps; all in step at cycle 23, then 4.9 MB and 34% |
 | Numbered broadcasts; deltas of 2 and 4 cycles; twice the spare share | a child stayed on a link that doubled its parent's bytes | 128 gaps; 90% of the boxes in step 3 s sooner |
 | Only multiples of 4 | | 132 gaps, no gain: one view that takes single deltas imposes them on its whole path |
 | A view drops single deltas once a round cycle replaces them, and waits for the next round cycle after a slow jump | last box at 21.6 s | 13.9 s; 121 gaps |
