@@ -41,6 +41,9 @@ cycles. A paced birth was repeated only in its third cycle. If that one report m
 | **ordinary births in every cycle** (without the limit of 10) | 36 | 3 | 6 | 3 |
 | that, and every overdue primary source | 35 | 4 | 6 | 5 |
 
+With the fix and other changes of the same day, 11 of 72 full runs fail, which equals the budget. `source_unlisted` (7, budget 2) and
+`not_watching` (5, budget 0) are still over theirs.
+
 **Wrong guess.** The halved update rate: with the level capped at 85, 16 of 24 seeds passed against 17.
 
 **Open.** The other failures are starts that end just after the warm-up, and commits of over 3 s. On seed 6, once, a replica never caught up.
