@@ -121,6 +121,4 @@ likely cause; no run without it was made. It could follow its picture in a secon
 
 - `scale` on the real processes of one host with 32 cores does not form. The radars and clients saturate it: a node waits 160 to 340 ms a cycle for a core, the heads report
   after 200 to 400 ms, and the root's jobs take 3 times their modelled time. Only several machines can show whether the root is the limit.
-- The work after a picture is one job, so replies and late reports wait for it. It does not shrink on a slow root. If it takes 2 s, the next close is forced before any request,
-  and the picture lists ended sources. Commit 71f89e49 gives the queue 0.5 s first, and pauses that work. With the last fit, the test of a slow root then forms in cycle 15, against its limit of 11. That is not traced.
-- Requests and claims are handled on one thread, which is now a quarter of the serial time of a cold start.
+- [scaling-the-root.md](scaling-the-root.md) continues this entry, with parallel requests and the order of the jobs of an overloaded root.

@@ -64,6 +64,10 @@ row costs 1.5 µs there, against 0.8 µs in a release build.
 The present costs are from a release build on an idle host, before radars claimed labels: `scale` (seeds 7 and 8) and `field`, 18,763 jobs, with an absolute error of 38%.
 The cost of a claim is an estimate, which later fits put at 660 to 990 ns. Five fits differed by up to a factor of 2 in single costs, because several units occur together.
 
+Since [scaling-the-root.md](scaling-the-root.md), the registry counts the rows and elements that it has associated, and the sources that it has bound or assessed. Counts from before a job had missed
+the early passes. The costs are now fitted to replays of `scale` and `capacity` (16,286 jobs, absolute error 30%, load average 50). They are lower, so the test of a slow root has the
+factor 200 for 100. At 300 that root forms in cycle 16, beyond the test's limit, and gives no wrong answer.
+
 Commit 71f89e49 has the last fit, of df07881c (13,445 jobs, error 51%). It charges 13.9 µs for each tentative source with an estimate, in place of 6.7 for any, and twice as much for grouping.
 It is not in use, because `a_slow_root_or_head_is_late_and_never_wrong` [fails with it](merge-on-all-cores.md#open). That is a fault of the root merge, and not of the fit.
 
