@@ -133,3 +133,6 @@ return; without that, a source stayed on a boat 60 m away. After an end or a lon
 
 **A track that cannot merge does not wait.** One whose only hints need an unseen manoeuvre was withheld for two cycles, like a possible duplicate.
 By then its rebooted radars were established, and the stale track counted as too old. **Wrong guess:** that the stale track ends too late. A scenario with the same reboots passed at 5 cycles, because its new tracks came in time.
+
+`tour` then held on 44 of 48 seeds from 31000; 18 of the first 24 had before. With the later changes to the reports and the root merge it held on 34 of 50 seeds from 61000.
+Eight of those fail in the first judged cycle of the partition, which none of the 48 did. In the traced one (61019), a source that began in cycle 58 was first bound in 61. The change that delays it is not identified.
