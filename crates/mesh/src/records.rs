@@ -346,6 +346,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_records_of_protocol_1_keep_their_bytes() {
+        for bytes in trackmesh_wire::list_protocol_fixtures("record") {
+            let record: Record = postcard::from_bytes(&bytes).unwrap();
+            assert_eq!(postcard::to_stdvec(&record).unwrap(), bytes, "{record:?}");
+        }
+    }
+
+    #[test]
     fn the_size_of_a_fragment_header_is_the_worst_case() {
         let (index, count, lifetime_ms) = (1 << 20, 1 << 20, 1 << 27);
         let fragment =

@@ -183,3 +183,23 @@ fn parse_header(head: &[u8; HEADER_BYTES]) -> Option<Header> {
         is_short: head[0] & SHORT_FLAG != 0,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The expected bytes are from the AES-GCM of Python's `cryptography`.
+    #[test]
+    fn a_frame_of_protocol_1_keeps_its_bytes() {
+        let (interface, receiver, sender) = (Interface::Radio, Some(NodeId(2)), NodeId(17));
+        let header =
+            Header { interface, receiver, sender, session: 5, stamp: 300, is_short: false };
+        assert_eq!(
+            Sealer::new([NetworkKey([1; 32])]).seal(&header, &[7]),
+            [
+                96, 90, 2, 0, 17, 0, 5, 0, 0, 0, 44, 1, 0, 0, 0, 0, 30, 204, 168, 128, 26, 12, 141,
+                170, 246, 139, 16, 164, 143
+            ]
+        );
+    }
+}

@@ -203,3 +203,18 @@ pub struct EditRequest {
     pub author: trackmesh_types::Author,
     pub edit: Edit,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_messages_of_protocol_1_keep_their_bytes() {
+        for bytes in trackmesh_wire::list_protocol_fixtures("message") {
+            let Some(Payload::Message(message)) = Payload::parse(&bytes) else {
+                panic!("{bytes:?}")
+            };
+            assert_eq!(message.encode(), bytes, "{message:?}");
+        }
+    }
+}

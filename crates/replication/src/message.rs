@@ -203,3 +203,16 @@ impl RaftMessage {
 fn is_read(kind: MessageType) -> bool {
     matches!(kind, MessageType::MsgReadIndex | MessageType::MsgReadIndexResp)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_messages_of_protocol_1_keep_their_bytes() {
+        for bytes in trackmesh_wire::list_protocol_fixtures("replica") {
+            let envelope: Envelope = postcard::from_bytes(&bytes[1..]).unwrap();
+            assert_eq!(envelope.encode(), bytes, "{envelope:?}");
+        }
+    }
+}

@@ -120,3 +120,21 @@ fn a_detached_zone_that_moves_its_site_as_another_comes_into_reach_keeps_its_rad
         (local.cycle, local.now) = (local.cycle + 1, local.now + Duration::from_secs(1));
     }
 }
+
+#[test]
+fn the_messages_of_protocol_1_keep_their_bytes() {
+    use crate::{codec::Payload, region::LoadReport};
+
+    fn encode_again<P: Payload>(bytes: &[u8]) -> Option<Vec<u8>> {
+        P::decode(bytes).map(|payload| payload.encode())
+    }
+    let codecs = [
+        encode_again::<Beacon>,
+        encode_again::<LoadReport>,
+        encode_again::<messages::HeadAdvertisement>,
+        encode_again::<messages::ZoneMessage>,
+    ];
+    for bytes in trackmesh_wire::list_protocol_fixtures("cluster") {
+        assert_eq!(codecs.iter().find_map(|codec| codec(&bytes)).as_ref(), Some(&bytes));
+    }
+}
