@@ -57,8 +57,15 @@ Of the new failures that were read, one was the defect of seed 7111 below, and i
 key crosses each weak link in 1 to 2 s, and a node that has it is deaf to the nodes behind it. In 24 seeds of a line whose far 80 km missed whole changes, no promise broke.
 
 `tools/check_upgrade.py`: 3 roots and 120 radars as processes, on a saturated host, with two dev builds that differ in the first byte of most messages.
-Restarts in random order, two rollbacks, a tenth cut off through the restarts and another tenth through a key change and `finalize`: every promise held in 190 cycles.
-After a rollback past `finalize`, `status` named 11 of 12 radars as too old, and called one silent.
+Restarts in random order, two rollbacks, a tenth cut off through the restarts and another tenth through a key change and `finalize`.
+
+| seed | promises in 190 cycles | named as too old after a rollback past `finalize` |
+|---|---|---|
+| 1 | all held | 11 of 12; one was called silent |
+| 2 | one `wrong_age`, in cycle 75 | 12 of 12 |
+
+The only source of that track was on a radar whose kill was scheduled for 75.000 s. The signal probably arrived after the radar had sent that cycle, but this was not traced.
+The script schedules every kill on a cycle boundary.
 
 ## Wrong guesses
 
