@@ -95,7 +95,8 @@ Each was traced through the true target of every source in every picture.
 | and the third change | 0 | 0 |
 
 Refusing claims that only a long hull explains gained nothing on 12 seeds. With one introducer, the target loses its track if that source breaks before
-the others are listed, and has to be resumed. So a backlog that the channel carries keeps three.
+the others are listed, and has to be resumed. So a backlog that the channel carries keeps three. So do separate channels: with one,
+`cold_start` had 970 unlisted sources a run, against 60 before this work.
 
 ### Still open
 

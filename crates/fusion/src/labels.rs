@@ -24,8 +24,8 @@ const JOINING_CYCLES: u64 = 3;
 const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
 /// On a saturated channel a request claims labels for at most this share of the tracks, or for so many,
-/// which leaves room for the first labelled rows of the same targets.
-const MAX_CLAIM_SHARE: f64 = 0.13;
+/// which leaves room for the first labelled rows of the same targets. An overloaded channel has half.
+const MAX_CLAIM_SHARE: f64 = 0.26;
 const MIN_CLAIM_COUNT: usize = 100;
 
 #[derive(Debug, Default)]
@@ -401,7 +401,11 @@ impl LabelTable {
         }
         let is_joining = sink_scope != Scope::Global
             && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
-        let claim_share = if self.level.is_saturated() { MAX_CLAIM_SHARE } else { 1.0 };
+        let claim_share = match self.level {
+            level if level.is_overloaded() => MAX_CLAIM_SHARE / 2.0,
+            level if level.is_saturated() => MAX_CLAIM_SHARE,
+            _ => 1.0,
+        };
         let max_claim_count = ((claim_share * self.entries.len() as f64) as usize)
             .max(MIN_CLAIM_COUNT)
             .min(if has_next_page { 0 } else { self.page_size.get_max_claim_count() });

@@ -353,6 +353,11 @@ impl Mesh {
         })
     }
 
+    /// Returns whether this node has lately found other senders on its frequency.
+    pub fn is_channel_shared(&self) -> bool {
+        self.radio.is_shared()
+    }
+
     /// Returns the largest busy share of the channel around this node and along its route to the sink.
     pub fn get_path_busy_share(&self) -> f64 {
         let next_hop = self.get_sink().and_then(|sink| sink.next_hop);

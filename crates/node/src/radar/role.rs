@@ -188,7 +188,9 @@ impl Radar {
             && (self.correlator.has_introduced_tracks() || self.lacks_labels(&list)))
         .then(|| report.clone());
         let (mut introduced_numbers, has_bulk) = (Vec::new(), self.has_bulk(&list));
-        self.rate_control.record_list(has_bulk, context.mesh.get_path_busy_share());
+        // On separate channels, three introducers list all sources sooner than one.
+        let has_shared_bulk = has_bulk && context.mesh.is_channel_shared();
+        self.rate_control.record_list(has_shared_bulk, context.mesh.get_path_busy_share());
         let [direct_tracks, mut deferred_tracks] =
             self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         let direct_report =
