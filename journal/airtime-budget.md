@@ -107,4 +107,6 @@ the others are listed, and has to be resumed. So a backlog that the channel carr
 - **`overload`**, without its corridor and over the first 14 cycles of the surge: completeness 0.92, against 0.85 with one introducer alone. The first two
   cycles are not paced, since the root's estimate assumes five radios on separate channels, and put 46,000 rows on air. The radio of the busiest root
   is then 80 to 95% busy, and its replies take 20 to 35 kB of 170.
+- On seed 102 of `cold_start`, two ships 90 m apart had three tracks from cycle 9 to 26. The third had responsible sources of one ship and redundant,
+  confirmed ones of the other. Those report once in 33 cycles or more, which is the probable reason why it lasted.
 - Credit from the heads was not built. With one introducer no two radars need the same pace.

@@ -30,13 +30,14 @@ Seed 501. Each row adds to the one above, except where it says "or".
 | a staged start | 173 / 214 | 0.60 |
 | a base row for each source; the rest of a backlog stays paced; the final rules of the start | 155 / 242 | 0.57 |
 
-Seeds 502, 503 and 601 then had 143 / 215, 146 / 220 and 153 / 216.
+Seeds 502, 503 and 601 then had 143 / 215, 146 / 220 and 153 / 216. With the final threshold of a crowd, seed 602 had 158 / 265.
 
 - **The third source is free.** The fast path is bound by its 230 messages, at about 190 bytes of headers and acknowledgement each.
 - **The p99 was the end of the cold start.** 82,000 sources in one cycle took 940 kB, and their repair lasted until cycle 12. So a crowd above one
   cycle of its channel now starts in stages. That also applies on separate channels, which gain nothing: `reference` forms in cycle 3 and not 2.
 - **Staging only on a contended channel** does not work. At most 4 of 600 radars have seen contention before the first burst. Seeds 501 and 502 then
   had a p99 of 538 and 490 ms, and 19 and 6 doubles.
+- **A crowd from 20 ms of airtime** raised the root input of `one-way` from 1.14 to 1.16 rows a track, and gained no time. It starts at 35 ms.
 - **Wrong guess:** that the track counts in the clustering beacons measure a crowd. They count the reported tracks, so the limit undid itself.
 - A repeated source costs a head's row nothing. The corridor's heads went from 4.9 to 3.1 bytes a row.
 
