@@ -81,6 +81,7 @@ A slot for each node was not built either: about 100 nodes within two hops give 
 | `csma`, seed 11 | formed in cycle | p50 / p99, ms | promises |
 |---|---|---|---|
 | simulated, 40 cycles | 20 | 871 / 1,906; closes at 605 to 702 in the last six | four broken; after cycle 23 only by doubles |
+| the same with the later rate control | 19 | 905 / 906; closes at 655 to 829 in the last six | four broken, the last in cycle 30 |
 | real processes, 50 cycles, 32 cores | 19 | 672 / 963 | four broken |
 
 - **Bytes.** On the slice, heads take in 109 kB and roots 49 kB. Half of the heads' bytes arrive by 260 ms, since the corridor's radars need
@@ -91,5 +92,5 @@ A slot for each node was not built either: about 100 nodes within two hops give 
 
 ## Clients on radars
 
-With 60 radars, 12 clients on them and a kill of the leader, 3 of 4 seeds have gaps of 3.0 to 3.4 s there, 8 in all; on a `shared` channel
+With 60 radars, 12 clients on them and a kill of the leader, 3 of 4 seeds have gaps of just over 3 s there, 8 in all; on a `shared` channel
 none has. The cause was not traced. Adding a period of the slots to the relays' timeout made it worse: 18 gaps, some without a fault.
