@@ -46,7 +46,6 @@ impl<'a> UnitOverview<'a> {
         // A release without a protocol range has left only its version in the roster.
         let earlier_builds = unreported
             .filter(|it| it.is_on_duty() && it.is_silent() && it.health.version == [0, 1, 0])
-            .filter(|it| it.health.version != fleet.own_report.build.version)
             .map(|it| (it.id, Build { version: it.health.version, ..Build::default() }));
         // A notice of a neighbour can be older than an upgrade, so it counts only for a silent node.
         let is_running = |id: NodeId| {
