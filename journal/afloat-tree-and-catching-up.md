@@ -81,4 +81,17 @@ The rejoin showed that a view used a base from before the partition, which the r
 
 - A relay should choose one chain of deltas for its whole subtree. On seed 7301 the corridor's relay sent 1.9 MB until its last client was in step, and one chain is about 0.8 MB.
 - At 2 Mbit/s a view that cannot catch up should ask for nothing. The spare share does not tell a lasting overload from a cold start, in which the crews need their 20%.
-- The largest radar is a head during the cold start, with or without crews.
+- A head alone takes over 64 MB in the cold start, and the whole picture adds about 30 MB.
+
+## Real processes
+
+Commit 68d855b9, 32 cores, saturated, one run each with the shipped seed.
+
+| `trackmesh up` | afloat p50 / p99, ms | ashore p99, ms | pictures, MB a cycle | largest radar, MB | violations |
+|---|---|---|---|---|---|
+| `afloat`, 120 s | 636 / 1,954 | 379 | 4.9 | 103 | 14 gaps, from 12 s to 17 s |
+| a tenth of the clients, 35 s | 513 / 695 | 421 | 1.6 | 76 | none |
+| `shared-channel`, 45 s | | 270 | | 71 | none |
+
+Radars of the whole picture take 58 to 70 MB, heads 40 to 71, and radars that were both 94 to 97 or more. The radio's emulation and the pictures take 12 further cores.
+`rejoin` holds on 42 of the seeds 52001 to 52050, against 37 on 720449a9. Three of the failures are partial pictures for one cycle, against two.
