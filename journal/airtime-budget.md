@@ -75,6 +75,7 @@ updates of the first targets filled the channel, every rate fell to its minimum,
 | one source at once and before the half rate, half the claims, steadier responsibility | 9 | 222 | 1,881 | 118 | 1 |
 | the rules below (32 cycles) | 9 | 110 | 1,526 | 97 until cycle 31 | 1 |
 
+With the final rules, seed 601 formed in cycle 10, and had 15 doubles in cycles 20 to 23 and no moved ID in 24 cycles.
 Shedding the second source first saves bytes now, because a head's row no longer repeats its only source ([fast-path.md](fast-path.md)).
 
 ### Why IDs moved

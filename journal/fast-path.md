@@ -31,6 +31,7 @@ Seed 501. Each row adds to the one above, except where it says "or".
 | a base row for each source; the rest of a backlog stays paced; the final rules of the start | 155 / 242 | 0.57 |
 
 Seeds 502, 503 and 601 then had 143 / 215, 146 / 220 and 153 / 216. With the final threshold of a crowd, seed 602 had 158 / 265.
+Seed 603 had 146 / 384 over 36 cycles: its start lasted until cycle 12, for a reason that was not traced.
 
 - **The third source is free.** The fast path is bound by its 230 messages, at about 190 bytes of headers and acknowledgement each.
 - **The p99 was the end of the cold start.** 82,000 sources in one cycle took 940 kB, and their repair lasted until cycle 12. So a crowd above one
