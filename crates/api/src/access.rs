@@ -13,7 +13,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use trackmesh_types::{Scope, UserRole};
+use trackmesh_types::{BoundingBox, Scope, UserRole};
 
 use crate::{
     accounts::{Account, Credential, SavedAccess},
@@ -79,7 +79,7 @@ async fn run_authorized(
     let is_diagnostic = ["/v1/status", "/metrics"].contains(&path);
     let needs_current_users = !is_diagnostic && account.credential.is_managed(&hub.config);
     if needs_current_users {
-        check_user_lag(hub)?;
+        confirm_user_lag(hub).await?;
     }
     // A change gets its answer even if it revokes its own credential.
     if is_read && hub.history.is_some() && !is_diagnostic {
@@ -93,6 +93,15 @@ async fn run_authorized(
         check_user_lag(hub)?;
     }
     Ok(response)
+}
+
+/// Like `check_user_lag`, on the present picture. A refused client makes the node fetch none, so its
+/// newest can be a global one from before the loss of the majority.
+pub async fn confirm_user_lag(hub: &Arc<Hub>) -> Result<(), ApiError> {
+    if check_user_lag(hub).is_err() {
+        hub.read_newest(Some(BoundingBox::EMPTY)).await?;
+    }
+    check_user_lag(hub)
 }
 
 /// Fails if this root fetches its pictures instead of saving them, as with a full disk. Fetched

@@ -21,7 +21,7 @@ use trackmesh_types::{
 };
 
 use crate::{
-    access::{check_user_lag, get_current_access, refuse_role},
+    access::{confirm_user_lag, get_current_access, refuse_role},
     accounts::{Account, Credential},
     audit::{read_saved_access, record_event},
     credentials::{Session, generate_personal_token, generate_random_bytes},
@@ -80,7 +80,7 @@ async fn post_login(
 ) -> Result<Json<Value>, ApiError> {
     let LoginRequest { name, password } = body?.0;
     let name = parse_account_name(&name).map_err(ApiError::from_bad_request)?;
-    check_user_lag(&hub)?;
+    confirm_user_lag(&hub).await?;
     let (key, saved) = (hub.passwords.get_key()?, get_current_access(&hub)?);
     let user = saved.state.users.find_user(&name).map(Arc::as_ref);
     let is_valid = hub.passwords.verify_password(&name, user, password).await?;
