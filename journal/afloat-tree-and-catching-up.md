@@ -96,8 +96,8 @@ Commit 68d855b9, 32 cores, saturated, one run each with the shipped seed.
 Radars of the whole picture take 58 to 70 MB, heads 40 to 71, and radars that were both 94 to 97 or more. The radio's emulation and the pictures take 12 further cores.
 `rejoin` holds on 42 of the seeds 52001 to 52050, against 37 on 720449a9. Three of the failures are partial pictures for one cycle, against two.
 
-## Open regression
+## A faster join hid a partial picture
 
-`late_global_picture` fails 5 of the seeds 21829 to 21840 on d626ceae, against 1 on 720449a9. A client starts on a radar that was cut off 3 cycles earlier. The radar gets two global
-pictures in a row, and the second hides the partial picture of its cycle. Joining is now fast enough for that. Untested fix: in `Subscriber::advance_view`, require
-`is_sink_confirmed_since` also for successive pictures during a client's first 2 s.
+A client starts on a radar that was cut off 3 cycles earlier. The radar now got two global pictures in a row, and the second hid the partial picture of its cycle.
+So during a client's first 2 s, each global picture needs a sink that is confirmed in its cycle. Of the seeds 21829 to 21840 of `late_global_picture`, 1 failed on 720449a9, 5 before
+this rule and 3 with it. Those three are not traced.

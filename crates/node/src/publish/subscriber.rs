@@ -21,6 +21,8 @@ use crate::context::Context;
 
 const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_FIRST_AGE_CYCLES: u64 = 2;
+/// A new client gets a global picture only from a sink that is confirmed in its cycle.
+const NEW_CLIENT_DURATION: Duration = Duration::from_secs(2);
 const MAX_VIEW_COUNT: usize = 8;
 const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
 /// A fetch without progress is given up after the first of these if the newest directory no longer
@@ -225,9 +227,12 @@ impl Subscriber {
         // A one-way link or a neighbour's cache still brings global pictures to a node that is cut
         // off, and each would hide a partial one.
         let Directory { cycle, previous_cycle, .. } = *view.fetch.as_ref()?.directory;
+        let is_established = now > self.subscribed_at + NEW_CLIENT_DURATION;
         let is_joined = match scope {
             Scope::Partial { .. } => true,
-            _ if view.get_last_cycle(scope) == previous_cycle => !context.mesh.is_sink_in_doubt(),
+            _ if view.get_last_cycle(scope) == previous_cycle && is_established => {
+                !context.mesh.is_sink_in_doubt()
+            }
             _ => context.mesh.is_sink_confirmed_since(context.get_cycle_start(cycle)),
         };
         let has_arrived = view.fetch.as_ref()?.missing.is_empty();
