@@ -308,6 +308,7 @@ impl Radar {
         Some(Limits {
             load: control.get_admission_load(unlabelled.count(), channel)?,
             level: control.get_level(),
+            is_channel_shared: context.mesh.is_channel_shared(),
             has_bulk,
             busy_share,
             rate_bit_s,

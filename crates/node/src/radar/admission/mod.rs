@@ -64,6 +64,8 @@ const REMAINDER_RATE: f64 = 64.0;
 pub struct Limits {
     pub load: SinkLoad,
     pub level: LoadLevel,
+    /// On separate channels, three introducers list all sources sooner than one, at any level.
+    pub is_channel_shared: bool,
     /// Many tracks of the list lack a label.
     pub has_bulk: bool,
     /// Of the busiest channel between the radar and the sink.
@@ -91,7 +93,11 @@ impl Limits {
 
     /// Returns whether one radar introduces a target, and all targets precede any further source.
     fn is_overloaded(&self) -> bool {
-        self.level.is_overloaded()
+        self.is_channel_shared && self.level.is_overloaded()
+    }
+
+    fn get_primary_count(&self) -> usize {
+        if self.is_channel_shared { get_primary_count(self.level) } else { PRIMARY_SOURCE_COUNT }
     }
 
     /// Returns the supplies of the primary and of the secondary sources.
@@ -237,8 +243,7 @@ impl Admission {
         };
         let mut classes = <[Class; 2]>::default();
         for (number, track) in list_unlabelled(report) {
-            let is_primary =
-                neighbourhood.count_nearer_radars(track) < get_primary_count(limits.level);
+            let is_primary = neighbourhood.count_nearer_radars(track) < limits.get_primary_count();
             let class = &mut classes[usize::from(!is_primary)];
             let state =
                 previous_states.get(&number).copied().unwrap_or(get_birth_state(is_primary));

@@ -44,6 +44,7 @@ fn create_limits(backlog_cycles: u8, cycle: Cycle) -> Limits {
     Limits {
         load: SinkLoad { backlog_cycles, merge_cycles: 1, arrival_time: None },
         level: LoadLevel(20),
+        is_channel_shared: true,
         has_bulk: true,
         busy_share: 0.2,
         rate_bit_s: 1e6,
