@@ -29,7 +29,7 @@ use crate::{
 
 /// The first report leaves when this share of the last cycle's load has arrived. Later tracks add
 /// little accuracy, and follow in supplements only if the first report lacks their targets.
-const FIRST_REPORT_SHARE: f64 = 0.88;
+const FIRST_REPORT_SHARE: f64 = 0.9;
 /// On a saturated channel a target has one or two sources, so most later tracks would need a supplement.
 const SATURATED_FIRST_REPORT_SHARE: f64 = 0.96;
 /// With more unlabelled tracks than this share, the head waits until reports stop arriving.
