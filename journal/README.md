@@ -20,6 +20,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Passing an ID on, or stating the doubt](resumption-and-doubt.md)
 - [A domain that no source knows](unknown-domain.md)
 - [Grouping new sources at the heads](grouping-at-heads.md)
+- [Corrections by hand](corrections-by-hand.md)
 
 ## Speed of the merge
 
@@ -34,6 +35,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The memory of a root](root-memory.md)
 - [Link-time optimization gave other results](link-time-optimization.md)
 - [What the bug fixes cost on `reference`](cost-of-the-fixes.md)
+- [Where the time goes](where-the-time-goes.md)
+- [The root at 100,000 and 300,000 targets](scaling-the-root.md)
 
 ## Radio and airtime
 
@@ -52,6 +55,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Late track lists](late-lists.md)
 - [Links that drop long frames](frame-size.md)
 - [One airtime budget](airtime-budget.md)
+- [A fast path of three sources in a crowd](fast-path.md)
+- [Medium access with collisions](medium-access.md)
 
 ## Clustering
 
@@ -77,6 +82,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The time of nodes that the replicas have not confirmed](unconfirmed-time.md)
 - [The roster and operator edits](roster.md)
 - [Recording what a partition saw](partition-spool.md)
+- [One signed fleet state for revocation, upgrades and settings](fleet-state.md)
+- [Searching the past](search-index.md)
 
 ## Clients and console
 
@@ -91,6 +98,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Pacing the output to a display](output-pacing.md)
 - [Cursors](cursors.md)
 - [A crew's marks, unit and console](crews.md)
+- [The tree and the catching up of 600 crews](afloat-tree-and-catching-up.md)
+- [Named users and the audit log](users-and-audit.md)
+- [Alerts as triggers of zones](alerts.md)
+- [Marks, emergencies and NMEA on other displays](displays.md)
 
 ## Input
 
@@ -99,6 +110,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A multicast interface that is replugged](multicast-replug.md)
 - [Fleet and replay files from spreadsheets](spreadsheet-input.md)
 - [One path for sensor input](sensor-input.md)
+- [Monoradars, TLL, TTD, MAVLink and serial ports](more-sensors.md)
 
 ## Test bed and structure
 
