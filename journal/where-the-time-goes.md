@@ -210,3 +210,26 @@ On 32 other machines, with the leader's trace and profiler on, and without the c
 CPU time against 1.7, so these machines were slower. On `scale` the last report arrived at 178 ms, the close was at
 236, and half of the clients had the picture at 372. `capacity` reached 291,709 tracks by cycle 30, but they were
 all stale: a picture every 3 s, with 4.4 s of CPU time in each close.
+
+## A fourth run: commit c19b1c24
+
+On 32 further machines, some of them slow: on 7 a node waited over 19 ms a cycle for a core, and on half under 4 ms.
+The same radar was the last in over half of the cycles.
+
+| | p50 / p99, ms | radars: half, 90%, last | last report | close | half of the clients | promises |
+|---|---|---|---|---|---|---|
+| `reference`, seed 31001 | 220 / 351 | 3, 16, 94 | 173 | 181 | 213 | held |
+| `reference`, seed 31004 | 208 / 337 | 3, 11, 83 | 152 | 169 | 203 | held |
+| `scale`, seed 31005 | 470 / 934 | 16, 59, 172 | 264 | 331 | 463 | 21 violations until cycle 11 |
+
+A cycle waits for its slowest radars, so a few slow machines set the track age.
+
+On one host of 32 cores, `up reference --duration-s 45` with the seeds 31011 to 31013, alternately. Every promise held.
+
+| | p50, ms | p99, ms | MB on air | cores | largest radar, MB |
+|---|---|---|---|---|---|
+| 4375386 | 119, 117, 118 | 168, 198, 230 | 4.5 to 4.7 | 3.8 to 4.2 | 35 to 38 |
+| c19b1c24 | 125, 117, 118 | 217, 201, 190 | 4.1 to 4.2 | 4.3 to 4.6 | 64 to 70 |
+
+So the track age of `reference` has not improved. The last report still arrives at about twice the radio's limit, through
+hops and retries, and the p99 is the slowest of 35 cycles.

@@ -70,8 +70,8 @@ def start_taky(deployment: Deployment, programs: Path) -> None:
         f"{programs}/takyctl setup --host takserver --bind-ip {host} --public-ip {host} taky",
         *(f"cd taky && {programs}/takyctl build_client {name}" for name in ["sender", "viewer"]),
         *(
-            f"unzip -p taky/{name}.zip '*{name}*.p12' > {name}.p12 && openssl pkcs12 -legacy -nodes "
-            f"-in {name}.p12 -out {name}.pem -passin pass:atakatak"
+            f"unzip -p taky/{name}.zip '*{name}*.p12' > {name}.p12 && openssl pkcs12 -legacy "
+            f"-nodes -in {name}.p12 -out {name}.pem -passin pass:atakatak"
             for name in ["sender", "viewer"]
         ),
     ]:

@@ -4,7 +4,7 @@
         --log-filter trackmesh_sim::host::compute_cost=trace 2> jobs.log
     python tools/fit_compute_cost.py jobs.log
 
-The example `replay_merge --log-work` of trackmesh-sim writes the same log faster, without the heads.
+The example `replay_merge --log-work` of trackmesh-sim writes the same log faster, without heads.
 
 The output is the table of `get_cost_ns` in crates/sim/src/host/compute_cost.rs.
 """
