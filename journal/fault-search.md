@@ -12,6 +12,18 @@ that `simulate` stays comparable with `up`.
 A run in which membership was never stable for 10 cycles checks nothing under `balance`, which counts
 as a failure (3 of 300 seeds). Passing such seeds would loosen the rule. They are run for 300 s instead.
 
+| drawn | range |
+|---|---|
+| network | 1, 3 or 5 roots, with or without a backbone; 3 to 40 radars, dense to barely connected, with unequal reaches; 4 origins, one at the antimeridian |
+| radios | 2 or 10 Mbit/s, up to 15% loss and 10% outages; up to 5% of the frames duplicated, and 5% held back for up to 2.5 s |
+| sensors and targets | scans of 1 or 2.5 s, bias, and crowds or formations that appear and vanish |
+| faults | 2 to 8 of any action, overlapping, 0.2 to 15 s long. A kill tears the unsynced writes |
+| drifting group, in 30% of the seeds | 1 to 8 drones that cross the sector at 60 to 250 m/s for 150 s, with a reach of 7 to 25 km; half of the groups have air targets that travel with them |
+| long faults, in 35% | 1 or 2 of 20 to 120 s: a partition, kill, pause or total jam of every root, or of the west or the east of the sector |
+| manoeuvres, in 50% | ships accelerate at up to 0.5 m/s², and aircraft at up to 3 m/s² and climb at up to 20 m/s |
+| slow disks, in 40% | 1 to 3 times, any number of the replicas sync 10 ms to 3 s more slowly, from shortly before another fault |
+| fault budget | over the whole run, only a minority of the replicas lose or roll back a disk, and only a minority have a wrong clock |
+
 ## Progress
 
 | state | passed |

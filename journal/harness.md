@@ -56,6 +56,17 @@ did too, which starved the radars; they now run at +5 (`merge-thread.md`).
 Lowering the radars would need no privilege, but would let any other
 program on a laptop starve them.
 
+The launcher keeps its own processes from disturbing the nodes:
+
+| measure | reason |
+|---|---|
+| The roots and the generator run at nice −15, given the privilege | They would queue behind the radars |
+| A radar with over 250 tracks runs at a nice value that weighs it by its tracks, down to −14, given the privilege | The largest lists would leave last by far |
+| The roots of one host divide its cores among their thread pools | Idle threads would delay those that have work |
+| The clients run at nice +5 | Hundreds of them decode at the same instant, and would starve the radars |
+| On one host, the nodes run without address randomization | Equal code addresses let them share the state of the branch predictors. They listen on loopback only |
+| Before the first cycle, it touches the memory that clients, roots and radars will use: 18 GB for `scale` | A virtual machine can take 3 to 10 s for each GB that is used for the first time |
+
 ## The time of a power loss
 
 On ten machines, `reference` broke `no_silent_drop` with about 90 cases of `wrong_age` at each power

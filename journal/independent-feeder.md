@@ -47,3 +47,27 @@ that the scorer raises no false alarm, and is no floor for association.
 
 The longest duplicates are aircraft whose 2D and 3D tracks stand 0.4 to 4.7 km apart for most of the run. The limits were
 set before any run, and are meant for the default conditions.
+
+## The radars
+
+`--radars` (15) are located near random targets, and take these profiles in turn.
+
+| profile | range | scan | latency | plot errors | tracker | platform |
+|---|---|---|---|---|---|---|
+| `ship` | 11 km | 2.5 s | 0.4 s | 15 m, 0.35° | alpha-beta | 6 m/s |
+| `coastal` | 18 km | 3 s | 0.8 s | 8 m, 0.12° | Kalman | fixed |
+| `air-3d` | 30 km | 2 s | 0.3 s | 20 m, 0.25°, 120 m in altitude | Kalman | fixed |
+| `drone` | 9 km | 1 s | 0.2 s | 10 m, 0.3° | Kalman | 22 m/s |
+| `air-2d` | 35 km | 4 s | 0.6 s | 30 m, 0.2°, slant range | alpha-beta | fixed |
+
+A plot is made when the beam passes. It lies towards the near end of the hull, and one in 30 has three times the
+error. Targets in one resolution cell give one plot, and each is hidden for about 12 s in every 400. A tracker
+assigns plots by global nearest neighbour, confirms at 4 of 5 scans, and deletes at 5 misses. So local tracks break,
+follow clutter, and swap targets. The stated covariance omits the compass, the hull and the error scale.
+
+| option | default | meaning |
+|---|---|---|
+| `--detection-probability` | 0.9 | per scan; a quarter less at full range |
+| `--clutter-per-scan` | 8 | new false plots, of which 15% return in each next scan |
+| `--compass-sigma-deg` | 0.3 | of the bias, and on a moving platform also of the wander |
+| `--max-error-scale` | 1.4 | a radar's plot errors are 0.8 to this many times those of its profile |

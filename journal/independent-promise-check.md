@@ -27,6 +27,21 @@ replica by changing to another. So an author who wrote neither listed the promis
 The audit is not part of `.ci/run` on real processes, because its time limits would measure a
 two-core host. Only its tests are.
 
+## The clients
+
+| client | requests |
+|---|---|
+| `follower-N` | long polls with `after`, on every replica and on 3 random radars (`--radar-clients`). It stays with its node through faults |
+| `partition-N-STEP` | the same, on a random radar of each partition that `/v1/status` reveals |
+| `rotating` | long polls with `scope=global`, each on a random replica, with pauses of up to 4 s |
+| `roaming` | the same on random radars, with pauses of up to 10 s, unless `--radar-clients` is 0 |
+| `stream` | the JSON stream with `scope=global`, on a random replica for 3 to 15 s at a time |
+| `area-N-I` | long polls with a `bbox` that changes every 7 polls: one client on a replica, and two on one radar |
+| `archive` | a past cycle and a track's history twice a second, from a random replica, also while that is cut off or recovering |
+| `reader-N` | reads without `after`, up to ten a second on each replica, and fewer on the random radars |
+| `read-back-N` | every cycle from every replica, in the last 14 s. `reference` needs `--read-back-s 40` |
+| `status` | every radar's scope and head load, once a cycle |
+
 ## Runs
 
 All ran on real processes on one shared 32-core host, the five small scenarios at the same time.
@@ -239,7 +254,7 @@ where the two have other clients. It alone saw one `transponder_id_changed`. `no
 Two runs of 82004 were saturated, but simulation gives the same kinds.
 
 `reference-faults` 83001 held every promise in both tools, on a saturated host. Of the first ten scenarios, with seed 85001, nine held, and
-`harbour-restarts` broke (finding 21). [docs/audit.md](../docs/audit.md#verdicts) has the simulated seeds, 84001 to 84016.
+`harbour-restarts` broke (finding 21). The simulated seeds were 84001 to 84016.
 
 Seven runs (seed 82003, and two repeats of 82002) are void. All their processes, the audit's included, stopped at the same instant for 24 s. The audit then slept
 24 s too long and missed its read-back, so the host's monotonic clock had apparently stood still. The checker's `saved_cycles` held in all seven.
