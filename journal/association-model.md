@@ -134,3 +134,36 @@ What remains:
 - An old single-sensor track can merge on weak evidence, since it is neither clutter nor a likely
   target. In `biased` (seed 500000) one joined an aircraft 660 m away, and its ID moved. Counting the
   cycles in which a younger track was no candidate against it did not prevent that, and was dropped.
+
+## The terms of the score
+
+The score is the log-likelihood ratio that a source is a track's target, against another target or clutter.
+
+| term | from |
+|---|---|
+| fit | A nearly normal density of the differences in position, velocity and altitude, mixed with one for an outlier, one for a long hull, and two for a manoeuvre since the older observation. The shares of outliers and long hulls are learned. A manoeuvre displaces a target along its change of velocity. |
+| prior | The density of targets like it: that of its radar's tracks, and that of the neighbouring tracks. So plots 250 m apart with one velocity are one ship in open sea, and two in a crowd. |
+| misses | A radar that covers a target and lacks it is evidence, by its learned detection probability, up to 16 nats in all, and never a veto. Each radar's clutter share is learned too, as are the ages and speeds of clutter. |
+| breaks | A restart within 10 cycles of an end has the detection odds of its radar, and a first detection has even odds. An overlap with an ended source of the same radar costs 2.5 nats a cycle, and 7 more if that source is older. If the time of the end is unknown, the overlap counts only up to the radar's last request. In its first 4 cycles such a source may be clutter, and costs 25 nats. A track whose prediction no radar covers is resumed at even odds. |
+| history | Earlier cycles count with a small weight, because errors are correlated in time. A track that only passes by scores below one that has always fitted, and two tracks that have long stayed two need up to 8 nats more to merge. For those, only the observed share of long hulls counts, without its prior. |
+
+A manoeuvre must fit into the gap between the last data of one track and the first data of the other.
+After 22 s without data, a target may have manoeuvred several times, and can be anywhere in its reach.
+
+One solver changes bindings. Its elements are the tentative sources, and the confirmed rest of each
+track that may be a duplicate: a young track, or one that lacks many radars that cover it. For a bounded
+number of rounds, it reassigns each radar's elements optimally to the groups of the other radars. An element that scores below zero
+everywhere forms its own group. A stale track attracts sources, but is merged only by [resumption](../docs/fusion.md#resumption-and-doubt).
+
+| when | elements |
+|---|---|
+| a third, a ninth, … of the tracks are missing, if there are 64 new sources | new sources whose neighbours all have their data. Only a binding to a published track is kept |
+| the cycle closes | the other new sources, and tracks whose data has resumed after over 10 cycles |
+| after the picture | all tentative sources and possible duplicates |
+
+A new source that may be a duplicate or a restart waits up to two cycles for its first picture. In that
+time it needs 5 nats to join an established track. A withheld source that fits poorly needs them for two cycles from its arrival, for any track.
+
+The root cuts the plane into up to 32 regions with equally many such tracks, and associates them in
+parallel. Tracks at a cut follow in a second pass with other cuts, and the rest in a third. Queued reports and
+requests use all cores too. Beyond 16,000, suspects take turns.

@@ -52,3 +52,16 @@ The first model allowed a manoeuvre with a sigma of 150 m and any velocity. In `
 Seven or eight of those moved IDs are merges of clutter, whatever the margin. The margin is 1.5. No margin can reach zero: a boat at 2 m/s that has turned is within 300 m of its prediction and must be resumed, while at 1.1 boats a km² another boat is within that distance in a third of the cases.
 
 A long-stale track whose end is reported on its radar's return was lost at once, after 2 cycles, or after 5. On 480 seeds that gave 8 seeds with `id_changed`, 3, and 14 (the last before other fixes). With 5, the stale track still stands when its target becomes due. With 0, a restart after a reboot has no chance to resume it.
+
+## The states of a source
+
+A source is confirmed once every alternative to its binding is less likely by 6 nats: by up to 5 more
+against a target with the same velocity, and by 8 more against clutter in its first four cycles. One
+that was confirmed by under 13 nats is tested again, at growing intervals. A source also becomes
+tentative again if it is over a chi-square of 22 from the rest of its track, or if another source of
+its radar would fit that track better. A source that has moved stays tentative until its radar has the new label.
+While the sources of a track are far apart, the picture shows the position of their majority.
+
+A label is valid in the scope that gave it. A source to which a partition has passed on an ID travels as
+tentative until the next root merge has answered its radar. If another source of that radar has the ID in the
+global picture, the label is revoked, and the source is new again. A label of the previous epoch is uploaded once, and counts only for a track that the same boot has held.

@@ -38,3 +38,17 @@ In 1 of 40 cycles of `reference`, one awaited track got neither data nor an end.
 | up to 10: T + 10 ms | 97 / 120 / 126 | 23 |
 
 All of the gain comes from tracks that never arrive, so the mildest rule was taken: with at most 1 in 10,000 missing, the deadline is 1.35 times the usual time. A first version (2 in 10,000, 1.25 times) was made milder after 1 of about 45 runs broke the p99 of a region. That case was not traced.
+
+## The deadlines
+
+The root merge closes a cycle when every track of the last one has arrived. The **regular deadline** is 1.4 times the
+usual arrival time plus 30 ms. Tracks that miss a picture are in the next one.
+
+| tracks are missing, and | the cycle closes |
+|---|---|
+| they are at most 0.5% of all | at the regular deadline |
+| the picture has 2,000 tracks or more, and the **deferral budget** covers them | 6 ms after that deadline for each 1% that is missing, up to 90 ms. It stays open while 2% of all tracks arrive in every 25 ms |
+| otherwise | once reports have stopped arriving for 70 ms. With over 10% missing, or while reports wait for a substitute, it stays open for up to 420 ms |
+
+The budget grows by 0.4% of the tracks in each cycle, up to 40%, and each picture spends the share that it lacks.
+So one fault does not delay the other regions, and a network that is always slow is waited for.

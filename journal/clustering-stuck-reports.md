@@ -156,3 +156,36 @@ One fallback needs either heads that are replaced within two cycles, or a promis
 The [third round of the fault search](fault-search.md#the-third-round) added the fallback head, a second
 head for overdue tracks, and the delayed merge of two tables. After it, 5 of 2,000 seeds broke `balance`.
 Its list of open kinds holds them. Choosing heads by the quality of their route to the sink is untried.
+
+## The rules
+
+Only the radar reassigns its tracks. A relay that cannot pass a message on, or a node that gets one
+and is no head, notifies the radar. The radar then avoids the radio route to that head for 1.5 s, and
+after that for as long as the head stays silent.
+A retransmission names the message that it replaces, and a head decodes only the first of the two to arrive.
+
+| the radar | sends the tracks |
+|---|---|
+| reaches at least 5 other heads, in a network of 12 heads or more | at once to **substitutes**: the 5 heads with the fewest hops, and those that are no farther. The range is cut into slices of at most about 400 m, and a hash that all radars share gives each slice a substitute. So one target's tracks stay together, and each substitute gets a small part. |
+| reaches at least 5 other heads, in a smaller network | to substitutes only if the head cannot have them already. A lost acknowledgement would otherwise count a large share of all tracks twice. |
+| reaches fewer | on a **detour**: through the root tier, to the same head. |
+| has redirected 10 messages in this cycle, or its own track count has just surged | nowhere. Under congestion such a message has often arrived, and copies add to the congestion. |
+
+Among 20 heads or more, a replica combines the first detoured tracks of a cycle at once, up to 0.4% of all
+local tracks. It keeps any other detoured report until the head sends a receipt, and repeats it when it hears
+that head after 200 ms, or after one and a half round trips of a long route. A report that a head may have never goes to another. The substitutes of the root merge are the 8 heads
+whose reports arrive first. A radar announces itself to the root merge in the cycle before it becomes a head.
+
+| at the root merge | the reports for that head that are still untried |
+|---|---|
+| The head left a report of the last cycle unconfirmed | wait 90 ms for a late receipt, or not at all if it is silent and one of 20 heads or more, and then go to a substitute. The only head of a network keeps them while it takes in half of the tracks |
+| The head has not been heard for over a cycle | wait 200 ms, or not at all among 20 heads or more, and then go to a substitute |
+| The receiver answers that it is no head, or has not joined this partition | go to a substitute |
+| No head works | go to the **fallback head**, which is a head for that cycle. It is the partition root if that is a radar, and otherwise the radar whose report arrived first, with a head that has just resigned last. |
+| The cycle has had 96 detours, or a replica's fallback head has had 40 ms of airtime or confirms no report for 150 ms | are combined by the node of the root merge. On a replica they have passed no head. |
+
+A new partition root takes no detours of a cycle that began over 300 ms before it, since a head may have them. A radar that has just become its own root, and hears no other, combines no report for a head in its first two cycles.
+
+Tracks that the root merge has missed for two cycles take a detour to a head of its choice, and to a
+second head if the first sends no receipt within 200 ms and is not the only one. If they are still missing in the next cycle,
+the radar combines them itself, unless they were coasting, it was out of contact within 2 cycles, or all its tracks already take detours to a partition root.

@@ -63,3 +63,43 @@ and cycle, against 720 in `reference`.
 
 Zones that meet, jammed coordinators, and cuts on incomplete reports are in
 [clustering-stuck-reports.md](clustering-stuck-reports.md), with the fault-search figures that led to them.
+
+## The rules
+
+Each coordinator **posts** its load and its record to the sink. A radar that stops hearing a zone subscribes to those posts, and messages for a coordinator over a weak route also
+take the relay. So a zone that spans a weak link keeps one coordinator. Without a list, a zone keeps its head count for 3 cycles, and then follows the nominal load.
+
+Each radar schedules its own changes: a zone that starts, ends or comes into
+reach, the other side of its zone, and the departure of its group. In the two cycles before one, it sends a **transfer** to each
+coordinator concerned: the cycle, and samples of the tracks that it adds and removes. Both coordinators cut for that cycle.
+Heads report their load by the current borders, and a head that leaves a zone resigns from it.
+
+| time | what happens |
+|---|---|
+| 0.5 s | Radars have exchanged scores. The top scorer of each neighbourhood founds a zone, and withdraws if a higher scorer has founded one nearby. |
+| cycle 1 | The **survey**: radars send the founder samples of their tracks, and no tracks. Zones that turn out too light withdraw, and the others cut their first table. |
+| cycle 2 | Tracks go to heads of about equal load. |
+
+The **nominal load** is the tracks of 12 average radars, or of up to 17 where tracks are few. A network
+of under 24 radars has one head, which in a partition is the partition root if that is a radar. Any other has at least two.
+The **apportionment** minimizes the ratio of the largest head load to the **mean load**, plus 0.8 for each factor of e between the head count and the nominal one.
+It avoids ratios over 1.2, and under 0.8 of the nominal count. The present counts stay up to a ratio of 1.3, unless others gain over 0.1 to 0.3.
+
+| condition | action |
+|---|---|
+| A range would exceed 1.18 mean loads and its zone's mean by 5%, or its zone's mean by 30% | The zone's boundaries move. No head changes. |
+| A zone's load falls by over 13%, or rises by 15% to 60%, from one cycle to the next | Nothing changes unless the next cycle confirms it, or radars have announced it. |
+| A range exceeds its zone's mean by 50% | The new table applies in the next cycle, or in that of a pending transfer. |
+| A zone is new, or its heads carry under 0.6 or over 1.5 mean loads | The new table applies in the next cycle. For 4 cycles its heads are chosen from scratch. |
+| A zone has under 1.5 nominal loads for 3 cycles, or from its start | It ends, if a heavier zone over a good route would have its radars within 9 hops. That zone must not be as light, unless this one has just started or the network needs one head. |
+| It has under a third of a nominal load, and of the mean of the other zones | It ends in any case. Radars without a zone use [detours](../docs/clustering.md#reports-that-do-not-reach-their-head). |
+| A radar with tracks hears no zone | It founds one, after leaving that to neighbours with higher scores. With a score under 0.4 nominal loads it uses detours instead. |
+| A running zone comes into reach | It takes its area four cycles later, if the route is good in the first two. |
+| One of two zones that meet is **detached**: it has at most 4 heads, no neighbour, and within 30 cycles was the only one in the list | They share no border, and each keeps its own radars. If the detached zone is the lighter one, and is too light or has left its site behind, it ends after three cycles with a good route. |
+| The only head of a detached zone is over a hop from its site | The site moves to that head, once it hears no other side of the zone. |
+| Among at most 20 heads, a radar reaches the root majority, and its routes to all zones are fading. It is **fast** (over 0.8% of a hop in a second), or for 7 cycles those zones are detached or come only through the relay, in an uncongested network of several heads | Its group founds a detached zone, and moves its load while it can still be heard. A fast radar coordinates only if all heads of its zone are fast, and no slower zone ends in favour of that one. |
+
+A range goes to the radar that is nearest to its tracks, with a preference for a high score, few tracks
+of its own, a low speed, few hops to a root, and already following this coordinator. A working head is replaced only if another radar is better by
+the equivalent of 2.5 hops. It loses that preference while over 5% of its load takes detours, and each hop
+beyond 1.5 from the range counts five times.

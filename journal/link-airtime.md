@@ -210,3 +210,18 @@ should travel with the message. Five of 83 simulator tests failed with it, and t
   omitting one breaks even. Shorter packet headers and acknowledgement records would save 2% [calculated], and were not built.
 - Requests and replies take about 0.9 MB with their frames and acknowledgements, and beacons 0.3 MB.
 - The p99 of 20 cycles is the slowest one. Three of the five cycles over 110 ms waited until their deadline for 2 to 5 tracks that never came.
+
+## The rules under contention
+
+A node counts its channel as *contended* for 10 s once at least three frames of one cycle have waited, in sum, 3 ms and two full
+frames longer than its own radio's traffic explains. Then:
+
+- The driver gets one frame at a time, and new radar reports and background messages pause for four times the last frame's wait.
+- An acknowledgement is held for 0.8 times the expected wait, and one broadcast serves all neighbours.
+- A timeout adds 2.8 times the wait of the frame, or the peer's usual wait if that is longer.
+- No link is tested, and no first attempt is copied while other senders wait.
+- A one-frame message for a node takes at most one detour, unless it is a background message.
+
+Each hello states how long hellos wait at its sender, and in sum from the sink. A neighbour is
+overdue only after that wait. Each node starts its beacons later by the sum, and adds three times the sum to the age
+limits of [candidacies](../docs/mesh.md#the-sink). So congestion starts no election, but delays the detection of a cut.

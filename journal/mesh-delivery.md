@@ -149,3 +149,54 @@ With real processes on `scale`, the leader retransmitted 3,700 of its 7,000 fram
 to replicas that were computing for 10 to 100 ms. A fixed longer timeout would slow a lossy backbone, so
 it applies only while no frame has gone unacknowledged for 20 s. A test shows no retransmission across a
 pause of 80 ms; the gain on `scale` was not measured.
+
+## The rules of delivery
+
+Each hop is acknowledged. A relay forwards at once, and a frame holds as many packets for its next
+hop as fit, with any acknowledgements that are due. An acknowledgement alone goes to the port of the
+beacons, and wakes its receiver only if that has packets that wait for it.
+
+- **Order.** Control messages, fragments of long control messages, tracks (newest cycle first),
+  background messages, background messages over 48 KiB. That last class pauses from 20 ms before the
+  start of a cycle until 200 ms after it. From 500 ms on, tracks and background messages take turns.
+  From 200 ms on, a relay holds a background message for the sink for 12 ms, or five airtimes if that is longer, to
+  batch it.
+- **Rate limit.** At most about 3 ms of airtime waits in the radio, so the order holds. A link has one
+  round trip of airtime in flight, and less while its peer has a queue.
+- **Timeouts.** One and a half idle round trips, plus three times the expected queue at the peer. For
+  tracks it is one and a quarter, and a short queue counts twice. Each node advertises its usual queue for each part of the cycle.
+  Acknowledgements that are late for another reason, as on an overloaded host, lengthen timeouts too.
+  On the backbone, a much longer round trip that is steady for half a second counts as the new idle one.
+  While [new tracks are paced](../docs/reports.md#new-tracks), every radio is assumed to have a queue of four frames.
+- **Link tests.** Four timeouts before a cycle, a node probes each link that has carried tracks for the sink in the last 15 s.
+  It probes a link of radar reports only after a lost beacon or frame. A link that leaves six probes in three rounds unanswered is avoided.
+- **Retries.** After one lost frame, a retry stays on its link. After more, it goes to an equally good neighbour if there is one,
+  and takes a detour after a second timeout. Tracks that have [copies](#the-rules-of-delivery) then retry through two neighbours.
+- **Failure.** Tracks for a dead head become `Undeliverable` after about 100 ms, on the node that
+  holds them then. Messages for the sink are retried until they expire.
+- **Frame size.** A link that loses 16 long frames in a row, while shorter ones pass in between, gets each long frame in
+  segments of at most three fifths of its size, and less if those fail too. On a radio that is not saturated, three losses start padded probes, which find the limit within a cycle. A policer can look the same. One probe in 10 s tests the limit. `status` on the sender names `mtu_bytes`.
+- **Bounds.** A radar holds at most 2,048 packets and a replica 32,768. Beyond that, the packets that
+  would leave last are dropped. A packet lives for at most 5 s.
+
+A message longer than a frame, up to 16 MiB, is fragmented. Its receiver reports progress end to end, for flow control and repair.
+A repair starts after a timeout. If it arrives and the next fragment has not, one four times as long follows at once.
+A transfer of over 48 KiB that has made progress outlasts the loss of its route, for up to six repairs.
+
+Replicas greet each other on the backbone every 100 ms. If one is silent there for 550 ms, its
+messages go through a third replica that still reaches it there, or else by radio, but only if the radio shows that it still runs. While the backbone has lost no
+frame for 20 s, its timeouts are 100 ms longer, because a late acknowledgement then means a busy replica.
+A retry on the backbone has two copies, or one while long round trips indicate a queue. So has a first attempt, on a link without a queue that loses over a tenth of its short frames.
+
+Tracks go over each hop in one to three copies, in separate frames. A copy is added while the expected harm of losing all of them
+exceeds the price of its airtime.
+
+| term | depends on |
+|---|---|
+| harm | The loss of the link, and the packet's **slack**: the time by which it would reach the sink before the last packets of its cycle. Each timeout of slack divides the harm by 20. A radar report counts 0.3 times, since other radars mostly see its targets |
+| price | The airtime of the copy, the queue that is expected at the next hop, and the load of both radios. It rises steeply once a cycle's tracks occupy a radio for more than 1.2 timeouts |
+
+Each gateway advertises when in a cycle nine tenths of its track packets have arrived, and slack counts from those times.
+Such a time is at most 1.25 times the median. So far heads and late supplements get copies, and near heads and bottlenecks none.
+The copies of a first attempt leave only when no other tracks of their cycle wait. A congested link carries no copies.
+Any message whose route takes over a third of its remaining lifetime is copied like tracks without slack, and is not held for batching.

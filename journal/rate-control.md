@@ -109,3 +109,34 @@ Each was switched off by itself on the same 420 random seeds, and none has been 
 The corridor has about 75,000 sources. An estimate for each is 9 bytes over 1.7 hops, 6 over 3 hops to the root and 3 back, or 52
 bytes with retries. That is 3.9 MB in one neighbourhood that carries 250 kB a second: 16 s with no other traffic, in a warm-up of 20.
 The corridor stays saturated, its tentative sources get no airtime, and their number grows to 32,000 in 60 cycles.
+
+## The levels
+
+Each radar smooths the [load of the busiest channel on its route](../docs/mesh.md#channel-load) into a *level* from 0 to 100. [Births](../docs/reports.md#new-tracks) and ends are never shed.
+
+| from level | up to level | what is shed |
+|---|---|---|
+| 35 | 50 | Radars ask for labels in every second cycle, then in every third. In the others their report says that their last request still holds, so they stay shown as watching. A radar omits none after a request without a reply, with over 12 tentative or unlabelled tracks, or 24 from level 85, or with an unsaved end below 75. |
+| 40 | 80 | Redundant sources, down to 2 for each target. |
+| 45 | 75 | Heads take turns with their bias statistics, in up to 4 groups. |
+| 50 | 90 | The root asks for fewer tentative sources, down to 30%. |
+| 75 | | Heads batch their supplements. Over 32 ends of one list travel only in the request, ahead of tracks. Fewer are repeated in the reports until a request has brought them. |
+| 82 | 88 | The second source of surface tracks. |
+| 92 | 98 | The update rate: surface tracks that do not accelerate are reported in every second cycle, and show their true age. |
+
+Aircraft, watched tracks and those in distress keep two sources in every cycle. Precision is never shed. `trackmesh status` shows under `SHEDS` what a radar left out of its last cycle.
+
+After each picture the root chooses the sources that add the most information to each track, and prefers confirmed ones and those with an altitude. Replies carry the changes. A redundant source stays in the track's `sources`. It reports once in 11 cycles, in 33 from level 75 and in 99 from 85, to test its binding.
+
+The root recalls one more source for each cycle that a track has missed, unless over 5% of all tracks are stale, and replaces the sources of a silent radar. A radar that changes its partition reports all its tracks again.
+
+Rows that the picture does not wait for follow it in *deferred* messages.
+
+| node | defers |
+|---|---|
+| head | Tentative rows of tracks with confirmed data, if it has 12 or more, by up to 150 ms. The only altitude of a track is never deferred. |
+| radar in a crowd, below level 75 | Redundant sources, and births that three neighbours are nearer to, until the root's usual arrival time, at most 500 ms. |
+
+In a *crowd*, all sources of a radar's targets would take over 35 ms of airtime. From 50 ms on, three sources of a target are [responsible](../docs/reports.md#reporting-responsibility). The others report together in every fifth cycle, fading out from level 50 to 70, and the head corrects the next cycles by their mean.
+
+The root asks for at most 2,000 tentative sources a cycle for each Mbit/s of one radio, or half as many beside a backlog of new sources. Two sources of one radar that compete for a track come first, and then those whose track lacks the most radars that cover it.

@@ -136,3 +136,36 @@ By then its rebooted radars were established, and the stale track counted as too
 
 `tour` then held on 44 of 48 seeds from 31000; 18 of the first 24 had before. With the later changes to the reports and the root merge it held on 34 of 50 seeds from 61000.
 Eight of those fail in the first judged cycle of the partition, which none of the 48 did. In the traced one (61019), a source that began in cycle 58 was first bound in 61. The change that delays it is not identified.
+
+## The rules of resumption and ends
+
+One optimal assignment matches new tracks with stale and ended ones. The log odds
+of a pair are those of the best assignment with it, against the best without it.
+
+| log odds | result |
+|---|---|
+| 8 or more | The two are merged under the older ID. |
+| above 1.5 (2.5 after 22 s without data), as the mean of 3 cycles or more. Further cycles at most double that mean | The same. |
+| above 0, and 1.5 against a newcomer, if the old sources have not ended and the gap is under 22 s | The same. Their labels undo a wrong merge when they return. |
+| above −3, or −0.5 after 22 s without data | The new track gets a new ID, and names the other in `possibly`. The stale track is unchanged. |
+
+A merged track names the rivals of its match until all its radars are heard.
+A pair stays a hint while one radar holds both tracks, if the old one was probably clutter, or if after 22 s the new track is over about 300 m from the straight prediction.
+Such a distant pair is a hint only with 60% of the probability of the new track's pairs. An ended track whose best other match is still a hint after 5 cycles ends as `lost`.
+A current track also names the neighbours that all its sources could join at a loss of under 4 nats. A source that leaves its track after 15 cycles, for no other, names it for 15 more.
+
+IDs go to the groups by an optimal assignment, in which each source votes by its age and that of its
+binding. If two IDs fall to one group, the older survives and the other ends as `merged`, into
+the track that has its listed sources at the next picture. A group without an ID gets a new one, and names `split_from` if its sources had another. Two tracks that one radar held until its reboot are not merged in the 10 cycles after they resume: the one whose prediction fits worse becomes stale again.
+
+| a track | ends |
+|---|---|
+| whose sources have all ended | as `lost` after 5 cycles, or after 8 if a restart may be under way. These count from the report of a late end, or from the end of a root outage. It stays stale until each of its radars has stated the 3 cycles after the end, or 3 cycles of a new boot, and has reported the sources that began in them; and while a new boot holds its number without a position. It waits for no rebooted radar that is out of range, or that another has refuted. Probable clutter, which one radar held for under 10 cycles, waits for nothing beyond 8 cycles. |
+| that is stale beyond the limit | as `expired`, but not in the first 10 cycles of a root merge. So a root outage of any length renumbers no target that its radars held throughout. |
+
+The saved picture holds every binding, and its [root state](../docs/archive-format.md#root-state) the births, the
+prefix of each log, and the errors and vacancies of stale tracks. Each radar holds its labels, which of its sources are
+tentative, its bias, and the last states of the tracks that it has just lost. A new leader or a
+partition root starts from those. It lacks the histories and the detection rates, which form again within about
+15 cycles, and the errors of fresh tracks until their next report. A picture that a radar has fetched
+has no root state, so any end of a track number ends the source that it lists.

@@ -130,3 +130,28 @@ Real nodes on a loaded host, 200 cycles, seeds that no experiment had used. The 
 Seeds 21 to 23 had duplicate shares of 0.008 to 0.011 a few commits earlier. The builds were not compared on one seed.
 Each of the 18 longest duplicates began with a local air track that its own tracker had led 1 to 13 km away from its
 aircraft, where a separate track is the right answer. Four of them came back, and then took 10 cycles or more to rejoin.
+
+## The model of a source
+
+The covariance of a source is the sum of four terms:
+
+- what the radar states, times its learned error scale. After a jump of over 3.5 sigma at an unchanged velocity, the radar widens it while the track recovers, unless an eighth of its tracks have jumped;
+- the bias that may remain after correction;
+- the prediction from its last observation, which continues a turn that two successive updates have shown;
+- an acceleration that its tracker has not followed yet. Each radar learns its tracker's lag from
+  its own turning tracks. All radars err alike in a turn, so fusion does not reduce this term.
+  An acceleration that is impossible, or that two equally new observations refute, widens only its own source.
+
+| case | model |
+|---|---|
+| An air track without altitude | Its range is a slant range. It is projected with a measured or recent altitude, or with one that two such radars imply. If none is known well, the picture shows one radar's plot, with a large `accuracy_m`. An implied altitude is not shown, and a measured one for as long as a source can hold it, plus 10 cycles. Earth curvature and antenna height are ignored. |
+| A long hull | Each radar sees the end that faces it, up to 160 m along the keel. The displacement is fitted to the aspect angles, with the hull lengths that each head learns for its area. A ship that is seen from one side only is shown up to 100 m towards the radars. |
+| A wandering compass | In each cycle, a head estimates each radar's remaining heading error and its rate from shared targets. |
+| A radar without the air domain | Its track can be an aircraft of another radar below 1,500 m, at a cost of 5 nats. If both stand at one site, it must be faster than 40 m/s. |
+| A source of unknown domain | It takes the domain that the other sources state. Without one it is modelled as an aircraft above 40 m/s or if the slant ranges show an altitude, and otherwise as a ship with a larger `accuracy_m`. |
+
+A track is `air` if a source states that, else `surface` if one states that, else `unknown`. It also becomes `air` once its
+displacement proves over 40 m/s. It keeps a domain for 30 cycles after the last evidence.
+
+`accuracy_m` is the root of the trace of the fused covariance, with a common error of 5 m, and the distance to each neighbour times the probability that a tentative source is that neighbour's. A source that arrives after its head
+has reported is listed in the track, but counts in neither the position nor `accuracy_m`.

@@ -154,3 +154,34 @@ on `saturated_corridor`. It halved the unlisted sources of both.
 
 Even with that, staged and with two sources, `shared-narrowband` stays saturated: completeness 0.997 against 0.95, p99 5.9 s, and 68,000 sources unbound in cycle 22. A sixth to
 two fifths of the radars' labelled rows still have no residual. Which of the changes of responsibility, moving heads, audits and messages of under 12 rows causes most was not counted.
+
+## The rules of pacing
+
+Each reply estimates the *backlog*: the cycles that the unbound sources need, at 5,800 for each Mbit/s of the root radios, 5,000 for each Mbit/s among radars that overlap, and 200,000 in the root merge. If the radios are the limit, the level rises to 80 at once. On a shared channel it is at least 90 while a fifth of a radar's tracks lack labels in a backlog of 6 cycles or at over 75% busy.
+
+With a backlog, or on a channel that is over 75% busy, a radar paces its new tracks. Up to 10 births of a list, or 2% of its tracks, still leave at once, and up to 10 in every cycle until labelled.
+
+| step | what a radar does |
+|---|---|
+| introduce | The three nearest radars of a target have its *primary* sources, and on a shared channel from level 85 only the nearest. Those leave first, aircraft ahead of ships, in an order of 1.5 km tiles that all radars share. One without a label is repeated after 3 cycles. |
+| announce | It broadcasts each primary source with its label. From level 85 the two nearest do, after their introductions. |
+| claim | It matches its waiting tracks to the announced ones with the [associator](../docs/fusion.md#the-associator), and names the labels in its next request, at about 2 bytes each. The root binds them, the doubtful ones as tentative. A radar that matches under 60% of them claims none. |
+| follow | The other sources go to the heads after 3 cycles, or 6 from level 85, once the announcements have stopped, or after 5 in a short backlog. |
+
+Both kinds of rows have a rate that starts from the estimate and follows the channel, up to 95% busy for primary sources and 85% for the others. At most 2.5 cycles' worth are without a label.
+
+| node | while the network has a backlog |
+|---|---|
+| radar | Sends one position for every 8 waiting tracks that it will report, for the clustering. It asks for labels at 930 ms, and assumes a queue at every radio. |
+| head | Gives a report with new sources 2.3 s to arrive, instead of 1.2 s. |
+| root merge | Closes each cycle at 900 ms. |
+
+A head with over a quarter of unlabelled tracks keeps them until reports stop arriving, and sends its labelled tracks ahead.
+
+While over 1,000 sources are unbound, a new track that lacks primary sources waits up to three cycles for its first picture, and a source that a rival blocks up to five. A source whose radar withholds others needs more evidence for a poor fit.
+
+On any network, a radar with over 100 unlabelled tracks, or over a fifth, sends its request ahead of tracks, and does not repeat it while the reply is under way. Replies with over 40 bytes of labels go ahead of tracks too.
+
+A picture with over 1,000 new tracks is a *burst*. Requests wait up to 1.4 s until it is saved. The root asks for no track to bypass the heads from level 85, or until it has saved the third cycle after the last backlog, and for five cycles the leader does not take lost frames for jamming.
+
+Below 4 Mbit/s, the first election of heads starts one cycle later.

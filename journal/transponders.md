@@ -77,7 +77,7 @@ place of its description. An address that is heard without a position takes 7 by
 
 ## Association
 
-After each picture the root compares each new fix with the radar tracks nearby, by the [fit](../docs/fusion.md#the-score) of
+After each picture the root compares each new fix with the radar tracks nearby, by the [fit](association-model.md#the-terms-of-the-score) of
 radar sources. When a cycle closes, only its new radar tracks are tested.
 
 - Each pair has a balance: its time together less its time apart, down to −300 s. A pair with a negative balance is two

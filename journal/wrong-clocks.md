@@ -61,3 +61,23 @@ It numbers its partial pictures by that clock. A client that has never had a glo
 | A radar without a confirmed time counts on from its last stored cycle | Nothing, but that cycle must be stored ahead of every picture, and a new unit has none. This is the one to build. |
 
 The last option was built later: see [the bug](bugs/lone-clock-blocks-clients.md).
+
+## The rules of the network time
+
+| node | follows |
+|---|---|
+| a replica that has been part of a working majority | the median wall clock of a majority of replicas that agree within 200 ms, and a step of it after 4 s, or as soon as another replica has that time |
+| a replica without such a majority | its time so far. If it has none when the global picture needs one: of the clocks that are not behind its archive, the one that most radars show, else the earliest |
+| any other node | its next hop to the sink |
+| a node that has never had the replicas' time | a neighbour that has it, else [the time that most clocks show](../docs/root-tier.md#unconfirmed-time). If times still differ, it takes the cycles of a time that two clocks show, else those of a replica, else the latest, and converts the pictures that it serves |
+
+Echoes and acknowledgements bound the offset to each neighbour's clock from both sides. A node uses its
+own wall clock whenever that lies within 2 ms of the bounds, so correct wall clocks give the exact
+time. Otherwise the error is a few milliseconds a hop. A node reports no global sink until its time
+derives from the replicas.
+
+A frame that arrives earlier than the bounds allow shows that the local clock has stood still, or that
+the peer's has gained. The node catches up as far as its wall clock confirms a standstill, and a radar
+also with its next hop. Any node also catches up with half of its neighbours (at least two, if it has
+two), if their clocks jumped without a loss of contact. A replica samples the clocks of the other replicas again.
+When a neighbour steps forward, only frames from then on bound its clock from below.
