@@ -101,3 +101,22 @@ Radars of the whole picture take 58 to 70 MB, heads 40 to 71, and radars that we
 A client starts on a radar that was cut off 3 cycles earlier. The radar now got two global pictures in a row, and the second hid the partial picture of its cycle.
 So during a client's first 2 s, each global picture needs a sink that is confirmed in its cycle. Of the seeds 21829 to 21840 of `late_global_picture`, 1 failed on 720449a9, 5 before
 this rule and 3 with it. Those three are not traced.
+
+## The rules of the tree
+
+| step | rule |
+|---|---|
+| subscription | A node tells its parent the tiles that it and its descendants take. That lasts 3.5 s, and is renewed each second |
+| push | The parent broadcasts each delta once, as its bytes arrive. Every node also keeps what it overhears, for 13 s |
+| repair | A node requests missing bytes when its parent falls silent, and periodically in a long transfer. The parent answers from its cache, or requests them in turn |
+| status | A relay broadcasts its ancestors and what its children take, each second and on a change. A child that misses it tests the link |
+| choice of the parent | About three times a second: by the measured loss, the depth, and the node's share of the neighbour's broadcasts |
+| failure | After three unanswered requests the node takes another parent. If none answers, it uses routed messages for 3 s, as on the backbone. A partial picture that is 0.8 s overdue on a quiet channel is requested from the partition root |
+| long frames | After a repeated request and 10 s without a full frame, a node asks for shorter ones |
+
+Pictures leave after all other packets. They pause from 15 ms before a cycle until its picture is out or the local tracks have passed,
+at most 650 ms. The relays that hear each other share 20% of the channel plus twice its [spare share](../docs/mesh.md#channel-load).
+A new partition root holds its pictures back for up to 3 cycles, while their sources grow by over a tenth a cycle.
+
+A node that elects a partition root serves no global picture that it still overhears. After a gap or for a new client, it serves one only if it was joined
+to the roots both ways in that cycle.

@@ -65,3 +65,27 @@ At 300,000 tracks, on a loaded machine, five times each:
 
 In 24 simulated cycles of `capacity`, with the leader killed and restarted on an empty disk, the longest
 step of a root outside its jobs took 41 ms of CPU. That leaves out the sockets and the client API.
+
+## The rules
+
+No disk operation runs on a node's event loop. A root has three more threads:
+
+| Thread | Work |
+|---|---|
+| `disk` | Syncs, checkpoints, retention, the check and the refill of the history. Entries go first, and one sync covers all that arrived during the last. On a radar: the cycle offset. |
+| `codec` | Encodes and decodes entries and checkpoints. From 10,000 tracks on it encodes on all cores, and a follower decodes into a copy of the last picture that it has made while idle, from 40,000 on all cores. Between two pictures it evaluates the [alarms](../docs/marks.md#alarms). |
+| `merge` | The root merge, and on a follower the [standby](../docs/root-tier.md#failover). |
+
+An incarnation never outlives its process, so its memory is what Raft calls stable storage. Only two things wait for a sync: a follower's acknowledgement, and the leader's own share of the majority. So:
+
+- Any majority of fast disks saves a cycle, with or without the leader's.
+- A replica with a slow disk serves each picture as soon as the others have saved it, and tells the leader with a **receipt** to go on sending. Its archive lags, so it reports `history_complete` as false, and reads of the newest saved cycles may have to go to another replica.
+- On a backbone each replica tells the followers of its syncs, so they learn of a commit as early as the leader. They count only entries that the leader has synced too, and otherwise wait for its announcement.
+- An election waits for no sync. A replica may vote one term ahead of its disk, and a recovery skips that term.
+- The replicas write their checkpoints in turn, 12 entries apart, in two steps of up to three syncs. Entries go in between.
+
+With a majority of slow disks, each picture takes as long as the majority's sync. A disk is **stalled** if its last write took over 1.6 s, or its present one has waited 1 s. A picture that needs such a disk would be too old to serve. So one second later the replicas stop offering the global scope, and the network serves partial pictures. A stalled replica measures its disk with empty writes, and counts again as soon as one is fast. If only those are fast, it tries every 8 to 32 s.
+
+A restarted replica normally gets its vote from a majority of the present voters. If that majority needs a slow disk, all members are reachable, and a majority of them has faster disks, the leader steps down and they [compare logs](../docs/root-tier.md#incarnations) instead. Otherwise a change of voters that needs a slow disk shares the sync of the next picture.
+
+A message of over 3 MiB travels in chunks, two at a time, up to 384 MiB. That is a checkpoint of about 10 million tracks.

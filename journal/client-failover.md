@@ -49,3 +49,16 @@ moves a client towards the leader, a client returns to its preferred replica aft
   keyframe on its way. That now waits until the picture has arrived. The benchmark also published
   nothing more until every client had that picture, which no network does; it now publishes each second
   and counts skipped pictures.
+
+## The rules
+
+| event | what the client does |
+|---|---|
+| the connection breaks | changes node at once |
+| another node announces a global picture, and this one does not within 50 ms | fetches that same cycle there, as a delta. If each node was late in turn, it waits for the current one |
+| the node announces a picture and sends nothing for 500 ms | changes node, if there is another. The time doubles with each failure in a row |
+| no node has had a global picture for 2 s, or every reachable node has had a partial one of two cycles later for 200 ms | accepts partial pictures |
+| another node announces another epoch | keeps its own until that has had no picture for 2 s |
+| it accepts partial pictures, and another node announces no live one | asks that node once a second for a picture without tracks, since a radar fetches only on demand |
+| an earlier node of the list is on time for 5 cycles | returns to it, so that clients stay spread |
+| the application is 4 pictures behind | drops the oldest, and moves its ends and origins to the next |

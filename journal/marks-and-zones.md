@@ -98,7 +98,7 @@ The annotations of a picture are those of its predecessor in the log, after thre
 |---|---|---|
 | Evaluation: entries, stale tracks, the limits of alarms | 100 ms after the predecessor is saved, on the `codec` thread of every replica | the predecessor alone, which lists the **occupants** of the zones, and the tracks whose path has entered one |
 | Continuation: marks follow merges and ends, and each track's path is tested against the alarm zones | on the leader, before it proposes the picture | the two pictures |
-| Edits, at most 128 | the same, by the [write path of the roster](../docs/roster.md#how-a-change-is-saved) | |
+| Edits, at most 128 | the same, by the [write path of the roster](roster.md#the-write-path) | |
 
 An alarm exists once the picture with it is saved. If the leader fails before that, its successor has computed the same alarm from the same saved picture.
 

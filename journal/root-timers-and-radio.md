@@ -91,3 +91,29 @@ An attempt at `a_failover_over_a_lossy_radio`. The lease is 10 ticks. 100 seeds 
 
 On the real mesh, simulated with 3 roots 50 km apart, 1 Mbit/s, 25% loss and one kill of the leader, 60 ms took the seeds with `picture_gap` only
 from 34 to 28 of 40, and 3 seeds had ghosts against none. No value ends the gaps, and heartbeats double, so the tick is unchanged.
+
+## The rules of the timers
+
+Replicas exchange a status several times a second, which measures round trips and proves that links work in both directions. All timers are multiples of one tick: 0.4 times the slowest pair's round trip (a high quantile), from 10 to 80 ms on a link of 100 Mbit/s or more, and from 20 to 120 ms otherwise. The round trip includes the stalls of both event loops, so a busy host lengthens the timers. Sending a large picture occupies the leader, so the round trip counts as at least 1 µs for each track, up to 150 ms. That lengthens the timers above 25,000 tracks, to at most six times.
+
+| Timer | Ticks | On a backbone |
+|---|---|---|
+| Heartbeat | 2 | 20 ms |
+| A leader without a majority steps down | 10 to 20, and on a backbone 280 ms more | 380 to 480 ms |
+| Election, with pre-vote | 11, plus one round trip for each follower with a lower ID | 110 to 140 ms |
+| A replica without a leader stops offering the global scope | | 1 s (up to 1.6 s on a radio) |
+
+On a backbone, an entry is **overdue** if no majority has received it after 0.6 s plus 16 times its transmission time, or later with a long tick. The leader then steps down if the others can elect one without it. It does so again only after pictures have been saved on time for 10 s. Until then it refuses a handover, and lets the others campaign first if their leader steps down too. A leader that stays stops offering the global scope 1.6 s later, until the entry has arrived.
+
+A follower needs one picture a second: about 7 bytes a track, or 1.1 Mbit/s for 20,000 tracks. The leader's link carries that once for each follower, and the reports in the other direction. Heartbeats, statuses and hellos come on top: with 1,500 tracks, three roots save every cycle at 230 kbit/s into each, and fewer than half at 160. If a follower has lacked an entry for 3 s, `status` on every root (without a backbone, on the leader) raises an alarm with its measured and its required rate. That root serves no picture meanwhile. Two roots whose backbone link is cut [relay](../docs/mesh.md#delivery) through a third.
+
+Followers do not wait for the election timer if the leader's status shows that it has stepped down.
+
+A request for the newest picture is confirmed with a majority (Raft's ReadIndex), so a deposed or resumed leader cannot answer with an old one. It also waits for an entry whose sync the leader has announced, since a follower may have served that already.
+
+Without a backbone the replicas use the radio mesh, and share its airtime with the tracks.
+
+- A long entry passes from follower to follower along a minimum spanning tree of the round trips, so each stretch of coast carries it once.
+- A leader at the end of the line hands over to a central replica.
+- A replica that loses most frames of all its neighbours, as under jamming, does not lead while a majority of unjammed replicas is reachable.
+- Entries go ahead of tracks. Followers stop forwarding reports while the leader has waited over 0.7 s for a commit. A replica that catches up gets only spare airtime, unless a commit needs it.

@@ -37,3 +37,6 @@ that nine pictures in ten encode only empty columns for them.
 The leader remembers each request for 20 s, so that a late repeat cannot undo a later edit. It forgets them
 with its term, since its proposals may then be lost. The requester's repeat reaches the next leader, and edits
 are idempotent.
+
+Later, pictures came to hold each outcome for 20 cycles, so a new leader does not apply a request twice, nor one that is older
+than an expired outcome (`crates/node/src/root/edits.rs`).
