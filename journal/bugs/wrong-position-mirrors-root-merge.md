@@ -12,7 +12,7 @@
 | One stereographic plane | Its scale is wrong far from the origin. |
 | **Several tangent planes side by side in one coordinate system** | Chosen. Nothing is refused, and gates and regions need no change. |
 
-**Fix.** A position over 1,500 km from every origin gets its own plane (`registry/atlas.rs`). After each picture the first plane
+**Fix.** A position over 1,500 km from every origin gets its own plane (`registry/projection.rs`). After each picture the first plane
 follows the median radar, and unused ones go. A radar that is far from all others, or has jumped, raises an alarm.
 
 **Tests.** `crates/fusion/tests/wrong_positions.rs`, and `a_position_beyond_any_correction_raises_an_alarm_while_it_lasts`.

@@ -7,7 +7,7 @@ use sector::{ListFilter, Sector, Target};
 use trackmesh_fusion::Registry;
 use trackmesh_types::{GeoPoint, NodeId, Picture, Scope, Track};
 
-/// From 330 km to the antipode, with values beside the limits of a head's plane and of a chart.
+/// From 330 km to the antipode, with values beside the limits of a head's and the root's planes.
 const LONGITUDE_ERRORS_DEG: [f64; 8] = [3.0, 4.5, 13.5, 27.0, 60.0, 90.0, 129.0, 179.5];
 
 fn create_sector(radar_count: usize) -> Sector {

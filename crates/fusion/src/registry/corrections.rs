@@ -58,7 +58,7 @@ fn compose_correction(
 /// Returns `transform` as a correction of the radar `id`.
 pub fn to_alignment(store: &Store, id: NodeId, transform: &RigidTransform) -> Option<Alignment> {
     let radar = store.radars.get(&id)?;
-    let plane = store.atlas.get_chart(radar.position_m?)?.plane;
+    let plane = store.projection.get_plane(radar.position_m?)?.local;
     let axis_map = plane.map_axes_at(GeoPoint::from(radar.sensor?.position).to_ecef()).invert();
     let shift_m = axis_map.apply(subtract(radar.position_m?, transform.apply(radar.position_m?)));
     let heading_deg = transform.get_rotation_deg() as f32;

@@ -50,7 +50,7 @@ pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) ->
     let position_m = request.sensor.filter(|sensor| sensor.range_m > 0).and_then(|sensor| {
         let position = GeoPoint::from(sensor.position);
         store.cover_position(position);
-        store.atlas.project(position.to_ecef())
+        store.projection.project(position.to_ecef())
     });
     let label_cycle = request.cursor.map_or(request.cycle, |cursor| cursor.changed);
     // A recent picture has old bindings of a radar that it has not heard for long.

@@ -51,7 +51,7 @@ pub fn add_reports(store: &mut Store, reports: &[&ClusterReport]) -> usize {
 fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
     let updates =
         chunks.iter().flat_map(|rows| rows.updated_tracks.iter().copied().zip(&rows.updates));
-    let Store { tracks, radars, atlas, open_cycle, .. } = &mut *store;
+    let Store { tracks, radars, projection, open_cycle, .. } = &mut *store;
     let effects = tracks.states.update_tracks(updates, |handle, track, updates| {
         let (mut is_changed, mut singles, mut jumps) =
             (false, SmallVec::<[_; 8]>::new(), Vec::new());
@@ -72,7 +72,7 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
                 false => is_changed |= track.add_input(cycle, input),
             }
         }
-        let misfits = if is_changed { track.fuse_inputs(atlas) } else { SmallVec::new() };
+        let misfits = if is_changed { track.fuse_inputs(projection) } else { SmallVec::new() };
         let doubts = (!misfits.is_empty() || !jumps.is_empty()).then(|| Box::new((misfits, jumps)));
         Some((handle, is_changed.then(|| track.is_awaited_after(cycle, *open_cycle)), doubts))
     });

@@ -6,8 +6,6 @@
 mod alignment;
 mod alignment_search;
 mod alignment_state;
-mod atlas;
-mod atlas_updates;
 mod backlog;
 mod bias_reply;
 mod binding;
@@ -37,6 +35,8 @@ mod pinned_tracks;
 mod possibly;
 mod prefetch;
 mod problem;
+mod projection;
+mod projection_updates;
 mod radar;
 mod radar_updates;
 mod range_bias;
@@ -281,7 +281,7 @@ impl Registry {
     /// Tests every tentative source and every suspect track. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, cycle: Cycle) {
         self.remove_obsolete_state();
-        self.store.centre_atlas();
+        self.store.centre_projection();
         jumps::accept_isolated_jumps(&mut self.store);
         self.apply_track_corrections();
         self.survey.examine_tracks(&mut self.store, cycle);

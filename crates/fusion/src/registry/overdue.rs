@@ -1,7 +1,7 @@
 //! Asks a radar to bypass the heads with the tracks whose data does not arrive.
 //!
 //! Reports are acknowledged hop by hop, so a radar cannot tell that they expire on the way to a
-//! dead head, or that its head has lost the sink. The label exchange passes no head, and tells it.
+//! dead head, or that its head has lost the sink. The label exchange bypasses the heads, and tells it.
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, NodeId, SourceState, TrackNumber};

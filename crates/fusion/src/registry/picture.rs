@@ -270,7 +270,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
     let (estimate, age_cycles) = (&measurement.estimate, cycle.cycles_since(data.cycle));
     let converted = track.geodetic.filter(|_| data.cycle == cycle);
     let GeodeticState { position, velocity_dm_s, velocity_remainder } =
-        converted.or_else(|| GeodeticState::compute(&store.atlas, estimate))?;
+        converted.or_else(|| GeodeticState::compute(&store.projection, estimate))?;
     let mut variance = estimate.position_covariance.trace()
         + COMMON_ERROR_M.powi(2)
         + track.mixing_error.get_variance_m2(cycle)

@@ -35,7 +35,7 @@ const RECENT_MATCH_PROBABILITY: f64 = 0.7;
 /// Returns the transform that undoes the correction which `radar` applies.
 fn invert_correction(store: &Store, radar: &RadarState) -> Option<RigidTransform> {
     let (applied, position_m) = (radar.alignment.get_total_correction()?, radar.position_m?);
-    let axis_map = store.atlas.get_chart(position_m)?.plane.map_axes_at(radar.get_position()?);
+    let axis_map = store.projection.get_plane(position_m)?.local.map_axes_at(radar.get_position()?);
     let reported_m = add_scaled(position_m, 1.0, axis_map.apply(applied.offset_m.map(f64::from)));
     let mut transform =
         RigidTransform::new([position_m, reported_m], -f64::from(applied.heading_deg));

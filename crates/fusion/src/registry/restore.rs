@@ -9,8 +9,8 @@ use trackmesh_types::{
 
 use super::{
     alignment_state::AlignmentState,
-    atlas::Atlas,
     hints::Hints,
+    projection::Projection,
     radar::{Binding, RadarState},
     saved_state::{DataQuality, RECENT_LABEL_CYCLES, SavedState},
     store::Store,
@@ -103,7 +103,7 @@ fn restore_radars(store: &mut Store, saved: &Picture) {
         radar.position_m = coverage.position.and_then(|position| {
             let position = GeoPoint::from(position);
             store.cover_position(position);
-            store.atlas.project(position.to_ecef())
+            store.projection.project(position.to_ecef())
         });
         let correction = saved.control_state.corrections.find_record(coverage.id.0.into());
         radar.alignment = correction.map(AlignmentState::restore).unwrap_or_default();
@@ -127,7 +127,7 @@ fn prepare_chunk(store: &Store, saved: &Picture, tracks: &[Track]) -> Chunk {
         let quality = saved_state.find_stale_data(track.id).unwrap_or_else(|| {
             read_row_quality(track, saved.find_observation_age_s(track), saved.cycle)
         });
-        let data = restore_data(&store.atlas, track, saved.cycle, quality);
+        let data = restore_data(&store.projection, track, saved.cycle, quality);
         let mut state = TrackState {
             id: Some(track.id),
             is_published: store.scope == Scope::Global,
@@ -207,7 +207,7 @@ pub fn restore_last_state(store: &mut Store, cycle: Cycle, track: &Track) {
 pub fn restore_row_data(store: &mut Store, cycle: Cycle, track: &Track) -> TrackData {
     store.cover_position(track.position.into());
     let quality = read_row_quality(track, track.observation_age_s, cycle);
-    restore_data(&store.atlas, track, cycle, quality)
+    restore_data(&store.projection, track, cycle, quality)
 }
 
 /// Returns what the row `track` in the picture of `cycle` shows of its radar data.
@@ -229,15 +229,21 @@ fn read_row_quality(track: &Track, observation_age_s: u32, cycle: Cycle) -> Data
 }
 
 /// Returns data that predicts to the position that `track` has in the picture of `cycle`.
-fn restore_data(atlas: &Atlas, track: &Track, cycle: Cycle, quality: DataQuality) -> TrackData {
+fn restore_data(
+    projection: &Projection,
+    track: &Track,
+    cycle: Cycle,
+    quality: DataQuality,
+) -> TrackData {
     let point = GeoPoint::from(track.position).to_ecef();
-    let chart = atlas.find_chart(point).expect("the caller has covered `track.position`");
-    let axis_map = chart.plane.map_axes_at(point);
+    let tangent_plane =
+        projection.find_plane(point).expect("the caller has covered `track.position`");
+    let axis_map = tangent_plane.local.map_axes_at(point);
     let velocity_mps = axis_map.apply(track.velocity_mps());
     let age_s = cycle.cycles_since(quality.cycle) as f64;
     let estimate = Estimate {
         domain: track.domain,
-        position_m: add_scaled(chart.project(point), -age_s, velocity_mps),
+        position_m: add_scaled(tangent_plane.project(point), -age_s, velocity_mps),
         velocity_mps,
         altitude_m: track.altitude_m.map(f64::from),
         position_covariance: quality.position_covariance.map_axes(&axis_map),

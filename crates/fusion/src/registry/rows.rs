@@ -10,9 +10,9 @@ use trackmesh_types::{
 };
 
 use super::{
-    atlas::Chart,
     binding::NewSources,
     prefetch::{iterate_in_batches, prefetch_members},
+    projection::TangentPlane,
     radar::RadarState,
     store::Store,
     track::{Handle, Input, TrackState},
@@ -65,7 +65,7 @@ pub fn is_bulk(reports: &[&ClusterReport]) -> bool {
     rows.map(|row| row.members.len().max(1)).sum::<usize>() >= MIN_PARALLEL_COUNT
 }
 
-/// The atlas of `store` must cover the origins of `reports`.
+/// The projection of `store` must cover the origins of `reports`.
 pub fn classify_rows<'a>(store: &Store, reports: &[&'a ClusterReport]) -> Vec<Rows<'a>> {
     let classify = |(report, tracks)| classify_chunk(store, report, tracks);
     if !is_bulk(reports) {
@@ -84,8 +84,10 @@ fn classify_chunk<'a>(
     tracks: &'a [ClusterTrack],
 ) -> Rows<'a> {
     let plane = LocalPlane::new(report.origin.into());
-    let create_transform = |chart: &Chart| (*chart, PlaneTransform::new(&plane, &chart.plane));
-    let common_transform = store.atlas.get_only_chart().map(create_transform);
+    let create_transform = |tangent_plane: &TangentPlane| {
+        (*tangent_plane, PlaneTransform::new(&plane, &tangent_plane.local))
+    };
+    let common_transform = store.projection.get_only_plane().map(create_transform);
     let mut rows = Rows::default();
     rows.updates.reserve(tracks.len());
     let handles = Vec::from_iter(tracks.iter().map(|row| store.tracks.resolve_label(row.label?)));
@@ -94,12 +96,15 @@ fn classify_chunk<'a>(
         prefetch_members(store, rows.map(|row| (row.label, &row.members[..])))
     };
     for (track, handle) in iterate_in_batches(tracks, prefetch).zip(handles) {
-        let convert = |(chart, transform): &(Chart, PlaneTransform)| {
-            Measurement::from(chart.embed_estimate(transform.transform_estimate(&track.estimate)))
+        let convert = |(tangent_plane, transform): &(TangentPlane, PlaneTransform)| {
+            Measurement::from(
+                tangent_plane.embed_estimate(transform.transform_estimate(&track.estimate)),
+            )
         };
         let measurement = common_transform.as_ref().map(convert).or_else(|| {
-            let chart = store.atlas.find_chart(plane.unproject(track.estimate.position_m))?;
-            Some(convert(&create_transform(chart)))
+            let tangent_plane =
+                store.projection.find_plane(plane.unproject(track.estimate.position_m))?;
+            Some(convert(&create_transform(tangent_plane)))
         });
         let Some(measurement) = measurement else { continue };
         let row = Row::new(store, track, report.cycle, measurement);

@@ -11,8 +11,8 @@ use trackmesh_types::{
 };
 
 use super::{
-    atlas::Atlas,
     log_prefix::LogPrefix,
+    projection::Projection,
     radar::{MIN_RADAR_COUNT, RadarState},
     store::Store,
     track::{Handle, TrackData, TrackState},
@@ -53,7 +53,9 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
             let Some(track) = store.tracks.states.get(handle) else { continue };
             let data = track.data.as_ref().filter(|data| data.cycle < cycle);
             recent.extend(encode_recent_track(track, cycle).map(|fields| (id, fields)));
-            stale.extend(data.and_then(|data| Some((id, encode_stale_data(&store.atlas, data)?))));
+            stale.extend(
+                data.and_then(|data| Some((id, encode_stale_data(&store.projection, data)?))),
+            );
             vacancies.extend(encode_vacancies(track, cycle).map(|fields| (id, fields)));
         }
         (recent, (stale, vacancies))
@@ -131,10 +133,11 @@ fn encode_cycle(cycle: Cycle, reference: Cycle) -> i64 {
 }
 
 /// The picture shows only the prediction of `data`, and not even that under a transponder's fix.
-fn encode_stale_data(atlas: &Atlas, data: &TrackData) -> Option<[i64; 7]> {
+fn encode_stale_data(projection: &Projection, data: &TrackData) -> Option<[i64; 7]> {
     let estimate = &data.fused.estimate;
-    let chart = atlas.get_chart(estimate.position_m)?;
-    let axis_map = chart.plane.map_axes_at(chart.unproject(estimate.position_m)).invert();
+    let tangent_plane = projection.get_plane(estimate.position_m)?;
+    let axis_map =
+        tangent_plane.local.map_axes_at(tangent_plane.unproject(estimate.position_m)).invert();
     let Covariance { xx, xy, yy } = estimate.position_covariance.map_axes(&axis_map);
     Some([
         data.cycle.0 as i64,

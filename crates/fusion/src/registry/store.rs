@@ -4,9 +4,9 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, SourceState, TrackId};
 
 use super::{
-    atlas::Atlas,
     constraints::Constraints,
     log_prefix::LogPrefix,
+    projection::Projection,
     radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
@@ -44,8 +44,8 @@ pub struct Store {
     /// Of the picture that the registry has started from.
     pub base_cycle: Cycle,
     /// The coordinates of all estimates.
-    pub atlas: Atlas,
-    /// `atlas` has changed the coordinates of a track or a radar since the last survey.
+    pub projection: Projection,
+    /// `projection` has changed the coordinates of a track or a radar since the last survey.
     pub has_new_coordinates: bool,
     pub tracks: TrackManager,
     pub radars: FxHashMap<NodeId, RadarState>,
@@ -63,7 +63,7 @@ impl Store {
             scope,
             open_cycle,
             base_cycle: Cycle(0),
-            atlas: Atlas::default(),
+            projection: Projection::default(),
             has_new_coordinates: false,
             tracks: TrackManager::new(scope, next_id),
             radars: FxHashMap::default(),
@@ -313,7 +313,7 @@ impl Store {
     pub fn fuse_changed_tracks(&mut self) {
         let changed_tracks = self.changed_tracks.iter().map(|&handle| (handle, &()));
         let misfits = self.tracks.states.update_tracks(changed_tracks, |_, track, _| {
-            let misfits = track.geodetic.is_none().then(|| track.fuse_inputs(&self.atlas));
+            let misfits = track.geodetic.is_none().then(|| track.fuse_inputs(&self.projection));
             misfits.filter(|sources| !sources.is_empty())
         });
         self.changed_tracks.clear();

@@ -8,9 +8,9 @@ use trackmesh_types::{
 };
 
 use super::{
-    atlas::Atlas,
     hints::{Hints, MixingError},
     pin::Pin,
+    projection::Projection,
 };
 use crate::{
     association::{
@@ -93,10 +93,11 @@ pub struct GeodeticState {
 }
 
 impl GeodeticState {
-    pub fn compute(atlas: &Atlas, estimate: &Estimate) -> Option<Self> {
-        let chart = atlas.get_chart(estimate.position_m)?;
-        let point = chart.unproject(estimate.position_m);
-        let velocity_mps = chart.plane.map_axes_at(point).invert().apply(estimate.velocity_mps);
+    pub fn compute(projection: &Projection, estimate: &Estimate) -> Option<Self> {
+        let tangent_plane = projection.get_plane(estimate.position_m)?;
+        let point = tangent_plane.unproject(estimate.position_m);
+        let velocity_mps =
+            tangent_plane.local.map_axes_at(point).invert().apply(estimate.velocity_mps);
         let (velocity_dm_s, velocity_remainder) =
             Track::quantize_velocity(velocity_mps, estimate.is_steady);
         Some(Self { position: point.to_geo_point().into(), velocity_dm_s, velocity_remainder })
@@ -306,7 +307,7 @@ impl TrackState {
     }
 
     /// Updates `data` from `inputs`, and returns the sources of those that do not fit the others.
-    pub fn fuse_inputs(&mut self, atlas: &Atlas) -> SmallVec<[Source; 4]> {
+    pub fn fuse_inputs(&mut self, projection: &Projection) -> SmallVec<[Source; 4]> {
         let mut misfits = SmallVec::new();
         let Some(data) = &mut self.data else { return misfits };
         if let [input] = self.inputs[..] {
@@ -337,7 +338,7 @@ impl TrackState {
         estimate.domain = self.domain_evidence.add_estimate(estimate, data.cycle);
         let altitude = self.earlier_altitude.map(|altitude| altitude.predict_to(data.cycle));
         data.fused = altitude.and_then(|a| project_plot(&data.fused, a)).unwrap_or(data.fused);
-        self.geodetic = GeodeticState::compute(atlas, &data.fused.estimate);
+        self.geodetic = GeodeticState::compute(projection, &data.fused.estimate);
         misfits
     }
 }

@@ -276,7 +276,7 @@ fn a_radar_that_was_briefly_global_doubles_no_target_of_its_partition() {
     network.run_cycles(3);
     for _ in 0..12 {
         let picture = network.run_cycle();
-        assert_eq!(list_ids(&picture), global_ids, "the target stands twice");
+        assert_eq!(list_ids(&picture), global_ids, "the target is duplicated");
         network.assert_consistent(&picture);
     }
 }

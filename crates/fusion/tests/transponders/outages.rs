@@ -195,7 +195,7 @@ fn an_aircraft_with_ais_and_adsb_is_one_track() {
 
 #[test]
 fn an_aircraft_with_ais_and_adsb_that_no_radar_holds_is_one_track() {
-    assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft stands twice");
+    assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft is duplicated");
 }
 
 fn read_moored_status_after_restart(cycle_count: usize) -> TransponderStatus {

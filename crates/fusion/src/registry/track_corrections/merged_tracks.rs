@@ -39,7 +39,7 @@ pub fn fuse_merged_track(store: &mut Store, merge: &TrackCorrection) -> bool {
         let domain = data.fused.estimate.domain;
         data.fused = fuse_measurements(&measurements).fused;
         data.fused.estimate.domain = domain;
-        track.geodetic = GeodeticState::compute(&store.atlas, &data.fused.estimate);
+        track.geodetic = GeodeticState::compute(&store.projection, &data.fused.estimate);
         track.mixing_error = MixingError { cycle, variance_m2: (spread_m / 2.0).powi(2) as f32 };
     }
     true

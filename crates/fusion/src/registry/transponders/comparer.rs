@@ -30,7 +30,7 @@ const FALSE_POSITION_SHARE: f64 = 0.02;
 const MIN_COVERAGE_WEIGHT: f64 = 1.5;
 /// A radar does not see the vessel or the aircraft that carries it.
 const MIN_RANGE_M: f64 = 300.0;
-/// A chart of the registry is of no use farther from its origin.
+/// A tangent plane of the registry is of no use farther from its origin.
 const MAX_PLANE_DISTANCE_M: f64 = 3e6;
 /// The echo of a ship can move this far from its antenna, plus its length.
 const MAX_ECHO_SHIFT_M: f64 = 100.0;
@@ -215,9 +215,10 @@ pub fn predict_in_plane(
     cycle: Cycle,
 ) -> Option<Estimate> {
     let point = GeoPoint::from(transmitter.fix.position).to_ecef();
-    let chart = store.atlas.find_chart(point)?;
-    (chart.plane.measure_distance_m(point) < MAX_PLANE_DISTANCE_M)
-        .then(|| chart.embed_estimate(transmitter.predict_estimate(&chart.plane, cycle)))
+    let tangent_plane = store.projection.find_plane(point)?;
+    (tangent_plane.local.measure_distance_m(point) < MAX_PLANE_DISTANCE_M).then(|| {
+        tangent_plane.embed_estimate(transmitter.predict_estimate(&tangent_plane.local, cycle))
+    })
 }
 
 /// A ship with rare fixes makes no manoeuvre, but wanders at the speed that it has reported.

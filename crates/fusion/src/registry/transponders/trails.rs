@@ -110,12 +110,12 @@ impl Sample {
         };
         self.points[start..end].iter().filter(is_near).filter_map(|point| {
             let ecef = GeoPoint::from(point.position).to_ecef();
-            let chart = store.atlas.find_chart(ecef)?;
+            let tangent_plane = store.projection.find_plane(ecef)?;
             let velocity_mps = point.velocity_dm_s.map(|component| f64::from(component) / 10.0);
             let estimate = Estimate {
                 domain: point.domain,
-                position_m: chart.project(ecef),
-                velocity_mps: chart.plane.map_axes_at(ecef).apply(velocity_mps),
+                position_m: tangent_plane.project(ecef),
+                velocity_mps: tangent_plane.local.map_axes_at(ecef).apply(velocity_mps),
                 position_covariance: Covariance::default()
                     .add_isotropic(point.position_variance.into()),
                 velocity_variance: point.velocity_variance.into(),

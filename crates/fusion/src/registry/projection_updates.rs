@@ -1,42 +1,42 @@
-//! Keeps the charts of the atlas at the positions of the radars and the tracks.
+//! Keeps the tangent planes of the projection at the positions of the radars and the tracks.
 
 use trackmesh_types::{Ecef, GeoPoint, LocalPlane};
 
-use super::{atlas::Atlas, radar::RadarState, store::Store};
+use super::{projection::Projection, radar::RadarState, store::Store};
 use crate::estimate::Measurement;
 
-/// A chart is replaced if its origin is farther from the position that it is to be centred on.
+/// A plane is replaced if its origin is farther from the position that it is to be centred on.
 const MAX_CENTRE_OFFSET_M: f64 = 300e3;
 
 impl Store {
-    /// Adds a chart at `position` if it is beyond `CHART_RADIUS_M` of every origin.
+    /// Adds a tangent plane at `position` if it is beyond `PLANE_RADIUS_M` of every origin.
     pub fn cover_position(&mut self, position: GeoPoint) {
-        if !self.atlas.covers(position.to_ecef()) {
-            let mut atlas = self.atlas.clone();
-            atlas.add_chart(LocalPlane::new(position));
-            self.replace_atlas(atlas);
+        if !self.projection.covers(position.to_ecef()) {
+            let mut projection = self.projection.clone();
+            projection.add_plane(LocalPlane::new(position));
+            self.replace_projection(projection);
         }
     }
 
-    /// Centres the first chart on the median of the radars, and drops the charts without content.
-    pub fn centre_atlas(&mut self) {
+    /// Centres the first plane on the median of the radars, and drops the planes without content.
+    pub fn centre_projection(&mut self) {
         let Some(centre) = self.find_central_position() else { return };
-        let find_old_plane = |point| self.atlas.find_plane_within(point, MAX_CENTRE_OFFSET_M);
-        if self.atlas.get_only_chart().is_some() && find_old_plane(centre).is_some() {
+        let find_old_plane = |point| self.projection.find_plane_within(point, MAX_CENTRE_OFFSET_M);
+        if self.projection.get_only_plane().is_some() && find_old_plane(centre).is_some() {
             return;
         }
         let radar_points = self.radars.values().filter_map(RadarState::get_position);
         let track_points = (self.tracks.states.values())
-            .filter_map(|track| self.atlas.unproject(track.data?.fused.estimate.position_m));
-        let mut atlas = Atlas::default();
+            .filter_map(|track| self.projection.unproject(track.data?.fused.estimate.position_m));
+        let mut projection = Projection::default();
         for point in std::iter::once(centre).chain(radar_points).chain(track_points) {
-            if !atlas.covers(point) {
+            if !projection.covers(point) {
                 let create_plane = || LocalPlane::new(point.to_geo_point());
-                atlas.add_chart(find_old_plane(point).unwrap_or_else(create_plane));
+                projection.add_plane(find_old_plane(point).unwrap_or_else(create_plane));
             }
         }
-        if atlas != self.atlas {
-            self.replace_atlas(atlas);
+        if projection != self.projection {
+            self.replace_projection(projection);
         }
     }
 
@@ -56,10 +56,11 @@ impl Store {
         radars.filter_map(RadarState::get_position)
     }
 
-    fn replace_atlas(&mut self, atlas: Atlas) {
-        let old = std::mem::replace(&mut self.atlas, atlas);
+    fn replace_projection(&mut self, projection: Projection) {
+        let old = std::mem::replace(&mut self.projection, projection);
         let mut convert = |measurement: &mut Measurement| {
-            self.has_new_coordinates |= self.atlas.convert_measurement(&old, measurement).is_some();
+            self.has_new_coordinates |=
+                self.projection.convert_measurement(&old, measurement).is_some();
         };
         for track in self.tracks.states.values_mut() {
             track.data.iter_mut().for_each(|data| convert(&mut data.fused));
@@ -70,7 +71,7 @@ impl Store {
             radar.alignment.earlier_tracks.iter_mut().for_each(|t| convert(&mut t.data.fused));
         }
         for radar in self.radars.values_mut() {
-            let position_m = radar.get_position().and_then(|point| self.atlas.project(point));
+            let position_m = radar.get_position().and_then(|point| self.projection.project(point));
             if std::mem::replace(&mut radar.position_m, position_m) != position_m {
                 (radar.alignment.jump_transform, self.has_new_coordinates) = (None, true);
             }
