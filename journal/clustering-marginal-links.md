@@ -20,7 +20,7 @@ Each failure was classified from the head loads of every cycle and the log of zo
 | The successor of a zone recruits too few heads | Only an ending zone makes the mean load lower than nominal. | The mean rises by the share of the ending heads. |
 | A zone with two heads ends in favour of detours | The totals count every head. Inferred from one log, and not confirmed. | Only a zone below one nominal load does. |
 | Loads such as 14 and 4 | 24 tracks can be divided evenly. | Two heads from 80 tracks on. |
-| Overdue tracks pass no head in a new partition | Bypassing the heads is always faster. The partition root was the fallback head. | They take the same detour as the radar's other tracks. |
+| Overdue tracks bypass the heads in a new partition | Bypassing the heads is always faster. The partition root was the fallback head. | They take the same detour as the radar's other tracks. |
 
 ## Attempts
 

@@ -146,7 +146,7 @@ of 54. No fix was measured alone on fresh seeds.
 
 | symptom | cause | fix |
 |---|---|---|
-| All tracks pass no head (22382, 22620). | Every head was jammed or behind a marginal link, so the replica combined the reports. | A radar becomes the fallback head. Jammed heads are replaced sooner. |
+| All tracks bypass the heads (22382, 22620). | Every head was jammed or behind a marginal link, so the replica combined the reports. | A radar becomes the fallback head. Jammed heads are replaced sooner. |
 | A partition has old tracks for 15 s (22329). | Its root was jammed, but still heard. | It gives up its claim. |
 | an out-of-date read (110075) | A partition root confirmed a read. The replica returned to the global scope, and answered it with its old global picture. | Only a global reply confirms a read of a global picture. |
 | Tracks are too old without a fault (110788). | Long runs of lost beacons counted as outages, so 85% loss was estimated as about 69%. That link cost about as much as a usable route of six hops. | On a lossy link a gap counts up to 2.5 mean gaps. |

@@ -49,7 +49,7 @@ It computes a cycle 400 ms ahead, and sends from 16 threads, largest list first.
 
 ## Priorities
 
-On `scale`, radars waited 175 to 375 ms a cycle for a core of the shared machine, and so did the
+On `scale`, radars waited 175 to 375 ms a cycle for a core of a shared host, and so did the
 roots and the generator. The generator's last list left 32 ms late on average, and 5.5 ms with a
 raised priority. The roots and the generator now run at nice −15 where that is allowed. The clients
 did too, which starved the radars; they now run at +5 (`merge-thread.md`).

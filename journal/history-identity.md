@@ -58,7 +58,7 @@ Wrong guesses:
 ## What failed
 
 - The first comparison looked at recoveries only. The seeded operations showed that a forced recovery can commit the entries of a deposed leader, so two logs differ before the recovery. It now compares terms.
-- A replica first became a new incarnation when it set its archive aside. That ended the vote that it had promised, and a leader with two such followers never committed.
+- A replica first became a new incarnation when it quarantined its archive. That ended the vote that it had promised, and a leader with two such followers never committed.
 - Statuses first went to the configured replicas only while there was no leader. Two sides of two `recover` runs then never met.
 - Two replicas with different members competed for the same promises, for 3 s. A replica without a leader now also greets the members that its peers name.
 

@@ -81,7 +81,7 @@ virtual processors waited 190 s for the host's, against 9 to 11 s, and it was th
 that machine's memory. So the margin on one 32-core machine is small. A later run beside several
 compilers also formed only in cycle 11, with 16,000 violations.
 
-A whole run of 120 cycles at commit `518cd22` with LTO, on the shared machine, formed in cycle 6. It had
+A whole run of 120 cycles at commit `518cd22` with LTO, on a shared host, formed in cycle 6. It had
 a p50 / p99 of 405 / 649 ms at 9.0 cores, and 43 violations, all in cycles 10 to 13.
 
 The host is saturated for the first 150 ms of each cycle, and for most of cycle 1, in which the heads

@@ -12,7 +12,7 @@ kilometres off associates with nothing, so each target that it shares gets a dup
 
 | option | verdict |
 |---|---|
-| Set the radar aside | Not built. If it is wrong from its start, its duplicate tracks can never end with a true reason, and its sea is unwatched for as long as the fault lasts. |
+| Quarantine the radar | Not built. If it is wrong from its start, its duplicate tracks can never end with a true reason, and its sea is unwatched for as long as the fault lasts. |
 | The radar undoes any jump between two of its own lists | Not built. It cannot tell a fault from its repair. |
 | **The root finds a rigid transform, and the radar applies it to its list** | Chosen. Everything after the list, the radar's own partial picture included, sees a healthy radar. |
 
@@ -87,7 +87,7 @@ The 5 have most sources bound to other targets by chance, so that the radars see
 The solver explains a shift of one of two radars by a rotation of both about their centre. With that displacement in the common bias, 12 of 200 layouts with a
 sudden moderate error have such tracks, against 51, and 12 of 200 with the heading error above, against 24.
 
-**Cost.** Of two radars, a heading error is no longer corrected, and shared targets stand twice until the operator declares it. Two healthy radars that lack each other's
+**Cost.** Of two radars, a heading error is no longer corrected, and shared targets are duplicated until the operator declares it. Two healthy radars that lack each other's
 targets inside their stated coverage have a wide `accuracy_m` beside their alarm.
 
 ## What `status` says of two radars

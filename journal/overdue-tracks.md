@@ -7,7 +7,7 @@ paused or lost the sink, a radar could deliver nothing for four cycles, and its 
 
 ## Decision
 
-The label exchange passes no head, and runs every cycle. So the root names in its reply the radar's
+The label exchange bypasses the heads, and runs every cycle. So the root names in its reply the radar's
 tracks that have lacked data for two cycles, and the radar combines those itself for one cycle. The
 root waits for them before it closes the picture. This covers every reason for the loss, and costs
 nothing while data arrives.

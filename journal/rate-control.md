@@ -43,7 +43,7 @@ frames. A tentative flag then lingers for up to two more cycles, so an idle chan
 Together with fewer tentative sources, earlier omission took seeds 201 to 203 of `narrowband` from 3,925, 3,730 and 4,285 kB to 3,676,
 3,420 and 3,968, and their p99 from 383, 306 and 908 ms to 332, 363 and 908. A bias now travels only after the solver has changed it.
 
-Requests that heads collect and replies that they distribute were not built. The exchange is the one path that passes no head, and
+Requests that heads collect and replies that they distribute were not built. The exchange is the one path that bypasses the heads, and
 it is how a radar learns that its head has failed.
 
 ## Tentative sources last, and precision

@@ -112,7 +112,7 @@ other violations are clutter that joins a ship which its radar lacks, and tracks
 ## The mean of all scans, and a merge that names its rivals
 
 5 of 6 failing seeds of `tour` had a lone radar at the edge of a lane of stale tracks. A traced pair had odds of 3.8, 3.9 and −0.7 against a swap. The third
-scan reset its lead, although the first scans meet the best prediction, and the ship stood twice for the rest of the partition. And a merge at 1.5 nats named no rival.
+scan reset its lead, although the first scans meet the best prediction, and the ship was duplicated for the rest of the partition. And a merge at 1.5 nats named no rival.
 
 120 seeds of `crowd_beside_partition`, with about 4,500 resumptions. Wrong ones were counted from the true targets, by a patch to the checker.
 

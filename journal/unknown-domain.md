@@ -3,7 +3,7 @@
 ## The problem
 
 A radar without altitude cannot tell a slow aircraft from a boat. Its feed guessed from the speed, and the root took the
-guess as a veto, so the aircraft stood twice and raised no air alarm.
+guess as a veto, so the aircraft was duplicated and raised no air alarm.
 
 ## Options
 

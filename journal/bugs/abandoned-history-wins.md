@@ -10,4 +10,4 @@
 
 **Tests.** `crates/archive/tests/root_tier/forks.rs`, `released_tier.rs` and `random_operations.rs`.
 
-**Cost.** Messages between replicas have version 3. A status grows by about 30 bytes. A replica that sets its archive aside refills all history, and needs space for both.
+**Cost.** Messages between replicas have version 3. A status grows by about 30 bytes. A replica that quarantines its archive refills all history, and needs space for both.

@@ -2,7 +2,7 @@
 
 **Found by** the independent test of the root tier's fixes.
 
-**Symptom.** Two suspended replicas resumed after the recovered replica was restored from its own backup, or while the recovered tier restarted. It set its archive aside, and the cycles since the recovery answered 404.
+**Symptom.** Two suspended replicas resumed after the recovered replica was restored from its own backup, or while the recovered tier restarted. It quarantined its archive, and the cycles since the recovery answered 404.
 
 **Cause.** The fix of [stale forks](stale-fork-stops-majority.md) took a recovery for discarded if its process had ever started on a backup, or if the other side had one later cycle.
 

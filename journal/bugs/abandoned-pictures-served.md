@@ -2,7 +2,7 @@
 
 **Found by** the independent test of the storage fixes.
 
-**Symptom.** 12 of 22 cycles answered 200 with the abandoned picture, and one or two still did just after the archive was set aside.
+**Symptom.** 12 of 22 cycles answered 200 with the abandoned picture, and one or two still did just after the archive was quarantined.
 
 **Cause.** A read looked at the status only if it found nothing, and the cache of recent pictures outlived the archive.
 

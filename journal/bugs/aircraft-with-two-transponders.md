@@ -1,4 +1,4 @@
-# An aircraft with AIS and ADS-B stood twice
+# An aircraft with AIS and ADS-B was duplicated
 
 **Found by** the independent connector test.
 
@@ -10,7 +10,7 @@ ship's track. The track shows one of its two addresses.
 
 **Test.** `an_aircraft_with_ais_and_adsb_is_one_track`.
 
-**Open.** Beyond all radars it still stands twice. Pairing an AIS aircraft with the only ADS-B emitter that fits it was
+**Open.** Beyond all radars it is still duplicated. Pairing an AIS aircraft with the only ADS-B emitter that fits it was
 tried and undone. The independent test showed that a pair with a coasting partner never ended, which hid an aircraft with
 squawk 7700; that a departing neighbour took the ID and the name; and that a partition renumbered the pair.
 

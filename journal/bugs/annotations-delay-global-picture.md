@@ -6,7 +6,7 @@
 
 **Cause.** After a partition the sink lacks the radar's base, and sends a keyframe. That held all annotations, although the radar had kept them for its partial pictures.
 
-**Fix.** A request without a recent base of the sink's scope carries the CRC-32 of 63 buckets of the marks, zones and alarms. The keyframe omits the equal buckets, and the radar takes them from the annotations that it had when it made the request. The tester's case took 10.7 to 13.3 s before. In three runs with three radars it now took 0.9 to 1.0 s, except for 4.9 s once at the farthest radar, which was not traced.
+**Fix.** A request without a recent base of the sink's scope carries the CRC-32 of 63 buckets of the marks, zones and alarms. The keyframe omits the equal buckets, and the radar takes them from the annotations that it had when it made the request. The reported case took 10.7 to 13.3 s before. In three runs with three radars it now took 0.9 to 1.0 s, except for 4.9 s once at the farthest radar, which was not traced.
 
 One checksum or the revision would have failed as soon as one marked track had ended. The digest is in new kinds of message, so that other pulls keep their bytes.
 

@@ -1,6 +1,6 @@
 # A radar that was briefly global doubled a target of its partition
 
-**Found by** the independent test of random partitions, in 5 of 5 runs. Of two radars of a partition, one was global for 3 s, and both then joined a new partition. Their shared target stood twice for 10 cycles, under its global ID and its partition ID.
+**Found by** the independent test of random partitions, in 5 of 5 runs. Of two radars of a partition, one was global for 3 s, and both then joined a new partition. Their shared target was duplicated for 10 cycles, under its global ID and its partition ID.
 
 **Cause.** The new partition starts from the old one's picture, with one track. The uploaded global label moves its radar's source to a new track, and the other source stays.
 The move was recorded as an end, which leaves a vacancy in the old track for 10 cycles. The source had begun before that end, so it seemed to have overlapped

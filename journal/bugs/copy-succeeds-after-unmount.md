@@ -9,11 +9,11 @@
 **Fix.**
 
 - The commands keep both directories open, and compare device and inode before and after each operation. A subdirectory is absent only if its parent does not list it.
-- A restarted backup needs a source whose committed log is at least as long as before. That also covers an archive that is set aside.
+- A restarted backup needs a source whose committed log is at least as long as before. That also covers an archive that is quarantined.
 - A restore does not restart. Before it finishes with cycles missing, it lists the backup again.
 - At the end, every verified file must still be in the destination. The first version still restarted a backup when a written file vanished; the test showed that this hides an unmount of a subdirectory.
 
-**Rejected.** Checking for an archive on each attempt misses the destination, a brief unmount, and an archive that is set aside. A strict listing for all users would change how a replica starts.
+**Rejected.** Checking for an archive on each attempt misses the destination, a brief unmount, and an archive that is quarantined. A strict listing for all users would change how a replica starts.
 
 **Tests.** In `crates/archive/tests/files/backups.rs`, `a_copy_from_an_unmounted_source_fails_and_can_be_repeated` and the four after it.
 

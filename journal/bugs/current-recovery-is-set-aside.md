@@ -1,8 +1,8 @@
-# A current recovery was set aside after a restart
+# A current recovery was quarantined after a restart
 
 **Found by** the independent tests of the rules against forks.
 
-**Symptom.** A recovered station restarted and met the replicas that it had left out. It set its own archive aside, and the cycles since the recovery answered 404 or with the other side's pictures. A recovered tier with added members could also stop, and `root recover` on it had no effect.
+**Symptom.** A recovered station restarted and met the replicas that it had left out. It quarantined its own archive, and the cycles since the recovery answered 404 or with the other side's pictures. A recovered tier with added members could also stop, and `root recover` on it had no effect.
 
 **Causes and fixes.**
 
@@ -19,7 +19,7 @@ A replica in doubt also served the pictures of its side. It now answers 503, as 
 
 **Options.** `recovery_matrix.rs` combines the origin of the recovered log, restarts of the other side, clocks, added members and the configuration: 288 cases with a current recovery, and 288 with the image of a discarded one.
 
-| Option | Current recovery set aside | Real history abandoned | `root recover` without effect | Stops for an operator |
+| Option | Current recovery quarantined | Real history abandoned | `root recover` without effect | Stops for an operator |
 |---|---|---|---|---|
 | Before | 64 | 44 | 13 | 207 |
 | Proof by a voter (chosen) | 0 | 0 | 0 | 446 |

@@ -1,7 +1,7 @@
 # A boat's transponder keeps a second radar track on a ship
 
 **Found by** the independent test of fusion, as a regression of [keeping identified ships apart](rendezvous-merges-identified-ships.md).
-A pilot boat left a ship at 3 m/s, and one radar's track of the boat stayed on the ship. The ship stood twice for 29 to 48 pictures.
+A pilot boat left a ship at 3 m/s, and one radar's track of the boat stayed on the ship. The ship was duplicated for 29 to 48 pictures.
 
 **Cause.** Tracks that different ships confirm do not merge. The boat's fixes confirm its track for as long as a long hull can explain their offset.
 

@@ -8,7 +8,7 @@
 
 **Cause.** `is_protected_from` keeps the archive, because a current recovery sends the same reports if the clocks of the others were ahead.
 
-**What failed.** Undoing the commit with that rule fixes both symptoms, but then a current recovery is set aside, which is worse.
+**What failed.** Undoing the commit with that rule fixes both symptoms, but then a current recovery is quarantined, which is worse.
 
 If the station remembers `is_discarded` as long as it runs, the restart succeeds. But future cycles set that flag too, so it then outlasts the evidence against a current recovery. It failed 1 of 91 tests of forks (`every_omitted_replica_reports`), and cannot help if the station restarts as well.
 

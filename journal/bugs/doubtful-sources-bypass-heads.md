@@ -1,6 +1,6 @@
 # Sources that wait for a doubtful association bypass the heads
 
-**Found by** the sweep of `stale_ships`, as `balance/headless_tracks`. In the cycles that were read, 1.1% to 2.5% of the local tracks passed no head. It is open.
+**Found by** the sweep of `stale_ships`, as `balance/headless_tracks`. In the cycles that were read, 1.1% to 2.5% of the local tracks bypassed the heads. It is open.
 
 **Cause.** The root gives a new source no ID for two cycles if it may resume a stale track. The radar takes the missing label for a lost report, and sends that track directly. A radar that enters an area of stale tracks has several such sources at once.
 

@@ -2,7 +2,7 @@
 
 **Found by** the matrix of recoveries, and for an empty disk by the independent test of the rules against forks.
 
-**Symptom.** Both sides of a fork had run `root recover`. The common member set the later recovery aside. After a recovery of an empty disk, it could change sides over 100 times in 30 s.
+**Symptom.** Both sides of a fork had run `root recover`. The common member quarantined the later recovery. After a recovery of an empty disk, it could change sides over 100 times in 30 s.
 
 **Cause.** A side with a leader and a forced term counted as the operator's last choice. A log does not show which of two recoveries came later.
 

@@ -19,7 +19,7 @@
 
 The first version compared the return with the cycles on which the process had started and resumed, so a second start erased the evidence. Comparing it with the start of the recovery alone would let a current recovery on clocks that are behind lose at any later time.
 
-**What was undone.** At first such a return set the recovery aside, and the tier kept saving. The independent test of that fix lost saved cycles of a current recovery in two ways:
+**What was undone.** At first such a return quarantined the recovery, and the tier kept saving. The independent test of that fix lost saved cycles of a current recovery in two ways:
 
 - The station restarted before its first picture, so its last cycle was that of the backup. Two further rules for such a log each lost cycles, and were removed: [`root recover` now waits for a picture](recover-returns-before-a-picture.md).
 - The others had admitted the station before the recovery, on clocks that were ahead. Nothing but cycles orders the two events, so the return is now only a reason to stop. For the same reason, stopped replicas that have resumed since the fork no longer displace a configured recovery by their later cycles, nor do running ones by their activity.

@@ -16,5 +16,5 @@ A negative history score was rejected, since it decays during a hover.
 A helicopter that is within that distance at its first test is never excluded (`a_helicopter_that_is_first_heard_near_a_vessel_keeps_its_track`).
 With one radar at 6 km, 98 of 100 merged from 450 m, and none from 600 m. A smaller distance would double helicopters whose track has an ordinary bias.
 
-**Regression, open,** found by the independent test of fusion. [A track that started 500 m off stood twice for good](radar-error-excludes-a-track-for-good.md).
+**Regression, open,** found by the independent test of fusion. [A track that started 500 m off was duplicated for good](radar-error-excludes-a-track-for-good.md).
 An expiry of the exclusion was rejected, since it would merge every longer hover.

@@ -2,7 +2,7 @@
 
 **Found by** seed 490 of `the_tier_keeps_one_history_under_random_operations`.
 
-**Symptom.** A replica was restored from a backup of an abandoned history, and lost power while it set that archive aside. After the restart, all three members reported a disputed history, and saved nothing without `root recover`.
+**Symptom.** A replica was restored from a backup of an abandoned history, and lost power while it quarantined that archive. After the restart, all three members reported a disputed history, and saved nothing without `root recover`.
 
 **Cause.** `move_archive_aside` moved `restored-<index>` first and the log last. Between the two renames, the log looked like the replica's own. The fork rules let a majority outvote a restored backup, but not such a log.
 

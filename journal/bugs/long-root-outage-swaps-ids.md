@@ -1,4 +1,4 @@
-# After a long outage of the root majority, targets stood twice or swapped their IDs
+# After a long outage of the root majority, targets were duplicated or swapped their IDs
 
 **Found by** a rerun of an earlier regression scenario: 59 radars and 1,600 targets, 500 of them in a lane of 6 by 2 km. Two of three roots are down for 200 s.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The root goes on awaiting a requested track in the last picture that may lack it. That alone left the track 4 cycles old while its head was dead, because the radar had no reply either. So a radar without a reply now repeats a first direct report once.
 
-**Cost.** That repetition passes no head, even if the first report had arrived.
+**Cost.** That repetition bypasses the heads, even if the first report had arrived.
 
 **Tests.** `the_picture_waits_for_an_overdue_track_after_a_lost_request`, `a_radar_repeats_an_overdue_track_once_if_it_gets_no_reply`.

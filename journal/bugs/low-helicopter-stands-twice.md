@@ -1,4 +1,4 @@
-# A slow helicopter with a low pressure altitude stands twice
+# A slow helicopter with a low pressure altitude is duplicated
 
 **Found by** the independent test of clients and connectors: in 50 of 50 pictures, as a surface track with its squawk, and by ADS-B.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A recovery looked only at the members of the own log. With one member it completed on the first tick.
 
-**Fix.** After a start, a replica leads alone only if its configuration names no other. Any reachable replica with a leader or a better log prevents a recovery. If the configuration was rolled back too, the replica stops when it hears the later members, and [its archive is set aside](../history-identity.md). If those have all restarted, the case looks like a restore after a total loss, and an operator decides.
+**Fix.** After a start, a replica leads alone only if its configuration names no other. Any reachable replica with a leader or a better log prevents a recovery. If the configuration was rolled back too, the replica stops when it hears the later members, and [its archive is quarantined](../history-identity.md). If those have all restarted, the case looks like a restore after a total loss, and an operator decides.
 
 A first design let it lead once it had heard all configured replicas. The archive of an acceptance test would then have led beside two new, empty stations.
 

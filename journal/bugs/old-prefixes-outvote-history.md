@@ -1,4 +1,4 @@
-# Two old prefixes made the only current replica set its archive aside
+# Two old prefixes made the only current replica quarantined its archive
 
 **Found by** the independent test of the storage fixes.
 

@@ -19,19 +19,19 @@ aircraft resume the track 890 m away, after a turn of 80°.
 
 **Independent test.** With two aircraft on one path and turns of 12 to 20° a second, the other one took the ID in 95 of 180 cases, against 166
 before, and always after a gap of 2 s (`takes_no_id_before_a_transponder`). The fix has a cost: of 480 boats that turned by 15 to 20° a
-second in a radar gap, 105 stood twice, against 98.
+second in a radar gap, 105 were duplicated, against 98.
 
 **Fix of that cost.** The fix of each traced boat fell into its turn, and the score took it for the start of a straight leg. The acceleration between the
-radars' last velocity and that of the fix now widens the prediction. 91 of the 480 boats stand twice
+radars' last velocity and that of the fix now widens the prediction. 91 of the 480 boats are duplicated
 (`a_fix_in_a_turn_does_not_rule_out_the_rest_of_that_turn`). A single boat did not show the bug, which needs the prior of a busy sea.
 
-**Open.** Until its next fix, a boat that has turned unseen gives the same input as another one that appears beside it. It stands twice, since a
+**Open.** Until its next fix, a boat that has turned unseen gives the same input as another one that appears beside it. It is duplicated, since a
 false merge would end an ID (`turns_sharply_between_two_fixes`).
 
 **Failed attempts at the moved ID.** Each trades it for doubles of the aircraft itself. In a sector without a radio, 1,152 aircraft turned by 12 or 20° a second
 in a gap of 1 to 5 s. The doubles are all among the 720 whose ADS-B was late by 0.6 to 1 s, or had a velocity only every 5 s.
 
-| | the other aircraft takes the ID | the same aircraft stands twice | pictures with such a double |
+| | the other aircraft takes the ID | the same aircraft is duplicated | pictures with such a double |
 |---|---|---|---|
 | unchanged | 764 | 13 | 168 |
 | each fix steers the track on its arrival | 581 | 16 | 223 |

@@ -1,4 +1,4 @@
-# A target that a radar lists under two numbers stood twice for 11 pictures
+# A target that a radar lists under two numbers was duplicated for 11 pictures
 
 **Found by** the independent test of the association fixes. Two radars hold a boat. One renumbers it, and lists both numbers for 2 cycles.
 

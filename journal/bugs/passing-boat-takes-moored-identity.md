@@ -5,7 +5,7 @@
 **Cause.** A first binding was to need no manoeuvre, but only the cost of the fit tested that. For a fix that is 40 s old, a departure costs little.
 
 **Fix.** With fixes over a minute apart, the track's velocity and its displacement must fit the velocity of the fix. Otherwise the binding waits
-for the next fix, so a ship that does depart stands twice until then.
+for the next fix, so a ship that does depart is duplicated until then.
 
 **Failed first.** The test is repeated in each cycle, and noise passed a single gate for 58 of 100 boats at 4 m/s. A repetition now has a narrower one.
 

@@ -1,4 +1,4 @@
-# An aircraft without an altitude stood twice
+# An aircraft without an altitude was duplicated
 
 **Found by** the independent test of clients and connectors: in 50 of 50 pictures, once as a surface track at 200 m/s.
 
@@ -9,7 +9,7 @@ only if its radar watches no air, so one airliner with a flight level prevented 
 The limit was at first 40 m/s, which [turned ships into aircraft](initial-speed-turns-ship-into-aircraft.md).
 
 **Rejected.** With that rule for every sensor, one wild speed would give a marine radar the air domain for good. It would claim
-coverage of the air, and its slow helicopters would stand twice.
+coverage of the air, and its slow helicopters would be duplicated.
 
 **Test.** `a_fast_track_without_an_altitude_is_an_aircraft_if_its_radar_watches_the_air`.
 

@@ -23,7 +23,7 @@ Only the first fix of an exclusion is tested, so an outlier of a rescuer that ha
 | helicopter, 400 m that fade in 60 s | 63 | 27 |
 | helicopter, 700 or 1,500 m that fade in 1 to 60 s | 100 | 0 |
 
-On real processes, the beacon then stood twice in 5 pictures. The helicopter did in 25, with an error that lasted 20 s.
+On real processes, the beacon was then duplicated in 5 pictures. The helicopter did in 25, with an error that lasted 20 s.
 
 **Failed first.** Each version also ran up to 4,900 encounters of two targets: returns, circles, approaches and hovers, with tracker lags of up
 to 30 s, outliers and noise.

@@ -14,4 +14,4 @@
 
 **Cost.** The command returns about one cycle later. It exits 2 if no cycle can be saved in 60 s.
 
-**Later fix.** A crash before the command returns still leaves such a log, which left-out replicas that ran on [set aside](current-recovery-is-set-aside.md) (`a_recovery_that_a_crash_interrupted`).
+**Later fix.** A crash before the command returns still leaves such a log, which left-out replicas that ran on [quarantined](current-recovery-is-set-aside.md) (`a_recovery_that_a_crash_interrupted`).

@@ -2,7 +2,7 @@
 
 **Found by** the independent test of the operator's tools.
 
-**Symptom.** The recovered station and the replicas that it had left out both kept saving after they met. After a restart, the station set its archive aside.
+**Symptom.** The recovered station and the replicas that it had left out both kept saving after they met. After a restart, the station quarantined its archive.
 
 **Cause.** Logs without a common term counted as those of different tiers, to which the rules for `root recover` do not apply.
 

@@ -14,4 +14,4 @@
 
 **Cost.** Such a replica must reach all active members to join. If no member has the entry, the terms still decide alone.
 
-**Open.** No rule can decide if no member holds any entry of the shorter log. Take two released tiers with the same terms, and remove those entries from one. Its remaining files can continue either start, so its own old copy and the other tier's archive compare alike. Setting both aside would withdraw the only copy of saved cycles in the first case. The expected failure is `another_released_tier_is_set_aside_although`. An archive with one term of this release is not affected.
+**Open.** No rule can decide if no member holds any entry of the shorter log. Take two released tiers with the same terms, and remove those entries from one. Its remaining files can continue either start, so its own old copy and the other tier's archive compare alike. Quarantining both would withdraw the only copy of saved cycles in the first case. The expected failure is `another_released_tier_is_set_aside_although`. An archive with one term of this release is not affected.

@@ -4,7 +4,7 @@
 
 **Symptom.** The two sides of a `root recover` met. An open stream of a left-out replica, and `watch`, lost 3 tracks without an end or a `reset`, in 5 of 5 runs.
 
-**Cause.** `abandon_saved_pictures` ran only after the archive was set aside. Before that, the replica pulls the other side's pictures. Its first request has no base, so the sink compares no checksum.
+**Cause.** `abandon_saved_pictures` ran only after the archive was quarantined. Before that, the replica pulls the other side's pictures. Its first request has no base, so the sink compares no checksum.
 
 **Fix.** It also runs as soon as the replica hears that its history is abandoned. A node can change history without hearing that, as a radar does across a partition. So a node also abandons its global pictures if a whole one lacks a track of the previous one without an end. That comparison is omitted between two pictures of the own replica.
 

@@ -13,7 +13,7 @@ Two guesses of the age had failed: the smallest made tracks fresh, and the large
 number until the first observation resumed it. On real processes the IDs and ages then stayed in all four cases, also across a failover.
 The independent test of that fix found four regressions:
 
-- If the tracker had given the number to another prediction, the first target stood twice. A number does not name one target across a restart.
+- If the tracker had given the number to another prediction, the first target was duplicated. A number does not name one target across a restart.
 - A track ended if a second radar held it at the restart, or if its source had a spare number.
 - A partition omitted the track.
 - A coasting track that no root knew was missing, while its radar was shown as watching.

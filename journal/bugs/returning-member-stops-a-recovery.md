@@ -11,7 +11,7 @@
 
 **Cause.** `classify_forced_recovery` stops both sides if each has a recovery and no process has seen their order. A recovery of an empty disk shares no term with the other side, so a recovery from before the fork counts too.
 
-**What failed.** Letting a side with a leader continue fixes only the first case. It also fails `a_restart_does_not_decide_between_two_recoveries` and the matrix of recoveries. Undoing the commit with that rule fixes both, but then a current recovery is set aside, which is worse.
+**What failed.** Letting a side with a leader continue fixes only the first case. It also fails `a_restart_does_not_decide_between_two_recoveries` and the matrix of recoveries. Undoing the commit with that rule fixes both, but then a current recovery is quarantined, which is worse.
 
 Taking the recoveries as ordered if one side has admitted the other's station since the fork fixes only the second case. It fails the same test, and in 2 of the matrix's 100 default cases the left-out replicas then lead.
 

@@ -12,4 +12,4 @@
 
 **Test.** `a_second_recovery_resumes_a_current_recovery` in `forced_recoveries.rs`.
 
-**Open.** A recovered tier that has added members has no leader when it meets the others, so it still stops, and `root recover` on it has no effect (`a_grown_recovery_resumes_beside`). It resumes once the others are stopped. With its old `replicas`, a station is not covered by the rule, and its archive is set aside (`restarts_with_the_old_replicas`). Both are expected failures.
+**Open.** A recovered tier that has added members has no leader when it meets the others, so it still stops, and `root recover` on it has no effect (`a_grown_recovery_resumes_beside`). It resumes once the others are stopped. With its old `replicas`, a station is not covered by the rule, and its archive is quarantined (`restarts_with_the_old_replicas`). Both are expected failures.

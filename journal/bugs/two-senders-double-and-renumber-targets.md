@@ -4,10 +4,10 @@
 
 | symptom | cause | fix |
 |---|---|---|
-| One tracker was NOGO or coasted while 4 ships turned. All stood twice for 13 to 21 pictures, and got new IDs | A prediction that left the gate counted as evidence of a second target | A coasting track stays in its group. Once outside the gates it is superseded, and is not listed even if the other track ends |
+| One tracker was NOGO or coasted while 4 ships turned. All were duplicated for 13 to 21 pictures, and got new IDs | A prediction that left the gate counted as evidence of a second target | A coasting track stays in its group. Once outside the gates it is superseded, and is not listed even if the other track ends |
 | Each tracker missed 15% of its scans: 3 doubles and 3 ID changes among 16 ships in 100 s | Pairs were formed anew for each list. A duplicate that took over searched with the doubled gate, and matched a neighbour 300 m away | The groups of the last list are restored first, and the doubled gate applies only within one |
 | A second radar acquired 40 ships, and 1 or 2 got a new ID | About 2.5% of the first observations miss the gates. When the pair then formed, the sender order chose its listed track | The longer listing wins. A new track within 1.5 gates waits for its second observation, because a source of one scan is a double until it is `lost` |
-| In the comparison below, turning aircraft stood twice at scans of 10 s | The velocity gate ignored the time between the two observations | It allows a standard-rate turn |
+| In the comparison below, turning aircraft were duplicated at scans of 10 s | The velocity gate ignored the time between the two observations | It allows a standard-rate turn |
 
 **Tests.** `crates/formats/tests/input/shared_targets.rs`. On real processes the three cases passed 18 of 18 runs, with aircraft,
 30% misses and a spacing of 150 m among them. The earlier code failed 5 of 6.
@@ -35,5 +35,5 @@ not at all. Hence the exchange.
 
 - Pairs within about 2 sigma stay crossed until the ships part. If both senders acquire such ships at the same time, one can be shown at its neighbour's position (the rows for 30 and 60 m).
 - A distinct target within 1.5 gates of a track that only other senders hold is first listed up to 1.5 scans later.
-- Two listed tracks no longer pair once one of them coasts, since a passing boat hid a stale ship that way. If they are one target, it stands twice until the next observation.
+- Two listed tracks no longer pair once one of them coasts, since a passing boat hid a stale ship that way. If they are one target, it is duplicated until the next observation.
 - A list of several senders takes 1.5 to 3.5 times as long: 29 ms for 2,000 shared ships, from 20 ms, in the test profile.

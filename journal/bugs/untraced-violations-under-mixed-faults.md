@@ -4,7 +4,7 @@
 
 - Beside key changes and flapping links, 47 tracks of a partition were stale in two pictures, and one source was unlisted.
 - With slow scans, stopped feeds and failovers, the `age_cycles` of two stale tracks was outside the checker's bounds for one picture.
-- With a stale limit of 15 s and partitions, an aircraft that had been unrecognizable stood twice for one picture too long.
+- With a stale limit of 15 s and partitions, an aircraft that had been unrecognizable was duplicated for one picture too long.
 
 The check at a7609b9 lost nothing either. It showed a double for one picture, two changed IDs among frequent track breaks, an overloaded head for two cycles in separate radio groups, and one moved ID in each of two runs. One of those also moved at 21ca39c.
 

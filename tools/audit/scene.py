@@ -66,8 +66,8 @@ class Scene:
     def update_radars(self) -> None:
         self.radar_faults = faults = self.index.radar_faults[self.cycle]
         joined = self.topology.get_established(self.cycle, self.serving_node)
-        is_set_aside = faults.is_in_grace | (faults.is_faulty & ~self.is_watching)
-        self.is_established = self.index.build_node_mask(joined) & ~is_set_aside
+        is_quarantined = faults.is_in_grace | (faults.is_faulty & ~self.is_watching)
+        self.is_established = self.index.build_node_mask(joined) & ~is_quarantined
 
     def update_sources(self) -> None:
         sources, radars = self.holdings.sources, self.index.source_radars

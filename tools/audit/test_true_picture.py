@@ -42,12 +42,12 @@ class CoverageTest(RecordedRun):
         self.set_radar_aside()
         self.assert_count("true_picture", "radar_not_watching", 1)
 
-    def test_misaligned_radar_may_be_set_aside(self) -> None:
+    def test_misaligned_radar_may_be_quarantined(self) -> None:
         self.set_radar_aside()
         self.truth.faults = [Fault("misalign", 5, 0, 99)]
         self.assert_all_held()
 
-    def test_flooded_radar_may_be_set_aside(self) -> None:
+    def test_flooded_radar_may_be_quarantined(self) -> None:
         for step in range(STEP_COUNT):
             for target in range(1000, 2001):
                 self.targets[step][target] = Motion(False, True, 59)

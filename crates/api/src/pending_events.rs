@@ -65,7 +65,7 @@ fn list_event_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Returns the oldest events with their paths, and sets a damaged file aside.
+/// Returns the oldest events with their paths, and quarantines a damaged file.
 pub fn read_event_files(
     directory: &Path,
     max_count: usize,

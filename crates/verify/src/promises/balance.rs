@@ -222,7 +222,7 @@ fn check_part(
         let listing: Vec<_> =
             headless.iter().take(20).map(|(count, node)| format!("{node}: {count}")).collect();
         let message = format!(
-            "in {name}, {headless_count} of {delivered_count} local tracks passed no head; by node: {}",
+            "in {name}, {headless_count} of {delivered_count} local tracks bypassed the heads; by node: {}",
             listing.join(", ")
         );
         add_case(scene, ViolationKind::HeadlessTracks, message, tally);

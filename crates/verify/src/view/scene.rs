@@ -55,13 +55,13 @@ impl<'a> Scene<'a> {
         let nodes = history.list_nodes();
         let is_connected: Vec<_> =
             nodes.clone().map(|node| connectivity.is_connected(vantage, node, step)).collect();
-        let is_set_aside = |node| {
+        let is_quarantined = |node| {
             truth.faulty_radars.is_in_transition(node)
                 || truth.faulty_radars.is_faulty(node)
                     && !radars.iter().any(|radar| radar.id == node && is_watching(radar))
         };
         let is_established: Vec<_> = nodes
-            .map(|node| connectivity.is_established(vantage, node, step) && !is_set_aside(node))
+            .map(|node| connectivity.is_established(vantage, node, step) && !is_quarantined(node))
             .collect();
         let compute_coverage = |target_index| {
             let mut coverage = Coverage::default();

@@ -128,7 +128,7 @@ fn a_misaligned_radar_is_established_only_while_it_is_shown_as_watching() {
 }
 
 #[test]
-fn a_radar_with_over_a_thousand_false_tracks_may_be_set_aside() {
+fn a_radar_with_over_a_thousand_false_tracks_may_be_quarantined() {
     for (false_track_rate, is_established) in [(100, true), (600, false)] {
         let text = describe_ships(1)
             .replace("false_track_rate = 0", &format!("false_track_rate = {false_track_rate}"));

@@ -2,7 +2,7 @@
 
 use trackmesh_types::NetworkTotals;
 
-/// Of the local tracks of a cycle. It leaves most of the 1% that may pass no head to overdue tracks.
+/// Of the local tracks of a cycle. It leaves most of the 1% that may bypass the heads to overdue tracks.
 const MAX_SHARE: f64 = 0.004;
 /// In a network of fewer heads, that share is less than a typical report.
 const MIN_HEAD_COUNT: u32 = 20;
