@@ -23,7 +23,7 @@ use trackmesh_types::{
 use super::{
     connection::ConnectionArguments,
     export_partial::visit_partial_pictures,
-    export_range::{Bound, fetch_selected_cycles, parse_bound, select_epoch},
+    export_range::{Bound, RangeArguments, fetch_selected_cycles, select_epoch},
     outcome::Outcome,
     output::{write_new_file, write_stdout},
 };
@@ -36,13 +36,8 @@ const TRACK_CYCLES_PER_REQUEST: u64 = 3600;
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// The first cycle: a number, or a time such as 2027-01-15T08:00:00, in UTC unless it has an
-    /// offset [default: the oldest saved cycle]
-    #[arg(long, value_parser = parse_bound)]
-    from: Option<Bound>,
-    /// The last cycle, in the same form [default: the newest saved cycle]
-    #[arg(long, value_parser = parse_bound)]
-    to: Option<Bound>,
+    #[command(flatten)]
+    range: RangeArguments,
     /// Only the tracks of this area, in degrees
     #[arg(long, value_name = "W,S,E,N", allow_hyphen_values = true)]
     bbox: Option<BoundingBox>,
@@ -97,7 +92,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         let ranges = match (arguments.partial, arguments.mmsi.or(arguments.icao)) {
             (true, _) => Vec::new(),
             (false, address) => {
-                let selected = fetch_selected_cycles(&mut client, arguments.from, arguments.to)?;
+                let selected =
+                    fetch_selected_cycles(&mut client, arguments.range.from, arguments.range.to)?;
                 if address.is_some() { selected.join_across_gaps() } else { selected.ranges }
             }
         };
@@ -113,7 +109,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         write_new_file(&path, |output| Ok(output.write_all(format_column_types().as_bytes())?))?;
     }
     if let (Some(Bound::Time(time)), None, false) =
-        (arguments.to, arguments.epoch, arguments.partial)
+        (arguments.range.to, arguments.epoch, arguments.partial)
         && client.is_time_confirmed(time).is_ok_and(|is_confirmed| !is_confirmed)
     {
         print_diagnostic!(
@@ -131,7 +127,9 @@ fn record_export(
     format: Format,
     ranges: &[RangeInclusive<Cycle>],
 ) {
-    let Arguments { from, to, bbox, ids, mmsi, icao, epoch, partial, .. } = arguments;
+    let Arguments {
+        range: RangeArguments { from, to }, bbox, ids, mmsi, icao, epoch, partial, ..
+    } = arguments;
     let format_bound = |bound: &Option<Bound>| match bound {
         Some(Bound::Cycle(cycle)) => cycle.to_string(),
         Some(Bound::Time(time)) => format_unix_second(*time),
@@ -193,7 +191,12 @@ fn visit_selection(
         write(picture)
     };
     if arguments.partial {
-        visit_partial_pictures(client, [arguments.from, arguments.to], &arguments.ids, visit)?;
+        visit_partial_pictures(
+            client,
+            [arguments.range.from, arguments.range.to],
+            &arguments.ids,
+            visit,
+        )?;
         return Ok(row_count);
     }
     if let Some(address) = arguments.mmsi.or(arguments.icao) {

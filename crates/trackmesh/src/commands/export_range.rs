@@ -7,6 +7,17 @@ use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use trackmesh_client::{ClientError, NodeClient};
 use trackmesh_types::{Cycle, EpochId, SavedSpan, Timeline};
 
+#[derive(clap::Args)]
+pub struct RangeArguments {
+    /// The first cycle: a number, or a time such as 2027-01-15T08:00:00, in UTC unless it has an
+    /// offset [default: the oldest saved cycle]
+    #[arg(long, value_parser = parse_bound)]
+    pub from: Option<Bound>,
+    /// The last cycle, in the same form [default: the newest saved cycle]
+    #[arg(long, value_parser = parse_bound)]
+    pub to: Option<Bound>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Bound {
     Cycle(Cycle),

@@ -13,7 +13,7 @@ use trackmesh_types::{Circle, Domain, EpochId, TransponderId, VisitQuery};
 
 use super::{
     connection::ConnectionArguments,
-    export_range::{Bound, fetch_selected_cycles, parse_bound, select_epoch},
+    export_range::{RangeArguments, fetch_selected_cycles, select_epoch},
     outcome::Outcome,
     output::write_stdout,
 };
@@ -26,13 +26,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(900);
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// The first cycle: a number, or a time such as 2027-01-15T08:00:00, in UTC unless it has an
-    /// offset [default: the oldest saved cycle]
-    #[arg(long, value_parser = parse_bound)]
-    from: Option<Bound>,
-    /// The last cycle, in the same form [default: the newest saved cycle]
-    #[arg(long, value_parser = parse_bound)]
-    to: Option<Bound>,
+    #[command(flatten)]
+    range: RangeArguments,
     /// Only the tracks that were within RADIUS_M metres of this position, in degrees
     #[arg(long, group = "filter", value_name = "LAT,LON,RADIUS_M", allow_hyphen_values = true)]
     circle: Option<Circle>,
@@ -56,11 +51,11 @@ fn parse_domain(name: String) -> Domain {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    let Arguments { connection, from, to, circle, mmsi, icao, domain, epoch } = arguments;
+    let Arguments { connection, range, circle, mmsi, icao, domain, epoch } = arguments;
     let mut client = NodeClient::new(&connection.build_config(None)?, REQUEST_TIMEOUT)?;
     select_epoch(&mut client, epoch)?;
     let mut visits = Vec::new();
-    for cycles in fetch_selected_cycles(&mut client, from, to)?.join_across_gaps() {
+    for cycles in fetch_selected_cycles(&mut client, range.from, range.to)?.join_across_gaps() {
         let query = VisitQuery { cycles, circle, address: mmsi.or(icao), domain };
         visits.extend(client.fetch_visits(&query).context("cannot search the saved cycles")?);
     }
