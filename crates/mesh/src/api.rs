@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{GeoPoint, KeyRing, LinkConfig, NodeId, Scope};
 
 /// The longest payload of [`Mesh::send`](crate::Mesh::send).
@@ -33,15 +32,6 @@ pub enum Destination {
     Sink,
     /// A neighbour, a replica, an advertiser in scope, or the origin of a recent message.
     Node(NodeId),
-}
-
-/// The order in which queued messages leave, first to last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Priority {
-    Control,
-    Tracks,
-    /// May wait at each hop for other messages to share its frame.
-    Background,
 }
 
 /// What carries the messages of a node to the node that runs the root merge.

@@ -2,18 +2,15 @@
 
 use smallvec::SmallVec;
 use trackmesh_types::{EpochId, GeoPoint, Interface, NodeId};
+use trackmesh_wire::messages::frame::{
+    AirtimeReport, Candidacy, Cost, Echo, LinkReport, LoadReport, SessionId,
+};
 
 use crate::{
-    jamming::MIN_LOST_COUNT,
-    link::Link,
-    link_length::LinkLength,
-    link_report::LinkReport,
-    load::LoadReport,
-    offers::Offers,
-    records::{AirtimeReport, Candidacy, Cost, Echo},
-    seal::{Header, SessionId},
-    session::Session,
+    routing::{jamming::MIN_LOST_COUNT, link_length::LinkLength, offers::Offers},
+    session::{peer_session::Session, seal::Header},
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
+    transport::link::Link,
 };
 
 pub const BEACON_INTERVAL: Micros = 500 * MILLISECOND;

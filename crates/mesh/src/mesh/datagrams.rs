@@ -3,18 +3,15 @@
 use std::time::Duration;
 
 use trackmesh_types::{Frame, FrameKind, Interface, NodeId};
+use trackmesh_wire::messages::frame::{Record, encode_into};
 
-use super::{
-    Mesh,
-    receive::{Arrival, MAX_LATENESS},
-    sink_locator::Uplink,
-};
+use super::Mesh;
 use crate::{
     UpstreamNeighbour,
-    offers::RouteKind,
+    election::sink_locator::Uplink,
     peer::HOP_COST,
-    records::{Record, encode_into},
-    routes::Path,
+    routing::{offers::RouteKind, routes::Path},
+    session::arrival::{Arrival, MAX_LATENESS},
     time::{Micros, NEVER, to_duration},
 };
 
@@ -28,26 +25,26 @@ impl Mesh {
     /// [`Self::get_max_datagram_bytes`].
     pub fn send_datagram(&mut self, receiver: Option<NodeId>, kind: FrameKind, payload: Vec<u8>) {
         if payload.len() <= self.get_max_datagram_bytes()
-            && self.datagrams.outgoing.len() < MAX_QUEUED_COUNT
+            && self.transport.datagrams.outgoing.len() < MAX_QUEUED_COUNT
         {
-            self.datagrams.outgoing.push_back((receiver, kind, payload));
+            self.transport.datagrams.outgoing.push_back((receiver, kind, payload));
         }
     }
 
     /// Returns the sender and the payload of the next datagram that has arrived.
     pub fn poll_datagram(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        self.datagrams.incoming.pop_front()
+        self.transport.datagrams.incoming.pop_front()
     }
 
     /// Like `poll_datagram`, for the payloads whose first byte is `tag`.
     pub fn poll_tagged_datagram(&mut self, tag: u8) -> Option<Vec<u8>> {
-        let incoming = &mut self.datagrams.incoming;
+        let incoming = &mut self.transport.datagrams.incoming;
         let index = incoming.iter().position(|(_, payload)| payload.first() == Some(&tag))?;
         incoming.remove(index).map(|(_, payload)| payload)
     }
 
     pub fn count_queued_datagrams(&self) -> usize {
-        self.datagrams.outgoing.len()
+        self.transport.datagrams.outgoing.len()
     }
 
     pub fn get_max_datagram_bytes(&self) -> usize {
@@ -61,7 +58,7 @@ impl Mesh {
 
     /// Returns the next hop to the sink if that is on the backbone.
     pub fn get_backbone_uplink(&self) -> Option<NodeId> {
-        match self.borrow_locator().get_uplink()? {
+        match self.borrow_view().borrow_locator().get_uplink()? {
             Uplink::Backbone(id) => Some(id),
             Uplink::Local => None,
         }
@@ -69,7 +66,7 @@ impl Mesh {
 
     /// Returns the neighbours with a route to a gateway, by ID. A stalled route counts only if all are.
     pub fn list_upstream_neighbours(&self) -> Vec<UpstreamNeighbour> {
-        let mut gateways: Vec<_> = self.borrow_locator().get_gateways().collect();
+        let mut gateways: Vec<_> = self.borrow_view().borrow_locator().get_gateways().collect();
         if gateways.iter().any(|gateway| gateway.route.is_reachable(self.now)) {
             gateways.retain(|gateway| gateway.route.is_reachable(self.now));
         }
@@ -93,14 +90,14 @@ impl Mesh {
         self.radio.queue.datagram_airtime += self.radio.get_airtime(payload.len());
         if arrival.lateness <= MAX_LATENESS
             && self.accepts_packet(arrival, false)
-            && self.datagrams.incoming.len() < MAX_QUEUED_COUNT
+            && self.transport.datagrams.incoming.len() < MAX_QUEUED_COUNT
         {
-            self.datagrams.incoming.push_back((arrival.peer.id, payload.to_vec()));
+            self.transport.datagrams.incoming.push_back((arrival.peer.id, payload.to_vec()));
         }
     }
 
     pub(super) fn get_datagram_deadline(&self) -> Micros {
-        if self.datagrams.outgoing.is_empty() {
+        if self.transport.datagrams.outgoing.is_empty() {
             return NEVER;
         }
         self.radio.get_next_send_time(self.now, false)
@@ -108,12 +105,13 @@ impl Mesh {
 
     pub(super) fn pop_datagram_frame(&mut self) -> Option<Frame> {
         let is_due = self.get_datagram_deadline() <= self.now;
-        let (receiver, kind, payload) = self.datagrams.outgoing.pop_front_if(|_| is_due)?;
+        let (receiver, kind, payload) =
+            self.transport.datagrams.outgoing.pop_front_if(|_| is_due)?;
         let mut body = Vec::with_capacity(payload.len() + RECORD_OVERHEAD_BYTES);
         encode_into(&mut body, &Record::Datagram(&payload));
-        let (mut transmitter, interface) = (self.borrow_transmitter(), Interface::Radio);
-        let bytes = transmitter.seal_body(interface, receiver, false, &body);
+        let interface = Interface::Radio;
+        let bytes = self.session.seal_body(self.now, interface, receiver, false, &body);
         let frame = Frame { interface, receiver, kind, bytes };
-        Some(transmitter.record_frame(frame, None))
+        Some(self.borrow_transmitter().record_frame(frame, None))
     }
 }

@@ -1,16 +1,31 @@
-//! This node's part in the election of the sink.
+//! The interface of the election: the sink, and the epoch that this node follows.
 
-use trackmesh_types::{Cycle, Instant, NodeId, Scope};
+use trackmesh_types::{Cycle, EpochId, Instant, Interface, NodeId, Scope};
+use trackmesh_wire::messages::frame::{Candidacy, HelloKind, RouteRole};
 
-use super::{Mesh, sink_locator::Gateway};
+use super::Mesh;
 use crate::{
-    SinkOffer, SinkPath,
-    peer_key::PeerKey,
-    records::{Candidacy, HelloKind, RouteRole},
-    time::{MILLISECOND, Micros, NEVER, SECOND, encode_age},
+    Sink, SinkOffer, SinkPath, election::sink_locator::Gateway, peer_key::PeerKey,
+    session::arrival::Arrival,
 };
 
 impl Mesh {
+    pub fn set_sink_offer(&mut self, offer: SinkOffer) {
+        let is_global = |offer| offer == SinkOffer::Global;
+        let previous_offer = std::mem::replace(&mut self.election.sink.offer, offer);
+        if is_global(previous_offer) != is_global(offer) {
+            if !self.time.clock.has_heard_majority() {
+                self.update_clock();
+            }
+            self.update_sink();
+        }
+    }
+
+    /// Returns `None` during an election, and until the network time can be trusted.
+    pub fn get_sink(&self) -> Option<Sink> {
+        self.borrow_view().borrow_locator().describe_sink()
+    }
+
     pub fn is_replica(&self) -> bool {
         self.is_replica
     }
@@ -18,22 +33,26 @@ impl Mesh {
     /// Returns the scope of this node's candidacy, in effect or not. A dropped candidacy never
     /// returns.
     pub fn get_candidacy_scope(&self) -> Option<Scope> {
-        self.election.get_own_candidacy().map(Candidacy::to_scope)
+        self.election.candidacies.get_own_candidacy().map(Candidacy::to_scope)
     }
 
     /// Returns whether this node has no sink, or is about to lose it.
     pub fn is_sink_in_doubt(&self) -> bool {
-        self.election.is_succession_due(self.now)
+        self.election.candidacies.is_succession_due(self.now)
     }
 
     /// Returns whether this node is known to have been joined to its sink both ways since `time`.
     pub fn is_sink_confirmed_since(&self, time: Instant) -> bool {
-        self.election.get_confirmation_time(self.now) >= Some(self.local_clock.to_local(time))
+        self.election.candidacies.get_confirmation_time(self.now)
+            >= Some(self.time.local_clock.to_local(time))
     }
 
     /// Returns a partial scope of this node that no candidacy and no other call has.
     pub fn reserve_partial_scope(&mut self) -> Scope {
-        let since = self.election.reserve_since(Cycle(self.get_cycle().max(0) as u64));
+        let since = self
+            .election
+            .candidacies
+            .reserve_since(Cycle(self.borrow_view().get_cycle().max(0) as u64));
         Scope::Partial { root: self.id, since }
     }
 
@@ -44,12 +63,13 @@ impl Mesh {
             matches!(gateway.route.role, RouteRole::GlobalGateway { has_backbone: true, .. })
         };
         self.radio.get_usable_rate_bit_s()
-            * self.borrow_locator().get_gateways().filter(has_backbone).count().max(1) as f64
+            * self.borrow_view().borrow_locator().get_gateways().filter(has_backbone).count().max(1)
+                as f64
     }
 
     /// Every replica of a majority is a sink for the mesh, so the caller names the `merge_node`.
     pub fn get_sink_path(&self, merge_node: NodeId) -> SinkPath {
-        match (self.borrow_locator().get_backbone_peer(merge_node), &self.backbone) {
+        match (self.borrow_view().borrow_locator().get_backbone_peer(merge_node), &self.backbone) {
             _ if merge_node == self.id => SinkPath::Local,
             (Some(_), Some(backbone)) => {
                 SinkPath::Backbone { rate_bit_s: backbone.config.rate_bit_s }
@@ -61,8 +81,9 @@ impl Mesh {
     /// Returns whether no other node's candidacy is fresh, and no link has worked both ways for two
     /// beacon intervals. Such a node may still hear others.
     pub fn is_out_of_contact(&self) -> bool {
-        let fresh_candidacy = self.election.get_fresh_candidacy(self.now);
-        (fresh_candidacy.is_none() || fresh_candidacy == self.election.get_own_candidacy())
+        let fresh_candidacy = self.election.candidacies.get_fresh_candidacy(self.now);
+        (fresh_candidacy.is_none()
+            || fresh_candidacy == self.election.candidacies.get_own_candidacy())
             && !self.has_two_way_link()
     }
 
@@ -77,105 +98,31 @@ impl Mesh {
         let is_refused = self.peers.get(&key).is_some_and(|peer| peer.is_out_of_contact(self.now))
             && self.is_out_of_contact();
         if is_refused {
-            self.offer_greeting(key, HelloKind::Request);
+            self.run_routing(|routing| routing.offer_greeting(key, HelloKind::Request));
         }
         is_refused
     }
 
-    /// Advances the election, and tells the neighbours what has changed.
-    pub(super) fn update_sink(&mut self) {
-        let now = self.now;
-        if self.borrow_locator().offers_global() {
-            self.sink.global_at = now;
-            // An offer outlasts the loss of the majority by up to a second, which the election of
-            // a cut-off side cannot wait for.
-            let confirmed_at = self.get_majority_contact_time().clamp(now - SECOND, now);
-            self.election.confirm(now, Candidacy::Global, confirmed_at, true);
-        } else {
-            let rank = if let SinkOffer::Candidate { rank } = self.sink.offer { rank } else { 0 };
-            // Other replicas take the reports off the radio for a jammed one.
-            let is_jammed = self.is_jamming_sustained()
-                && self
-                    .replicas
-                    .keys()
-                    .all(|&id| self.borrow_locator().get_backbone_peer(id).is_none());
-            let rank = (!is_jammed).then_some(rank);
-            self.election.renew_own_candidacy(now, Cycle(self.get_cycle().max(0) as u64), rank);
-        }
-        self.update_epoch();
-        let (fresh_candidacy, role) = (self.election.get_fresh_candidacy(now), self.choose_role());
-        if fresh_candidacy.is_some() {
-            let gateway_hop_count =
-                self.borrow_locator().find_nearest_gateway().map(|gateway| gateway.path.hop_count);
-            let hop_count = if self.borrow_locator().get_uplink().is_some() {
-                Some(0)
-            } else {
-                gateway_hop_count
-            };
-            self.sink.hop_count = hop_count.or(self.sink.hop_count);
-            let parent = self.borrow_locator().get_parent().and_then(|key| self.peers.get(&key));
-            self.sink.upstream_delay = parent.map_or(0, |parent| parent.path_delay);
-        }
-        self.election.set_distance(self.sink.hop_count.unwrap_or(0), self.get_path_delay());
-        let get_kind = |role: Option<RouteRole>| role.as_ref().map(std::mem::discriminant);
-        if (fresh_candidacy.is_some() && fresh_candidacy != self.sink.fresh_candidacy)
-            || get_kind(role) != get_kind(self.sink.role)
-        {
-            self.trigger_hello();
-        }
-        let active_candidacy = self.borrow_locator().get_active_candidacy();
-        if (fresh_candidacy, active_candidacy)
-            != (self.sink.fresh_candidacy, self.sink.active_candidacy)
-        {
-            tracing::debug!(
-                ?fresh_candidacy,
-                ?active_candidacy,
-                "the candidacies to be the sink changed"
-            );
-            // Nobody relays the route to a beaten candidate, so it would only hide the other ways.
-            self.routes.withdraw_anchors(|role| {
-                matches!(role, RouteRole::PartialGateway { root, is_replica: false, .. }
-                    if !self.election.has_candidacy_of(root))
-            });
-        }
-        (self.sink.fresh_candidacy, self.sink.active_candidacy, self.sink.role) =
-            (fresh_candidacy, active_candidacy, role);
-        self.sink.update_at = self.election.get_next_deadline(now).unwrap_or(NEVER);
-        if self.election.is_unsettled(now) {
-            let question_at = self.get_next_question_time();
-            if question_at <= now {
-                self.trigger_hello();
-            } else {
-                self.sink.update_at = self.sink.update_at.min(question_at);
-            }
-        }
+    /// On a replica: follows `epoch` in place of the first. Call it before the first frame.
+    pub fn pin_epoch(&mut self, epoch: EpochId) {
+        self.election.epochs.epoch = Some(epoch);
     }
 
-    /// Returns how long hellos may wait for the channel from the sink to the neighbours of this node.
-    pub(super) fn get_path_delay(&self) -> Micros {
-        self.sink.upstream_delay + self.radio.queue.get_hello_delay(self.now)
+    /// Returns the epoch of the present global sink, or of the last one.
+    pub fn get_epoch(&self) -> Option<EpochId> {
+        self.election.epochs.epoch
     }
 
-    fn choose_role(&self) -> Option<RouteRole> {
-        let load_ms = (self.radio.load / MILLISECOND).min(u16::MAX.into()) as u16;
-        let arrival_ms = encode_age(self.sink.arrivals.estimate);
-        let own_candidacy =
-            self.election.get_own_candidacy().filter(|_| !self.borrow_locator().offers_global());
-        match own_candidacy.or_else(|| {
-            self.borrow_locator().get_uplink().and(self.borrow_locator().get_active_candidacy())
-        }) {
-            Some(Candidacy::Global) => Some(RouteRole::GlobalGateway {
-                load_ms,
-                arrival_ms,
-                has_backbone: self.backbone.is_some(),
-            }),
-            Some(Candidacy::Partial { root, .. }) => Some(RouteRole::PartialGateway {
-                root,
-                is_replica: self.is_replica,
-                load_ms,
-                arrival_ms,
-            }),
-            None => self.is_replica.then_some(RouteRole::Replica),
+    /// Returns another epoch that a node of the own hears saving.
+    pub fn get_rival_epoch(&self) -> Option<EpochId> {
+        self.borrow_view().make_rival_record().map(|record| record.epoch)
+    }
+
+    /// Returns false for a packet of another saving epoch, unless replicas exchange it directly.
+    pub(super) fn accepts_packet(&self, arrival: Arrival, is_control: bool) -> bool {
+        match self.peers.get(&arrival.peer).and_then(|peer| peer.foreign_interface) {
+            Some(interface) => interface == Interface::Backbone && is_control,
+            None => true,
         }
     }
 }

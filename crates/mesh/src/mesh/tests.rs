@@ -1,9 +1,10 @@
 //! Authentic frames with damaged bodies, which only a test inside the crate can seal.
 
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
-use trackmesh_types::{FrameKind, KeyRing, LinkConfig};
+use trackmesh_types::{FrameKind, GeoPoint, KeyRing, LinkConfig, UnixTime};
 
 use super::*;
+use crate::{Advertisement, AdvertisementScope, Disc, SinkOffer};
 
 /// Two replicas and a radar, all in reach of each other on a radio without loss or delay.
 struct Trio {
@@ -60,7 +61,8 @@ impl Trio {
                 self.meshes[sender].handle_timeout(now);
                 while let Some(frame) = self.meshes[sender].poll_transmit(now, SendQueue::default())
                 {
-                    let opened = self.meshes[0].open_frame(frame.interface, &frame.bytes);
+                    let opened =
+                        self.meshes[0].borrow_admitter().open_frame(frame.interface, &frame.bytes);
                     self.bodies.extend(opened.ok().filter(|_| sender == 1).map(|(_, body)| body));
                     let is_receiver =
                         |mesh: &&mut Mesh| frame.receiver.is_none_or(|id| id == mesh.id);

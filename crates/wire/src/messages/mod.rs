@@ -2,6 +2,7 @@
 
 pub mod crew_changes;
 pub mod fleet;
+pub mod frame;
 pub mod heads;
 pub mod pictures;
 pub mod report_receipt;

@@ -1,0 +1,8 @@
+//! Which node is the sink, and of which epoch.
+
+pub mod candidacies;
+pub mod elector;
+pub mod epoch_view;
+pub mod epochs;
+pub mod sink_locator;
+pub mod state;
