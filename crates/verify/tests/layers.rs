@@ -25,7 +25,7 @@ fn get_layer(name: &str) -> Layer {
         "archive" | "index" | "spool" | "formats" | "ingest" | "api" | "client" | "runtime" => {
             Layer::Edges
         }
-        "scenario" | "sim" | "harness" | "verify" | "tier-tests" => Layer::TestBed,
+        "scenario" | "sim" | "harness" | "verify" | "tier-tests" | "fuzz" => Layer::TestBed,
         "trackmesh" => Layer::Program,
         _ => panic!("the crate {name} has no layer; add it to get_layer"),
     }

@@ -31,13 +31,15 @@ pub fn iterate_records(bytes: &[u8]) -> impl Iterator<Item = (Arc<Picture>, usiz
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
+    use proptest::{prelude::*, test_runner::RngSeed};
     use trackmesh_types::Cycle;
 
     use super::*;
     use crate::generate_sample_picture;
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn damage_costs_only_the_pictures_from_its_record_on(
             index: prop::sample::Index, mask in 1..=u8::MAX, is_truncated: bool,

@@ -9,6 +9,7 @@ use nix::{
     poll::{PollFd, PollFlags, PollTimeout, poll},
     sys::termios,
 };
+use proptest::{prelude::*, test_runner::RngSeed};
 use socket2::SockRef;
 use trackmesh_types::{Domain, FeedFault};
 
@@ -176,4 +177,31 @@ fn a_node_without_a_sensor_reads_its_position_and_ais_from_one_input() {
     };
     assert_eq!((reports.len(), list.sensor_position.lat_deg.round()), (1, 63.0));
     assert!(!list.profile.domains.contains(Domain::Unknown) && list.sensor_range_m as u32 > 0);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn only_the_json_of_gpsd_is_skipped_wherever_its_stream_is_cut(
+        lines in prop::collection::vec("[{$!][^\r\n]{0,40}", 0..8),
+        segment_bytes in 1..200usize,
+    ) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let mut port = port::Port::Tcp(stream::TcpInput::new(address, chunker::Framing::Lines));
+        port.receive(Instant(0), false, |_| {}).unwrap();
+        let mut server = listener.accept().unwrap().0;
+        server.set_nodelay(true).unwrap();
+        let text = format!("{{\"class\":\"VERSION\"}}\r\n{}\r\n", lines.join("\r\n"));
+        let mut received = Vec::new();
+        for segment in text.as_bytes().chunks(segment_bytes) {
+            server.write_all(segment).unwrap();
+            wait_until_readable(port.get_descriptor().unwrap());
+            port.receive(Instant(0), false, |chunk| received.extend(chunk.bytes)).unwrap();
+        }
+        let received = String::from_utf8(received).unwrap();
+        let actual = Vec::from_iter(received.split(['\r', '\n']).filter(|line| !line.is_empty()));
+        prop_assert_eq!(actual, Vec::from_iter(lines.iter().filter(|line| !line.starts_with('{'))));
+    }
 }

@@ -185,7 +185,7 @@ impl SpoolMessage {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
+    use proptest::{prelude::*, test_runner::RngSeed};
 
     use super::*;
 
@@ -223,6 +223,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn a_mutated_message_is_refused_or_survives_a_round_trip(
             (_, mut bytes) in prop::sample::select(list_fixtures()),
