@@ -59,9 +59,9 @@ The simulator had never run the daemon's 2 km gate. With it, a heading step of 9
 source, and two misalignment tests failed. The daemon had always done that. Several jumps that keep
 their ranges now continue their sources.
 
-Moving the list's age out of the node also moved the moment at which a standstill is noticed, from
+Moving the list's age out of the node also moved the moment at which a suspension is noticed, from
 its detection to the next list. That list was punctual and was dropped, which failed
-`suspended_radars_repeat_no_reports`. The feed now reads its clocks when a standstill is detected.
+`suspended_radars_repeat_no_reports`. The feed now reads its clocks when a suspension is detected.
 
 The table takes 9 µs for a list of 170 tracks and 0.65 ms for 8,000, in the development profile.
 

@@ -77,7 +77,7 @@ time. Otherwise the error is a few milliseconds a hop. A node reports no global 
 derives from the replicas.
 
 A frame that arrives earlier than the bounds allow shows that the local clock has stood still, or that
-the peer's has gained. The node catches up as far as its wall clock confirms a standstill, and a radar
+the peer's has gained. The node catches up as far as its wall clock confirms a suspension, and a radar
 also with its next hop. Any node also catches up with half of its neighbours (at least two, if it has
 two), if their clocks jumped without a loss of contact. A replica samples the clocks of the other replicas again.
 When a neighbour steps forward, only frames from then on bound its clock from below.

@@ -6,7 +6,7 @@
 
 **Fix.**
 
-- A node catches up only as far as its wall clock shows the standstill, unless it is a radar and the peer is its time source.
+- A node catches up only as far as its wall clock shows the suspension, unless it is a radar and the peer is its time source.
 - A replica samples the other replicas at once, and takes no peer's later cycles until a majority has answered, or for 1 s.
 - It does not hold a step if another replica already has the majority's time. That corrects a replica whose own clock gained.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The mesh had skipped the pause, but a list was still dated by the wall clock, which had not.
 
-**Fix.** The part of a standstill that the wall clock missed ages the held list, and the queued lists are discarded.
+**Fix.** The part of a suspension that the wall clock missed ages the held list, and the queued lists are discarded.
 
-**Test.** `a_queued_list_is_not_new_after_a_standstill_of_both_clocks`.
+**Test.** `a_queued_list_is_not_new_after_a_suspension_of_both_clocks`.

@@ -13,7 +13,7 @@ pub enum PartEvent {
     /// Session to routing: a unicast shows that this many broadcasts of its sender were lost.
     BroadcastsLost(u8),
     /// Session to time: a frame of `peer` is earlier than the bounds on its clock allowed.
-    Standstill { peer: PeerKey, before: PeerTime, after: PeerTime },
+    Suspension { peer: PeerKey, before: PeerTime, after: PeerTime },
     /// Routing to transport.
     ControlFrame { interface: Interface, receiver: Option<NodeId>, kind: FrameKind, body: Vec<u8> },
     /// Transport to session: two nodes use this ID.

@@ -132,8 +132,8 @@ impl Node {
     }
 
     /// Returns the time that the monotonic clock has not counted, as in a paused virtual machine.
-    pub fn get_standstill_duration(&self) -> Duration {
-        self.mesh.get_standstill_duration()
+    pub fn get_suspend_duration(&self) -> Duration {
+        self.mesh.get_suspend_duration()
     }
 
     /// Makes the node emit `Output::Job` and `Output::GroupingJob` instead of doing their work at once.

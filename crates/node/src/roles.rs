@@ -89,10 +89,10 @@ impl Roles {
     ) {
         let network_time = context.mesh.get_network_time(context.now);
         let Some(radar) = &mut self.radar else { return };
-        radar.feed.record_standstills(
+        radar.feed.record_suspensions(
             context.now,
             network_time,
-            context.mesh.get_standstill_duration(),
+            context.mesh.get_suspend_duration(),
         );
         let Some(list) = action(&mut radar.feed, network_time) else { return };
         self.pictures.record_track_list(context.now.monotonic, &list.list);

@@ -308,7 +308,7 @@ fn a_suspend_moves_no_time() {
     ] {
         eprintln!("{root_count} roots, {selection:?}, {duration_s} s");
         let faults = format_fault("suspend", selection, 12.2, duration_s);
-        // A radar can repeat a report before it learns of its standstill.
+        // A radar can repeat a report before it learns of its suspension.
         let faults = faults + "repeat = 3\nevery_s = 12.3\n";
         let clients = run_network_except(root_count, &faults, &["balance/loads_unaccounted"]);
         assert_true_time(&clients[..1]);

@@ -33,7 +33,7 @@ impl ListInput {
         Self { time_base, ..Self::default() }
     }
 
-    /// Returns the steady time. Call it as soon as `now` includes a standstill of the monotonic
+    /// Returns the steady time. Call it as soon as `now` includes a suspension of the monotonic
     /// clock, so that only the lists which have waited in it are distrusted.
     pub fn read_time(&mut self, now: Now) -> UnixTime {
         let time = self.clock.read_time(now);

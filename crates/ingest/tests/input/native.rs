@@ -312,7 +312,7 @@ fn a_clock_step_during_a_pause_makes_no_old_list_look_new() {
 }
 
 #[test]
-fn a_queued_list_is_not_new_after_a_standstill_of_both_clocks() {
+fn a_queued_list_is_not_new_after_a_suspension_of_both_clocks() {
     assert_eq!(list_ages_s(&[[1.0, 0.0, 1.0], [4.1, -2.15, 2.0]]), [Some(0.0), None]);
 }
 

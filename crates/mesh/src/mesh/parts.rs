@@ -25,9 +25,9 @@ impl Mesh {
                 PartEvent::BroadcastsLost(count) => {
                     self.routing.jam_detector.record_broadcast(self.now, count)
                 }
-                PartEvent::Standstill { peer, before, after } => {
+                PartEvent::Suspension { peer, before, after } => {
                     self.run_timekeeper(|timekeeper| {
-                        timekeeper.handle_standstill(peer, before, after)
+                        timekeeper.handle_suspension(peer, before, after)
                     });
                     self.borrow_timekeeper().restart_sampling();
                 }

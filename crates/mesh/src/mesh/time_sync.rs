@@ -65,8 +65,8 @@ impl Mesh {
     }
 
     /// Returns for how long in all the monotonic clock is known to have stood still.
-    pub fn get_standstill_duration(&self) -> Duration {
-        to_duration(self.time.clock.standstill_duration)
+    pub fn get_suspend_duration(&self) -> Duration {
+        to_duration(self.time.clock.suspend_duration)
     }
 
     /// Returns the wall clock of this node minus the Unix time of the network.

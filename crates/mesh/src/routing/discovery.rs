@@ -13,7 +13,7 @@ use crate::{
     peer_key::PeerKey,
     session::{
         arrival::{Arrival, MAX_LATENESS},
-        peer_session::MIN_STANDSTILL,
+        peer_session::MIN_SUSPENSION,
     },
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, clock::convert_cycle_offset, decode_age},
     transport::medium::QueueProfile,
@@ -89,9 +89,9 @@ impl Routing<'_> {
         peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
         let time_offset = state.time_offset.clamp(LONG_AGO, NEVER);
         let step = peer.time_offset.replace(time_offset).map_or(0, |old| time_offset - old);
-        // The step may only make up for a standstill, and must not count twice.
-        if let Some(session) = peer.session.as_mut().filter(|_| step > MIN_STANDSTILL) {
-            session.allow_standstill(self.now, arrival.stamp, step);
+        // The step may only make up for a suspension, and must not count twice.
+        if let Some(session) = peer.session.as_mut().filter(|_| step > MIN_SUSPENSION) {
+            session.allow_suspension(self.now, arrival.stamp, step);
         }
         peer.cycle_offset = convert_cycle_offset(state.cycle_offset_s);
         peer.time_evidence = state.time_evidence;

@@ -124,7 +124,7 @@ impl Admitter<'_> {
         }
         let old_time = get_peer_time(peer);
         let Some(session) = peer.session.as_mut() else { return Admission::Rejected };
-        let has_stood_still = session.shows_standstill(now, header.stamp);
+        let has_stood_still = session.shows_suspension(now, header.stamp);
         let Some(lateness) = session.accept_frame(now, header.stamp) else {
             self.counters.frames_replayed += 1;
             return Admission::Rejected;
@@ -136,8 +136,8 @@ impl Admitter<'_> {
                 .record_echo(now, now - echoed_at);
         }
         let sent_at = session.to_earliest_time(header.stamp).min(now);
-        let standstill = old_time.filter(|_| has_stood_still).zip(get_peer_time(peer));
-        if let Some((before, after)) = standstill {
+        let suspension = old_time.filter(|_| has_stood_still).zip(get_peer_time(peer));
+        if let Some((before, after)) = suspension {
             peer.record_clock_gain(now, after.bounds.lower - before.bounds.lower);
             // Only an echo corrects the bounds that the peer has on the local clock.
             peer.needs_echo = true;
@@ -156,8 +156,8 @@ impl Admitter<'_> {
         if !is_broadcast && let Some(lost_count) = peer.take_lost_beacon_count(sent_at) {
             self.events.push_back(PartEvent::BroadcastsLost(lost_count));
         }
-        if let Some((before, after)) = standstill {
-            self.events.push_back(PartEvent::Standstill { peer: key, before, after });
+        if let Some((before, after)) = suspension {
+            self.events.push_back(PartEvent::Suspension { peer: key, before, after });
         }
         if is_duplicate_id {
             self.record_duplicate_id(header.sender);

@@ -14,7 +14,7 @@ const REPLAY_WINDOW_SPAN: Micros = 1500 * MILLISECOND;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: Micros = 10_000;
 /// A frame that is this much earlier than the bounds allow shows that the local clock stood still.
-pub const MIN_STANDSTILL: Micros = 30 * MILLISECOND;
+pub const MIN_SUSPENSION: Micros = 30 * MILLISECOND;
 
 /// Accepts each stamp above a rising floor once.
 struct ReplayWindow {
@@ -81,13 +81,13 @@ impl Session {
     }
 
     /// Returns whether the frame with `stamp` shows that the local clock has stood still.
-    pub fn shows_standstill(&self, now: Micros, stamp: Micros) -> bool {
+    pub fn shows_suspension(&self, now: Micros, stamp: Micros) -> bool {
         let drift = (now - self.widened_at) / DRIFT_DIVISOR;
-        stamp - now > self.offset.upper + drift + MIN_STANDSTILL
+        stamp - now > self.offset.upper + drift + MIN_SUSPENSION
     }
 
-    /// Allows for a standstill of the peer's clock of up to `duration`, before the frame with `stamp`.
-    pub fn allow_standstill(&mut self, now: Micros, stamp: Micros, duration: Micros) {
+    /// Allows for a suspension of the peer's clock of up to `duration`, before the frame with `stamp`.
+    pub fn allow_suspension(&mut self, now: Micros, stamp: Micros, duration: Micros) {
         self.offset.lower = (self.offset.lower - duration).max(stamp - now);
     }
 

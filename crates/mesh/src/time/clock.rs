@@ -105,8 +105,8 @@ pub struct NetworkClock {
     cycle_rank: u8,
     /// The cycles that the last step of the majority's wall clocks passed over.
     pub skipped_cycles: Range<Cycle>,
-    /// The sum of the standstills of the local clock that peers have shown.
-    pub standstill_duration: Micros,
+    /// The sum of the suspensions of the local clock that peers have shown.
+    pub suspend_duration: Micros,
     /// The network time of the newest saved picture that this node holds.
     saved_time: Micros,
     saved_cycle_offset: Micros,
@@ -132,7 +132,7 @@ impl NetworkClock {
             own_cycle_offset: 0,
             cycle_rank: 0,
             skipped_cycles: Cycle(0)..Cycle(0),
-            standstill_duration: 0,
+            suspend_duration: 0,
             saved_time: LONG_AGO,
             saved_cycle_offset: 0,
             corrected_cycle_offset: 0,
@@ -210,18 +210,18 @@ impl NetworkClock {
     }
 
     /// Makes up for a time in which the local clock stood still. `before` and `after` are the time
-    /// of a peer without and with the frame that shows the standstill.
+    /// of a peer without and with the frame that shows the suspension.
     ///
     /// The clock of the peer may have gained instead. So the offset passes `max_offset` only as far
-    /// as the wall clock shows the standstill too.
-    pub fn skip_standstill(&mut self, before: PeerTime, after: PeerTime, max_offset: Micros) {
+    /// as the wall clock shows the suspension too.
+    pub fn skip_suspension(&mut self, before: PeerTime, after: PeerTime, max_offset: Micros) {
         if self.has_cycles_of(before) && (after.is_confirmed || !self.is_confirmed) {
             let wall_lead = self.wall_offset.saturating_sub(self.get_unix_offset());
             let limit = wall_lead.max(max_offset.saturating_sub(self.offset));
             let duration =
                 (after.bounds.lower - self.offset.max(before.bounds.lower)).min(limit).max(0);
             self.offset += duration;
-            self.standstill_duration += duration;
+            self.suspend_duration += duration;
             self.majority_wall_offset.iter_mut().for_each(|offset| *offset += duration);
         }
     }

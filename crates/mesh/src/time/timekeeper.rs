@@ -17,7 +17,7 @@ use crate::{
     peer::Peer,
     peer_key::PeerKey,
     routing::{routes::Peers, state::RoutingState},
-    session::peer_session::{MIN_STANDSTILL, OffsetBounds},
+    session::peer_session::{MIN_SUSPENSION, OffsetBounds},
     time::{LONG_AGO, Micros, NEVER, SECOND},
     transport::{medium::Medium, state::TransportState},
     view::MeshView,
@@ -98,17 +98,17 @@ impl Timekeeper<'_> {
     }
 
     /// Reacts to a frame of the peer `key` that is earlier than the bounds on its clock allowed.
-    pub fn handle_standstill(&mut self, key: PeerKey, before: PeerTime, after: PeerTime) {
+    pub fn handle_suspension(&mut self, key: PeerKey, before: PeerTime, after: PeerTime) {
         let is_source =
             !self.is_replica && self.borrow_view().borrow_locator().get_parent() == Some(key);
-        self.time.clock.skip_standstill(before, after, if is_source { NEVER } else { LONG_AGO });
-        if after.bounds.lower > self.time.clock.offset + MIN_STANDSTILL && self.has_clock_jump(key)
+        self.time.clock.skip_suspension(before, after, if is_source { NEVER } else { LONG_AGO });
+        if after.bounds.lower > self.time.clock.offset + MIN_SUSPENSION && self.has_clock_jump(key)
         {
-            self.verify_standstill(before, after);
+            self.verify_suspension(before, after);
         }
     }
 
-    /// Follows a standstill, which makes the samples of the replicas' clocks invalid.
+    /// Follows a suspension, which makes the samples of the replicas' clocks invalid.
     pub fn restart_sampling(&mut self) {
         self.time.wall_votes.discard_samples(self.now);
         for contact in self.time.replicas.values_mut() {
@@ -120,9 +120,9 @@ impl Timekeeper<'_> {
         self.peers.get(&key).is_some_and(|peer| peer.has_recent_clock_jump(self.now))
     }
 
-    /// A standstill of the local clock shows as a jump of every neighbour's clock. Skips as much as
+    /// A suspension of the local clock shows as a jump of every neighbour's clock. Skips as much as
     /// half of the neighbours show, and at least two if there are two. Until then, greets the others.
-    fn verify_standstill(&mut self, before: PeerTime, after: PeerTime) {
+    fn verify_suspension(&mut self, before: PeerTime, after: PeerTime) {
         // A replica can be a peer on two interfaces.
         let mut offsets = BTreeMap::new();
         let mut pending_keys = Vec::new();
@@ -138,7 +138,7 @@ impl Timekeeper<'_> {
         offsets.sort_unstable();
         let quorum = offsets.len().div_ceil(2).max(2);
         if let Some(&Some(offset)) = offsets.get(offsets.len().saturating_sub(quorum)) {
-            self.time.clock.skip_standstill(before, after, offset);
+            self.time.clock.skip_suspension(before, after, offset);
             self.events.push_back(PartEvent::HelloNeeded);
         } else {
             for key in pending_keys {

@@ -32,7 +32,7 @@ pub struct WallVotes {
     selection_needed_since: Option<Micros>,
     /// Since when the first majority of clocks has been ahead of a time that radars' clocks show.
     pub disputed_since: Option<Micros>,
-    /// A probe that was sent earlier spans a standstill of the local clock.
+    /// A probe that was sent earlier spans a suspension of the local clock.
     valid_since: Micros,
     samples: BTreeMap<NodeId, ReplicaSample>,
 }

@@ -54,8 +54,8 @@ pub struct Feed {
     /// When a list was last reported that was new enough to hold a current track.
     last_current_report: Option<Instant>,
     driver_fault: Option<FeedFault>,
-    standstill_duration: Duration,
-    /// The network time minus the wall clock, at the last `record_standstills`.
+    suspend_duration: Duration,
+    /// The network time minus the wall clock, at the last `record_suspensions`.
     wall_lag_s: f64,
 }
 
@@ -65,15 +65,15 @@ impl Feed {
         self.driver_fault = fault;
     }
 
-    /// Takes the sum of the standstills of the monotonic clock, in which the held list has aged too.
-    pub fn record_standstills(&mut self, now: Now, network_time: UnixTime, duration: Duration) {
-        let increase = duration - std::mem::replace(&mut self.standstill_duration, duration);
+    /// Takes the sum of the suspensions of the monotonic clock, in which the held list has aged too.
+    pub fn record_suspensions(&mut self, now: Now, network_time: UnixTime, duration: Duration) {
+        let increase = duration - std::mem::replace(&mut self.suspend_duration, duration);
         let wall_lag_s = network_time.seconds_since(now.wall);
-        let wall_standstill_s = (wall_lag_s - std::mem::replace(&mut self.wall_lag_s, wall_lag_s))
+        let wall_suspension_s = (wall_lag_s - std::mem::replace(&mut self.wall_lag_s, wall_lag_s))
             .clamp(0.0, increase.as_secs_f64());
         if let Some(held) = &mut self.held {
-            // Only its time stamp tells whether the list is from before a standstill.
-            let uncounted_s = now.wall.seconds_since(held.list.time) + wall_standstill_s
+            // Only its time stamp tells whether the list is from before a suspension.
+            let uncounted_s = now.wall.seconds_since(held.list.time) + wall_suspension_s
                 - held.compute_age_s(now);
             held.arrival_age_s += uncounted_s.clamp(0.0, increase.as_secs_f64());
         }
@@ -356,11 +356,11 @@ mod tests {
     }
 
     #[test]
-    fn a_list_ages_in_a_standstill_of_the_monotonic_clock() {
+    fn a_list_ages_in_a_suspension_of_the_monotonic_clock() {
         let mut driver = Driver::default();
         driver.send_list(1000, 1000, &[1]);
         let now = Now { monotonic: to_now(1100).monotonic, wall: to_now(4100).wall };
-        driver.feed.record_standstills(now, now.wall, Duration::from_secs(3));
+        driver.feed.record_suspensions(now, now.wall, Duration::from_secs(3));
         let report = driver.feed.handle_timeout(now, now.wall).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 3.0);
     }
@@ -374,13 +374,13 @@ mod tests {
     }
 
     #[test]
-    fn a_held_list_ages_in_a_standstill_of_both_clocks() {
+    fn a_held_list_ages_in_a_suspension_of_both_clocks() {
         let mut driver = Driver::default();
         driver.send_list(1000, 1000, &[1]);
         let (now, network_time) = (to_now(1950), to_now(4100).wall);
         let queued = TrackList { time: to_now(2000).wall, ..driver.last_list.unwrap() };
         driver.feed.add_list(now, now.wall, queued);
-        driver.feed.record_standstills(now, network_time, Duration::from_millis(2150));
+        driver.feed.record_suspensions(now, network_time, Duration::from_millis(2150));
         let report = driver.feed.handle_timeout(now, network_time).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 2.0);
     }

@@ -80,8 +80,8 @@ pub(super) struct EventLoop<P> {
     node_deadline: Instant,
     is_waiting_for_acks: bool,
     feed_deadline: Instant,
-    /// The standstill of the monotonic clock as of the last poll of the feed.
-    feed_standstill: Duration,
+    /// The suspension of the monotonic clock as of the last poll of the feed.
+    feed_suspension: Duration,
     beacon_deadline: Instant,
     status_log: StatusLog,
     edit_replies: BTreeMap<u64, Box<dyn FnOnce(EditResult)>>,
@@ -119,7 +119,7 @@ impl<P: Platform> EventLoop<P> {
             further_radars,
             platform,
             feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
-            feed_standstill: Duration::ZERO,
+            feed_suspension: Duration::ZERO,
             feed,
             beacon_deadline: Instant::NEVER,
             workers: Workers::new(
@@ -183,7 +183,7 @@ impl<P: Platform> EventLoop<P> {
         // caches, whose misses are most of its cost.
         if has_work {
             self.handle_frames(frames);
-            if is_feed_due || self.node.get_standstill_duration() != self.feed_standstill {
+            if is_feed_due || self.node.get_suspend_duration() != self.feed_suspension {
                 self.poll_feed()?;
             }
             self.handle_timeouts(wake_time);
@@ -262,9 +262,9 @@ impl<P: Platform> EventLoop<P> {
         let Some(feed) = &mut self.feed else { return Ok(()) };
         let now = self.platform.read_clocks();
         feed.set_clock_error(self.node.get_clock_error_s(now));
-        // The feed sees a standstill of the monotonic clock as a pause.
-        self.feed_standstill = self.node.get_standstill_duration();
-        let monotonic = now.monotonic + self.feed_standstill;
+        // The feed sees a suspension of the monotonic clock as a pause.
+        self.feed_suspension = self.node.get_suspend_duration();
+        let monotonic = now.monotonic + self.feed_suspension;
         let inputs = feed.poll_inputs(Now { monotonic, ..now }, self.node.get_network_time(now));
         self.feed_deadline = now.monotonic + (feed.next_deadline() - monotonic);
         for (id, input) in feed.take_further_inputs() {
