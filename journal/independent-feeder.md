@@ -71,3 +71,25 @@ follow clutter, and swap targets. The stated covariance omits the compass, the h
 | `--clutter-per-scan` | 8 | new false plots, of which 15% return in each next scan |
 | `--compass-sigma-deg` | 0.3 | of the bias, and on a moving platform also of the wander |
 | `--max-error-scale` | 1.4 | a radar's plot errors are 0.8 to this many times those of its profile |
+
+## The figures
+
+The first 10 cycles are left out. A local track's target is the origin of most of its last 5 plots. A target is **due**
+if one local track has followed it for 4 cycles without [coasting](../docs/promises.md). It is **ambiguous** if, in the last 10
+cycles, another target was within 5 sigma of a plot, or one radar had two tracks of it. Ambiguous cases are counted apart.
+
+Tracks and targets are paired one to one. A track must list a source of its target, and lie within 6 sigma plus the largest error
+of that target's local tracks. Shares are of the due, unambiguous target cycles.
+
+| figure | limits | meaning |
+|---|---|---|
+| `picture_share` | 0.98 or more | cycles with a global picture |
+| `completeness` | 0.999 or more | due targets that are paired |
+| `completeness_with_ambiguous` | 0.95 or more | the same, over all due targets |
+| `duplicate_share` | up to 0.005 | the target has had an unpaired track in 4 successive pictures |
+| `false_merge_share` | up to 0.001 | a track has had current sources of two targets, over 5 sigma apart, in 4 successive pictures |
+| `id_changes_per_target_hour` | up to 1 | other than by a merge into an older ID, while some radar held the target throughout |
+| `ids_moved` | 0 | an ID is paired with another target than before, and none of its local tracks changed to that target |
+| `surface_accuracy_ratio`, `air_accuracy_ratio` | up to 1 | RMS error over that of the radar with the smallest plot error, a 3D one if possible, for targets with 3 current local tracks or more |
+| `accuracy_honesty` | 0.5 to 1.5 | RMS of the error over `accuracy_m`, for fresh tracks |
+| `outlier_share` | up to 0.01 | fresh tracks over 3 `accuracy_m` from their target |

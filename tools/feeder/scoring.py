@@ -1,4 +1,4 @@
-"""Scores global pictures against the truth in the track lists, as docs/feeder.md defines."""
+"""Scores global pictures against the truth, as journal/independent-feeder.md defines."""
 
 import math
 from collections import Counter, defaultdict
