@@ -173,7 +173,7 @@ impl Tier {
         let (members, omitted) = (0..STATION_COUNT)
             .map(to_node_id)
             .partition(|&id| (to_node_id(index)..to_node_id(index + member_count)).contains(&id));
-        let id = EpochId(u64::from(self.start_count) << 56);
+        let id = EpochId::new(u64::from(self.start_count) << 56, to_node_id(index));
         let Station { disk, pin, .. } = &mut self.stations[index];
         let branch = EpochBranch { id, min_cycle: Cycle(0), members, omitted };
         StoredEpochs::new(disk.clone()).begin_epoch(pin.epoch, &branch).unwrap();
@@ -401,6 +401,26 @@ fn two_epochs_that_restart_in_one_cycle_issue_different_ids() {
         (1000..MAX_IDS_PER_CYCLE - 1000).contains(&(first.abs_diff(second) % MAX_IDS_PER_CYCLE)),
         "{first} and {second}"
     );
+}
+
+#[test]
+fn a_second_recovery_of_one_of_two_saving_epochs_counts_far_from_the_other() {
+    let mut tier = Tier::start_tier();
+    tier.isolated_index = Some(0);
+    for index in [0, 1, 0] {
+        tier.run_for_ms(4000);
+        tier.begin_epoch(index, 1);
+    }
+    let assert_far_apart = |tier: &Tier| {
+        let [first, second] = [0, 1].map(|index| tier.get_last_picture(index).next_track_id);
+        assert_eq!(first.find_range_start(0), second.find_range_start(0));
+        assert!(first.0.abs_diff(second.0) > TrackId::MIN_TIME_BASED.0, "{first} and {second}");
+    };
+    tier.run_for_ms(4000);
+    assert_far_apart(&tier);
+    (0..2).for_each(|index| tier.restart_station(index));
+    tier.run_for_ms(3000);
+    assert_far_apart(&tier);
 }
 
 #[test]
