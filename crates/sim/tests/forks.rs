@@ -173,7 +173,7 @@ impl Tier {
         let (members, omitted) = (0..STATION_COUNT)
             .map(to_node_id)
             .partition(|&id| (to_node_id(index)..to_node_id(index + member_count)).contains(&id));
-        let id = EpochId::new(u64::from(self.start_count) << 56, to_node_id(index));
+        let id = EpochId(u64::from(self.start_count) << 56);
         let Station { disk, pin, .. } = &mut self.stations[index];
         let branch = EpochBranch { id, min_cycle: Cycle(0), members, omitted };
         StoredEpochs::new(disk.clone()).begin_epoch(pin.epoch, &branch).unwrap();
@@ -403,24 +403,39 @@ fn two_epochs_that_restart_in_one_cycle_issue_different_ids() {
     );
 }
 
+/// Asserts that the stations 0 and 1 save in different epochs and ranges of IDs.
+#[track_caller]
+fn assert_different_ranges(tier: &mut Tier) {
+    let [first, second] = [0, 1].map(|index| tier.wait_for_publication(index).picture.clone());
+    assert_ne!(first.epoch, second.epoch);
+    let [first, second] = [first, second].map(|picture| picture.next_track_id);
+    assert_ne!(first.find_range_start(0), second.find_range_start(0), "{first} and {second}");
+}
+
 #[test]
-fn a_second_recovery_of_one_of_two_saving_epochs_counts_far_from_the_other() {
+fn further_recoveries_of_two_saving_epochs_never_share_a_range_of_ids() {
     let mut tier = Tier::start_tier();
     tier.isolated_index = Some(0);
-    for index in [0, 1, 0] {
-        tier.run_for_ms(4000);
-        tier.begin_epoch(index, 1);
-    }
-    let assert_far_apart = |tier: &Tier| {
-        let [first, second] = [0, 1].map(|index| tier.get_last_picture(index).next_track_id);
-        assert_eq!(first.find_range_start(0), second.find_range_start(0));
-        assert!(first.0.abs_diff(second.0) > TrackId::MIN_TIME_BASED.0, "{first} and {second}");
-    };
     tier.run_for_ms(4000);
-    assert_far_apart(&tier);
-    (0..2).for_each(|index| tier.restart_station(index));
-    tier.run_for_ms(3000);
-    assert_far_apart(&tier);
+    tier.begin_epoch(1, 1);
+    for index in [0, 0, 1, 0, 0, 1, 1, 1] {
+        tier.begin_epoch(index, 1);
+        assert_different_ranges(&mut tier);
+    }
+}
+
+#[test]
+fn a_member_that_recovers_from_an_old_backup_shares_no_range_with_the_epoch_that_it_left() {
+    let mut tier = Tier::start_tier();
+    let backup = tier.create_backup();
+    tier.restore_all(&backup);
+    tier.run_for_ms(5000);
+    tier.isolated_index = Some(0);
+    tier.stations[0].disk = Arc::default();
+    restore_archive(backup, tier.stations[0].disk.clone()).unwrap();
+    tier.stations[0].pin.move_to(EpochId::RELEASED);
+    tier.begin_epoch(0, 1);
+    assert_different_ranges(&mut tier);
 }
 
 #[test]

@@ -27,22 +27,6 @@ pub struct EpochId(pub u64);
 impl EpochId {
     /// The first epoch of every root tier, and that of all history from releases without epochs.
     pub const RELEASED: Self = Self(0);
-
-    /// Returns the ID of a new epoch: 48 bits of `random`, and then its `lowest_member`.
-    pub fn new(random: u64, lowest_member: NodeId) -> Self {
-        Self((random >> 16).max(1) << 16 | u64::from(lowest_member.0))
-    }
-
-    /// Returns how far the time-based track IDs of this epoch are from the start of their range.
-    ///
-    /// Epochs that save at once have different lowest members. The bit reversal puts members below 8
-    /// at least 2 × 10¹² IDs apart, and the random part separates two epochs of one member.
-    pub fn compute_track_id_offset(self) -> u64 {
-        const MEMBER_SPACING: u64 = 2500 * TrackId::RESERVED_PER_CYCLE;
-        const QUARTER: u64 = TrackId::RESERVED_PER_CYCLE / 4;
-        let member_offset = u64::from((self.0 as u16).reverse_bits()) * MEMBER_SPACING;
-        if self == Self::RELEASED { 0 } else { member_offset + QUARTER + self.0 % (2 * QUARTER) }
-    }
 }
 
 impl fmt::Display for EpochId {
@@ -111,7 +95,7 @@ impl TrackId {
     pub const EPOCH: Cycle = Cycle(1_767_225_600);
     /// Lower IDs are from before the first gap of a history, after which they are time-based.
     pub const MIN_TIME_BASED: Self = Self(1_000_000_000_000);
-    /// Time-based IDs fill a range of this length in 26 years. Each new epoch moves to the next range.
+    /// Time-based IDs fill a range of this length in 31 years. Each new epoch moves to a later range.
     pub const RANGE_LENGTH: u64 = 100_000_000_000_000;
     /// JSON parsers that use doubles round larger integers, so the ranges end below it.
     const MAX_EXACT: u64 = 1 << 53;

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use trackmesh_replication::Replica;
-use trackmesh_types::{Cycle, Picture, Scope, TrackId, UnixTime};
+use trackmesh_types::{Cycle, EpochId, Picture, Scope, TrackId, UnixTime};
 
 use crate::context::Context;
 
@@ -150,13 +150,16 @@ fn count_offset_cycles(base: &Picture, cycle: Cycle, time: UnixTime) -> u64 {
 /// Skips the IDs that any history can have issued before `cycle`. A count of the missing cycles does
 /// not suffice, because a lost history can have skipped equally many IDs at a gap of its own.
 ///
-/// The parent of a new epoch may still be saving, and so may a sibling, so that epoch moves to a
-/// range of its own. Cousins can share a range, so each also has its own offset within it.
+/// The parent of a new epoch may still be saving, and so may any other branch, so that epoch moves to
+/// a range of its own. Epochs that share the last range can skip in one cycle, so each has an offset.
 fn skip_to_time_based_id(base: &mut Picture, cycle: Cycle, replica: &Replica) {
     let epoch = replica.get_epoch();
-    let range_count = if base.epoch == epoch { 0 } else { 1 + replica.compute_epoch_rank() };
+    let range_index = base.next_track_id.0 / TrackId::RANGE_LENGTH;
+    let range_count =
+        if base.epoch == epoch { 0 } else { replica.select_id_range(range_index) - range_index };
     let range_start = base.next_track_id.find_range_start(range_count);
-    let offset = epoch.compute_track_id_offset();
+    let quarter = TrackId::RESERVED_PER_CYCLE / 4;
+    let offset = if epoch == EpochId::RELEASED { 0 } else { quarter + epoch.0 % (2 * quarter) };
     let first_id = TrackId(range_start.0 + TrackId::compute_time_based(cycle).0 + offset);
     base.next_track_id = base.next_track_id.max(first_id);
 }

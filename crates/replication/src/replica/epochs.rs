@@ -2,11 +2,13 @@
 //!
 //! Of another epoch it takes only statuses, and they change neither its log nor its vote.
 
+use std::collections::BTreeSet;
+
 use trackmesh_types::{Cycle, EpochId, ForeignReplica, Instant};
 
 use super::Replica;
 use crate::{
-    Incarnation, Payload,
+    EpochState, Incarnation, MAX_MEMBER_COUNT, Payload,
     peers::{Peer, Status},
     recovery::Obstacle,
     relation::Relation,
@@ -23,12 +25,23 @@ impl Replica {
         self.consensus.applied.group.epoch.min_cycle
     }
 
-    /// Returns how many former members have a lower ID than every member. Epochs that branch from one
-    /// epoch and save at once have disjoint members, so their ranks differ.
-    pub fn compute_epoch_rank(&self) -> u64 {
-        let first_member = self.get_status().members.into_iter().min();
-        let former_members = self.consensus.applied.group.epoch.former_members.iter();
-        former_members.filter(|&&id| Some(id) < first_member).count() as u64
+    /// Returns the index of the range of track IDs for an epoch whose parent has `parent_index`.
+    ///
+    /// Each station has a residue class of the indexes, and an epoch takes one from that of its lowest
+    /// member. If two epochs with the same lowest member save at once, that station has left the first,
+    /// so the second has one more earlier epoch, and takes a later index.
+    pub fn select_id_range(&self, parent_index: u64) -> u64 {
+        let EpochState { superseded, former_members, .. } = &self.consensus.applied.group.epoch;
+        let members = self.consensus.applied.group.membership.list_nodes();
+        let rank = former_members.iter().filter(|&id| Some(id) < members.iter().min()).count();
+        let class_count = (former_members.len() + members.len()).max(MAX_MEMBER_COUNT);
+        let reported = self.peers.iterate_heard(self.deadlines.tick);
+        let reported = reported.flat_map(|peer| &peer.status.earlier_epochs);
+        let earlier_epochs =
+            BTreeSet::from_iter(superseded.iter().chain(&self.earlier_epochs).chain(reported));
+        let generation = (earlier_epochs.len().saturating_sub(1))
+            .max((parent_index as usize).saturating_sub(rank).div_ceil(class_count));
+        (generation * class_count + rank + 1) as u64
     }
 
     /// Returns whether the epoch has yet to save its first picture. Another epoch can then have

@@ -141,10 +141,11 @@ fn create_branch(
     }
     let heard = foreign_replicas.iter().map(|other| other.newest_saved_cycle);
     let newest_cycle = read_newest_cycles(config)?.into_values().chain(heard).flatten().max();
-    let random =
-        u64::from_le_bytes(*generate_random_bytes()?.first_chunk().context("no random bytes")?);
     Ok(EpochBranch {
-        id: EpochId::new(random, members[0]),
+        id: EpochId(
+            u64::from_le_bytes(*generate_random_bytes()?.first_chunk().context("no random bytes")?)
+                .max(1),
+        ),
         // The first picture waits for the next cycle. A higher value could raise the cycle offset.
         min_cycle: newest_cycle.unwrap_or_default(),
         omitted: config.replicas.iter().copied().filter(|id| !members.contains(id)).collect(),
