@@ -122,11 +122,22 @@ impl SavedEpoch {
             let replica = self.fetch_replica_status().await?.ok_or_else(create_refill_error)?;
             if replica.history_complete || replica.partial_history.is_some() {
                 return Ok(replica.partial_history);
+            } else if self.is_restarted_without_majority(&replica) {
+                return Ok(Some(PartialHistory::Temporary));
             } else if replica.state == ReplicaState::Recovering || Instant::now() >= deadline {
                 return Err(create_refill_error());
             }
             tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether `replica` holds saved cycles, and has no majority from which to catch up. Like
+    /// the archive of one that is cut off, its own has only committed entries, and can lack the newest.
+    fn is_restarted_without_majority(&self, replica: &ReplicaStatus) -> bool {
+        replica.state == ReplicaState::Recovering
+            && replica.leader.is_none()
+            && replica.newest_saved_cycle.is_some()
+            && self.hub.get_newest().is_some_and(|newest| newest.picture.scope != Scope::Global)
     }
 
     /// Returns the saved cycles of this replica, once they reach the last saved one up to `cycle`.

@@ -8,9 +8,9 @@ use trackmesh_replication::{
     EncodedPicture, Entry, EpochBranch, EpochPin, LogPosition, Payload, Storage,
 };
 use trackmesh_types::PartialHistory::{Conflicting, Temporary, Unrecoverable};
-use trackmesh_types::{Cycle, EpochId, NodeId};
+use trackmesh_types::{Cycle, EpochId, NodeId, ReplicaState};
 
-use crate::support::{TestNode, generate_pictures};
+use crate::support::{TestNode, convert_to_partial, generate_pictures};
 
 /// It holds the cycles from 1,800,000,003 to 1,800,000,005. Two earlier ones are in the history.
 const LOG_PATH: &str = "log/000000000003.seg";
@@ -70,6 +70,44 @@ fn a_conflicting_history_is_not_served() {
     node.status.lock().unwrap().replica.as_mut().unwrap().partial_history = Some(Conflicting);
     for path in [&picture_path, "/v1/pictures", "/v1/tracks/1", "/v1/timeline?local=true"] {
         assert_eq!(node.fetch_json(path).0, 503, "{path}");
+    }
+}
+
+#[test]
+fn a_replica_that_restarts_without_a_majority_serves_its_cycles_and_denies_no_later_one() {
+    let pictures = generate_pictures(4, 2);
+    let node = TestNode::start_root(&pictures[..3]);
+    let (held, later) = (pictures[2].cycle, pictures[3].cycle);
+    let set_status = |leader, newest_saved_cycle| {
+        let mut status = node.status.lock().unwrap();
+        let replica = status.replica.as_mut().unwrap();
+        (replica.state, replica.history_complete) = (ReplicaState::Recovering, false);
+        (replica.leader, replica.newest_saved_cycle) = (leader, newest_saved_cycle);
+    };
+    let assert_listing_status = |expected| {
+        let paths = [format!("/v1/timeline/{held}"), format!("/v1/tracks/1?to={held}")];
+        let paths = paths.iter().map(String::as_str);
+        for path in paths.chain(["/v1/pictures", "/v1/timeline?local=true"]) {
+            assert_eq!(node.fetch_json(path).0, expected, "{path}");
+        }
+    };
+    // Until it serves a partial picture, a majority may be about to bring it up to date.
+    set_status(None, Some(held));
+    assert_listing_status(503);
+    node.start_confirming_reads();
+    node.publish_picture(&convert_to_partial(&pictures[3]));
+    assert_listing_status(200);
+    for path in [
+        format!("/v1/pictures/{later}"),
+        format!("/v1/timeline/{later}"),
+        format!("/v1/tracks/1?to={later}"),
+        "/v1/timeline".to_owned(),
+    ] {
+        assert_eq!(node.fetch_json(&path).0, 503, "{path}");
+    }
+    for (leader, newest_saved_cycle) in [(Some(NodeId(2)), Some(held)), (None, None)] {
+        set_status(leader, newest_saved_cycle);
+        assert_listing_status(503);
     }
 }
 
