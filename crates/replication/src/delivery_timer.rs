@@ -1,15 +1,18 @@
 //! Detects a leader whose backbone link passes heartbeats, but not entries.
 //!
 //! Raft keeps such a leader. It cannot tell whether its own link or those of its followers are at
-//! fault, so it steps down once. If all links are slow, each replica does so at most once, and the next
-//! leader finishes its transfers.
+//! fault, so it steps down, and its status states that its link is suspect. It steps down again only for
+//! a replica whose link is not. If all links are slow, the last leader therefore finishes its transfers.
 
 use std::{collections::VecDeque, time::Duration};
 
 use trackmesh_types::Instant;
 
-/// A replica may step down again once pictures have been saved on time for this long.
+/// A link is no longer suspect once pictures have been saved on time for this long.
 const REARM_DELAY: Duration = Duration::from_secs(10);
+/// A leader that delivers no entry for this long steps down even if every link is suspect, because
+/// those of the others may have recovered.
+const MAX_STALL_TIME: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct DeliveryTimer {
@@ -17,7 +20,9 @@ pub struct DeliveryTimer {
     term: u64,
     /// The ascending indexes that no majority has received, each with the time of its append.
     undelivered: VecDeque<(u64, Instant)>,
-    /// Set from a step-down until the next one is allowed.
+    /// When `term` began, or a majority last received one of its entries.
+    progressed_at: Instant,
+    /// Set from a step-down until the link is no longer suspect.
     rearm_at: Option<Instant>,
     /// The time until which the others may elect undisturbed, in however many terms.
     yield_until: Option<Instant>,
@@ -33,12 +38,18 @@ impl DeliveryTimer {
         last_index: u64,
     ) {
         if std::mem::replace(&mut self.term, term) != term {
-            self.undelivered.clear();
+            (self.undelivered, self.progressed_at) = (VecDeque::new(), now);
         }
         if self.undelivered.back().is_none_or(|&(index, _)| index < last_index) {
             self.undelivered.push_back((last_index, now));
         }
-        self.undelivered.retain(|&(index, _)| index > delivered_index);
+        while self.undelivered.pop_front_if(|(index, _)| *index <= delivered_index).is_some() {
+            self.progressed_at = now;
+        }
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now - self.progressed_at > MAX_STALL_TIME
     }
 
     /// Returns the age of the oldest entry that the leader of `term` has not delivered to a majority.
@@ -55,21 +66,18 @@ impl DeliveryTimer {
         };
     }
 
-    pub fn may_step_down(&self) -> bool {
-        self.rearm_at.is_none()
+    /// Returns whether this replica has stepped down, and pictures have not been on time for long since.
+    pub fn is_link_suspect(&self) -> bool {
+        self.rearm_at.is_some()
     }
 
     pub fn record_step_down(&mut self, now: Instant, election_timeout: Duration) {
         self.rearm_at = Some(now + REARM_DELAY);
-        self.yield_until = Some(now + election_timeout);
+        self.start_yielding(now, election_timeout);
     }
 
-    /// Another leader has stepped down. A replica that could not step down in turn lets the others
-    /// campaign first.
-    pub fn record_peer_step_down(&mut self, now: Instant, election_timeout: Duration) {
-        if !self.may_step_down() {
-            self.yield_until = Some(now + election_timeout);
-        }
+    pub fn start_yielding(&mut self, now: Instant, election_timeout: Duration) {
+        self.yield_until = Some(now + election_timeout);
     }
 
     /// A leader is known. If it fails, this replica may campaign at once.

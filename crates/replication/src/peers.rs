@@ -50,8 +50,8 @@ pub struct Status {
     pub is_backlogged: bool,
     /// For a replica whose full disk keeps it from learning this from the log.
     pub deletion_limit: Cycle,
-    /// See `Replica::set_jammed`.
-    pub is_jammed: bool,
+    /// See `Replica::set_jammed`, and on a backbone `DeliveryTimer::is_link_suspect`.
+    pub has_degraded_link: bool,
     /// The recovery round for which the sender became this incarnation.
     pub promise: Option<RoundId>,
     pub is_term_synced: bool,

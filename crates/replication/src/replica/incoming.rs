@@ -149,10 +149,10 @@ impl Replica {
         {
             return;
         }
-        // A replica that could not step down refuses a handover: its link may still be degraded.
+        // A replica that has stepped down refuses a handover: its link may still be degraded.
         if converted.msg_type == MessageType::MsgTimeoutNow
             && (!self.consensus.is_term_covered(message.term + 1)
-                || !self.transfers.delivery_timer.may_step_down())
+                || self.transfers.delivery_timer.is_link_suspect())
         {
             return;
         }
@@ -213,8 +213,7 @@ impl Replica {
             && standing.term >= self.get_term()
         {
             self.consensus.end_lease();
-            let election_timeout = self.compute_election_timeout();
-            self.transfers.delivery_timer.record_peer_step_down(now, election_timeout);
+            self.yield_to_unsuspected_voters(now);
         }
         if let Some(age) = majority_age.filter(|_| self.consensus.get_leader() == Some(sender)) {
             let age_us = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);

@@ -40,6 +40,10 @@ fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
     is_due
 }
 
+fn is_unsuspected_voter(status: &Status) -> bool {
+    !status.has_degraded_link && status.standing.is_voter && status.standing.can_write
+}
+
 impl Replica {
     pub fn next_deadline(&self) -> Instant {
         let super::Deadlines { tick, status, checkpoint, copy, write_retry } = self.deadlines;
@@ -193,11 +197,7 @@ impl Replica {
 
     /// Returns whether this replica is jammed, and a majority of the voters is not.
     fn is_yielding(&self, now: Instant) -> bool {
-        let is_able = |peer: &&Peer| {
-            !peer.status.is_jammed
-                && peer.status.standing.is_voter
-                && peer.status.standing.can_write
-        };
+        let is_able = |peer: &&Peer| is_unsuspected_voter(&peer.status);
         self.is_jammed
             && 2 * self.peers.iterate_reachable(now).filter(is_able).count()
                 > self.consensus.list_members().len()
@@ -221,22 +221,38 @@ impl Replica {
         let is_saving = self.last_saved_at.is_some_and(|at| now - at < MAX_SAVE_INTERVAL);
         let timer = &mut self.transfers.delivery_timer;
         timer.record_health(now, is_saving && !is_overdue);
-        if !is_overdue || !timer.may_step_down() {
+        if !is_overdue {
             return;
         }
-        let standings: Vec<Standing> = (self.peers.iterate_reachable(now))
-            .filter(|peer| peer.status.disk_speed != DiskSpeed::Stalled)
-            .map(|peer| peer.status.standing)
-            .collect();
-        if can_elect_leader(&get_membership(raft), &standings) {
+        let is_due = !timer.is_link_suspect() || timer.is_stalled(now);
+        let membership = get_membership(raft);
+        let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let statuses = Vec::from_iter(statuses.filter(|it| it.disk_speed != DiskSpeed::Stalled));
+        let is_successor = |candidate: &&Status| {
+            let standings = statuses.iter().map(|status| status.standing);
+            let voters = standings.filter(|voter| voter.position <= candidate.standing.position);
+            (is_due || is_unsuspected_voter(candidate))
+                && can_elect_leader(&membership, &Vec::from_iter(voters))
+        };
+        if statuses.iter().any(is_successor) {
             tracing::warn!("stepping down: the backbone does not deliver entries to a majority");
             let election_timeout = self.compute_election_timeout();
             self.transfers.delivery_timer.record_step_down(now, election_timeout);
         }
     }
 
+    /// The leader has stepped down. A replica whose link is suspect lets the others campaign first.
+    pub(super) fn yield_to_unsuspected_voters(&mut self, now: Instant) {
+        if self.transfers.delivery_timer.is_link_suspect()
+            && self.peers.iterate_reachable(now).any(|peer| is_unsuspected_voter(&peer.status))
+        {
+            let election_timeout = self.compute_election_timeout();
+            self.transfers.delivery_timer.start_yielding(now, election_timeout);
+        }
+    }
+
     /// Returns the time that the other replicas get to elect a leader after a step-down.
-    pub(super) fn compute_election_timeout(&self) -> Duration {
+    fn compute_election_timeout(&self) -> Duration {
         DELIVERY_MARGIN + self.peers.get_retry_interval() * 5
     }
 
@@ -393,7 +409,7 @@ impl Replica {
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
             is_backlogged: self.is_backlogged(now),
             deletion_limit: self.retention.deletion_limit,
-            is_jammed: self.is_jammed,
+            has_degraded_link: self.is_jammed || self.transfers.delivery_timer.is_link_suspect(),
             promise: self.recovery.promise,
             is_term_synced: self.consensus.writes.synced_term == self.get_term(),
             disk_speed: self.write_timer.speed,

@@ -148,6 +148,39 @@ fn a_replica_that_has_stepped_down_does_not_delay_the_next_failover() {
 }
 
 #[test]
+fn a_degraded_replica_that_another_fault_elects_again_steps_down_again() {
+    for delay_ms in (0..9000).step_by(450) {
+        let mut cluster = create_cluster_with_degraded_central_leader(millis(0), delay_ms);
+        let has_new_leader = |cluster: &Cluster| cluster.find_leader() > Some(0);
+        assert!(cluster.run_until(seconds(3), has_new_leader).is_some());
+        // Station 0 needs the entries of its successor to win an election.
+        cluster.stations[0].max_message_bytes = None;
+        cluster.run_for(millis(delay_ms));
+        let successor = cluster.find_leader().unwrap();
+        cluster.isolate_station(successor);
+        assert!(cluster.run_until(seconds(1), |it| it.find_leader() == Some(0)).is_some());
+        cluster.stations[0].max_message_bytes = Some(800);
+        cluster.cuts.clear();
+        (0..15).for_each(|_| cluster.expect_progress(seconds(3)));
+    }
+}
+
+#[test]
+fn saving_resumes_if_only_the_link_of_the_last_leader_stays_degraded() {
+    for duration_s in [8, 15, 40, 100] {
+        let mut cluster = create_cluster_with_degraded_central_leader(millis(0), duration_s);
+        cluster.stations.iter_mut().for_each(|station| station.max_message_bytes = Some(800));
+        cluster.run_for(seconds(duration_s));
+        assert!(cluster.run_until(seconds(1), |it| it.find_leader().is_some()).is_some());
+        for index in cluster.list_followers() {
+            cluster.stations[index].max_message_bytes = None;
+        }
+        cluster.expect_progress(seconds(125));
+        (0..15).for_each(|_| cluster.expect_progress(seconds(3)));
+    }
+}
+
+#[test]
 fn slow_links_between_all_replicas_end_the_global_scope_but_not_the_transfers() {
     let mut cluster = create_slow_cluster(3, 1);
     let first_term = cluster.get_replica(0).get_term();
