@@ -74,4 +74,10 @@ A parent and its recovered child counted in one range. After a common loss of po
 | Wrap around below 2⁵³ | Merges and history queries need IDs that count up |
 | Each new epoch moves one range ahead, up to the last below 2⁵³ | A parent never meets a child in 89 epochs. Two children share a range, and collide after 100,000 IDs for each second between their starts |
 | A random offset of up to a tenth of the range | Two children almost never collide, but a later restore is no longer certain to count above a lost one. Rejected on paper |
-| Also one range for each former member below the epoch's members | Chosen. Children that save at once have disjoint members, and so different ranges. A recovery can use up to five. Cousins can still share one |
+| Also one range for each former member below the epoch's members | Children that save at once have disjoint members, and so different ranges. But the steps of two paths can have one sum: station 1 recovers twice, and station 2 once |
+| Also an offset within the range, from the lowest member | Built, as the commit "Offset the track IDs of an epoch by its lowest member". Cousins start 2 × 10¹² apart. But the lower one reaches the other's IDs after 254 days, and skips into them with a chance of 1 in 1,000 at 100 new IDs a second. A certain guarantee for successive epochs would have become a probable one |
+| **Range = 5 × generation + rank of the lowest member + 1** | Chosen. The range does not depend on the path. Two epochs with different lowest members differ modulo 5. With the same one, that station has left the first, and its pin raises the generation of the second |
+
+The choice costs ranges: 17 epochs instead of up to 89, and 16 digits from the third. A tier that has had over five stations uses their number in place of 5, and two branches can then disagree about it.
+
+No scheme is exact for every case. A skip by time needs 10¹⁴ IDs for 31 years, so 2⁵³ holds 90 such ranges, and epochs that never hear each other must choose among them from what they know. One range for each of the 65,536 node IDs needs 63 bits, which the console and spreadsheets round.

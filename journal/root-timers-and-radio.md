@@ -117,3 +117,18 @@ Without a backbone the replicas use the radio mesh, and share its airtime with t
 - A leader at the end of the line hands over to a central replica.
 - A replica that loses most frames of all its neighbours, as under jamming, does not lead while a majority of unjammed replicas is reachable.
 - Entries go ahead of tracks. Followers stop forwarding reports while the leader has waited over 0.7 s for a commit. A replica that catches up gets only spare airtime, unless a commit needs it.
+
+## A degraded root that is elected again
+
+A leader stepped down for an overdue entry only once, until pictures had been on time for 10 s. If a second fault elected it in that time,
+saving stopped for good. The rule existed so that leaders would not step down in turn for ever when all links are slow.
+
+| option | result |
+|---|---|
+| Step down again after a time that doubles | Rejected on paper: with all links at 40 kbit/s the first entry needs 67 s, and each new term sends it again |
+| Step down again after any voter was unreachable | Rejected on paper: a full queue also drops statuses, and a cut of 150 ms causes an election but no unreachable voter |
+| **The status states that a link is suspect** | A leader steps down for any replica that is not suspect and whose log can win. On 20 timings of the second fault, no gap exceeds 3 s |
+
+The flag is the one that states jamming on a radio, so no message grew. If every link was degraded, all are suspect, and nothing shows that
+the others have recovered. So a leader that has delivered nothing for 2 minutes steps down in any case. A first version counted from the
+oldest undelivered entry, and deposed a leader that was slow but made progress.
