@@ -31,7 +31,8 @@ struct Station {
 static STATION: LazyLock<Station> = LazyLock::new(|| {
     let pictures = generate_pictures(4, 8);
     let reader = create_archive(&pictures).create_reader();
-    let cycles = pictures[0].cycle..=pictures[3].cycle;
+    // A query can end in a gap after its last segment.
+    let cycles = pictures[0].cycle..=pictures[3].cycle + 1000;
     let circle = Circle { center: pictures[0].tracks[0].position.into(), radius_m: 50.0 };
     let filters = [(Some(circle), None), (None, Some(ADDRESS)), (None, None)];
     let queries = filters.map(|(circle, address)| VisitQuery {
@@ -98,4 +99,18 @@ pub fn search_file(input: &[u8]) -> usize {
     let count_visits = |query| index.find_visits(query).map_or(0, |visits| visits.len());
     let visit_count = STATION.queries.iter().map(count_visits).sum();
     if fs::read(path).unwrap() == bytes { visit_count } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_with_a_cycle_after_its_segment_is_built_again() {
+        let mut input = list_seeds().remove(0);
+        // The header has three steps of one cycle and one second, in zigzag encoding.
+        let offset = input.windows(6).position(|steps| steps == [1, 2, 1, 2, 1, 2]).unwrap();
+        input[offset + 4] = 100;
+        assert_eq!(search_file(&input), 0);
+    }
 }

@@ -28,8 +28,11 @@ impl ArchiveIndex {
         Self { reader, directory: index_directory.join(epoch.to_string()) }
     }
 
+    /// Returns `None` for a missing or damaged file, and for one with a cycle after its segment.
     pub(crate) fn read_file(&self, key: &SegmentKey, selection: Selection) -> Option<SegmentIndex> {
-        read_index(&File::open(self.directory.join(format_file_name(key))).ok()?, selection)
+        let file = File::open(self.directory.join(format_file_name(key))).ok()?;
+        read_index(&file, selection)
+            .filter(|index| index.moments.iter().all(|moment| moment.cycle <= key.span.last_cycle))
     }
 
     pub(crate) fn build_index(&self, key: &SegmentKey) -> Result<SegmentIndex, IndexError> {
