@@ -34,10 +34,6 @@ pub fn build_index<'a>(
 ) -> Result<SegmentIndex, DecodeError> {
     let mut index = SegmentIndex::default();
     let mut open_legs = FxHashMap::<TrackId, (Leg, Vec<FixedPoint>)>::default();
-    let finish_leg = |(mut leg, positions): (Leg, Vec<FixedPoint>)| {
-        leg.fit_line(&positions);
-        leg
-    };
     visit_pictures(encodings, |picture| {
         let first_index = index.moments.len() as u32;
         index.moments.push(SavedMoment { cycle: picture.cycle, time: picture.time.to_seconds() });
@@ -58,14 +54,17 @@ pub fn build_index<'a>(
             };
             let open = open_legs.entry(track.id).or_insert_with(start_leg);
             if open.0.label != label || open.0.first_index + open.1.len() as u32 != first_index {
-                index.legs.push(finish_leg(std::mem::replace(open, start_leg())));
+                let (leg, positions) = std::mem::replace(open, start_leg());
+                leg.append_parts(&positions, &mut index.legs);
             }
             let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
             open.0.status_bits |= transponder.map_or(0, |it| 1 << it.status as u8);
             open.1.push(track.position);
         }
     })?;
-    index.legs.extend(open_legs.into_values().map(finish_leg));
+    for (leg, positions) in open_legs.into_values() {
+        leg.append_parts(&positions, &mut index.legs);
+    }
     index.legs.sort_unstable_by_key(|leg| (leg.track, leg.first_index));
     Ok(index)
 }

@@ -1,10 +1,14 @@
 //! The format of an index file: a header, then buckets of legs. Each part has its own checksum, so
 //! a search by address reads the header and one bucket.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
+use std::{fs::File, io, iter, mem, ops::Range, os::unix::fs::FileExt};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, Domain, FixedPoint, SavedMoment, TrackId, TransponderId};
+use trackmesh_wire::{
+    bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag},
+    read_column, write_column,
+};
 
 use crate::{
     builder::SegmentIndex,
@@ -12,9 +16,12 @@ use crate::{
 };
 
 /// A file with another value is built again.
-const MAGIC: [u8; 8] = *b"TMINDEX1";
+const MAGIC: [u8; 8] = *b"TMINDEX2";
 const PREFIX_LENGTH: usize = MAGIC.len() + 4;
 const LEGS_PER_BUCKET: usize = 512;
+const COLUMN_COUNT: usize = 10;
+/// Bounds the memory for one bucket.
+const MAX_LEG_COUNT: usize = 1 << 22;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -24,33 +31,17 @@ struct Header {
     bucket_lengths: Vec<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct LegRecord {
-    /// These two are differences from the previous record of the bucket.
-    track_step: u64,
-    start_step: [i32; 2],
-    displacement: [i32; 2],
-    label_code: u8,
-    status_bits: u8,
-    first_index: u32,
-    step_count: u32,
-    error_m: u32,
-}
-
-/// The records, and their addresses in the same order.
-type Bucket = (Vec<LegRecord>, Vec<[u8; 4]>);
-
 const DOMAINS: [Domain; 3] = [Domain::Surface, Domain::Air, Domain::Unknown];
 
 /// Returns two bits for the kind of each address and for the domain, and one for the description.
-fn encode_label(label: Label, numbers: &mut Vec<[u8; 4]>) -> u8 {
+fn encode_label(label: Label, numbers: &mut Vec<u32>) -> u8 {
     let [first, second] = label.addresses.map(|address| {
         let (kind, number) = match address {
             None => return 0,
             Some(TransponderId::Mmsi(number)) => (1, number),
             Some(TransponderId::Icao(number)) => (2, number),
         };
-        numbers.push(number.to_le_bytes());
+        numbers.push(number);
         kind
     });
     let domain = DOMAINS.iter().take_while(|&&domain| domain != label.domain).count() as u8;
@@ -83,63 +74,87 @@ fn select_bucket(address: TransponderId, address_bucket_count: usize) -> usize {
     crc32fast::hash(&number.to_le_bytes()) as usize % address_bucket_count
 }
 
-fn subtract_positions(position: FixedPoint, base: FixedPoint) -> [i32; 2] {
+fn subtract_positions(position: FixedPoint, base: FixedPoint) -> [u64; 2] {
     [position.lat_e5.wrapping_sub(base.lat_e5), position.lon_e5.wrapping_sub(base.lon_e5)]
+        .map(|difference| encode_zigzag(difference.into()))
 }
 
-fn add_to_position(base: FixedPoint, [lat_e5, lon_e5]: [i32; 2]) -> FixedPoint {
+fn add_to_position(base: FixedPoint, codes: [u64; 2]) -> FixedPoint {
+    let [lat_e5, lon_e5] = codes.map(|code| decode_zigzag(code) as i32);
     FixedPoint {
         lat_e5: base.lat_e5.wrapping_add(lat_e5),
         lon_e5: base.lon_e5.wrapping_add(lon_e5),
     }
 }
 
-fn encode_part(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(value).expect("a Vec can always grow");
+fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
-fn decode_part<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T> {
+fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| postcard::from_bytes(body).ok())?
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
 }
 
-fn encode_bucket(legs: &[Leg]) -> Vec<u8> {
+/// The number of legs, their columns, and then their addresses in 32 bits each. The track and the
+/// start of a leg are differences from the previous one. A leg over all pictures has no margins.
+fn encode_bucket(legs: &[Leg], picture_count: usize) -> Vec<u8> {
     let (mut previous_track, mut previous_start) = (TrackId(0), FixedPoint::default());
     let mut numbers = Vec::new();
-    let to_record = |leg: &Leg| {
-        let Leg { track, label, status_bits, first_index, step_count, ends: [start, end], error_m } =
-            *leg;
-        LegRecord {
-            track_step: track.0.wrapping_sub(std::mem::replace(&mut previous_track, track).0),
-            start_step: subtract_positions(start, std::mem::replace(&mut previous_start, start)),
-            displacement: subtract_positions(end, start),
-            label_code: encode_label(label, &mut numbers),
-            status_bits,
-            first_index,
-            step_count,
-            error_m,
-        }
+    let to_row = |leg: &Leg| -> [u64; COLUMN_COUNT] {
+        let [start, end] = leg.ends;
+        let [lat_step, lon_step] =
+            subtract_positions(start, mem::replace(&mut previous_start, start));
+        let [lat_change, lon_change] = subtract_positions(end, start);
+        let end_margin = picture_count as u64 - 1 - u64::from(*leg.get_indexes().end());
+        [
+            leg.track.0.wrapping_sub(mem::replace(&mut previous_track, leg.track).0),
+            lat_step,
+            lon_step,
+            lat_change,
+            lon_change,
+            encode_label(leg.label, &mut numbers).into(),
+            leg.status_bits.into(),
+            leg.first_index.into(),
+            end_margin,
+            leg.error_m.into(),
+        ]
     };
-    let bucket: Bucket = (legs.iter().map(to_record).collect(), numbers);
-    encode_part(&bucket)
+    let rows: Vec<_> = legs.iter().map(to_row).collect();
+    let mut writer = BitWriter::default();
+    writer.write_exp_golomb(rows.len() as u64);
+    for index in 0..COLUMN_COUNT {
+        write_column(&mut writer, &Vec::from_iter(rows.iter().map(|row| row[index])));
+    }
+    numbers.into_iter().for_each(|number| writer.write_bits(number.into(), u32::BITS));
+    append_checksum(writer.finish())
 }
 
 fn decode_bucket(bytes: &[u8], index: &mut SegmentIndex) -> Option<()> {
+    let reader = &mut BitReader::new(strip_checksum(bytes)?);
+    let leg_count = reader.read_integer("leg count").ok().filter(|&it| it <= MAX_LEG_COUNT)?;
+    let mut columns: [Vec<u64>; COLUMN_COUNT] = Default::default();
+    columns.iter_mut().try_for_each(|column| read_column(reader, leg_count, column)).ok()?;
+    let mut numbers = iter::from_fn(|| reader.read_bits(u32::BITS).ok().map(|it| it as u32));
     let (mut track, mut start) = (TrackId(0), FixedPoint::default());
-    let (records, numbers) = decode_part::<Bucket>(bytes)?;
-    let mut numbers = numbers.into_iter().map(u32::from_le_bytes);
-    for record in records {
-        let label = decode_label(record.label_code, &mut numbers)?;
-        let LegRecord { status_bits, first_index, step_count, error_m, .. } = record;
-        if first_index.checked_add(step_count)? as usize >= index.moments.len() {
-            return None;
-        }
-        track.0 = track.0.wrapping_add(record.track_step);
-        start = add_to_position(start, record.start_step);
-        let ends = [start, add_to_position(start, record.displacement)];
-        index.legs.push(Leg { track, label, status_bits, first_index, step_count, ends, error_m });
+    index.legs.reserve(leg_count);
+    for row in 0..leg_count {
+        let [track_step, lat_step, lon_step, lat_change, lon_change, rest @ ..] =
+            columns.each_ref().map(|column| column[row]);
+        let [label_code, status_bits, first_index, end_margin, error_m] = rest;
+        let last_index = (index.moments.len() as u64).checked_sub(end_margin)?.checked_sub(1)?;
+        track.0 = track.0.wrapping_add(track_step);
+        start = add_to_position(start, [lat_step, lon_step]);
+        index.legs.push(Leg {
+            track,
+            label: decode_label(label_code as u8, &mut numbers)?,
+            status_bits: status_bits as u8,
+            first_index: first_index as u32,
+            step_count: last_index.checked_sub(first_index)? as u32,
+            ends: [start, add_to_position(start, [lat_change, lon_change])],
+            error_m: error_m as u32,
+        });
     }
     Some(())
 }
@@ -157,16 +172,18 @@ pub fn encode_index(index: &SegmentIndex) -> Vec<u8> {
             buckets[second].push(*leg);
         }
     }
-    let buckets: Vec<_> = buckets.iter().map(|legs| encode_bucket(legs)).collect();
+    let buckets: Vec<_> =
+        buckets.iter().map(|legs| encode_bucket(legs, index.moments.len())).collect();
     let mut previous = SavedMoment { cycle: Cycle(0), time: 0 };
     let to_step = |&moment: &SavedMoment| {
-        let SavedMoment { cycle, time } = std::mem::replace(&mut previous, moment);
+        let SavedMoment { cycle, time } = mem::replace(&mut previous, moment);
         (moment.cycle.0.wrapping_sub(cycle.0), moment.time.wrapping_sub(time))
     };
-    let header = encode_part(&Header {
+    let header = postcard::to_stdvec(&Header {
         moment_steps: index.moments.iter().map(to_step).collect(),
         bucket_lengths: buckets.iter().map(|bytes| bytes.len() as u32).collect(),
     });
+    let header = append_checksum(header.expect("a Vec can always grow"));
     [&MAGIC[..], &(header.len() as u32).to_le_bytes(), &header, &buckets.concat()].concat()
 }
 
@@ -182,7 +199,8 @@ pub fn read_index(file: &File, selection: Selection) -> Option<SegmentIndex> {
     let prefix = read_range(0..PREFIX_LENGTH as u64)?;
     let header_length = u32::from_le_bytes(prefix.strip_prefix(&MAGIC)?.try_into().ok()?);
     let mut offset = PREFIX_LENGTH as u64 + u64::from(header_length);
-    let header: Header = decode_part(&read_range(PREFIX_LENGTH as u64..offset)?)?;
+    let header_bytes = read_range(PREFIX_LENGTH as u64..offset)?;
+    let header: Header = postcard::from_bytes(strip_checksum(&header_bytes)?).ok()?;
     let mut moment = SavedMoment { cycle: Cycle(0), time: 0 };
     let add_step = |&(cycle_step, time_step): &(u64, i64)| {
         moment.cycle.0 = moment.cycle.0.wrapping_add(cycle_step);
@@ -265,7 +283,7 @@ mod tests {
         fn a_bucket_with_a_valid_checksum_has_no_leg_outside_the_pictures(
             index in generate_index(), offset: prop::sample::Index, value: u8,
         ) {
-            let mut body = encode_bucket(&index.legs);
+            let mut body = encode_bucket(&index.legs, 4);
             body.truncate(body.len() - 4);
             let offset = offset.index(body.len());
             body[offset] = value;

@@ -2,16 +2,18 @@
 
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     Circle, Domain, Ecef, FixedPoint, GeoPoint, Track, TrackId, TransponderId, TransponderStatus,
 };
 
 /// No step of 10⁻⁵ degrees is longer, along a meridian or the equator.
 const MAX_STEP_M: f64 = 1.118;
+/// A leg with a larger error leaves too many crossings of a small circle undecided.
+const MIN_SPLIT_ERROR_M: u32 = 250;
+const MAX_PART_COUNT: usize = 8;
 
 /// What stays constant along a leg.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     pub addresses: [Option<TransponderId>; 2],
     pub domain: Domain,
@@ -60,8 +62,26 @@ impl Leg {
         self.first_index..=self.first_index + self.step_count
     }
 
-    /// `positions` are those of all its pictures.
-    pub fn fit_line(&mut self, positions: &[FixedPoint]) {
+    /// Appends one leg for `positions`, which are those of all its pictures, or one for each part
+    /// between their sharp turns.
+    pub fn append_parts(mut self, positions: &[FixedPoint], legs: &mut Vec<Self>) {
+        let turn_index = self.fit_line(positions);
+        if self.error_m < MIN_SPLIT_ERROR_M {
+            return legs.push(self);
+        }
+        let (leg_count, (before, after)) = (legs.len(), positions.split_at(turn_index));
+        self.append_parts(before, legs);
+        Self { first_index: self.first_index + turn_index as u32, ..self }
+            .append_parts(after, legs);
+        // Noise needs many parts, and they would gain little.
+        if legs.len() - leg_count > MAX_PART_COUNT {
+            legs.truncate(leg_count);
+            legs.push(self);
+        }
+    }
+
+    /// Returns the index in `positions` of the one that is furthest from the line.
+    fn fit_line(&mut self, positions: &[FixedPoint]) -> usize {
         self.ends = [positions[0], positions[positions.len() - 1]];
         self.step_count = positions.len() as u32 - 1;
         let min_lat_e5 = positions.iter().map(|it| it.lat_e5.unsigned_abs()).min().unwrap_or(0);
@@ -69,7 +89,10 @@ impl Leg {
         let errors_m = self.get_indexes().zip(positions).map(|(index, &position)| {
             bound_distance_m(position, self.interpolate_position(index), lon_scale)
         });
-        self.error_m = errors_m.fold(0.0, f64::max).ceil() as u32;
+        let (index, error_m) =
+            errors_m.enumerate().max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
+        self.error_m = error_m.ceil() as u32;
+        index
     }
 
     fn interpolate_position(&self, index: u32) -> FixedPoint {

@@ -33,6 +33,7 @@ mod tile;
 
 pub use self::{
     checksum::compute_picture_checksum,
+    column::{read_column, write_column},
     cursor::TrackCursor,
     decoder::{
         decode_log_entry, decode_picture, decode_picture_in_parallel, decode_picture_in_place,
