@@ -1138,6 +1138,9 @@ components:
           required: [state, leader, members, newest_saved_cycle, history_complete, waiting_for]
           properties:
             state: { type: string, enum: [recovering, follower, candidate, leader] }
+            is_only_checking:
+              type: boolean
+              description: It knows of no gap, and waits only for the check of its checksums after a start.
             member_faults:
               type: array
               description: What this replica sees wrong with the members.

@@ -29,7 +29,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sees a replica that is unreachable, slow or unable to write. Run trackmesh status."
       - alert: TrackmeshHistoryIncomplete
-        expr: max_over_time(trackmesh_history_complete[2m]) == 0
+        expr: max_over_time(trackmesh_history_complete[2m]) == 0 unless trackmesh_history_checking == 1
         for: 30m
         labels: { severity: warning }
         annotations:

@@ -49,6 +49,8 @@ tests:
       - { series: 'trackmesh_connected{job="trackmesh", instance="b"}', values: 1x6 0x200 }
       - { series: 'trackmesh_replica_faults{job="trackmesh", instance="b"}', values: 0x6 1x200 }
       - { series: 'trackmesh_history_complete{job="trackmesh", instance="b"}', values: 1x6 0x200 }
+      - { series: 'trackmesh_history_complete{job="trackmesh", instance="c"}', values: 0x206 }
+      - { series: 'trackmesh_history_checking{job="trackmesh", instance="c"}', values: 1x206 }
       - { series: 'trackmesh_epoch_conflict{job="trackmesh", instance="b"}', values: 0x6 1x200 }
       - { series: 'trackmesh_disk_full_days{job="trackmesh", instance="b"}', values: 8x6 6x200 }
       - { series: 'trackmesh_clock_offset_seconds{job="trackmesh", instance="b"}', values: 0x6 -2+0x200 }

@@ -114,6 +114,8 @@ impl Gauges<'_> {
         self.add_value("replica_recovering", "1 if the replica has no vote yet", is_recovering);
         let is_complete = replica.history_complete;
         self.add_value("history_complete", "1 if the archive has every saved cycle", is_complete);
+        let help = "1 while only the check of the archive's checksums is outstanding";
+        self.add_value("history_checking", help, replica.is_only_checking);
         let has_conflict = replica.epoch.conflicts_with.is_some();
         self.add_value("epoch_conflict", "1 if another epoch saves too", has_conflict);
         let days = replica.disk_full_in_days.unwrap_or(f64::INFINITY);

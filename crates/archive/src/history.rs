@@ -117,6 +117,7 @@ impl History {
         HistoryProgress {
             is_checking: !catalog.is_listed()
                 || catalog.unchecked.range(..log_index).next().is_some(),
+            is_listed: catalog.is_listed(),
             expired_gap: find_gaps(self.deletion_limit).get(gaps.len()).copied(),
             gaps,
         }

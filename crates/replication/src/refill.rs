@@ -93,7 +93,7 @@ impl Refill {
 
     /// Looks for gaps at once, after the log has skipped entries.
     pub fn recheck_history(&mut self, now: Instant) {
-        (self.progress.is_checking, self.due_at) = (true, now);
+        (self.progress.is_checking, self.progress.is_listed, self.due_at) = (true, false, now);
     }
 
     /// Suspends the timer while the disk does a step of maintenance, or stores a chunk.

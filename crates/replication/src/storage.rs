@@ -117,6 +117,8 @@ pub struct HistoryChunk {
 pub struct HistoryProgress {
     /// Further steps have work to do, and may find more gaps.
     pub is_checking: bool,
+    /// `gaps` covers all files, whose checksums may still be unchecked.
+    pub is_listed: bool,
     /// Newest first.
     pub gaps: Vec<HistoryGap>,
     /// The newest gap that counts as expired, although this replica would not delete its entries.

@@ -274,6 +274,9 @@ pub struct ReplicaStatus {
     pub partial_history: Option<PartialHistory>,
     /// What recovery is waiting for, in one sentence.
     pub waiting_for: Option<String>,
+    /// It works and knows of no gap, and waits only for the routine check of its checksums.
+    #[serde(default)]
+    pub is_only_checking: bool,
     /// At the present growth of the archive. `None` if the retention limit prevents it.
     pub disk_full_in_days: Option<f64>,
     /// What this replica sees wrong with the members. `None` from an earlier release.

@@ -12,6 +12,8 @@ use crate::{
     recovery::Obstacle, relation::Relation,
 };
 
+const CHECKSUM_WAIT: &str = "the check of the archive's checksums";
+
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let is_voter = self.consensus.is_voter() && self.is_running();
@@ -43,6 +45,7 @@ impl Replica {
             _ if is_partial && self.is_refill_exhausted() => Some(PartialHistory::Unrecoverable),
             _ => is_partial.then_some(PartialHistory::Temporary),
         };
+        let waiting_for = self.describe_wait(obstacle);
         ReplicaStatus {
             epoch: EpochStatus {
                 id: self.get_epoch(),
@@ -68,7 +71,9 @@ impl Replica {
             slow_links: self.list_slow_links(self.deadlines.tick),
             history_complete,
             partial_history,
-            waiting_for: self.describe_wait(obstacle),
+            is_only_checking: self.refill.progress.is_listed
+                && waiting_for.as_deref() == Some(CHECKSUM_WAIT),
+            waiting_for,
             disk_full_in_days: (self.retention.time_until_full)
                 .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
         }
@@ -149,7 +154,7 @@ impl Replica {
         } else if self.write_timer.speed == DiskSpeed::Slow {
             Some("a slow disk, whose writes take over 500 ms".to_owned())
         } else {
-            progress.is_checking.then(|| "the check of the archive's checksums".to_owned())
+            progress.is_checking.then(|| CHECKSUM_WAIT.to_owned())
         }
     }
 

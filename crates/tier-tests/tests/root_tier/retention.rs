@@ -361,3 +361,22 @@ fn a_pending_limit_is_confirmed_only_if_a_majority_has_stored_it() {
         assert_eq!(is_confirmed, read_only_count <= station_count / 2);
     }
 }
+
+#[test]
+fn a_restarted_replica_is_only_checking_unless_it_lacks_history() {
+    for is_disk_lost in [false, true] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        cluster.run_for(seconds(1800));
+        let index = cluster.list_followers()[0];
+        cluster.kill_station(index);
+        if is_disk_lost {
+            cluster.erase_disk(index);
+        }
+        cluster.restart_station(index);
+        let is_only_checking = |cluster: &Cluster| cluster.get_status(index).is_only_checking;
+        let elapsed = cluster.run_until(seconds(60), is_only_checking);
+        assert_eq!(elapsed.is_none(), is_disk_lost, "{}", cluster.describe_stations());
+        cluster.expect_convergence(&[index], seconds(60));
+        assert!(!is_only_checking(&cluster));
+    }
+}

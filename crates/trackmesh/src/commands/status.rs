@@ -184,7 +184,8 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
         alarms.push(format!("has a clock that is off by {:.0} ms", status.clock_offset_ms));
     }
     alarms.extend(status.feed_fault.map(|fault| format!("has a failed track feed: {fault}")));
-    match status.replica.as_ref().map(|replica| (&replica.waiting_for, replica.state)) {
+    let replica = status.replica.as_ref().filter(|replica| !replica.is_only_checking);
+    match replica.map(|replica| (&replica.waiting_for, replica.state)) {
         Some((Some(reason), _)) => alarms.push(format!("is waiting: {reason}")),
         Some((None, ReplicaState::Recovering)) => alarms.push("is recovering".to_owned()),
         _ => {}
@@ -357,7 +358,11 @@ fn describe_role(status: &NodeStatus) -> (String, String) {
         (Some(replica), _) => {
             let cycles = (replica.newest_saved_cycle)
                 .map_or("no cycles".to_owned(), |cycle| format!("cycles to {cycle}"));
-            let gaps = if replica.history_complete { "" } else { ", filling in history" };
+            let gaps = match (replica.history_complete, replica.is_only_checking) {
+                (true, _) => "",
+                (false, true) => ", checking checksums",
+                (false, false) => ", filling in history",
+            };
             let holdings = format!("epoch {}, {cycles}{gaps}", replica.epoch.id);
             (format!("root {:?}", replica.state).to_lowercase(), holdings)
         }
@@ -409,6 +414,24 @@ mod tests {
     use trackmesh_types::{Duty, FeedFault, NodeId, RadarCoverage};
 
     use super::*;
+
+    #[test]
+    fn the_check_of_the_checksums_after_a_start_raises_no_alarm() {
+        for is_only_checking in [false, true] {
+            let replica = serde_json::json!({
+                "state": "leader", "members": [1], "history_complete": false, "member_faults": [],
+                "waiting_for": "the check", "is_only_checking": is_only_checking,
+            });
+            let mut status: NodeStatus = serde_json::from_value(serde_json::json!({
+                "id": 1, "role": "root", "version": "", "cycle": 0, "clock_offset_ms": 0,
+                "local_track_count": 0, "neighbours": [], "heads": [], "counters": {}, "radars": [],
+                "replica": replica,
+            }))
+            .unwrap();
+            status.scope = Some(Scope::Global);
+            assert_eq!(list_node_alarms(&status).is_empty(), is_only_checking);
+        }
+    }
 
     #[test]
     fn each_fault_of_a_radar_raises_an_alarm_that_names_it() {
