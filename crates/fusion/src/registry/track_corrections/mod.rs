@@ -65,6 +65,11 @@ impl TrackCorrections {
                 }
                 record.state = CorrectionState::Active;
                 self.records.insert_record(record.into());
+            } else {
+                tracing::info!(
+                    record.id,
+                    "a correction has no effect, since its tracks have changed"
+                );
             }
         }
         store.fuse_changed_tracks();
@@ -102,7 +107,10 @@ impl TrackCorrections {
                 match follow_tracks(store, picture, record) {
                     Some(followed) if Arc::ptr_eq(&followed, record) => {}
                     Some(followed) => records.insert_record(followed),
-                    None => _ = records.remove_record(record.id),
+                    None => {
+                        tracing::info!(record.id, ?record.state, "a correction has lapsed");
+                        records.remove_record(record.id);
+                    }
                 }
             }
             picture.annotations.corrections = records.clone();
