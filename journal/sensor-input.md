@@ -106,3 +106,21 @@ connection through an outage was rejected: the next burst must be discarded eith
 | a fix that is over three scans plus `latency_s` old | ignored with `clock` `utc` or `gps`, or if its sender has fallen over 5 s behind while the targets have not. Otherwise a clock may be wrong: it is dated by its arrival, and a delay of up to 10 minutes widens `accuracy_m` |
 | a manual position (mode M, or GGA quality 7), as a `fallback` | used without a measured one, unless the last speed exceeds 1 m/s, or the last fix since its entry is over 100 m away. A water log counts, so a vessel that is moored in a current needs the set and drift in OSD, or `always` |
 | a manual speed | used if it is within 0.5 m/s of what the measured positions show |
+
+A line after such an outage was still dated by its arrival. The node now reads `TCP_INFO` when a probe's answer is due: a silence of
+over 1.2 s plus the round trip is an outage, and what arrives next may date from its start. An outage of under 1 s between two probes
+shows nothing, and Linux then retransmits within 1.4 s.
+
+## Guesses that passed as facts
+
+In each case two situations give the same input. Only the kept options were built.
+
+| input | rejected | kept |
+|---|---|---|
+| A stamp that fits the network time, on a node whose clock is up to 15 s ahead; a line after a TCP outage | The middle of both times: the age would be too low by half. `SourceState::Undated`: it applies only to stale data. | The state is taken back to the earliest time, as a coasting one is, and the measured latency rises to match. The position is exact if the data was current, the age is an upper bound, and the track stays fresh. |
+| The same, up to 10 minutes ahead | The earliest time: fusion predicts over 33 s at most, so a wrong node clock would make every track stale. | The warning `clock_in_doubt` in `radars`. |
+| BaseStation lines that are over 61 minutes behind from the first | Refusing them: that is every receiver on local time in the Americas. `is_inoperative`: such a fix moves no track. | One more flag of the fix, which gives `observation_age_s: null`. |
+| The first fix or heading after a start | A wide `accuracy_m`: a wrong fix has no bound. | The node reports only the track numbers, as before its first fix, until two successive values agree. That costs one interval between fixes. After a disagreement the positions so far are discarded, and the numbers kept. |
+| A number that continues beside its prediction after lost input | A new generation from a smaller distance on: the root merge resumes a lone track anyway. A new ID with `possibly`: every manoeuvre in an outage would lose a mark. | The warning `number_in_doubt` for 60 s, beyond twice the RMS error. It names the radar and not the track. Within that error, the sensor's own tracker could not tell either. |
+| A slow aircraft at a surface track of its site | A hint from the associator: it never scores this pair. | A pass in the idle half, only where a radar does not watch the air. |
+| A sender that starts as another stops | Handing over the sensor at once: a failed radar would be hidden by a new one. | No change. Each radar ID claims only its own coverage, which is true of a standby and of two sensors. |

@@ -33,18 +33,22 @@ export function findProblem(radar: RadarState, status?: RadarStatus): Problem | 
     const error = `${heading_deg.toFixed(1)}° and ${Math.hypot(...offset_m).toFixed(0)} m`;
     return { severity: "alarm", text: `misaligned by ${error}, corrected` };
   }
-  const text = status && describeBias(status);
+  const text = describeFeedFault(radar) ?? (status && describeBias(status));
   return text ? { severity: "warning", text } : undefined;
 }
 
 /** Returns why `radar` is not watching, or `undefined` if it is. */
 export function describeOutage(radar: RadarState): string | undefined {
-  const { never_heard, age_cycles, feed_ok, feed_fault_code } = radar;
+  const { never_heard, age_cycles, feed_ok } = radar;
   if (never_heard) return "never heard";
   if (!isHeard(radar)) return `silent ${formatDuration(age_cycles)}`;
   if (feed_ok) return undefined;
-  if (!feed_fault_code) return "feed failed";
-  return `feed failed: ${settings.value?.feed_faults[feed_fault_code] ?? `cause ${feed_fault_code}`}`;
+  const cause = describeFeedFault(radar);
+  return cause ? `feed failed: ${cause}` : "feed failed";
+}
+
+function describeFeedFault({ feed_fault_code: code }: RadarState): string | undefined {
+  return code ? (settings.value?.feed_faults[code] ?? `cause ${code}`) : undefined;
 }
 
 export function computeMeanLoad(heads: HeadStatus[]): number {

@@ -103,6 +103,7 @@ fn format_ais(
         altitude_m: None,
         interval_s: 1,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: false,
         is_altitude_geometric: false,
         distress: match is_in_distress(track) {

@@ -90,6 +90,7 @@ impl Harbour {
             altitude_m: None,
             interval_s: INTERVAL_S,
             is_inoperative: false,
+            is_age_unknown: false,
             is_on_ground: false,
             is_altitude_geometric: false,
             distress: None,

@@ -20,7 +20,8 @@ const SITE: [f64; 2] = [63.0, -4.5];
 
 pub fn create_chunk(control: u8, bytes: &[u8]) -> Chunk<'_> {
     let address = Some(([127, 0, 0, 1 + (control >> 4 & 1)], 1).into());
-    Chunk { address, bytes, is_backlog: control & 0x20 != 0 }
+    let max_delay_s = if control & 0x80 != 0 { 2.5 } else { 0.0 };
+    Chunk { address, bytes, is_backlog: control & 0x20 != 0, max_delay_s }
 }
 
 fn create_feed<D: Decoder + 'static>(

@@ -10,4 +10,6 @@ pub struct Chunk<'a> {
     pub bytes: &'a [u8],
     /// It has waited for an unknown time, in a pause of the process or an outage of the link.
     pub is_backlog: bool,
+    /// It was sent at most this long ago. It is 0 unless the link has just had a short outage.
+    pub max_delay_s: f64,
 }

@@ -33,7 +33,10 @@ pub struct TrackFeed {
     config: SensorConfig,
     /// One for each `Channel`, with whether its last chunk was backlog.
     decoders: [(Box<dyn Decoder>, bool); 2],
+    /// The `Chunk::max_delay_s` of the last chunk of `Channel::Tracks`.
+    max_delay_s: f64,
     own_ship: OwnShip,
+    has_reported_tracks: bool,
     senders: Senders,
     /// Never empty, and never shorter than before.
     sensors: Vec<Sensor>,
@@ -44,7 +47,9 @@ impl TrackFeed {
         Self {
             clock: Clock::default(),
             decoders: [(decoder, false), (Box::new(NmeaDecoder::new(&config)), false)],
+            max_delay_s: 0.0,
             own_ship: OwnShip::new(&config),
+            has_reported_tracks: false,
             senders: Senders::default(),
             sensors: vec![Sensor::new(config.clone())],
             config,
@@ -65,6 +70,9 @@ impl TrackFeed {
     ) -> Result<(), SensorError> {
         if !chunk.is_backlog {
             self.end_backlog(now, channel);
+        }
+        if channel == Channel::Tracks {
+            self.max_delay_s = chunk.max_delay_s;
         }
         let (decoder, is_in_backlog) = &mut self.decoders[channel as usize];
         let mut messages = Vec::new();
@@ -108,6 +116,17 @@ impl TrackFeed {
             sensor.take_output(now, Surroundings { clock, own_ship, senders, sensor_index })
         };
         self.sensors.iter_mut().enumerate().map(take_output).collect()
+    }
+
+    /// Like `take_outputs`, but the first tracks wait until the first fix and heading are confirmed.
+    pub fn take_confirmed_outputs(&mut self, now: UnixTime) -> Vec<SensorOutput> {
+        let mut outputs = self.take_outputs(now);
+        if !self.has_reported_tracks && self.own_ship.awaits_confirmation(now) {
+            outputs.iter_mut().for_each(SensorOutput::withhold_list);
+        }
+        let mut lists = outputs.iter().flat_map(|output| &output.list);
+        self.has_reported_tracks |= lists.any(|list| !list.tracks.is_empty());
+        outputs
     }
 
     /// The start of the last message of a backlog must not join the first live bytes.
@@ -165,6 +184,9 @@ impl TrackFeed {
         if let Content::Navigation { navigation, rank } = &message.content {
             let origin = Origin { sender: key, port: message.port, rank: *rank, arrival: now };
             self.own_ship.add_navigation(&self.clock, &self.config, origin, navigation);
+            if self.own_ship.take_wrong_start() && !self.has_reported_tracks {
+                self.sensors.iter_mut().for_each(|sensor| sensor.tracks.discard_positions());
+            }
         }
         let is_accepted = key.matches_name(self.config.sender.as_deref())
             && !matches!((key, self.config.source), (SenderKey::Asterix(own), Some(only)) if *own != only);
@@ -231,7 +253,14 @@ impl TrackFeed {
         }
         let (clock, own_ship, senders) = (&self.clock, &self.own_ship, &self.senders);
         let surroundings = Surroundings { clock, own_ship, senders, sensor_index: index };
-        self.sensors[index].apply_target(now, &key, content, is_nogo, surroundings)
+        self.sensors[index].apply_target(
+            now,
+            &key,
+            content,
+            is_nogo,
+            self.max_delay_s,
+            surroundings,
+        )
     }
 
     /// Gives `key` the first sensor whose sender has stopped, or with `may_add` a new one.

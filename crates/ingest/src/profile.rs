@@ -67,11 +67,15 @@ impl ProfileObserver {
         if track.time < self.gap_end && self.gap_end <= now {
             return;
         }
+        self.record_latency(now, now.seconds_since(track.time));
+    }
+
+    pub fn record_latency(&mut self, now: UnixTime, latency_s: f64) {
         if now.seconds_since(self.window_start).abs() > LATENCY_WINDOW_S {
             (self.window_start, self.latencies_s) = (now, [0.0, self.latencies_s[0]]);
             self.silences_s = [0.0, self.silences_s[0]];
         }
-        self.latencies_s[0] = self.latencies_s[0].max(now.seconds_since(track.time));
+        self.latencies_s[0] = self.latencies_s[0].max(latency_s);
     }
 
     /// Records that updates were discarded unread, so that the next interval of a track is no scan.

@@ -216,6 +216,7 @@ fn a_ship_is_unseen_only_10_s_after_the_first_scan_has_been_listed() {
         altitude_m: None,
         interval_s: 10,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: false,
         is_altitude_geometric: false,
         distress: None,

@@ -183,6 +183,7 @@ impl Transponders {
             altitude_m: state.altitude_m.map(|altitude_m| altitude_m.round() as i32),
             interval_s: if state.domain == Domain::Air { 1 } else { SHIP_PERIODS_S[0].1 as u8 },
             is_inoperative: false,
+            is_age_unknown: false,
             is_on_ground: false,
             is_altitude_geometric: false,
             distress: None,

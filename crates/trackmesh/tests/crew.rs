@@ -84,6 +84,7 @@ fn send_fix(port: u16, position_m: [f64; 2]) {
         altitude_m: None,
         interval_s: 10,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: false,
         is_altitude_geometric: false,
         distress: None,

@@ -121,10 +121,14 @@ pub enum FeedFault {
     SlowScan = 12,
     #[error("the sensor sends plots without tracks; connect the output of its tracker")]
     PlotsWithoutTracks = 13,
+    #[error("the data is as late as this node's clock is ahead, or current; set feed.sensor.clock")]
+    ClockInDoubt = 14,
+    #[error("input was lost, and a track may have passed to another target nearby")]
+    NumberInDoubt = 15,
 }
 
 impl FeedFault {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::NoData,
         Self::UndecodableData,
         Self::UnsupportedData,
@@ -138,11 +142,13 @@ impl FeedFault {
         Self::ClockAhead,
         Self::SlowScan,
         Self::PlotsWithoutTracks,
+        Self::ClockInDoubt,
+        Self::NumberInDoubt,
     ];
 
     /// Returns whether the sensor still watches its area.
     pub fn is_warning(self) -> bool {
-        self == Self::SlowScan
+        matches!(self, Self::SlowScan | Self::ClockInDoubt | Self::NumberInDoubt)
     }
 
     /// Never 0, which can stand for no fault.

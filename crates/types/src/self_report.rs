@@ -34,6 +34,8 @@ pub struct Fix {
     pub interval_s: u8,
     /// The positioning system has failed, so `position` is older than the message by an unknown time.
     pub is_inoperative: bool,
+    /// Its time stamp is in another time zone or on a wrong clock, or else it is hours older than dated.
+    pub is_age_unknown: bool,
     /// An aircraft states that it is on the ground, where no radar is expected to see it.
     pub is_on_ground: bool,
     /// `altitude_m` is from satellite navigation, and not from air pressure.

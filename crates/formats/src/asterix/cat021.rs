@@ -187,6 +187,7 @@ impl Cat021Edition {
             altitude_m: flight_level_m.or(height_m).map(|value_m| value_m.round() as i32),
             interval_s: period.map_or(DEFAULT_INTERVAL_S, |[half_s]| half_s.div_ceil(2).max(1)),
             is_inoperative: false,
+            is_age_unknown: false,
             is_on_ground: has_flag(descriptor, self.ground_flag),
             is_altitude_geometric: flight_level_m.is_none() && height_m.is_some(),
             distress: None,

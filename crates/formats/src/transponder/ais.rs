@@ -288,6 +288,7 @@ fn create_fix(
         altitude_m: None,
         interval_s,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: false,
         is_altitude_geometric: false,
         distress: None,

@@ -124,6 +124,7 @@ pub fn decode_base_station_line(line: &str) -> Result<Option<Transmission>, Tran
         altitude_m: altitude_ft.map(|feet| (feet * FOOT_M).round() as i32),
         interval_s: INTERVAL_S,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: fields.is_set(ON_GROUND)
             || fields.get_text(MESSAGE_TYPE) == SURFACE_POSITION_TYPE,
         is_altitude_geometric: fields.get_text(ALTITUDE_FT).ends_with('H'),

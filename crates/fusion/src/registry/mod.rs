@@ -49,6 +49,7 @@ mod restore;
 mod resumption;
 mod rows;
 mod saved_state;
+mod shared_sites;
 mod store;
 mod survey;
 mod suspected_duplicates;
@@ -287,6 +288,7 @@ impl Registry {
         self.survey.examine_tracks(&mut self.store, cycle);
         let selected = passes::select_doubtful_tracks(&self.store, &self.survey, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
+        shared_sites::link_slow_aircraft(&mut self.store, &self.survey, cycle);
         self.transponders.reassociate(&mut self.store, &mut self.survey, cycle);
         if self.has_backlog(cycle) {
             self.forming_cycle = self.forming_cycle.max(cycle);

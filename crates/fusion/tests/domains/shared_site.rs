@@ -55,6 +55,28 @@ fn a_slow_aircraft_hides_no_vessel_and_a_fast_one_has_one_track() {
 }
 
 #[test]
+fn a_slow_aircraft_is_linked_to_the_surface_track_at_its_position_and_to_no_other() {
+    for seed in SEEDS {
+        let boat = Target::new([0.0, 15e3], [8.0, 0.0]);
+        for (targets, is_linked) in [
+            (vec![boat, create_aircraft(15_020.0, 8.0)], true),
+            (vec![create_aircraft(15e3, 8.0)], true),
+            (vec![create_aircraft(15e3, 35.0)], true),
+            (vec![boat, create_aircraft(16e3, 8.0)], false),
+            (vec![boat, create_aircraft(15e3, -8.0)], false),
+        ] {
+            let mut sector = create_marine_sector(seed, targets);
+            sector.run_cycles(15);
+            for _ in 0..30 {
+                let tracks = sector.run_cycle().tracks;
+                let expected = Vec::from_iter(is_linked.then_some(tracks[0].id));
+                assert_eq!(tracks[1].possibly[..], expected, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
 fn one_ship_of_both_sensors_has_one_track_and_two_ships_of_one_each_have_two() {
     for seed in SEEDS {
         let ships = [20e3, 20_350.0].map(|north_m| Target::new([0.0, north_m], [0.0; 2]));

@@ -16,6 +16,7 @@ impl Harbour {
             altitude_m: is_aircraft.then_some(150),
             interval_s,
             is_inoperative: false,
+            is_age_unknown: false,
             is_on_ground: false,
             is_altitude_geometric: false,
             distress: None,
@@ -407,6 +408,21 @@ fn a_slow_helicopter_stays_an_air_track_and_names_the_surface_track_at_its_posit
             assert!(seconds < 22 || domains == [Domain::Air, Domain::Surface], "seed {seed}");
         }
         assert_eq!(*harbour.get_track_of(HELICOPTER).possibly, [harbour.picture.tracks[1].id]);
+    }
+}
+
+#[test]
+fn a_fix_of_unknown_age_gives_a_current_track_without_an_observation_age() {
+    let mut harbour = Harbour::new(1, &[Target::new([0.0, 1000.0], [5.0, 0.0])], 0);
+    harbour.set_visible(false);
+    for is_age_unknown in [true, false, true] {
+        for _ in 0..15 {
+            harbour.add_message(0, |it| it.fix = it.fix.map(|fix| Fix { is_age_unknown, ..fix }));
+            harbour.run_cycles(1);
+        }
+        let [track] = &harbour.picture.tracks[..] else { panic!("expected one track") };
+        assert!(!track.is_stale());
+        assert_eq!(track.find_known_observation_age_s().is_none(), is_age_unknown);
     }
 }
 

@@ -6,7 +6,7 @@ use trackmesh_formats::nmea::Navigation;
 use trackmesh_types::UnixTime;
 
 use super::{
-    lag::{Clock, DatedTime, MAX_DRIFT_RATE, Stamp, TimeBase},
+    lag::{Clock, DatedTime, MAX_DELAY_S, MAX_DRIFT_RATE, Stamp, TimeBase},
     targets::apply_lag,
 };
 use crate::{config::SensorConfig, message::SenderKey};
@@ -17,8 +17,6 @@ const MAX_REPETITION_S: f64 = 1.5;
 /// A target's time stamp confirms the clock of this node for this long.
 const CONFIRMATION_TIMEOUT_S: f64 = 30.0;
 const MAX_LAG_GROWTH_S: f64 = 5.0;
-/// No queue holds a fix for longer, so a larger constant lag is an error of a clock.
-const MAX_DELAY_S: f64 = 600.0;
 
 /// What the fixes of one sender have shown so far.
 #[derive(Clone, Copy, Default)]
@@ -111,6 +109,6 @@ impl FixClock {
         };
         // The fix is that late, or it is new and the network time is wrong.
         let doubt_s = if (0.0..=MAX_DELAY_S).contains(&delay_s) { delay_s } else { 0.0 };
-        (!is_delayed).then_some(DatedTime { time: now, sigma_s: doubt_s / 2.0 })
+        (!is_delayed).then_some(DatedTime::with_alternative(now, -doubt_s))
     }
 }

@@ -7,6 +7,8 @@ use trackmesh_types::{Now, SECONDS_PER_DAY, UnixTime};
 const MIN_STEP_S: f64 = 0.02;
 /// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
 pub(crate) const MAX_LEAD_S: f64 = 1.0;
+/// No queue holds input for longer, so a larger constant lag is an error of a clock.
+pub(super) const MAX_DELAY_S: f64 = 600.0;
 /// The leap seconds since 1980, of which the last was in 2016.
 const GPS_LEAD_S: f64 = 18.0;
 /// The rate at which two free-running clocks can drift apart.
@@ -41,11 +43,20 @@ pub(crate) struct DatedTime {
     pub time: UnixTime,
     /// The standard deviation of `time`, if the clock of its time stamp is in doubt.
     pub sigma_s: f64,
+    /// How long before `time` the earliest possible time is.
+    pub max_delay_s: f64,
+}
+
+impl DatedTime {
+    /// Returns `time`, for input that is of that time or of one `offset_s` later.
+    pub fn with_alternative(time: UnixTime, offset_s: f64) -> Self {
+        Self { time, sigma_s: offset_s.abs() / 2.0, max_delay_s: (-offset_s).max(0.0) }
+    }
 }
 
 impl From<UnixTime> for DatedTime {
     fn from(time: UnixTime) -> Self {
-        Self { time, sigma_s: 0.0 }
+        Self::with_alternative(time, 0.0)
     }
 }
 

@@ -63,6 +63,11 @@ impl ReportClock {
         Some(age_s.max(0.0))
     }
 
+    /// Returns whether the part of the last lag that was taken for a time zone may be a delay.
+    pub fn may_hide_delay(&self) -> bool {
+        self.local.is_some_and(|local| local.offset_s.is_some_and(|offset_s| offset_s > 0.0))
+    }
+
     /// A lag that can be a delay counts as one. Any other includes a time zone or an error of the
     /// receiver's clock, which the least delayed line shows.
     fn remove_zone_offset(&mut self, now: UnixTime, stamp: UnixTime, lag_s: f64) -> Option<f64> {

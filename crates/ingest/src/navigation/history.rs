@@ -48,6 +48,19 @@ fn measure_distance<const N: usize>(first: [f64; N], second: [f64; N]) -> f64 {
     first.iter().zip(second).map(|(a, b)| (a - b).powi(2)).sum::<f64>().sqrt()
 }
 
+/// Whether other values agree with the first one of a history.
+#[derive(Clone, Copy)]
+enum Start {
+    Empty,
+    Unconfirmed {
+        arrival: UnixTime,
+        is_contradicted: bool,
+    },
+    Confirmed,
+    /// Two successive values agree, after two that did not.
+    Wrong,
+}
+
 /// Where a value comes from. A sender with a higher `rank` displaces one with a lower.
 #[derive(Clone, Copy)]
 pub struct Origin<'a> {
@@ -86,6 +99,7 @@ impl Selection {
 
 pub struct History<const N: usize> {
     limits: Limits,
+    start: Start,
     step: Option<Step<N>>,
     selection: Option<Selection>,
     /// Sorted by time.
@@ -98,6 +112,7 @@ impl<const N: usize> History<N> {
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
+            start: Start::Empty,
             step: None,
             selection: None,
             samples: VecDeque::new(),
@@ -116,7 +131,7 @@ impl<const N: usize> History<N> {
                 || (is_silent && (rank, sender) != (selection.rank, &selection.sender))
         };
         if self.selection.take_if(is_replaced).is_some() {
-            *self = Self::new(self.limits);
+            *self = Self { start: self.start, ..Self::new(self.limits) };
         }
         let selection = self.selection.get_or_insert_with(|| Selection {
             sender: sender.clone(),
@@ -130,6 +145,7 @@ impl<const N: usize> History<N> {
         }
         self.last_values.push_front(value);
         self.last_values.truncate(ALTERNATION_LENGTH);
+        self.update_start(arrival, time, value);
         if !self.accept_step(time, value) {
             return false;
         }
@@ -143,9 +159,56 @@ impl<const N: usize> History<N> {
         true
     }
 
+    /// Returns whether `value` is near `sample`, or near its prediction at the last rate.
+    fn is_consistent(&self, sample: (UnixTime, [f64; N]), time: UnixTime, value: [f64; N]) -> bool {
+        let Limits { tolerance, max_rate_change, .. } = self.limits;
+        let elapsed_s = time.seconds_since(sample.0);
+        [[0.0; N]].into_iter().chain(self.compute_median_rate(1)).any(|rate| {
+            let expected = std::array::from_fn(|index| sample.1[index] + rate[index] * elapsed_s);
+            measure_distance(expected, value) <= 2.0 * tolerance + max_rate_change * elapsed_s.abs()
+        })
+    }
+
+    /// Call it with each value, before that is added.
+    fn update_start(&mut self, now: UnixTime, time: UnixTime, value: [f64; N]) {
+        let is_consistent =
+            self.get_newest_sample().is_none_or(|newest| self.is_consistent(newest, time, value));
+        self.start = match self.start {
+            Start::Empty => Start::Unconfirmed { arrival: now, is_contradicted: false },
+            Start::Unconfirmed { arrival, .. } if !is_consistent => {
+                Start::Unconfirmed { arrival, is_contradicted: true }
+            }
+            Start::Unconfirmed { arrival, is_contradicted }
+                if now.seconds_since(arrival) >= STEP_REPETITION_S =>
+            {
+                if is_contradicted {
+                    Start::Wrong
+                } else {
+                    Start::Confirmed
+                }
+            }
+            start => start,
+        };
+    }
+
+    /// A first value that no other has followed is too old for a target after `MAX_PREDICTION_S`.
+    pub fn awaits_confirmation(&self, now: UnixTime) -> bool {
+        let is_recent = |it: &Selection| now.seconds_since(it.last_arrival) <= MAX_PREDICTION_S;
+        matches!(self.start, Start::Unconfirmed { .. })
+            && self.selection.as_ref().is_some_and(is_recent)
+    }
+
+    pub fn take_wrong_start(&mut self) -> bool {
+        let is_wrong = matches!(self.start, Start::Wrong);
+        if is_wrong {
+            self.start = Start::Confirmed;
+        }
+        is_wrong
+    }
+
     /// Returns whether `value` continues the samples, or confirms a step, which removes them.
     fn accept_step(&mut self, time: UnixTime, value: [f64; N]) -> bool {
-        let Limits { tolerance, max_rate, max_rate_change } = self.limits;
+        let Limits { tolerance, max_rate, .. } = self.limits;
         let is_reachable = |earlier: [f64; N], elapsed_s: f64, rate: f64| {
             measure_distance(earlier, value) <= 2.0 * tolerance + rate * elapsed_s.abs()
         };
@@ -154,11 +217,7 @@ impl<const N: usize> History<N> {
         let elapsed_s = time.seconds_since(newest_time);
         let is_continuous =
             match self.compute_median_rate(1).filter(|_| elapsed_s <= MAX_PREDICTION_S) {
-                Some(rate) => {
-                    [newest, std::array::from_fn(|index| newest[index] + rate[index] * elapsed_s)]
-                        .into_iter()
-                        .any(|expected| is_reachable(expected, elapsed_s, max_rate_change))
-                }
+                Some(_) => self.is_consistent((newest_time, newest), time, value),
                 None => is_reachable(newest, elapsed_s, max_rate),
             };
         if is_continuous {

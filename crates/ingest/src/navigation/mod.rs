@@ -131,6 +131,18 @@ impl OwnShip {
         self.headings_deg.add_value(origin, origin.arrival, [unwrapped_deg]);
     }
 
+    /// Returns whether a first position or heading is in use that no other has confirmed.
+    pub fn awaits_confirmation(&self, now: UnixTime) -> bool {
+        (self.fixed_position.is_none() && self.positions_m.awaits_confirmation(now))
+            || (self.fixed_heading_deg.is_none() && self.headings_deg.awaits_confirmation(now))
+    }
+
+    /// Returns whether such a value has proved wrong since the last call.
+    pub fn take_wrong_start(&mut self) -> bool {
+        (self.fixed_position.is_none() & self.positions_m.take_wrong_start())
+            | (self.fixed_heading_deg.is_none() & self.headings_deg.take_wrong_start())
+    }
+
     /// Returns whether the position or the heading is unknown because two senders disagree.
     pub fn is_ambiguous(&self) -> bool {
         self.positions_m.is_ambiguous() || self.headings_deg.is_ambiguous()

@@ -55,7 +55,7 @@ pub fn locate_target(
     surroundings: Surroundings<'_>,
     sender: &SenderKey,
     observation: &Observation,
-    DatedTime { time, sigma_s }: DatedTime,
+    DatedTime { time, sigma_s, .. }: DatedTime,
     age_s: f64,
     velocities: &mut VelocityEstimator,
 ) -> Result<Option<LocalTrack>, SensorError> {

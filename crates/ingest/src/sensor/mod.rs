@@ -35,6 +35,17 @@ pub struct SensorOutput {
     pub descriptions: Vec<TrackDescription>,
 }
 
+impl SensorOutput {
+    pub(crate) fn withhold_list(&mut self) {
+        let Some(list) = self.list.take() else { return };
+        self.unlocated_numbers = list.unobserved_numbers;
+        self.unlocated_numbers.extend(list.tracks.iter().map(|track| track.number));
+        self.unlocated_numbers.sort_unstable();
+        self.unlocated_numbers.dedup();
+        self.fault = self.fault.filter(|it| !it.is_warning()).or(Some(FeedFault::NoOwnPosition));
+    }
+}
+
 pub struct Sensor {
     config: SensorConfig,
     pub tracks: TrackTable,
@@ -63,6 +74,7 @@ impl Sensor {
         sender: &SenderKey,
         content: Content,
         is_nogo: bool,
+        max_delay_s: f64,
         surroundings: Surroundings<'_>,
     ) -> Result<(), SensorError> {
         let (number, result) = match content {
@@ -71,7 +83,13 @@ impl Sensor {
                     (observation.number, matches!(observation.age, PlotAge::Current(_)));
                 let result = match is_nogo || (!is_current && self.tracks.has_track(number)) {
                     true => Ok(()),
-                    false => match self.add_observation(now, sender, &observation, surroundings) {
+                    false => match self.add_observation(
+                        now,
+                        sender,
+                        &observation,
+                        max_delay_s,
+                        surroundings,
+                    ) {
                         Ok(()) => return Ok(()),
                         Err(error) => {
                             if is_current {
@@ -105,14 +123,25 @@ impl Sensor {
         now: UnixTime,
         sender: &SenderKey,
         observation: &Observation,
+        max_delay_s: f64,
         surroundings: Surroundings<'_>,
     ) -> Result<(), SensorError> {
         let number = observation.number;
-        let time =
-            self.clock.date_state(surroundings.clock, &self.config, now, observation.time_of_day_s);
+        let time = self.clock.date_state(
+            surroundings.clock,
+            &self.config,
+            now,
+            observation.time_of_day_s,
+            max_delay_s,
+        );
         let time = time.map_err(|lag_s| SensorError::Time { number, offset_s: -lag_s })?;
         // A track that coasts when it is first heard, as after a restart, is listed as coasting.
         let age_s = match observation.age {
+            // The earliest possible time gives an upper bound on the age, and the track stays current.
+            PlotAge::Current(age_s) if time.max_delay_s > 0.0 => {
+                self.observer.record_latency(now, now.seconds_since(time.time) + time.max_delay_s);
+                age_s + time.max_delay_s
+            }
             PlotAge::Current(age_s) => age_s,
             PlotAge::Coasting(age_s) | PlotAge::AtLeast(age_s) => {
                 age_s.max(self.build_profile().compute_coasting_age_s() + MAX_LEAD_S)
@@ -216,6 +245,8 @@ impl Sensor {
                 // A node without a sensor expects no data.
                 .filter(|_| profile.domains.contains(Domain::Unknown))
                 .or(position.is_none().then_some(FeedFault::NoOwnPosition))
+                .or(self.clock.is_in_doubt.then_some(FeedFault::ClockInDoubt))
+                .or(self.tracks.has_doubtful_number(now).then_some(FeedFault::NumberInDoubt))
                 .or(is_scan_slow.then_some(FeedFault::SlowScan)),
             descriptions: self.tracks.list_descriptions(now),
         }

@@ -10,6 +10,8 @@ const SPEED_MARGIN_MPS: f64 = 5.0;
 const MAX_OVERHEAD_RANGE_M: f64 = 15_000.0;
 /// After lost lists, the reach of an aircraft soon covers the whole sensor.
 const MAX_GAP_DISTANCE_M: f64 = 3000.0;
+/// 98% of the errors of a position are within this many times their root mean square.
+const NOISE_FACTOR: f64 = 2.0;
 const RANGE_TOLERANCE_M: f64 = 300.0;
 const ALTITUDE_MARGIN_M: f64 = 300.0;
 const MAX_CLIMB_RATE_MPS: f64 = 15.0;
@@ -39,8 +41,7 @@ pub fn measure_continuation_m(
         Evidence::ListedAcrossGap => (300.0, 6.0),
         Evidence::NoEnd | Evidence::LostInput => (100.0, 5.0),
     };
-    let [first, second] = [previous, next].map(|track| track.position_covariance);
-    let error_m = margin_m + sigma_count * (first.xx + first.yy + second.xx + second.yy).sqrt();
+    let error_m = margin_m + sigma_count * compute_rms_error_m(previous, next);
     let elapsed_s = next.time.seconds_since(previous.time).abs();
     let speed_mps = compute_length(previous.velocity_mps).max(compute_length(next.velocity_mps));
     let reach_m = error_m + (speed_mps + SPEED_MARGIN_MPS) * elapsed_s;
@@ -66,6 +67,16 @@ pub fn measure_continuation_m(
     let is_next_scan = evidence == Evidence::Listed || elapsed_s <= MAX_SCAN_INTERVAL_S;
     (is_within_gate || (is_next_scan && is_overhead_pass(sensor?, [previous, next], reach_m)))
         .then_some(distance_m)
+}
+
+/// Returns whether the noise of both updates explains the `distance_m` of a continuation.
+pub fn is_within_noise(previous: &LocalTrack, next: &LocalTrack, distance_m: f64) -> bool {
+    distance_m <= NOISE_FACTOR * compute_rms_error_m(previous, next)
+}
+
+fn compute_rms_error_m(previous: &LocalTrack, next: &LocalTrack) -> f64 {
+    let [first, second] = [previous, next].map(|track| track.position_covariance);
+    (first.xx + first.yy + second.xx + second.yy).sqrt()
 }
 
 /// Returns whether a track has kept its range. Each update has the position of its sensor.

@@ -10,7 +10,7 @@ use trackmesh_types::{
 };
 
 use super::{
-    continuity::{Evidence, measure_continuation_m},
+    continuity::{Evidence, is_within_noise, measure_continuation_m},
     description::StatedDescription,
     velocity::VelocityEstimator,
 };
@@ -22,6 +22,8 @@ const MAX_TARGETS_PER_NUMBER: usize = 4;
 const MAX_TRACK_COUNT_FOR_SPARES: usize = 60_000;
 /// After this many stated heights, an update without one is no reason to doubt an aircraft.
 const MIN_AIR_UPDATE_COUNT: u8 = 2;
+/// The picture states for this long that a number may have passed to another target.
+const NUMBER_DOUBT_S: f64 = 60.0;
 
 /// The sender's number, and the number in the list. They are equal unless that is in use.
 type EntryKey = (u16, TrackNumber);
@@ -34,6 +36,8 @@ pub(super) struct Entry {
     /// senders that cannot be told apart share it, in which case this track is updated again.
     is_displaced: bool,
     has_lost_input: bool,
+    /// When it last continued after lost input with a manoeuvre, which may be another target.
+    doubt_time: Option<UnixTime>,
     /// The sender has mentioned it without an observation since the last one.
     pub is_held: bool,
     is_time_known: bool,
@@ -120,6 +124,12 @@ impl TrackTable {
             }
         };
         let entry = self.entries.get_mut(&key)?;
+        if entry.has_lost_input
+            && nearest
+                .is_some_and(|(distance_m, _)| !is_within_noise(&entry.track, &track, distance_m))
+        {
+            entry.doubt_time = Some(now);
+        }
         (entry.last_message_time, entry.is_displaced) = (now, false);
         (entry.has_lost_input, entry.is_held) = (false, false);
         if !update.is_domain_stated && entry.air_update_count >= MIN_AIR_UPDATE_COUNT {
@@ -177,6 +187,12 @@ impl TrackTable {
         self.entries.len()
     }
 
+    /// Returns whether a number may lately have passed to another target, without a new generation.
+    pub fn has_doubtful_number(&self, now: UnixTime) -> bool {
+        let mut times = self.entries.values().filter_map(|entry| entry.doubt_time);
+        times.any(|time| now.seconds_since(time) <= NUMBER_DOUBT_S)
+    }
+
     pub fn has_track(&self, number: u16) -> bool {
         self.entries.range(get_key_range(number)).any(|(_, entry)| !entry.is_displaced)
     }
@@ -199,6 +215,14 @@ impl TrackTable {
         self.unlocated_numbers.clear();
         self.velocities = VelocityEstimator::default();
         self.remove_entries(|_, _| true);
+    }
+
+    /// Keeps the numbers of all tracks, as if they had had no observation.
+    pub fn discard_positions(&mut self) {
+        let entries = std::mem::take(&mut self.entries).into_iter();
+        self.unlocated_numbers.extend(entries.map(|(key, entry)| (key.0, entry.last_message_time)));
+        self.used_numbers.clear();
+        self.velocities = VelocityEstimator::default();
     }
 
     /// Ends the tracks that have timed out, and returns the others, sorted by number.
@@ -292,6 +316,7 @@ impl TrackTable {
             last_message_time: now,
             is_displaced: false,
             has_lost_input: false,
+            doubt_time: None,
             is_held: false,
             is_time_known: true,
             air_update_count: 0,

@@ -155,19 +155,23 @@ impl TransponderInput {
         &mut self,
         now: UnixTime,
         chunk: Chunk<'_>,
-        transmission: Transmission,
+        mut transmission: Transmission,
     ) -> Result<(), ReceiverError> {
         if self.receiver_clocks.len() > MAX_RECEIVER_COUNT {
             self.receiver_clocks.clear();
         }
         let stated_age_s = transmission.stamp.and_then(|stamp| {
             let receiver = self.receiver_clocks.entry(chunk.address.map(|a| a.ip())).or_default();
-            receiver.measure_age_s(&self.clock, now, stamp, self.time_base)
+            let age_s = receiver.measure_age_s(&self.clock, now, stamp, self.time_base);
+            if let Some(fix) = &mut transmission.fix {
+                fix.is_age_unknown = receiver.may_hide_delay();
+            }
+            age_s
         });
         let is_undated = chunk.is_backlog && stated_age_s.is_none();
         let time = match self.last_live_time.filter(|_| is_undated) {
             Some(earliest_time) => earliest_time,
-            None => now.add_seconds(-stated_age_s.unwrap_or(0.0)),
+            None => now.add_seconds(-stated_age_s.unwrap_or(chunk.max_delay_s)),
         };
         let (id, statement) = (transmission.id, transmission.distress);
         let mut report = self.memory.build_report(now, time, transmission);

@@ -196,3 +196,45 @@ fn a_fix_that_is_delayed_from_the_start_is_refused_or_widens_the_error() {
     assert!(3.0 * measure_north_sigma_m(0.0) > 60.0 * 10.0 * KNOT_MPS);
     assert_eq!(measure_north_sigma_m(60.0).round(), 25.0, "the network time shows a new fix");
 }
+
+/// The node's clock is ahead. The tracker is on UTC, or shares that clock and is later by as much.
+#[test]
+fn data_that_may_be_late_on_a_shared_clock_has_its_larger_age_or_a_warning() {
+    for (error_s, latency_s) in [(6.0, 3.0), (12.0, 0.0), (30.0, 0.0)] {
+        for tracker_error_s in [0.0, error_s] {
+            let (mut sensor, now_s) =
+                (create_fixed_sensor(), error_s + latency_s + tracker_error_s);
+            sensor.feed.clock.error_s = error_s;
+            let datagram = build_datagram(1, tracker_error_s, CONFIRMED);
+            sensor.add_asterix_datagram(get_time(now_s), &datagram).unwrap();
+            let output = sensor.take_output(get_time(now_s));
+            let list = output.list.unwrap();
+            let age_s = list.time.seconds_since(list.tracks[0].time);
+            let expected = match error_s > 15.0 {
+                true => (latency_s, Some(FeedFault::ClockInDoubt)),
+                false => (latency_s + error_s, None),
+            };
+            assert_eq!((age_s, output.fault), expected, "error_s={error_s}");
+            assert!(age_s < list.profile.compute_coasting_age_s(), "the track is stale");
+        }
+    }
+}
+
+/// The line is current, or the retransmission of one that is 2.8 s old.
+#[test]
+fn a_target_without_a_stamp_has_the_largest_age_that_a_link_outage_allows() {
+    let mut sensor = create_fixed_sensor();
+    let bytes = &build_line("RATTM,7,3,90,T,20,0,T,,,N,,T");
+    let chunk =
+        trackmesh_ingest::Chunk { address: None, bytes, is_backlog: false, max_delay_s: 2.8 };
+    sensor.add_chunk(get_time(10.0), chunk).unwrap();
+    let list = sensor.take_list(get_time(11.9)).unwrap();
+    let track = list.tracks[0];
+    assert_eq!(track.time, get_time(7.2));
+    assert!(list.time.seconds_since(track.time) < list.profile.compute_coasting_age_s());
+    let mut punctual = create_fixed_sensor();
+    add_bytes(&mut punctual, 10.0, "127.0.0.1:1", bytes).unwrap();
+    let added_m2 =
+        track.position_covariance.yy - list_tracks(&mut punctual, 10.0)[0].position_covariance.yy;
+    assert!(3.0 * added_m2.sqrt() > 2.8 * 20.0 * KNOT_MPS, "{added_m2} m²");
+}

@@ -137,7 +137,10 @@ fn apply_step(sensor: &mut Sensor, seconds: &mut f64, step: Step) {
         Step::Target { sender, number, range_km, status, is_backlog } => {
             let bytes = &build_line(&format!("RATTM,{number},{range_km},90,T,0,0,T,,,K,,{status}"));
             let address = Some(([127, 0, 0, sender], 1).into());
-            let _ = sensor.add_chunk(get_time(*seconds), Chunk { address, bytes, is_backlog });
+            let _ = sensor.add_chunk(
+                get_time(*seconds),
+                Chunk { address, bytes, is_backlog, max_delay_s: 0.0 },
+            );
         }
         Step::Record { sic, status, stamp_offset_s } => {
             let datagram = build_datagram(sic, *seconds + stamp_offset_s, &status);

@@ -161,3 +161,35 @@ fn a_backlog_gives_its_stamped_fixes_and_its_distress_signals() {
         [None, Some(20.0), Some(30.5)]
     );
 }
+
+/// Each line is live in a zone west of Greenwich or on a slow clock, or it is as old as it states.
+#[test]
+fn a_lag_that_is_taken_for_a_time_zone_leaves_the_age_unknown_unless_a_clock_is_declared() {
+    for (base, offset_s, is_age_unknown) in [
+        (TimeBase::Unknown, -7200, true),
+        (TimeBase::Unknown, -12_345, true),
+        (TimeBase::Unknown, -60, false),
+        (TimeBase::Unknown, 7200, false),
+        (TimeBase::Arrival, -7200, false),
+    ] {
+        let mut receiver = Receiver::new(BaseStation, base);
+        for seconds in 0..3 {
+            let reports =
+                receiver.add_text(seconds as f64, &build_aircraft_line(seconds + offset_s)).0;
+            assert_eq!(
+                reports[0].fix.unwrap().is_age_unknown,
+                is_age_unknown,
+                "{base:?}, {offset_s} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_a_line_without_a_stamp_is_dated_at_the_start_of_a_short_outage() {
+    let mut receiver = Receiver::new(Ais, TimeBase::Unknown);
+    receiver.max_delay_s = 2.5;
+    let ages_s = [POSITION.to_owned(), build_tagged_line(0)]
+        .map(|it| measure_age_s(&mut receiver, 0.5, &it));
+    assert_eq!(ages_s, [Some(2.5), Some(0.0)]);
+}

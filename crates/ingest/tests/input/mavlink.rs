@@ -54,7 +54,12 @@ fn each_valid_position_frame_is_read_once_wherever_the_stream_is_cut() {
 fn create_drone(settings: Value, frames: &[&str]) -> Sensor {
     let mut sensor = create_sensor(settings);
     sensor.feed.set_navigation_decoder(Box::<MavlinkDecoder>::default());
-    let chunk = Chunk { address: None, bytes: &decode_hex(&frames.concat()), is_backlog: false };
+    let chunk = Chunk {
+        address: None,
+        bytes: &decode_hex(&frames.concat()),
+        is_backlog: false,
+        max_delay_s: 0.0,
+    };
     sensor.feed.add_chunk(get_time(1.0), Channel::Navigation, chunk).unwrap();
     let _ = add_sentences(&mut sensor, 1.0, &["RATTM,7,1,0,R,0,0,R,,,K,,T"]);
     sensor

@@ -221,7 +221,10 @@ fn cat010_gives_a_surface_track_and_its_status() {
 
 pub fn decode_cat021(format: TransponderFormat, bytes: &[u8]) -> Vec<SelfReport> {
     let mut input = TransponderInput::new(format, TimeBase::Unknown);
-    let _ = input.add_chunk(get_time(1.0), Chunk { address: None, bytes, is_backlog: false });
+    let _ = input.add_chunk(
+        get_time(1.0),
+        Chunk { address: None, bytes, is_backlog: false, max_delay_s: 0.0 },
+    );
     input.take_reports()
 }
 

@@ -192,3 +192,44 @@ fn a_wrong_fix_among_rare_ones_is_ignored() {
     let position = sensor.take_list(get_time(10.2)).unwrap().sensor_position;
     assert!(position.to_ecef().distance_m(SITE.to_ecef()) < 1.0, "{position:?}");
 }
+
+/// Sends `first` and then the true fix and heading, each with a target. Returns the error of the
+/// target's position in each second, or `None` if only its number is reported.
+fn list_errors_after_start_m(first: [&str; 2]) -> Vec<Option<i64>> {
+    let mut sensor = create_sensor(json!({}));
+    let measure_error_m = |seconds: u8| {
+        let [fix, heading] = if seconds == 0 { first } else { TRUE_START };
+        let _ = add_sentences(
+            &mut sensor,
+            seconds.into(),
+            &[fix, heading, "RATTM,7,3,0,R,0,0,T,,,K,,T"],
+        );
+        let output = sensor.feed.take_confirmed_outputs(get_time(seconds.into())).remove(0);
+        let Some(list) = output.list else {
+            assert!(output.unlocated_numbers.contains(&7));
+            assert!(output.fault.is_some_and(|fault| !fault.is_warning()));
+            return None;
+        };
+        let [track] = list.tracks[..] else { panic!("{:?} at {seconds} s", list.tracks) };
+        assert_eq!((track.number, track.generation), (7, 0));
+        let [east_m, north_m] =
+            trackmesh_types::LocalPlane::new(SITE).project(track.position.to_ecef());
+        Some(east_m.hypot(north_m - 3000.0).round() as i64)
+    };
+    (0..8).map(measure_error_m).collect()
+}
+
+const TRUE_START: [&str; 2] = ["GPGLL,6300.0,N,00430.0,W,,A", "HEHDT,0,T"];
+
+#[test]
+fn no_target_is_reported_with_a_first_fix_or_heading_until_another_confirms_it() {
+    for (first, withheld_count) in [
+        (TRUE_START, 1),
+        (["GPGLL,6310.0,N,00430.0,W,,A", TRUE_START[1]], 5),
+        (["GPGLL,6300.2,N,00430.0,W,,A", TRUE_START[1]], 2),
+        ([TRUE_START[0], "HEHDT,120,T"], 3),
+    ] {
+        let expected = Vec::from_iter((0..8).map(|index| (index >= withheld_count).then_some(0)));
+        assert_eq!(list_errors_after_start_m(first), expected, "{first:?}");
+    }
+}

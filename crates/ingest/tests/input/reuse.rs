@@ -1,6 +1,7 @@
 //! When a track number names, or may name, another target.
 
 use trackmesh_ingest::Chunk;
+use trackmesh_types::FeedFault;
 
 use crate::{record::Record, support::*};
 
@@ -22,7 +23,9 @@ fn an_end_that_is_cut_across_datagrams_of_a_backlog_ends_its_track() {
     add_sentences(&mut sensor, 0.0, &[&build_target(7, 2.0, 90.0)]).unwrap();
     let (line, address) = (build_line("RATTM,7,2,90,T,0,0,T,,,K,,L"), "127.0.0.1:1".parse().ok());
     for bytes in [&line[..12], &line[12..], b"$RATTM,8,2,90,T,0"] {
-        sensor.add_chunk(get_time(3.0), Chunk { address, bytes, is_backlog: true }).unwrap();
+        sensor
+            .add_chunk(get_time(3.0), Chunk { address, bytes, is_backlog: true, max_delay_s: 0.0 })
+            .unwrap();
     }
     add_bytes(&mut sensor, 3.0, "127.0.0.1:1", b",0,T,,,K,,T\r\n").unwrap_err();
     assert_eq!(count_tracks(&mut sensor, 3.0), Some(0));
@@ -78,5 +81,25 @@ fn a_long_pause_ends_the_description_and_a_source_at_another_altitude() {
             .add_to(&mut sensor, 30);
         assert_eq!(list_generations(&mut sensor, 30.0), [(0, generation)]);
         assert_eq!(sensor.descriptions, []);
+    }
+}
+
+/// The target has manoeuvred by 200 m, or it has ended and another one has got its number.
+#[test]
+fn a_number_that_continues_beside_its_prediction_after_lost_input_is_in_doubt_for_a_minute() {
+    for (has_lost_input, range_km, is_in_doubt) in
+        [(true, 3.2, true), (true, 3.02, false), (false, 3.2, false)]
+    {
+        let mut sensor = create_fixed_sensor();
+        add_sentences(&mut sensor, 0.0, &[&build_target(7, 3.0, 90.0)]).unwrap();
+        if has_lost_input {
+            sensor.feed.record_lost_input(get_time(1.0));
+        }
+        for seconds in (4..70).step_by(2).map(f64::from) {
+            add_sentences(&mut sensor, seconds, &[&build_target(7, range_km, 90.0)]).unwrap();
+            let expected = (is_in_doubt && seconds <= 64.0).then_some(FeedFault::NumberInDoubt);
+            assert_eq!(find_fault(&mut sensor, seconds), expected, "{range_km} km at {seconds} s");
+            assert_eq!(list_generations(&mut sensor, seconds), [(7, 0)]);
+        }
     }
 }

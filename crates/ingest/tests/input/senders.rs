@@ -117,3 +117,17 @@ fn each_sensor_states_its_own_description_and_altitude() {
     });
     assert_eq!(Vec::from_iter(values), [(Some(0o7700), 0, None), (None, 8, Some(610.0))]);
 }
+
+/// The new sender is the standby of the silent one, or a second sensor beside a failed one.
+#[test]
+fn a_sender_that_starts_as_another_stops_claims_only_its_own_coverage() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (0..60).step_by(2) {
+        let sic = if seconds < 10 { 1 } else { 2 };
+        Record { sic, number: 7, ..Record::default() }.add_to(&mut sensor, seconds);
+    }
+    assert_eq!(
+        list_sensors(&mut sensor, 58.0),
+        [(vec![], Some(FeedFault::OtherSenderOnly)), (vec![7], None)]
+    );
+}

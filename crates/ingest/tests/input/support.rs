@@ -64,12 +64,18 @@ impl Sensor {
     }
 
     pub fn add_asterix_datagram(&mut self, now: UnixTime, bytes: &[u8]) -> Result<(), SensorError> {
-        self.add_chunk(now, Chunk { address: Some(ASTERIX_ADDRESS), bytes, is_backlog: false })
+        self.add_chunk(
+            now,
+            Chunk { address: Some(ASTERIX_ADDRESS), bytes, is_backlog: false, max_delay_s: 0.0 },
+        )
     }
 
     pub fn add_asterix_backlog(&mut self, now: UnixTime, bytes: &[u8]) {
-        self.add_chunk(now, Chunk { address: Some(ASTERIX_ADDRESS), bytes, is_backlog: true })
-            .unwrap();
+        self.add_chunk(
+            now,
+            Chunk { address: Some(ASTERIX_ADDRESS), bytes, is_backlog: true, max_delay_s: 0.0 },
+        )
+        .unwrap();
     }
 
     /// Records a pause of `duration_s` that ends at `end_s`.
@@ -137,7 +143,7 @@ pub fn add_bytes(
 ) -> Result<(), SensorError> {
     sensor.add_chunk(
         get_time(seconds),
-        Chunk { address: address.parse().ok(), bytes, is_backlog: false },
+        Chunk { address: address.parse().ok(), bytes, is_backlog: false, max_delay_s: 0.0 },
     )
 }
 
@@ -193,11 +199,16 @@ pub fn assert_state(sensor: &mut Sensor, offset_m: [f64; 2], velocity_mps: [f64;
 pub struct Receiver {
     pub input: TransponderInput,
     pub is_backlog: bool,
+    pub max_delay_s: f64,
 }
 
 impl Receiver {
     pub fn new(format: TransponderFormat, time_base: TimeBase) -> Self {
-        Self { input: TransponderInput::new(format, time_base), is_backlog: false }
+        Self {
+            input: TransponderInput::new(format, time_base),
+            is_backlog: false,
+            max_delay_s: 0.0,
+        }
     }
 
     pub fn add_text(
@@ -205,7 +216,12 @@ impl Receiver {
         seconds: f64,
         text: &str,
     ) -> (Vec<SelfReport>, Option<ReceiverError>) {
-        let chunk = Chunk { address: None, bytes: text.as_bytes(), is_backlog: self.is_backlog };
+        let chunk = Chunk {
+            address: None,
+            bytes: text.as_bytes(),
+            is_backlog: self.is_backlog,
+            max_delay_s: self.max_delay_s,
+        };
         let error = self.input.add_chunk(get_time(seconds), chunk).err();
         (self.input.take_reports(), error)
     }

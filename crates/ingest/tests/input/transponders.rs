@@ -47,6 +47,7 @@ fn build_fix(lat_e5: i32, lon_e5: i32, velocity_dm_s: Option<[i16; 2]>) -> Fix {
         altitude_m: None,
         interval_s: 10,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: false,
         is_altitude_geometric: false,
         distress: None,

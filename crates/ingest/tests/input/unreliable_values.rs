@@ -117,8 +117,10 @@ fn decode_datagrams(format: TransponderFormat, datagrams: &[(u16, &str)]) -> Vec
     let mut input = TransponderInput::new(format, TimeBase::Unknown);
     for &(port, text) in datagrams {
         let address = Some(([127, 0, 0, 1], port).into());
-        let _ =
-            input.add_chunk(MIDNIGHT, Chunk { address, bytes: text.as_bytes(), is_backlog: false });
+        let _ = input.add_chunk(
+            MIDNIGHT,
+            Chunk { address, bytes: text.as_bytes(), is_backlog: false, max_delay_s: 0.0 },
+        );
     }
     input.take_reports()
 }

@@ -167,9 +167,12 @@ fn a_node_without_a_sensor_reads_its_position_and_ais_from_one_input() {
     let address = SockRef::from(&get_descriptor(feed)).local_addr().unwrap().as_socket().unwrap();
     let lines =
         b"$GPGLL,6300.0,N,00430.0,W,,A\r\n!AIVDM,1,1,,B,177KQJ5000G?tO`K>RA1wUbN0TKH,0*5C\r\n";
-    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(lines, address).unwrap();
-    wait_until_readable(get_descriptor(feed));
-    let inputs = poll_inputs(feed, 2);
+    let [first_inputs, inputs] = [2, 3].map(|time_s| {
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(lines, address).unwrap();
+        wait_until_readable(get_descriptor(feed));
+        poll_inputs(feed, time_s)
+    });
+    assert!(matches!(first_inputs[2], Input::UnlocatedTracks(_)), "one fix is unconfirmed");
     let [Input::SelfReports(reports), Input::FeedFault(None), Input::TrackList(list), _] =
         &inputs[..]
     else {

@@ -6,6 +6,7 @@ mod input_endpoint;
 #[cfg(test)]
 mod input_tests;
 mod interface;
+mod link_monitor;
 mod native;
 mod port;
 mod resolver;

@@ -45,7 +45,7 @@ fn receive_datagrams(
     mut handle: impl FnMut(Chunk<'_>),
 ) {
     let handle = |Datagram { source, bytes, .. }: Datagram<'_>| {
-        handle(Chunk { address: source, bytes, is_backlog })
+        handle(Chunk { address: source, bytes, is_backlog, max_delay_s: 0.0 })
     };
     match is_backlog {
         true => receiver.receive_backlog(socket, handle),
@@ -112,6 +112,11 @@ impl Port {
             Self::Serial(port) => port.get_descriptor().is_none(),
             Self::Udp(..) | Self::Multicast(..) => false,
         }
+    }
+
+    /// Returns when `receive` must be called, even without input.
+    pub fn next_deadline(&self) -> Instant {
+        if let Self::Tcp(stream) = self { stream.monitor.deadline } else { Instant::NEVER }
     }
 
     pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {

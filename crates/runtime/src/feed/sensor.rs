@@ -157,7 +157,7 @@ impl Feed for SensorFeed {
             inputs.push((index, Input::FeedWarmup { until }));
         }
         if self.schedule.record_poll(now.monotonic, network_time) {
-            let outputs = self.feed.take_outputs(time).into_iter().enumerate();
+            let outputs = self.feed.take_confirmed_outputs(time).into_iter().enumerate();
             for (index, SensorOutput { list, unlocated_numbers, fault, descriptions }) in
                 outputs.filter(|(index, _)| now.monotonic >= self.warmup_deadlines[*index])
             {
@@ -180,7 +180,8 @@ impl Feed for SensorFeed {
     }
 
     fn next_deadline(&self) -> Instant {
-        self.schedule.next_deadline()
+        let deadlines = self.ports.iter().map(|(_, port)| port.next_deadline());
+        deadlines.fold(self.schedule.next_deadline(), Instant::min)
     }
 
     fn set_clock_error(&mut self, error_s: f64) {

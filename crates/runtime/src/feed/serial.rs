@@ -95,7 +95,7 @@ impl SerialPort {
                 result => result?,
             };
             self.chunker.add_bytes(&buffer[..length], |bytes| {
-                handle(Chunk { address: None, bytes, is_backlog });
+                handle(Chunk { address: None, bytes, is_backlog, max_delay_s: 0.0 });
                 Ok(())
             })?;
         }

@@ -14,20 +14,13 @@ use trackmesh_types::Instant;
 
 use super::{
     chunker::{Chunker, Framing},
+    link_monitor::{BACKLOG_FLUSH_TIME, KEEPALIVE_PERIOD, LINK_TIMEOUT, LinkMonitor},
     resolver::Resolver,
 };
 
 pub const RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// The server's kernel answers a keepalive probe even if it has nothing to send. Linux takes no less.
-const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
-/// Two unanswered probes close the connection. Probes are not retransmitted, so one must not
-/// (RFC 1122, 4.2.3.6). With more, lines that the server retransmits after an outage would be over
-/// 3 s old, and those without a time stamp would count as new.
-const LINK_TIMEOUT: Duration = KEEPALIVE_PERIOD.saturating_mul(3);
 /// A server can stop serving a connection without closing it.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A server with one queue for all connections sends its old lines on the new one, within this time.
-const BACKLOG_FLUSH_TIME: Duration = Duration::from_millis(300);
 /// gpsd greets each client with this, and sends NMEA only after the request.
 const GPSD_BANNER: &[u8] = br#"{"class":"VERSION""#;
 const GPSD_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"nmea\":true};\n";
@@ -50,7 +43,9 @@ pub struct TcpInput {
     deadline: Instant,
     chunker: Chunker,
     is_gpsd: bool,
-    /// `Instant::NEVER` from a link outage until the next connection is established.
+    pub monitor: LinkMonitor,
+    /// A server with one queue for all connections sends its old lines on the new one. This is
+    /// `Instant::NEVER` from a link outage until that is established.
     backlog_until: Instant,
 }
 
@@ -65,6 +60,7 @@ impl TcpInput {
             deadline: Instant(0),
             chunker: Chunker::new(framing),
             is_gpsd: false,
+            monitor: LinkMonitor::IDLE,
             backlog_until: Instant(0),
         }
     }
@@ -108,7 +104,7 @@ impl TcpInput {
 
     fn close_connection(&mut self, reconnect_time: Instant) {
         (self.socket, self.deadline) = (None, reconnect_time);
-        (self.is_established, self.is_gpsd) = (false, false);
+        (self.is_established, self.is_gpsd, self.monitor) = (false, false, LinkMonitor::IDLE);
         self.chunker.discard_incomplete_line();
     }
 
@@ -120,6 +116,9 @@ impl TcpInput {
         if self.backlog_until == Instant::NEVER && self.is_established {
             self.backlog_until = now + BACKLOG_FLUSH_TIME;
         }
+        if self.is_established {
+            self.monitor.check_link(now, socket)?;
+        }
         let mut buffer = [0; READ_BYTES];
         for _ in 0..MAX_READ_COUNT {
             let length = match socket.read(&mut buffer) {
@@ -128,13 +127,15 @@ impl TcpInput {
                 result => result?,
             };
             self.deadline = now + SILENCE_TIMEOUT;
+            let max_delay_s = self.monitor.record_data(now).as_secs_f64();
             self.chunker.add_bytes(&buffer[..length], |lines| {
                 if !self.is_gpsd && lines.starts_with(GPSD_BANNER) {
                     self.is_gpsd = true;
                     socket.send_with_flags(GPSD_REQUEST, MSG_NOSIGNAL)?;
                 }
                 let (address, is_backlog) = (self.address, now < self.backlog_until);
-                let mut handle_lines = |bytes: &[u8]| handle(Chunk { address, bytes, is_backlog });
+                let mut handle_lines =
+                    |bytes: &[u8]| handle(Chunk { address, bytes, is_backlog, max_delay_s });
                 match self.is_gpsd {
                     true => (lines.split_inclusive(|&byte| byte == b'\n'))
                         .filter(|line| !line.starts_with(b"{"))
@@ -248,6 +249,38 @@ mod tests {
         assert_eq!(wait_for_input(&mut port, now).unwrap(), b"");
         server.write_all(b"new\n").unwrap();
         assert_eq!(wait_for_input(&mut port, now + BACKLOG_FLUSH_TIME).unwrap(), b"new\n");
+    }
+
+    /// Sends one line, polls as a feed does, and returns the line's true and stated delay in seconds.
+    fn measure_delays_s(outage: Duration) -> [f64; 2] {
+        let (_listener, mut port, mut server) = open_connection();
+        let start = std::time::Instant::now();
+        let get_time = || Instant(60_000_000) + start.elapsed();
+        let set_min_ttl = |port: &Port, ttl| {
+            SockRef::from(&port.get_descriptor().unwrap()).set_min_ttl_v4(ttl).unwrap()
+        };
+        port.receive(Instant(1), false, |_| {}).unwrap();
+        let Port::Tcp(input) = &mut port else { unreachable!() };
+        input.deadline = Instant::NEVER;
+        set_min_ttl(&port, if outage.is_zero() { 0 } else { 255 });
+        server.write_all(b"line\n").unwrap();
+        let mut stated_delay_s = None;
+        while stated_delay_s.is_none() {
+            let record_delay = |chunk: Chunk<'_>| stated_delay_s = Some(chunk.max_delay_s);
+            port.receive(get_time(), false, record_delay).unwrap();
+            if start.elapsed() >= outage {
+                set_min_ttl(&port, 0);
+            }
+            sleep(Duration::from_millis(10));
+        }
+        [start.elapsed().as_secs_f64(), stated_delay_s.unwrap()]
+    }
+
+    #[test]
+    fn a_line_after_a_short_outage_states_how_late_it_may_be() {
+        assert_eq!(measure_delays_s(Duration::ZERO)[1], 0.0);
+        let [delay_s, stated_delay_s] = measure_delays_s(Duration::from_millis(1300));
+        assert!(stated_delay_s > 1.3, "{stated_delay_s} s for a delay of {delay_s} s");
     }
 
     #[test]

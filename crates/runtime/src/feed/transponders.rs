@@ -107,7 +107,7 @@ impl Feed for TransponderFeed {
     }
 
     fn next_deadline(&self) -> Instant {
-        self.deadline
+        self.deadline.min(self.port.next_deadline())
     }
 
     fn set_clock_error(&mut self, error_s: f64) {

@@ -159,6 +159,7 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
         altitude_m: None,
         interval_s: 0,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: transponder.is_on_ground,
         is_altitude_geometric: transponder.is_altitude_geometric,
         distress: transponder.distress,

@@ -107,7 +107,7 @@ impl Transmitter {
             fix,
             time: fix_time.add_seconds(-age_s),
             acceleration_mps2: 0.0,
-            is_time_known: !fix.is_inoperative,
+            is_time_known: !fix.is_inoperative && !fix.is_age_unknown,
             radar_observation: None,
             heard_time: fix_time,
             contact_time: UnixTime(0),
@@ -161,7 +161,7 @@ impl Transmitter {
             self.evidence.forget_coexistence();
         }
         (self.fix, self.time, self.heard_time) = (fix, time, self.heard_time.max(heard_time));
-        (self.is_time_known, self.radar_observation) = (true, None);
+        (self.is_time_known, self.radar_observation) = (!fix.is_age_unknown, None);
         self.fix_count += 1;
     }
 

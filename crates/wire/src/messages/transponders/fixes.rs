@@ -32,6 +32,7 @@ const IS_INOPERATIVE: i64 = 1 << 5;
 const IS_URGENT: i64 = 1 << 6;
 const IS_IN_DISTRESS: i64 = 1 << 7;
 const IS_DISTRESS_TEST: i64 = 1 << 8;
+const IS_AGE_UNKNOWN: i64 = 1 << 9;
 
 /// No fixes take no bytes.
 pub fn pack_fixes(fixes: &[ReportedFix]) -> Vec<u8> {
@@ -68,6 +69,7 @@ fn to_row(reported: &ReportedFix) -> [i64; COLUMN_COUNT] {
         (fix.is_altitude_geometric, IS_ALTITUDE_GEOMETRIC),
         (fix.is_on_ground, IS_ON_GROUND),
         (fix.is_inoperative, IS_INOPERATIVE),
+        (fix.is_age_unknown, IS_AGE_UNKNOWN),
         (reported.is_urgent, IS_URGENT),
         (fix.distress == Some(Distress::Active), IS_IN_DISTRESS),
         (fix.distress == Some(Distress::Test), IS_DISTRESS_TEST),
@@ -105,6 +107,7 @@ fn parse_row(row: [i64; COLUMN_COUNT]) -> Result<ReportedFix, DecodeError> {
         altitude_m: Some(narrow_integer(altitude, "altitude")?).filter(|_| has_flag(HAS_ALTITUDE)),
         interval_s: narrow_integer(interval, "reporting interval")?,
         is_inoperative: has_flag(IS_INOPERATIVE),
+        is_age_unknown: has_flag(IS_AGE_UNKNOWN),
         is_on_ground: has_flag(IS_ON_GROUND),
         is_altitude_geometric: has_flag(IS_ALTITUDE_GEOMETRIC),
         distress: has_flag(IS_IN_DISTRESS).then_some(Distress::Active).or(test),

@@ -26,6 +26,7 @@ fn create_report() -> TransponderReport {
         altitude_m: None,
         interval_s: 10,
         is_inoperative: false,
+        is_age_unknown: false,
         is_on_ground: false,
         is_altitude_geometric: false,
         distress: Some(Distress::Test),
@@ -89,7 +90,7 @@ prop_compose! {
         (address, lat_e5, lon_e5, interval_s) in any::<(u32, i32, i32, u8)>(),
         (velocity_dm_s, altitude_m) in any::<(Option<[i16; 2]>, Option<i32>)>(),
         (age_ds, delay_s, description_digest) in any::<(u32, u32, u16)>(),
-        [is_air, is_inoperative, is_on_ground, is_altitude_geometric, is_urgent] in any::<[bool; 5]>(),
+        [is_air, is_inoperative, is_age_unknown, is_on_ground, is_altitude_geometric, is_urgent] in any::<[bool; 6]>(),
         distress in option::of(prop_oneof![Just(Distress::Active), Just(Distress::Test)]),
         label in option::of((1..=u64::MAX).prop_map(TrackId)),
     ) -> ReportedFix {
@@ -97,7 +98,7 @@ prop_compose! {
         let position = FixedPoint { lat_e5, lon_e5 };
         let fix = Fix {
             domain, position, velocity_dm_s, altitude_m, interval_s, is_inoperative, is_on_ground,
-            is_altitude_geometric, distress,
+            is_age_unknown, is_altitude_geometric, distress,
         };
         let id = if is_air { TransponderId::Icao(address) } else { TransponderId::Mmsi(address) };
         ReportedFix { id, fix, age_ds, delay_s, is_urgent, description_digest, label }
