@@ -64,8 +64,8 @@ fn split_frame(bytes: &[u8]) -> Option<(u8, &[u8], usize)> {
         .then(|| (system_id, &bytes[header_bytes..end], end + CHECKSUM_BYTES))
 }
 
-/// CRC-16/MCRF4XX.
-fn compute_checksum(bytes: &[u8]) -> u16 {
+/// CRC-16/MCRF4XX of a position frame, from its second byte to the end of its payload.
+pub fn compute_checksum(bytes: &[u8]) -> u16 {
     bytes.iter().chain([&CRC_EXTRA]).fold(0xffff, |crc, &byte| {
         (0..8).fold(crc ^ u16::from(byte), |crc, _| (crc >> 1) ^ ((crc & 1) * 0x8408))
     })

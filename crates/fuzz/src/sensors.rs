@@ -4,6 +4,7 @@
 //! input, and a preceding pause.
 
 use serde_json::{Value, json};
+use trackmesh_formats::mavlink::compute_checksum;
 use trackmesh_ingest::{
     Channel, Chunk, TrackFeed,
     config::SensorConfig,
@@ -114,8 +115,8 @@ pub fn feed_nmea(input: &[u8]) -> usize {
 
 pub fn list_mavlink_seeds() -> Vec<Vec<u8>> {
     let frames = [
-        "fe1c00010121e803000080098d25c05a51fd0000000000000000f40138ff00002823757c",
-        "fd1c0000000101210000e803000080098d25c05a51fd0000000000000000f40138ff000028237610",
+        "fe1c00010121e803000080098d25c05a51fd0000000000000000f40138ff00002823",
+        "fd1c0000000101210000e803000080098d25c05a51fd0000000000000000f40138ff00002823",
     ];
     let target = b"$RATTM,7,1.0,60.0,R,2.0,18.0,R,,,N,,T\r\n".to_vec();
     let create_seed = |frame| {
@@ -125,8 +126,15 @@ pub fn list_mavlink_seeds() -> Vec<Vec<u8>> {
     frames.map(create_seed).into()
 }
 
+/// Appends the checksum to each frame, which a fuzzer does not guess.
 pub fn feed_mavlink(input: &[u8]) -> usize {
     let mut feed = create_feed(json!({}), NmeaDecoder::new);
     feed.set_navigation_decoder(Box::<MavlinkDecoder>::default());
-    run_feed(feed, input)
+    let complete_step = |(control, bytes): (u8, &[u8])| match bytes {
+        [_, body @ ..] if control & NAVIGATION_FLAG != 0 => {
+            (control, [bytes, &compute_checksum(body).to_le_bytes()].concat())
+        }
+        _ => (control, bytes.to_vec()),
+    };
+    run_feed(feed, &join_steps(split_steps(input).map(complete_step)))
 }
