@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{LocalPlane, RadarReport, TrackId, TrackKey};
+use trackmesh_types::{LocalPlane, RadarReport, ReportedTrack, TrackId, TrackKey};
 
 use super::{
     entries::{Entries, Indexes},
@@ -37,7 +37,10 @@ pub fn correlate_tracks(
     let ranges_m = own_report.tracks.iter().map(|track| split_vector(track.position_m).0);
     let range_m = ranges_m.fold(0.0, f64::max);
     let mut entries = Entries::new(LocalPlane::new(own_report.origin.into()), None);
+    entries
+        .reserve_entries(announcements.iter().chain([&own_report]).map(|it| it.tracks.len()).sum());
     entries.add_report(&mut own_report);
+    drop(own_report);
     let own_count = entries.count_entries();
     announcements.into_iter().for_each(|mut report| entries.add_report(&mut report));
 
@@ -62,12 +65,19 @@ pub fn correlate_tracks(
         .unzip();
     let sources: Vec<_> =
         new_entries.iter().map(|&index| create_item(&entries, &[index])).collect();
+    let find_number = |&index: &u32| match *get_track(index) {
+        ReportedTrack { key: TrackKey::Unlabelled(number), ages, .. } => {
+            (ages.held_cycles >= MIN_HELD_CYCLES).then_some(number)
+        }
+        _ => None,
+    };
+    let numbers: Vec<_> = new_entries.iter().map(find_number).collect();
+    // In a crowd these take as much memory as the assignment, and the sum would be a radar's peak.
+    drop((entries, groups));
     let to_claim = |row: &Row<()>| {
-        let (track, label) = (get_track(new_entries[row.element]), *labels.get(row.group?)?);
-        let TrackKey::Unlabelled(number) = track.key else { return None };
-        let is_valid = track.ages.held_cycles >= MIN_HELD_CYCLES
-            && !row.is_misfit()
-            && SlantPlot::find(&sources[row.element].measurement).is_none();
+        let (number, label) = (numbers[row.element]?, *labels.get(row.group?)?);
+        let is_valid =
+            !row.is_misfit() && SlantPlot::find(&sources[row.element].measurement).is_none();
         let is_doubtful = row.lasting_margin < CONFIRMATION_MARGIN;
         is_valid.then_some(LabelClaim { number, label, is_doubtful })
     };

@@ -117,6 +117,12 @@ impl Entries {
         }
     }
 
+    /// Makes room for exactly `entry_count` further entries.
+    pub fn reserve_entries(&mut self, entry_count: usize) {
+        self.entries.reserve_exact(entry_count);
+        self.seen_keys.reserve(entry_count);
+    }
+
     /// Returns a copy that can list and fuse measurements.
     pub fn copy_measurements(&self) -> Self {
         Self {

@@ -39,6 +39,9 @@ pub struct Proposal {
 /// Returns the solved problem. Its rows are `sources`, and its first groups are `tracks`.
 pub fn assign_sources(sources: &[Item], tracks: &[Item], cycle: Cycle) -> Associator<()> {
     let mut associator = Associator::<()>::new(cycle, Shares::PRIOR);
+    associator.elements.reserve_exact(sources.len() + tracks.len());
+    associator.rows.reserve_exact(sources.len());
+    associator.groups.reserve_exact(tracks.len());
     let densities = compute_densities(sources);
     for source in sources {
         // A head knows neither which radars miss a target, nor their ranges.
