@@ -65,14 +65,17 @@ impl Mesh {
     }
 
     /// Returns the neighbours with a route to a gateway, by ID. A stalled route counts only if all are.
-    pub fn list_upstream_neighbours(&self) -> Vec<UpstreamNeighbour> {
+    /// `excluded_id` is neither a gateway nor a neighbour.
+    pub fn list_upstream_neighbours(&self, excluded_id: Option<NodeId>) -> Vec<UpstreamNeighbour> {
         let mut gateways: Vec<_> = self.borrow_view().borrow_locator().get_gateways().collect();
+        gateways.retain(|gateway| Some(gateway.id) != excluded_id);
         if gateways.iter().any(|gateway| gateway.route.is_reachable(self.now)) {
             gateways.retain(|gateway| gateway.route.is_reachable(self.now));
         }
         let peers = (self.peers.iter())
             .filter(|(key, peer)| key.interface == Interface::Radio && peer.is_usable(self.now));
         let mut neighbours: Vec<_> = peers
+            .filter(|(key, _)| Some(key.id) != excluded_id)
             .filter_map(|(key, peer)| {
                 let keys = gateways.iter().map(|gateway| (RouteKind::Anchor, gateway.id));
                 let route_cost = keys.filter_map(|key| peer.offers.get_cost(key)).min()?;

@@ -116,7 +116,7 @@ impl Pictures {
         }
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
         self.source.has_children = self.relay.has_children();
-        self.source.add_picture(context, picture);
+        self.source.add_picture(context, picture, self.subscriber.find_whole_picture());
         if self.relay.has_children() {
             self.supply_time = context.now.monotonic + SUPPLY_DELAY;
         }
@@ -271,8 +271,8 @@ impl Pictures {
         let is_served = !self.is_behind
             && self.selection.select_publication(context.now.monotonic, &publication);
         if is_served {
-            let Picture { cycle, scope, .. } = *publication.picture;
-            tracing::debug!(%cycle, ?scope, "serving a picture");
+            let Picture { cycle, scope, ref tracks, .. } = *publication.picture;
+            tracing::debug!(%cycle, ?scope, track_count = tracks.len(), "serving a picture");
             context.emit_publication(publication);
         }
         is_served

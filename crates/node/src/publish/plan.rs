@@ -98,7 +98,8 @@ impl Planner<'_> {
 
     /// Returns a recent cycle whose delta of `part` is a keyframe, which every subscriber gets unasked.
     fn find_first_cycle(&self, part: Part) -> Option<Cycle> {
-        let Directory { cycle, ref kept_cycles, starts_with_keyframes, .. } = *self.directory;
+        let Directory { cycle, ref kept_cycles, starts_with_keyframes, inherited_cycle, .. } =
+            *self.directory;
         let mut earlier = self.relay.directories.range(..cycle).rev();
         let empty = match part {
             Part::Tile(tile) => earlier.find(|(_, it)| !it.tiles.contains_key(&tile)),
@@ -108,6 +109,9 @@ impl Planner<'_> {
             Some((empty_cycle, _)) if kept_cycles.contains(empty_cycle) => {
                 kept_cycles.iter().find(|&kept| kept > empty_cycle)
             }
+            _ if inherited_cycle.is_some() => {
+                self.directory.get_own_cycles().first().filter(|_| part == Part::Summary)
+            }
             _ => kept_cycles.first().filter(|_| starts_with_keyframes),
         };
         first_cycle.copied().filter(|&first| cycle < first + KEYFRAME_PERIOD_CYCLES)
@@ -115,7 +119,7 @@ impl Planner<'_> {
 
     /// Prefers a keyframe that is already on the air.
     fn select_round_cycle(&self, part: Part) -> Cycle {
-        let Directory { cycle, ref kept_cycles, .. } = *self.directory;
+        let (cycle, kept_cycles) = (self.directory.cycle, self.directory.get_own_cycles());
         let is_cached = |&cycle: &Cycle| {
             self.relay.cache.count_held_bytes(create_link(part, cycle, None).name) > 0
         };
@@ -153,6 +157,7 @@ mod tests {
             previous_cycle: Some(Cycle(109)),
             kept_cycles: (98..=110).map(Cycle).collect(),
             starts_with_keyframes: false,
+            inherited_cycle: None,
             tiles: [(TILE, 1)].into(),
             ambiguous_cycles: Default::default(),
         };

@@ -25,6 +25,9 @@ const RECENT_PICTURE_COUNT: usize = 16;
 const MAX_USED_PICTURE_COUNT: usize = 4;
 pub const USE_LIFETIME: Duration = Duration::from_secs(10);
 
+/// Children keep the tiles of their last global picture for longer than this.
+const MAX_INHERITANCE_AGE_CYCLES: u64 = 10;
+
 const MAX_FORMING_CYCLES: u64 = 3;
 /// About what one source adds to a keyframe, with its share of the track.
 const SOURCE_BITS: usize = 32;
@@ -38,6 +41,8 @@ struct SourcePicture {
     used_at: Option<Instant>,
     /// No sink has announced its predecessor.
     is_first: bool,
+    /// The picture against which its tiles are pushed.
+    base_cycle: Option<Cycle>,
 }
 
 struct Records {
@@ -46,6 +51,12 @@ struct Records {
 }
 
 impl SourcePicture {
+    fn new(picture: Arc<Picture>) -> Self {
+        let (tiles, records, base_cycle) =
+            (OnceLock::new(), Arc::default(), picture.previous_cycle);
+        Self { picture, tiles, records, used_at: None, is_first: false, base_cycle }
+    }
+
     fn get_tiles(&self) -> &BTreeMap<TileId, Vec<u32>> {
         self.tiles.get_or_init(|| index_tiles(&self.picture.tracks))
     }
@@ -78,12 +89,21 @@ pub struct Source {
     /// Those that are announced.
     recent: VecDeque<SourcePicture>,
     newest: Option<Arc<Picture>>,
+    /// A partition, and the global picture that its first one is encoded against. The children hold
+    /// that picture, and most of its tracks only become stale.
+    inheritance: Option<(Scope, Cycle)>,
     /// The archive lacks some changes after this cycle, so it is not read again for an older one.
     unarchived_after: Cycle,
 }
 
 impl Source {
-    pub fn add_picture(&mut self, context: &Context, picture: Arc<Picture>) {
+    /// `fetched` is the last picture that this node has fetched with all its tiles.
+    pub fn add_picture(
+        &mut self,
+        context: &Context,
+        picture: Arc<Picture>,
+        fetched: Option<&Arc<Picture>>,
+    ) {
         self.remove_old_pictures(context.now.monotonic);
         let last = self.newest.replace(picture.clone()).filter(|last| last.scope == picture.scope);
         let is_first = picture.previous_cycle.is_none()
@@ -98,8 +118,36 @@ impl Source {
             old.marks == new.marks && old.zones == new.zones
         };
         let records = self.recent.back().filter(has_same_records).map(|last| last.records.clone());
-        let (records, tiles) = (records.unwrap_or_default(), OnceLock::new());
-        self.recent.push_back(SourcePicture { picture, tiles, records, used_at: None, is_first });
+        let mut source = SourcePicture::new(picture.clone());
+        (source.records, source.is_first) = (records.unwrap_or_default(), is_first);
+        if is_first && picture.scope != Scope::Global {
+            let inherited_cycle = self.select_inherited_cycle(&picture, fetched);
+            self.inheritance = inherited_cycle.map(|cycle| (picture.scope, cycle));
+            source.base_cycle = inherited_cycle.or(source.base_cycle);
+        }
+        self.recent.push_back(source);
+    }
+
+    /// Returns the newest global picture shortly before `first`, which is then among `recent`.
+    fn select_inherited_cycle(
+        &mut self,
+        first: &Picture,
+        fetched: Option<&Arc<Picture>>,
+    ) -> Option<Cycle> {
+        let is_usable = |base: &&Arc<Picture>| {
+            (base.scope, base.epoch) == (Scope::Global, first.epoch)
+                && (1..=MAX_INHERITANCE_AGE_CYCLES).contains(&first.cycle.cycles_since(base.cycle))
+        };
+        let bases = self.recent.iter().map(|it| &it.picture).chain(fetched).filter(is_usable);
+        let base = bases.max_by_key(|base| base.cycle)?.clone();
+        if self.find_index(Scope::Global, base.cycle).is_none() {
+            self.recent.push_back(SourcePicture::new(base.clone()));
+        }
+        Some(base.cycle)
+    }
+
+    fn get_inherited_cycle(&self, scope: Scope) -> Option<Cycle> {
+        self.inheritance.filter(|it| it.0 == scope).map(|(_, cycle)| cycle)
     }
 
     /// Leaves room for one picture. Freeing one takes about 30 ns for each track.
@@ -153,6 +201,8 @@ impl Source {
     }
 
     fn find_index(&self, scope: Scope, cycle: Cycle) -> Option<usize> {
+        let scope =
+            if Some(cycle) <= self.get_inherited_cycle(scope) { Scope::Global } else { scope };
         self.recent.iter().rposition(|it| (it.picture.scope, it.picture.cycle) == (scope, cycle))
     }
 
@@ -168,7 +218,7 @@ impl Source {
             return tables.find_map(|table| table.get(&hash)).map(AnnotationRecord::encode);
         }
         let source = &self.recent[self.find_index(scope, name.cycle)?];
-        let Picture { cycle, previous_cycle, .. } = *source.picture;
+        let (cycle, previous_cycle) = (source.picture.cycle, source.base_cycle);
         let base_cycle = name.find_base_cycle(previous_cycle);
         let base = base_cycle.and_then(|cycle| Some(&self.recent[self.find_index(scope, cycle)?]));
         match name.part {
@@ -178,14 +228,16 @@ impl Source {
                     tiles.map(|(&tile, indexes)| (tile, indexes.len().ilog2() + 1)).collect();
                 let ambiguous_cycles = change_log.ambiguous_cycles;
                 let find_previous = |&index: &usize| {
-                    self.find_index(scope, self.recent[index].picture.previous_cycle?)
+                    self.find_index(scope, self.recent[index].base_cycle?)
                         .filter(|&previous| previous < index)
                 };
                 let indexes = std::iter::successors(self.find_index(scope, cycle), find_previous);
                 // The oldest ones would be gone before a request arrives.
                 let indexes = Vec::from_iter(indexes.take(RECENT_PICTURE_COUNT - 3));
                 let kept = indexes.iter().rev().map(|&index| &self.recent[index]);
+                let mut global = kept.clone().filter(|it| it.picture.scope != scope);
                 let directory = Directory {
+                    inherited_cycle: global.next_back().map(|it| it.picture.cycle),
                     cycle,
                     previous_cycle,
                     kept_cycles: kept.clone().map(|it| it.picture.cycle).collect(),
@@ -196,6 +248,7 @@ impl Source {
                 Some(directory.encode())
             }
             Part::Summary => {
+                let base = base.filter(|base| base.picture.scope == scope);
                 Some(source.build_summary().encode(base.map(SourcePicture::build_summary).as_ref()))
             }
             Part::Tile(tile) => {

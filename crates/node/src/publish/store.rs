@@ -13,11 +13,13 @@ use trackmesh_wire::{
 
 use super::source::USE_LIFETIME;
 
+#[derive(Clone)]
 enum Contents {
     Summary(Arc<Summary>),
-    Tracks(Vec<Track>),
+    Tracks(Arc<Vec<Track>>),
 }
 
+#[derive(Clone)]
 struct Version {
     contents: Contents,
     decoded_at: Instant,
@@ -72,7 +74,7 @@ impl Store {
             }
             Part::Tile(tile) => {
                 let base = base_cycle.map(|cycle| self.get_tracks(scope, tile, cycle));
-                Contents::Tracks(decode_tile(tile, bytes, base.unwrap_or_default())?)
+                Contents::Tracks(decode_tile(tile, bytes, base.unwrap_or_default())?.into())
             }
             _ => {
                 let base = base_cycle.and_then(|cycle| self.find_summary(scope, cycle));
@@ -100,25 +102,29 @@ impl Store {
         picture
     }
 
+    /// Makes the global tiles up to `last_cycle` bases in the partition `scope`.
+    pub fn inherit_tiles(&mut self, scope: Scope, last_cycle: Cycle) {
+        let inherited = self.versions.iter().filter(|&(&(own_scope, part, cycle), _)| {
+            own_scope == Scope::Global && part != Part::Summary && cycle <= last_cycle
+        });
+        let copies = inherited.map(|(&(_, part, cycle), it)| ((scope, part, cycle), it.clone()));
+        self.versions.extend(Vec::from_iter(copies));
+    }
+
     pub fn remove_scope(&mut self, removed: Scope) {
         self.versions.retain(|&(scope, ..), _| scope != removed);
     }
 
-    /// Keeps the versions of `scope` and `pinned_cycles`, the recent newest version of each part, the
+    /// Keeps the versions of `pinned_cycles`, the recent newest version of each part, the
     /// newest global summary, and the records that any of these name.
-    pub fn remove_old_versions(
-        &mut self,
-        now: Instant,
-        scope: Scope,
-        pinned_cycles: &BTreeSet<Cycle>,
-    ) {
+    pub fn remove_old_versions(&mut self, now: Instant, pinned_cycles: &BTreeSet<(Scope, Cycle)>) {
         let keys: Vec<_> = self.versions.keys().copied().collect();
         let mut successors = keys.iter().skip(1);
         self.versions.retain(|&(own_scope, part, cycle), version| {
             let is_newest =
                 successors.next().is_none_or(|next| (next.0, next.1) != (own_scope, part));
             let is_recent = now < version.decoded_at + 2 * USE_LIFETIME;
-            (own_scope == scope && pinned_cycles.contains(&cycle))
+            pinned_cycles.contains(&(own_scope, cycle))
                 || is_newest && (is_recent || (own_scope, part) == (Scope::Global, Part::Summary))
         });
         let summaries: Vec<_> = (self.versions.values())

@@ -75,6 +75,11 @@ impl Subscriber {
         self.views.iter().filter_map(|view| view.last.as_ref())
     }
 
+    /// Returns the last picture of the view of all tiles.
+    pub fn find_whole_picture(&self) -> Option<&Arc<Picture>> {
+        self.views.iter().find(|view| view.area.is_none())?.last.as_ref()
+    }
+
     pub fn is_receiving(&self, now: Instant) -> bool {
         self.views.iter().any(|view| view.fetch.is_some())
             && self.progress_at.is_some_and(|time| now < time + 4 * RENEWAL_PERIOD)
@@ -124,18 +129,19 @@ impl Subscriber {
                 view.extend_subscription(&mut subscription, relay);
             }
             relay.set_own_subscription(now, (!self.views.is_empty()).then_some(subscription));
-            self.store.remove_old_versions(now, relay.scope, &self.list_pinned_cycles(relay.scope));
+            self.store.remove_old_versions(now, &self.list_pinned_cycles(relay.scope));
         }
         publications
     }
 
-    fn list_pinned_cycles(&self, scope: Scope) -> BTreeSet<Cycle> {
+    fn list_pinned_cycles(&self, scope: Scope) -> BTreeSet<(Scope, Cycle)> {
+        // A partition inherits the tiles of the last global picture.
         let mut cycles =
-            BTreeSet::from_iter(self.views.iter().filter_map(|it| it.get_last_cycle(scope)));
+            BTreeSet::from_iter(self.iterate_pictures().map(|it| (it.scope, it.cycle)));
         for Fetch { directory, missing, .. } in self.views.iter().filter_map(|it| it.fetch.as_ref())
         {
-            cycles.insert(directory.cycle);
-            cycles.extend(missing.iter().filter_map(|link| link.base_cycle));
+            cycles.insert((scope, directory.cycle));
+            cycles.extend(missing.iter().filter_map(|link| Some((scope, link.base_cycle?))));
         }
         cycles
     }
@@ -191,8 +197,15 @@ impl Subscriber {
             {
                 return None;
             }
+            if last_cycle.is_none()
+                && let Some(cycle) = relay.directories.values().last()?.inherited_cycle
+            {
+                self.store.inherit_tiles(scope, cycle);
+            }
             let rate_bit_s = context.mesh.get_radio_rate_bit_s();
             let fetch = view.start_fetch(now, (relay, rate_bit_s), &self.store)?;
+            let (cycle, object_count) = (fetch.directory.cycle, fetch.missing.len());
+            tracing::debug!(%cycle, object_count, fetch.is_preliminary, "fetching a picture");
             if !fetch.is_preliminary {
                 self.changes.request_changes(now, relay, change_log, fetch, last_cycle);
             }

@@ -1,11 +1,11 @@
-//! A replica and radars that run only the mesh and the distribution of pictures.
+//! Replicas and radars that run only the mesh and the distribution of pictures.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_types::{
     Area, Cycle, FrameKind, Instant, KeyRing, LinkConfig, NetworkKey, NodeId, Now, Picture,
-    Publication, SendQueue, UnixTime,
+    Publication, Scope, SendQueue, UnixTime,
 };
 
 use super::Pictures;
@@ -29,8 +29,9 @@ pub struct Station {
     pub sent_picture_bytes: usize,
 }
 
-/// Station 0 is the replica.
+/// The first `replica_count` stations are replicas.
 pub struct Network {
+    replica_count: usize,
     pub stations: Vec<Station>,
     time_us: u64,
     /// Each link loses one in this many frames.
@@ -44,8 +45,13 @@ pub struct Network {
 impl Network {
     /// Returns a network whose routes have formed, at the start of cycle `FIRST_CYCLE`.
     pub fn new(links: &[[usize; 2]]) -> Self {
+        Self::with_replicas(links, 1)
+    }
+
+    pub fn with_replicas(links: &[[usize; 2]], replica_count: usize) -> Self {
         let (stations, loss_period) = (Vec::new(), u64::MAX);
         let mut network = Self {
+            replica_count,
             stations,
             time_us: 0,
             loss_period,
@@ -54,7 +60,7 @@ impl Network {
             confirms_reads: true,
         };
         for index in 0..=links.iter().flatten().copied().max().unwrap() {
-            let (id, is_replica) = (NodeId(index as u16 + 1), index == 0);
+            let (id, is_replica) = (NodeId(index as u16 + 1), index < replica_count);
             let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
             let radio = LinkConfig::new(1e7, 1200);
             let config =
@@ -90,18 +96,29 @@ impl Network {
         action(pictures, &mut Context { id, now, mesh, outputs });
     }
 
-    /// Runs one cycle for each of `pictures`, in which the replica saves it.
+    /// Runs one cycle for each of `pictures`, in which the replicas save it.
     pub fn run_cycles(&mut self, pictures: &[Picture]) {
         for picture in pictures {
             assert_eq!(picture.cycle, self.get_now().wall.to_cycle());
             self.run_for(SAVING_PHASE_US);
             let picture = Arc::new(picture.clone());
-            self.call_station(0, |pictures, context| pictures.add_local_picture(context, picture));
+            for index in 0..self.replica_count {
+                self.call_station(index, |pictures, context| {
+                    pictures.add_local_picture(context, picture.clone())
+                });
+            }
             self.run_for(1_000_000 - SAVING_PHASE_US);
         }
     }
 
-    fn run_for(&mut self, duration_us: u64) {
+    /// Makes station 0 a partition root, which takes 3 cycles, and returns its scope.
+    pub fn form_partition(&mut self) -> Scope {
+        self.stations[0].mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 });
+        self.run_for(3_000_000);
+        self.stations[0].mesh.get_sink().expect("station 0 has no sink").scope
+    }
+
+    pub fn run_for(&mut self, duration_us: u64) {
         for _ in 0..duration_us / STEP_US {
             (0..self.stations.len()).for_each(|index| self.step_station(index));
             self.time_us += STEP_US;

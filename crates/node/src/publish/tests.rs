@@ -137,6 +137,7 @@ fn a_cycle_before_the_partition_does_not_count_as_a_fetch_of_its_changes() {
         previous_cycle: Some(Cycle(119)),
         kept_cycles: vec![Cycle(120)],
         starts_with_keyframes: false,
+        inherited_cycle: None,
         tiles: Default::default(),
         ambiguous_cycles: Default::default(),
     };
@@ -266,4 +267,62 @@ fn every_picture_passes_radios_that_drop_long_frames() {
         assert_eq!(network.get_last_publication(3).picture.cycle, picture[0].cycle);
     }
     assert!(list_published_indexes(&network, 3, None, &pictures).ends_with(&[14, 15]));
+}
+
+#[test]
+fn the_children_of_a_failed_gateway_move_to_another_one_within_a_cycle() {
+    let links = [[0, 2], [0, 3], [2, 3], [2, 4], [3, 4], [4, 5], [5, 6], [6, 7], [7, 1]];
+    let (mut network, pictures) = (Network::with_replicas(&links, 2), generate_pictures(6));
+    network.stations[2..4].iter_mut().for_each(|it| it.clients = vec![(None, None)]);
+    network.run_cycles(&pictures[..5]);
+    network.stations[0].listeners.clear();
+    network.run_cycles(&pictures[5..]);
+    for station in [2, 3] {
+        assert_eq!(list_published_indexes(&network, station, None, &pictures).last(), Some(&5));
+    }
+}
+
+/// Returns a line whose last station has a client, after 4 global pictures and the election of a
+/// partition root, and the pictures of that partition. No track moves.
+fn create_partitioned_line() -> (Network, Vec<Picture>) {
+    let (mut network, mut pictures) = (Network::new(LINE), generate_pictures(14));
+    let tracks = pictures[0].tracks.clone();
+    for picture in &mut pictures {
+        let stop_track = |track: &Track| Track { velocity_dm_s: [0; 2], ..track.clone() };
+        picture.tracks = tracks.iter().map(stop_track).collect();
+        picture.annotations = Annotations::default();
+    }
+    network.stations[3].clients = vec![(None, None)];
+    network.run_cycles(&pictures[..4]);
+    let (scope, mut pictures) = (network.form_partition(), pictures.split_off(7));
+    pictures.iter_mut().for_each(|picture| picture.scope = scope);
+    pictures[0].previous_cycle = None;
+    (network, pictures)
+}
+
+#[test]
+fn the_first_tiles_of_a_partition_are_deltas_against_the_last_global_picture() {
+    let (mut network, pictures) = create_partitioned_line();
+    network.stations[0].sent_picture_bytes = 0;
+    network.run_cycles(&pictures[..2]);
+    assert!(*network.get_last_publication(3).picture == pictures[1].filter_tracks(|_| true));
+    let sent_bytes = network.stations[0].sent_picture_bytes;
+    let keyframe_bytes = encode_picture(&pictures[0], None).len();
+    assert!(
+        sent_bytes < keyframe_bytes,
+        "sent {sent_bytes} bytes, a keyframe has {keyframe_bytes}"
+    );
+}
+
+#[test]
+fn a_late_partial_picture_is_not_requested_as_a_unicast_below_an_intact_path() {
+    let (mut network, mut pictures) = create_partitioned_line();
+    network.run_cycles(&pictures[..3]);
+    network.run_for(2_000_000);
+    pictures[5].previous_cycle = Some(pictures[2].cycle);
+    network.stations[2].sent_picture_bytes = 0;
+    network.run_cycles(&pictures[5..6]);
+    assert_eq!(network.get_last_publication(3).picture.cycle, pictures[5].cycle);
+    let relayed_bytes = network.stations[2].sent_picture_bytes;
+    assert!(relayed_bytes > 500, "relayed_bytes is {relayed_bytes}, so the client left the tree");
 }

@@ -53,6 +53,12 @@ impl Airtime {
         context.get_cycle_start(cycle) + phase
     }
 
+    /// Returns whether the picture of this cycle is overdue, and no neighbour has announced it.
+    pub fn is_announcement_overdue(&self, context: &Context) -> bool {
+        let cycle = context.get_cycle();
+        cycle > self.announced_cycle && context.is_due(self.get_overdue_time(context, cycle))
+    }
+
     /// Returns the earliest time from `time` on at which the tracks do not have the channel.
     pub fn postpone_time(&self, context: &Context, time: Instant) -> Instant {
         let (time, mut cycle) = (time.max(context.now.monotonic), context.get_cycle());

@@ -35,6 +35,9 @@ impl Relay {
             self.status_schedule.schedule_check(now);
             return;
         };
+        if let Some(id) = request.failed_gateway {
+            self.handle_failed_gateway(now, id, child_cycle);
+        }
         let receiver = request.is_routed.then_some(sender);
         let max_datagram_bytes = request.max_datagram_bytes.map_or(usize::MAX, |it| it as usize);
         let is_changed = self.children.get(&sender).is_none_or(|c| c.subscription != subscription);

@@ -60,6 +60,10 @@ impl Losses {
         }
     }
 
+    pub fn is_heard_within(&self, now: Instant, id: NodeId, duration: Duration) -> bool {
+        self.senders.get(&id).is_some_and(|sender| now < sender.heard_at + duration)
+    }
+
     pub fn remove_expired_senders(&mut self, now: Instant) {
         self.senders.retain(|_, sender| now < sender.heard_at + SENDER_LIFETIME);
     }

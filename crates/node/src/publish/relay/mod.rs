@@ -189,6 +189,9 @@ impl Relay {
         cycle: Cycle,
     ) {
         self.tree.losses.record_broadcast(context.now.monotonic, sender, number);
+        if self.tree.get_failed_gateway() == Some(sender) {
+            self.tree.forget_failed_gateway();
+        }
         if cycle > self.get_newest_cycle() {
             self.airtime.record_announcement(context, cycle);
         }
@@ -245,7 +248,7 @@ impl Relay {
         }
         if is_newest {
             self.airtime.record_announcement(context, cycle);
-            self.uplink.iter_mut().for_each(|uplink| uplink.restart_timer(now));
+            self.uplink.iter_mut().for_each(|uplink| uplink.record_directory(now));
             self.offered.retain(|name| name.cycle >= cycle);
             let tiles = directory.tiles.keys().copied().map(Part::Tile);
             for part in tiles.chain([Part::Summary]) {

@@ -76,6 +76,9 @@ impl Relay {
         status.ancestors = match &self.uplink {
             _ if status.children.is_empty() => None,
             None => is_sink.then(Vec::new),
+            Some(uplink) if uplink.is_routed && !context.is_due(self.direct_until) => {
+                Some(vec![uplink.parent])
+            }
             Some(uplink) if uplink.is_routed => {
                 context.mesh.get_backbone_uplink().map(|parent| vec![parent])
             }

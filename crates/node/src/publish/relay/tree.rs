@@ -15,6 +15,8 @@ use super::losses::Losses;
 /// Outlasts one lost status.
 const STATUS_LIFETIME: Duration = Duration::from_millis(2500);
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(2);
+/// Outlasts the routes to a gateway that has failed.
+const FAILED_GATEWAY_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_RELAY_COUNT: usize = 256;
 const MAX_DEPTH: usize = 120;
 // The bytes of a subscription beside its tracks, in tracks.
@@ -45,6 +47,8 @@ pub struct Tree {
     relays: BTreeMap<NodeId, (RelayStatus, Instant)>,
     /// The neighbours that have stopped answering, each with an expiry.
     suspects: BTreeMap<NodeId, Instant>,
+    /// With an expiry.
+    failed_gateway: Option<(NodeId, Instant)>,
 }
 
 /// What the choice of a parent depends on, besides the neighbours.
@@ -101,7 +105,30 @@ impl Tree {
         self.suspects.contains_key(&id)
     }
 
+    /// Returns whether `id` is recorded. It is not while another record lasts.
+    pub fn record_failed_gateway(&mut self, now: Instant, id: NodeId) -> bool {
+        let is_new = self.failed_gateway.is_none();
+        self.failed_gateway.get_or_insert((id, now + FAILED_GATEWAY_LIFETIME));
+        is_new
+    }
+
+    pub fn get_failed_gateway(&self) -> Option<NodeId> {
+        self.failed_gateway.map(|(id, _)| id)
+    }
+
+    pub fn forget_failed_gateway(&mut self) {
+        self.failed_gateway = None;
+    }
+
+    /// Returns the status of the relay `id`, unless it descends from the failed gateway.
+    fn find_status(&self, id: NodeId) -> Option<&RelayStatus> {
+        let (status, _) = self.relays.get(&id)?;
+        let mut ancestors = status.ancestors.iter().flatten();
+        ancestors.all(|&ancestor| Some(ancestor) != self.get_failed_gateway()).then_some(status)
+    }
+
     pub fn remove_expired_entries(&mut self, now: Instant) {
+        self.failed_gateway.take_if(|(_, expiry)| now >= *expiry);
         self.losses.remove_expired_senders(now);
         self.suspects.retain(|_, expiry| now < *expiry);
         self.relays.retain(|_, (_, expiry)| now < *expiry);
@@ -109,7 +136,7 @@ impl Tree {
 
     /// Returns the ancestors of `child` below `parent`, unless they are unknown or form a loop.
     pub fn list_ancestors(&self, child: NodeId, parent: NodeId) -> Option<Vec<NodeId>> {
-        let ancestors = self.relays.get(&parent)?.0.ancestors.as_ref()?;
+        let ancestors = self.find_status(parent)?.ancestors.as_ref()?;
         (ancestors.len() < MAX_DEPTH && !ancestors.contains(&child))
             .then(|| [&ancestors[..], &[parent]].concat())
     }
@@ -124,7 +151,7 @@ impl Tree {
         let takes_all = position.subscription.list_tiles().is_none();
         let route_weight = if takes_all { WHOLE_ROUTE_WEIGHT } else { ROUTE_WEIGHT };
         let compute_cost = |next: &UpstreamNeighbour| {
-            let status = self.relays.get(&next.id).map(|(status, _)| status);
+            let status = self.find_status(next.id);
             let is_detour = next.route_cost >= own_cost;
             let route_cost = match status.and_then(|status| status.ancestors.as_ref()) {
                 Some(ancestors) if ancestors.contains(&position.id) => LOOP_COST,

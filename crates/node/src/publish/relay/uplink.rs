@@ -75,10 +75,16 @@ impl Uplink {
         self.fruitless_count = 0;
     }
 
-    /// Call it when a picture is announced, since its parts take time to follow.
+    /// Forgets the polls so far.
     pub fn restart_timer(&mut self, now: Instant) {
         (self.active_at, self.polled_at) = (now, now);
         (self.unanswered_count, self.fruitless_count) = (0, 0);
+    }
+
+    /// Call it when a picture is announced, since its parts take time to follow. An overheard
+    /// directory is no answer of the parent.
+    pub fn record_directory(&mut self, now: Instant) {
+        (self.active_at, self.polled_at, self.fruitless_count) = (now, now, 0);
     }
 
     pub fn record_poll(&mut self, now: Instant) {
@@ -100,6 +106,11 @@ impl Uplink {
     /// Returns whether no poll has left since the last bytes that were needed.
     pub fn is_first_poll(&self) -> bool {
         self.fruitless_count == 0
+    }
+
+    /// Returns whether several polls have brought no needed bytes, although they may be answered.
+    pub fn is_stalled(&self) -> bool {
+        self.fruitless_count >= MAX_UNANSWERED_COUNT
     }
 
     pub fn has_failed(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::{hash::BuildHasher, time::Duration};
 
 use rustc_hash::FxBuildHasher;
+use trackmesh_mesh::UpstreamNeighbour;
 use trackmesh_types::{Cycle, Instant, NodeId, Scope};
 use trackmesh_wire::messages::pictures::{Base, Need, PictureBody, Request, Subscription};
 
@@ -32,6 +33,8 @@ const ROUTED_DURATION: Duration = Duration::from_secs(3);
 /// On a busier channel the picture is late for lack of airtime, and unicasts would take the rest.
 const MIN_DIRECT_SPARE_SHARE: f64 = 0.5;
 const MAX_DIRECT_PICTURE_SHARE: f64 = 0.02;
+/// A gateway that was heard more recently has not failed, whatever a child states.
+const GATEWAY_SILENCE: Duration = Duration::from_millis(300);
 /// Further gaps in one object wait for the next poll.
 const MAX_RANGE_COUNT: usize = 32;
 
@@ -150,6 +153,7 @@ impl Relay {
             Some(oldest_cycle) if oldest_cycle + 1 < cycle => BACKLOG_HYSTERESIS,
             _ => BUSY_HYSTERESIS,
         };
+        let neighbours = self.list_candidates(context);
         let position = Position {
             id: context.id,
             parent,
@@ -158,7 +162,6 @@ impl Relay {
             subscription: &subscription,
             directory: self.directories.values().next_back().map(|it| &**it),
         };
-        let neighbours = context.mesh.list_upstream_neighbours();
         let neighbour = self.tree.select_parent(&neighbours, &position);
         if neighbour.is_some_and(|id| self.tree.is_suspect(id)) && neighbour != parent {
             self.routed_until = now + ROUTED_DURATION;
@@ -174,6 +177,37 @@ impl Relay {
         };
     }
 
+    /// Returns the neighbours that lead to a working gateway. The mesh takes seconds to notice a
+    /// failed one, and meanwhile its children would only choose each other.
+    fn list_candidates(&mut self, context: &Context) -> Vec<UpstreamNeighbour> {
+        let neighbours = context.mesh.list_upstream_neighbours(None);
+        let is_stalled =
+            !self.demands.is_empty() && self.uplink.as_ref().is_some_and(Uplink::is_stalled);
+        if (is_stalled || self.airtime.is_announcement_overdue(context))
+            && let Some(gateway) =
+                neighbours.iter().find(|it| it.route_cost == 0.0 && self.tree.is_suspect(it.id))
+        {
+            self.tree.record_failed_gateway(context.now.monotonic, gateway.id);
+        }
+        let Some(failed_id) = self.tree.get_failed_gateway() else { return neighbours };
+        let others = context.mesh.list_upstream_neighbours(Some(failed_id));
+        if others.is_empty() {
+            self.tree.forget_failed_gateway();
+            return neighbours;
+        }
+        others
+    }
+
+    /// Takes the statement of a child, whose newest directory is of `child_cycle`.
+    pub(super) fn handle_failed_gateway(&mut self, now: Instant, id: NodeId, child_cycle: Cycle) {
+        let has_newer_picture = self.uplink.is_some() && self.get_newest_cycle() > child_cycle;
+        let is_heard = self.tree.losses.is_heard_within(now, id, GATEWAY_SILENCE);
+        if !has_newer_picture && !is_heard && self.tree.record_failed_gateway(now, id) {
+            self.selection_time = now;
+            self.uplink.iter_mut().for_each(|uplink| uplink.schedule_update(now));
+        }
+    }
+
     /// Returns the partition root while the tree brings none of its pictures. A partition outlasts a
     /// fading link, over which only routed messages pass, and behind which parents can form a loop.
     fn select_direct_root(&mut self, context: &Context) -> Option<NodeId> {
@@ -182,7 +216,14 @@ impl Relay {
         let demanded_cycles = self.demands.keys().filter(|it| it.base == Base::Previous);
         let missing_cycle =
             demanded_cycles.map(|name| name.cycle).fold(newest_cycle + 1, Cycle::min);
-        if context.is_due(context.get_cycle_start(missing_cycle) + DIRECT_PHASE)
+        // Below an intact path the picture is only queued, and each unicast would delay it further.
+        let has_intact_path = self.uplink.as_ref().is_some_and(|uplink| {
+            !uplink.is_routed
+                && !uplink.is_waiting_for_answer()
+                && self.tree.list_ancestors(context.id, uplink.parent).is_some()
+        });
+        if !has_intact_path
+            && context.is_due(context.get_cycle_start(missing_cycle) + DIRECT_PHASE)
             && context.mesh.get_spare_share() > MIN_DIRECT_SPARE_SHARE
             && self.airtime.sum_picture_shares() < MAX_DIRECT_PICTURE_SHARE
         {
@@ -196,6 +237,7 @@ impl Relay {
         if self.uplink.as_ref().map(|uplink| (uplink.parent, uplink.is_routed)) == parent {
             return;
         }
+        tracing::debug!(?parent, "the picture parent changes");
         let new = parent.map(|(id, is_routed)| Uplink::new(context.now.monotonic, id, is_routed));
         if let Some(old) = std::mem::replace(&mut self.uplink, new)
             && parent.is_none_or(|(id, _)| id != old.parent)
@@ -253,6 +295,7 @@ impl Relay {
                 needs_answer,
                 is_routed,
                 max_datagram_bytes,
+                failed_gateway: self.tree.get_failed_gateway(),
             };
             let message = self.create_message(PictureBody::Request(request));
             if needs.is_empty() || message.encode().len() <= capacity {

@@ -169,6 +169,8 @@ pub struct Request {
     pub is_routed: bool,
     /// Set if longer datagrams than this seem not to reach the node.
     pub max_datagram_bytes: Option<u32>,
+    /// A gateway that has stopped answering, although the routes to it have not expired.
+    pub failed_gateway: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

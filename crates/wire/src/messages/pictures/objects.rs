@@ -17,6 +17,8 @@ pub struct Directory {
     pub kept_cycles: Vec<Cycle>,
     /// The first of `kept_cycles` is the first that the sink has announced, so its deltas are keyframes.
     pub starts_with_keyframes: bool,
+    /// In a partition, the `kept_cycles` up to this one are global pictures. Their tiles are bases.
+    pub inherited_cycle: Option<Cycle>,
     /// Those that have tracks, each with the bit length of its number of tracks.
     pub tiles: BTreeMap<TileId, u32>,
     pub ambiguous_cycles: AmbiguousCycles,
@@ -39,12 +41,20 @@ struct DirectoryMessage {
     kept_bits: u64,
     #[prost(bool, tag = "7")]
     starts_with_keyframes: bool,
+    #[prost(uint64, optional, tag = "8")]
+    inherited_cycle: Option<u64>,
 }
 
 impl Directory {
     /// Returns the number of tracks in `tile` within a factor of 1.5.
     pub fn estimate_track_count(&self, tile: TileId) -> f32 {
         self.tiles.get(&tile).map_or(0.0, |&bit_length| 0.7 * (1u64 << bit_length.min(32)) as f32)
+    }
+
+    /// Returns the `kept_cycles` that are pictures of the scope itself.
+    pub fn get_own_cycles(&self) -> &[Cycle] {
+        let is_inherited = |&cycle: &Cycle| Some(cycle) <= self.inherited_cycle;
+        &self.kept_cycles[self.kept_cycles.partition_point(is_inherited)..]
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -56,6 +66,7 @@ impl Directory {
                 .filter(|&age| age < 64)
                 .fold(0, |bits, age| bits | 1 << age),
             starts_with_keyframes: self.starts_with_keyframes,
+            inherited_cycle: to_number(self.inherited_cycle),
             tiles: encode_tile_counts(&self.tiles),
             last_partial_cycle: to_number(self.ambiguous_cycles.last_partial),
             last_foreign_cycle: to_number(self.ambiguous_cycles.last_foreign),
@@ -75,6 +86,7 @@ impl Directory {
                 .map(|age| Cycle(message.cycle - age))
                 .collect(),
             starts_with_keyframes: message.starts_with_keyframes,
+            inherited_cycle: message.inherited_cycle.map(Cycle),
             tiles: decode_tile_counts(&message.tiles)?,
             ambiguous_cycles: AmbiguousCycles {
                 last_partial: message.last_partial_cycle.map(Cycle),

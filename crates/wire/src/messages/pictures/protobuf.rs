@@ -95,6 +95,8 @@ struct RequestMessage {
     is_routed: bool,
     #[prost(uint32, optional, tag = "5")]
     max_datagram_bytes: Option<u32>,
+    #[prost(uint32, optional, tag = "6")]
+    failed_gateway: Option<u32>,
 }
 
 #[derive(Message)]
@@ -292,6 +294,7 @@ impl PictureMessage {
                 needs_answer: request.needs_answer,
                 is_routed: request.is_routed,
                 max_datagram_bytes: request.max_datagram_bytes,
+                failed_gateway: request.failed_gateway.map(|id| id.0.into()),
             })),
             PictureBody::Status(ref status) => {
                 Some(Control::Status(StatusMessage::from_status(status)))
@@ -330,6 +333,10 @@ impl PictureMessage {
                 needs_answer: request.needs_answer,
                 is_routed: request.is_routed,
                 max_datagram_bytes: request.max_datagram_bytes,
+                failed_gateway: request
+                    .failed_gateway
+                    .and_then(|id| id.try_into().ok())
+                    .map(NodeId),
             }),
             Some(Control::Status(status)) => PictureBody::Status(status.into_status()?),
             Some(Control::ConfirmationRequest(sequence)) => {

@@ -75,6 +75,7 @@ fn any_message() -> impl Strategy<Value = PictureMessage> {
                 needs_answer,
                 is_routed,
                 max_datagram_bytes: is_routed.then_some(300),
+                failed_gateway: needs_answer.then_some(NodeId(3)),
             })
         },
     );
@@ -156,6 +157,7 @@ fn messages_have_the_bytes_of_their_fixtures() {
         needs_answer: true,
         is_routed: false,
         max_datagram_bytes: None,
+        failed_gateway: None,
     };
     for (body, expected) in [
         (
@@ -181,6 +183,7 @@ fn a_directory_and_the_changes_round_trip() {
         previous_cycle: Some(Cycle(98)),
         kept_cycles: [37, 97, 98, 100].map(Cycle).into(),
         starts_with_keyframes: true,
+        inherited_cycle: None,
         tiles: [(0, 1), (1, 9), (2, 3), (1_200_000, 3)]
             .map(|(index, bit_length)| (TileId(index), bit_length))
             .into(),
