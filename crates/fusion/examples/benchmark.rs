@@ -68,6 +68,7 @@ fn observe_targets(
             prediction_s: 0.0,
             acceleration_mps2: 0.0,
             is_steady: false,
+            is_redundant: false,
             ages: SourceAges::default(),
             range_sigma_m: 15.0 * scale,
             cross_range_sigma_m: 50.0 * scale,

@@ -314,6 +314,7 @@ impl LabelTable {
                 && entry.is_redundant
             {
                 let is_audited = audits.is_due(label, track.position_m) && !is_coasting;
+                track.is_redundant = true;
                 withheld.redundant_count += u32::from(!is_audited);
                 withheld.deferred.extend((is_audited && self.defers_rows).then_some(*track));
                 return is_audited && !self.defers_rows;

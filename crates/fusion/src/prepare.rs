@@ -59,6 +59,7 @@ pub fn prepare_report(
             velocity_mps,
             acceleration_mps2,
             is_steady,
+            is_redundant: false,
             ages,
             ..corrected
         };
@@ -144,6 +145,7 @@ impl Correction {
             prediction_s,
             acceleration_mps2: 0.0,
             is_steady: false,
+            is_redundant: false,
             ages: SourceAges::default(),
             range_sigma_m: position_scale * range_variance.max(0.0).sqrt(),
             cross_range_sigma_m: position_scale

@@ -21,6 +21,7 @@ fn create_report(radar: u16, boats: &[(TrackKey, f64)]) -> RadarReport {
         prediction_s: 0.0,
         acceleration_mps2: 0.0,
         is_steady: false,
+        is_redundant: false,
         ages: SourceAges::default(),
         range_sigma_m: 20.0,
         cross_range_sigma_m: 20.0,
@@ -57,6 +58,21 @@ fn a_duplicate_report_counts_once() {
     let expected = combine_reports(&reports);
     assert_eq!(expected.len(), 2);
     assert_eq!(combine_reports(&[reports.clone(), reports].concat()), expected);
+}
+
+#[test]
+fn responsible_sources_follow_a_redundant_source_that_has_left_alone() {
+    let flush_late_sources = |is_redundant| {
+        let (mut combiner, mut early) = (Combiner::default(), create_report(1, &[(LABEL, 1030.0)]));
+        early.tracks[0].is_redundant = is_redundant;
+        combiner.add_report(&mut early);
+        assert_eq!(list_members(&combiner.flush(CYCLE).unwrap().tracks[0]), [(1, None)]);
+        (2..4).for_each(|radar| combiner.add_report(&mut create_report(radar, &[(LABEL, 1e3)])));
+        combiner.flush(CYCLE).map_or(Vec::new(), |report| report.tracks)
+    };
+    assert_eq!(flush_late_sources(false), []);
+    let [fused] = &flush_late_sources(true)[..] else { panic!("expected one row") };
+    assert!(fused.members.is_empty() && (fused.estimate.position_m[0] - 1e3).abs() < 5.0);
 }
 
 #[test]
@@ -257,6 +273,7 @@ fn draw_report(rng: &mut Pcg64, cycle: Cycle, radar: u16) -> RadarReport {
             prediction_s: draw_number(rng, 3.0),
             acceleration_mps2: draw_number(rng, 3.0),
             is_steady: rng.random(),
+            is_redundant: rng.random(),
             ages: SourceAges {
                 held_cycles: rng.random_range(0..9),
                 birth: rng.random_range(0..9),

@@ -62,6 +62,7 @@ mod tests {
             prediction_s: 0.0,
             acceleration_mps2: 0.0,
             is_steady: false,
+            is_redundant: false,
             ages: SourceAges::default(),
             range_sigma_m: 20.0,
             cross_range_sigma_m: 30.0,

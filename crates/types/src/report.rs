@@ -70,6 +70,8 @@ pub struct ReportedTrack {
     pub acceleration_mps2: f64,
     /// Successive velocities agree far better than their sigma, so they are encoded finely.
     pub is_steady: bool,
+    /// Other radars are responsible for its target, so the root takes no data from this row alone.
+    pub is_redundant: bool,
     pub ages: SourceAges,
     /// Along the line of sight.
     pub range_sigma_m: f64,

@@ -36,6 +36,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
             prediction_s: 0.0,
             acceleration_mps2: 0.0,
             is_steady: false,
+            is_redundant: false,
             ages: SourceAges::default(),
             range_sigma_m: 15.0,
             cross_range_sigma_m: (position_m[0].hypot(position_m[1]) * 0.0035).max(10.0),
@@ -112,6 +113,7 @@ fn assert_within_quarter_sigma(decoded: &[RadarMessage], expected: &RadarReport)
     assert_eq!(tracks.len(), expected_tracks.len());
     for (actual, expected) in tracks.into_iter().zip(expected_tracks) {
         assert_eq!((actual.key, actual.domain), (expected.key, expected.domain));
+        assert_eq!(actual.is_redundant, expected.is_redundant);
         assert!((actual.position_m[1] - expected.position_m[1]).abs() <= 10.0 / 4.0);
         assert!((actual.velocity_mps[0] - expected.velocity_mps[0]).abs() <= 1.0 / 4.0);
         assert!(
@@ -259,6 +261,14 @@ fn a_message_whose_base_was_lost_is_resent_in_full_once() {
 fn compute_row_bytes(messages: &[Vec<u8>]) -> f64 {
     let row_count: u32 = messages.iter().map(|bytes| read_track_count(bytes).unwrap()).sum();
     messages.iter().map(Vec::len).sum::<usize>() as f64 / f64::from(row_count)
+}
+
+#[test]
+fn redundant_rows_keep_their_flag() {
+    let mut report = generate_radar_report(2000);
+    report.tracks.iter_mut().step_by(700).for_each(|track| track.is_redundant = true);
+    let messages = ReportEncoder::new(SENDER).encode(None, &to_message(&report), MAX_BYTES);
+    assert_within_quarter_sigma(&decode_all(&mut ReportDecoder::default(), &messages), &report);
 }
 
 #[test]

@@ -204,7 +204,11 @@ impl Batch {
             matches!(track.key, TrackKey::Labelled(_)) && track.ages.coasting_cycles == 0
         };
         let confirmed = (0..measurements.len()).filter(is_confirmed);
-        let mut fused: SmallVec<[usize; 12]> = confirmed.clone().collect();
+        // A redundant source that has left alone must not enter a second estimate.
+        let is_fusible = |&position: &usize| {
+            group.sent != Content::Nothing || group.entries[position] >= self.first_unsent
+        };
+        let mut fused: SmallVec<[usize; 12]> = confirmed.clone().filter(is_fusible).collect();
         let label = get_track(0).key.get_label();
         if let Some(id) = label.filter(|_| fused.len() >= 2) {
             let members: Measurements = fused.iter().map(|&index| measurements[index]).collect();
@@ -243,6 +247,11 @@ impl Batch {
                 tracks.push(ClusterTrack { label, estimate, members });
             }
         }
-        confirmed.map(|position| Content::find(get_track(position))).fold(group.sent, Content::max)
+        let is_used =
+            |position: &usize| !get_track(*position).is_redundant || fused.contains(position);
+        confirmed
+            .filter(is_used)
+            .map(|position| Content::find(get_track(position)))
+            .fold(group.sent, Content::max)
     }
 }

@@ -178,6 +178,7 @@ pub fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         prediction_s: radar.observation_age_s.into(),
         acceleration_mps2: 0.0,
         is_steady: false,
+        is_redundant: false,
         ages: SourceAges { coasting_cycles: radar.coasting_cycles, ..SourceAges::default() },
         range_sigma_m: 15.0,
         cross_range_sigma_m: 20.0,

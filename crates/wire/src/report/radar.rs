@@ -232,6 +232,12 @@ fn write_tracks(
     write_sigmas(writer, constants, tracks.iter().map(|track| track.range_sigma_m));
     write_sigmas(writer, constants, tracks.iter().map(|track| track.velocity_sigma_mps));
     write_sigmas(writer, constants, with_altitude().map(|track| track.altitude_sigma_m));
+    // This last field is optional: the padding of a message without it reads as `false`.
+    let redundant_rows = (0..tracks.len() as u64).filter(|&row| tracks[row as usize].is_redundant);
+    if redundant_rows.clone().next().is_some() {
+        writer.write_bool(true);
+        write_sorted(writer, redundant_rows);
+    }
 }
 
 /// Writes the smallest of `sigmas` as a constant, and each of them as its excess over that.
@@ -274,6 +280,8 @@ fn read_tracks(
     let velocity_sigmas = read_sigmas(reader, constants, keys.len())?;
     let altitude_count = rows.iter().filter(|row| row.altitude_m.is_some()).count();
     let mut altitude_sigmas = read_sigmas(reader, constants, altitude_count)?.into_iter();
+    let has_redundant_rows = reader.count_remaining_bits() > 0 && reader.read_bool()?;
+    let redundant_rows = if has_redundant_rows { read_sorted(reader)? } else { Vec::new() };
     let tracks = rows.iter().enumerate().map(|(index, row)| ReportedTrack {
         key: keys[index],
         domain: row.domain,
@@ -283,6 +291,7 @@ fn read_tracks(
         prediction_s: decode_duration(durations[index]),
         acceleration_mps2: decode_magnitude(accelerations[index], ACCELERATION_UNIT_MPS2),
         is_steady: row.is_steady,
+        is_redundant: redundant_rows.binary_search(&(index as u64)).is_ok(),
         ages: ages[index],
         range_sigma_m: range_sigmas[index],
         cross_range_sigma_m: cross_range_ratios[index] * model.predict_sigma_m(row.position_m),

@@ -15,6 +15,7 @@ pub fn create_report(cycle: Cycle, keys: impl Iterator<Item = TrackKey>) -> Rada
         prediction_s: 0.0,
         acceleration_mps2: 0.0,
         is_steady: false,
+        is_redundant: false,
         ages: SourceAges::default(),
         range_sigma_m: 15.0,
         cross_range_sigma_m: 15.0,
