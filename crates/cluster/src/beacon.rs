@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{GeoPoint, NodeId};
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use crate::{Network, codec::Payload};
 
@@ -20,7 +20,7 @@ const MIN_RECEPTION: f32 = 0.74;
 /// At a lower speed, a link takes over 25 cycles from its first weakness to its end.
 const MIN_FAST_HOPS_PER_S: f64 = 0.008;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Beacon {
     pub track_count: u32,
     /// The tracks of this radar and of its one-hop neighbours.
@@ -39,6 +39,11 @@ pub(crate) struct Beacon {
     pub coordinator: Option<NodeId>,
 }
 
+impl_wire_form!(struct Beacon => wire::Beacon {
+    track_count, score, head_load, speed_mps, sink_hop_count, is_established, is_impaired,
+    is_misplaced, coordinator,
+});
+
 impl Beacon {
     /// Returns whether the links of the radar can end faster than a zone adapts.
     pub fn is_fast(&self, hop_length_m: f64) -> bool {
@@ -51,9 +56,7 @@ impl Beacon {
     }
 }
 
-impl Payload for Beacon {
-    const FORMAT: u8 = 0x01;
-}
+impl Payload for Beacon {}
 
 /// A neighbour that is a radar. Root replicas send no clustering beacon.
 #[derive(Clone, Copy, Debug)]

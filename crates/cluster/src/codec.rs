@@ -1,19 +1,15 @@
-//! The encoding of beacons, advertisements and messages: a format byte, then postcard.
+//! Encodes beacons, advertisements and messages through their types in `wire`.
 
-use serde::{Serialize, de::DeserializeOwned};
+use trackmesh_wire::messages::{positional::PositionalMessage, wire_form::WireForm};
 
-/// A type with a wire format.
-pub(crate) trait Payload: Serialize + DeserializeOwned {
-    /// Names the type and the version of its format.
-    const FORMAT: u8;
-
+pub(crate) trait Payload: WireForm<Wire: PositionalMessage> {
     /// Checks what the encoding itself cannot express.
     fn is_valid(&self) -> bool {
         true
     }
 
     fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![Self::FORMAT]).expect("a Vec accepts any number of bytes")
+        self.to_wire().encode(&Default::default())
     }
 
     /// Returns the encoding behind the tag by which a node recognizes a clustering message.
@@ -22,7 +18,7 @@ pub(crate) trait Payload: Serialize + DeserializeOwned {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let body = bytes.strip_prefix(&[Self::FORMAT])?;
-        postcard::from_bytes(body).ok().filter(Self::is_valid)
+        let (message, _) = Self::Wire::decode(bytes).ok()?;
+        Some(Self::from_wire(message)).filter(Self::is_valid)
     }
 }

@@ -18,4 +18,4 @@ mod tests;
 pub use agent::{Agent, AgentConfig, Sealing};
 pub use credentials::{Credentials, FleetKey, UnitKey};
 pub use edits::*;
-pub use root_authenticator::{AUTHENTICATED_TAG, RootAuthenticator};
+pub use root_authenticator::RootAuthenticator;

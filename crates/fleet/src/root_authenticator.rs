@@ -3,9 +3,8 @@
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use trackmesh_types::NodeId;
+use trackmesh_wire::messages::payload::AUTHENTICATED_TAG;
 
-/// The first byte of a payload that continues with a MAC and another payload.
-pub const AUTHENTICATED_TAG: u8 = 0xE8;
 const MAC_BYTES: usize = 12;
 
 /// The default neither adds nor requires a MAC, as in a fleet without a group key.

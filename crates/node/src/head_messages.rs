@@ -1,8 +1,8 @@
 //! The messages about heads, and their conversion to and from `wire::messages::heads`.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_fusion::BiasStatistics;
 use trackmesh_types::{BoundingBox, Cycle, NodeId};
+pub use trackmesh_wire::messages::payload::Attempt;
 use trackmesh_wire::{
     DecodeError, MessageId,
     messages::{WireMessage, heads::*, narrow_integer},
@@ -60,16 +60,6 @@ impl WireMessage for HeadSummary {
             bias_statistics: rows.collect::<Result<_, _>>()?,
         })
     }
-}
-
-/// What has been tried to take a radar's report to one head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Attempt {
-    None,
-    /// It was sent, and no acknowledgement came. It may have arrived all the same.
-    Unconfirmed,
-    /// It arrived, and the receiver is no head.
-    Refused,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

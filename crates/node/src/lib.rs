@@ -22,7 +22,6 @@ mod root;
 mod spool_link;
 mod sync_messages;
 mod transponder_messages;
-mod wire_message;
 
 pub use head::grouping::GroupingJob;
 pub use io::*;

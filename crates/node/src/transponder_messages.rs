@@ -1,4 +1,4 @@
-//! Embeds the wire messages of the transponder exchange in a `Message`.
+//! Embeds the wire message of a transponder report in a recorded job of the root merge.
 
 pub mod report {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
@@ -18,26 +18,5 @@ pub mod report {
         deserializer: D,
     ) -> Result<TransponderReport, D::Error> {
         decode_transponder_report(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
-    }
-}
-
-pub mod reply {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-    use trackmesh_types::TransponderReply;
-    use trackmesh_wire::messages::transponders::{
-        decode_transponder_reply, encode_transponder_reply,
-    };
-
-    pub fn serialize<S: Serializer>(
-        reply: &TransponderReply,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&encode_transponder_reply(reply))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<TransponderReply, D::Error> {
-        decode_transponder_reply(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 }

@@ -5,7 +5,6 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Instant, NodeId};
 
 /// A longer message is split. The usual entry of 300,000 tracks is half as long.
@@ -19,12 +18,12 @@ const MAX_MESSAGE_COUNT: usize = 16;
 /// A message that has got no chunk for this long is dropped. No chunk lives as long in the mesh.
 const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Chunk {
     pub message_id: u64,
-    index: usize,
-    count: usize,
-    bytes: Bytes,
+    pub index: usize,
+    pub count: usize,
+    pub bytes: Bytes,
 }
 
 /// How the mesh is to send a message, and so each of its chunks.

@@ -36,6 +36,7 @@ mod throughput;
 mod topology;
 mod transfers;
 mod window;
+mod wire_forms;
 mod write_queue;
 
 pub use admin::{AdminRequest, AdminResponse, Command, GroupStatus};

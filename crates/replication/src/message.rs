@@ -1,11 +1,14 @@
-//! The messages between replicas: a version byte, then an `Envelope` in the postcard format.
+//! The messages between replicas. `trackmesh_wire::messages::replicas` has their encoding.
 //!
 //! The protobuf types of the Raft library never parse network input (RUSTSEC-2024-0437).
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{EpochId, Instant, NodeId};
+use trackmesh_wire::{
+    impl_wire_form,
+    messages::{positional::PositionalMessage, replicas as wire, wire_form::WireForm},
+};
 
 use crate::{
     Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
@@ -16,8 +19,6 @@ use crate::{
     topology::Hop,
     window::{convert_from_raft_entry, convert_to_raft_entry},
 };
-
-const MESSAGE_FORMAT_VERSION: u8 = 4;
 
 /// The Raft messages that cross the network. `RaftMessage::kind` indexes this list.
 const RAFT_KINDS: [MessageType; 12] = [
@@ -35,7 +36,7 @@ const RAFT_KINDS: [MessageType; 12] = [
     MessageType::MsgTimeoutNow,
 ];
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Envelope {
     /// The epoch that the sender pins.
     pub epoch: EpochId,
@@ -43,7 +44,7 @@ pub struct Envelope {
     pub body: Body,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Body {
     Raft(Box<RaftMessage>),
     /// An append from `leader` for the receivers of `hops`, each of which passes it to its children.
@@ -92,20 +93,31 @@ pub enum Body {
     SlowLinks(Vec<u8>),
 }
 
+impl_wire_form!(struct Envelope => wire::Envelope { epoch, sender, body });
+impl_wire_form!(enum Body => wire::Body {
+    Raft(value), Relayed { leader, hops, message }, Commit(value), Receipt { term, index },
+    Status(value), Proposal(value), HistoryRequest { gap, max_bytes }, HistoryResponse { chunk },
+    Command { command, term, status_sent_at }, Chunk(value),
+    ChunkAcknowledgement { message_id, chunk_count }, Synced(value),
+    LogRequest { source, position, committed_index }, SlowLinks(value),
+});
+impl_wire_form!(struct RaftMessage => wire::RaftMessage {
+    receiver, term, kind, position, commit, reject_hint, context, entries, checkpoint,
+});
+
 impl Envelope {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![MESSAGE_FORMAT_VERSION]).expect("a Vec can always grow")
+        self.to_wire().encode(&Default::default())
     }
 
     pub fn decode(from: NodeId, bytes: &[u8]) -> Option<Self> {
-        let envelope: Self =
-            postcard::from_bytes(bytes.strip_prefix(&[MESSAGE_FORMAT_VERSION])?).ok()?;
+        let envelope = Self::from_wire(wire::Envelope::decode(bytes).ok()?.0);
         (envelope.sender.get_node() == from && envelope.sender.0 != 0).then_some(envelope)
     }
 }
 
 /// The fields of `eraftpb::Message` that this crate uses.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RaftMessage {
     pub receiver: Incarnation,
     pub term: u64,
@@ -211,7 +223,7 @@ mod tests {
     #[test]
     fn the_messages_of_protocol_1_keep_their_bytes() {
         for bytes in trackmesh_wire::list_protocol_fixtures("replica") {
-            let envelope: Envelope = postcard::from_bytes(&bytes[1..]).unwrap();
+            let envelope = Envelope::from_wire(wire::Envelope::decode(&bytes).unwrap().0);
             assert_eq!(envelope.encode(), bytes, "{envelope:?}");
         }
     }

@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, EpochId, Instant, NodeId};
 
 use crate::{
@@ -32,10 +31,9 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 32;
 /// A pause of either side causes up to two long samples, which must not slow the next failover.
 const IGNORED_OUTLIER_COUNT: usize = 2;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Status {
     /// Set by the receiver, from the envelope.
-    #[serde(skip)]
     pub epoch: EpochId,
     pub sent_at: Instant,
     pub echo: Option<Echo>,
@@ -67,7 +65,7 @@ pub struct Status {
     pub earlier_epochs: Vec<EpochId>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskSpeed {
     #[default]
     Fast,
@@ -78,7 +76,7 @@ pub enum DiskSpeed {
 }
 
 /// What a leader has committed. The log of another replica can lag, or be empty.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct LeaderSettings {
     pub members: Vec<NodeId>,
     /// A change of the voters is not committed yet.
@@ -94,7 +92,7 @@ pub struct LeaderSettings {
 }
 
 /// The `PendingRetention` of the sender.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct PendingLimit {
     pub retention_cycles: Option<u64>,
     pub applied_index: u64,
@@ -112,11 +110,11 @@ impl PendingLimit {
 }
 
 /// Names the last status that the sender received from the receiver.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Echo {
-    incarnation: Incarnation,
-    sent_at: Instant,
-    held_for: Duration,
+    pub incarnation: Incarnation,
+    pub sent_at: Instant,
+    pub held_for: Duration,
 }
 
 pub struct Peer {

@@ -16,7 +16,6 @@
 //! log conflicts (`relation`), or it pins an epoch that this one has superseded. Neither need the
 //! members of a new epoch, while its founder knows that no other log exists.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{EpochId, NodeId};
 
 use crate::{Incarnation, LogPosition, Membership, limits::MAX_COUNTER};
@@ -32,7 +31,7 @@ pub mod plan;
 pub const MAX_UNSYNCED_TERM_COUNT: u64 = 1;
 
 /// The facts about one replica on which recovery decides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Standing {
     pub incarnation: Incarnation,
     pub term: u64,
@@ -51,13 +50,13 @@ impl Standing {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RoundId {
     pub coordinator: Incarnation,
     pub term: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Proposal {
     pub round: RoundId,
     /// The last entry of the coordinator.

@@ -3,13 +3,12 @@
 //! Within the fault budget, one is a prefix of the other. A conflict needs a rollback of a majority,
 //! or archives from before epochs, and nothing here resolves it.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, NodeId};
 
 use crate::{Lineage, term::is_random};
 
 /// What a status tells one peer of the sender's log.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct HistoryReport {
     pub lineage: Lineage,
     /// `lineage` omits the earliest terms of the sender.
@@ -22,7 +21,7 @@ pub struct HistoryReport {
     pub sample: Option<CycleSample>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CycleSample {
     pub index: u64,
     /// The cycle of the last picture up to `index`. `None` if the archive lacks it.

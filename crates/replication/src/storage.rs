@@ -106,7 +106,7 @@ pub struct HistoryGap {
 }
 
 /// Consecutive committed entries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryChunk {
     /// The state before `entries`. May be absent if they begin at the start of the gap.
     pub checkpoint: Option<Checkpoint>,

@@ -3,7 +3,6 @@
 //! Shore stations lie along a coast, so the radio paths from one of them to the others overlap. A
 //! copy for each follower would cross the first links four times.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::NodeId;
 
 use crate::Incarnation;
@@ -14,7 +13,7 @@ const HANDOVER_SHARE: f64 = 0.75;
 const HANDOVER_MARGIN_MS: f64 = 80.0;
 
 /// The round trip without queues from one replica to each that it reaches, in milliseconds.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Distances(pub Vec<(NodeId, u16)>);
 
 impl Distances {
@@ -24,7 +23,7 @@ impl Distances {
 }
 
 /// One edge of a relay tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hop {
     pub parent: NodeId,
     pub receiver: Incarnation,

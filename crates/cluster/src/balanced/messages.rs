@@ -1,7 +1,7 @@
 //! The advertisement and the messages of the balanced policy.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, NodeId};
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use super::limits::BASE_HOP_LIMIT;
 use crate::{
@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// How far the load of a zone is known. A later variant outranks an earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Phase {
     /// The load is the score of the founder.
     Founded,
@@ -19,8 +19,10 @@ pub(super) enum Phase {
     Measured,
 }
 
+impl_wire_form!(enum Phase => wire::Phase { Founded, TakenOver, Measured });
+
 /// The whole state of a zone, as its coordinator advertises it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct ZoneRecord {
     /// Names the zone. A position belongs to the zone with the nearest site.
     pub site: Site,
@@ -44,6 +46,11 @@ pub(super) struct ZoneRecord {
     pub table: RangeTable,
 }
 
+impl_wire_form!(struct ZoneRecord => wire::ZoneRecord {
+    site, coordinator, phase, load, is_detached, is_fast, start_cycle, effective_cycle,
+    settled_cycle, hop_limit, sensor_range_km, table,
+});
+
 impl ZoneRecord {
     pub fn end(&mut self, cycle: Cycle) {
         self.table = RangeTable::new(self.table.grid, &[], &[]);
@@ -65,25 +72,27 @@ impl ZoneRecord {
 }
 
 /// Gives radars a route to a head. That of a coordinator also carries the record of its zone.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct HeadAdvertisement(pub Option<ZoneRecord>);
 
-impl Payload for HeadAdvertisement {
-    const FORMAT: u8 = 0x03;
+impl_wire_form!(newtype HeadAdvertisement => wire::HeadAdvertisement);
 
+impl Payload for HeadAdvertisement {
     fn is_valid(&self) -> bool {
         self.0.iter().all(|record| record.table.is_valid() && record.site.to_geo_point().is_valid())
     }
 }
 
 /// A message to the coordinator of the zone at `site`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct ZoneMessage {
     pub site: Site,
     pub body: MessageBody,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+impl_wire_form!(struct ZoneMessage => wire::ZoneMessage { site, body });
+
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum MessageBody {
     /// From a head, or from any radar during the survey.
     Load(LoadReport),
@@ -97,17 +106,21 @@ pub(super) enum MessageBody {
     Transfer(Transfer),
 }
 
+impl_wire_form!(enum MessageBody => wire::MessageBody {
+    Load(value), Resignation, Coverage { hop_limit, sensor_range_km }, Transfer(value),
+});
+
 /// The tracks of one radar that enter and leave a zone in `effective_cycle`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Transfer {
     pub effective_cycle: Cycle,
     pub added: LoadReport,
     pub removed: LoadReport,
 }
 
-impl Payload for ZoneMessage {
-    const FORMAT: u8 = 0x11;
+impl_wire_form!(struct Transfer => wire::Transfer { effective_cycle, added, removed });
 
+impl Payload for ZoneMessage {
     fn is_valid(&self) -> bool {
         match &self.body {
             MessageBody::Load(report) => report.is_valid(),

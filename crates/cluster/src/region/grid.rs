@@ -4,8 +4,8 @@
 //! two distant pieces (`journal/clustering-zones.md`). A fitted curve has no such jumps, and works
 //! at any latitude and longitude.
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{GeoPoint, LocalPlane};
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use super::bound_positions;
 
@@ -17,8 +17,10 @@ const MAX_TILE_COUNT: u32 = 15;
 const SITE_STEPS_PER_DEGREE: f64 = 1000.0;
 
 /// A point rounded to about 100 m: the origin of the plane of a grid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Site([i32; 2]);
+
+impl_wire_form!(newtype Site => wire::Site);
 
 impl Site {
     pub fn new(point: GeoPoint) -> Self {
@@ -49,11 +51,13 @@ impl Site {
 /// A rectangle in the plane of a site, covered by a row of nearly square Hilbert tiles.
 ///
 /// A position outside the rectangle has the key of the nearest position inside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Grid {
     corner_km: [i16; 2],
     size_km: [u16; 2],
 }
+
+impl_wire_form!(struct Grid => wire::Grid { corner_km, size_km });
 
 impl Grid {
     /// Returns a grid around `positions`, with a margin of 4%.

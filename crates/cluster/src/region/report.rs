@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, Ecef, LocalPlane, NodeId};
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use super::Grid;
 use crate::{
@@ -25,12 +25,14 @@ const MAX_CANDIDATE_COUNT: usize = 48;
 const MAX_CANDIDATE_AGE: Duration = Duration::from_millis(1100);
 
 /// A radar that could be a head.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Candidate {
     pub id: NodeId,
     position_steps: [i16; 2],
     pub beacon: Beacon,
 }
+
+impl_wire_form!(struct Candidate => wire::Candidate { id, position_steps, beacon });
 
 impl Candidate {
     pub fn get_position(&self) -> [f64; 2] {
@@ -74,7 +76,7 @@ pub(crate) fn predict_positions<'a>(
 }
 
 /// Positions are in the plane of the receiver's grid.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct LoadReport {
     pub cycle: Cycle,
     /// The number of local tracks that the samples stand for, in equal shares.
@@ -84,9 +86,9 @@ pub(crate) struct LoadReport {
     pub candidates: Vec<Candidate>,
 }
 
-impl Payload for LoadReport {
-    const FORMAT: u8 = 0x10;
+impl_wire_form!(struct LoadReport => wire::LoadReport { cycle, load, sample_offsets, candidates });
 
+impl Payload for LoadReport {
     fn is_valid(&self) -> bool {
         self.sample_offsets.len() <= MAX_SAMPLE_COUNT
             && self.candidates.len() <= MAX_CANDIDATE_COUNT

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::NodeId;
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use super::{Grid, bound_positions, compute_distance};
 
@@ -15,12 +15,14 @@ const MAX_HEADER_BYTES: usize = 64;
 const OUTLINE_POINT_COUNT: u64 = 32;
 
 /// Consecutive key ranges that cover a grid, each with its head.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RangeTable {
     pub grid: Grid,
     /// The head and the key count of each range. The last range extends to the end of the grid.
     ranges: Vec<(NodeId, u32)>,
 }
+
+impl_wire_form!(struct RangeTable => wire::RangeTable { grid, ranges });
 
 impl RangeTable {
     /// `boundaries` ascends, and holds the first key of each range but the first.

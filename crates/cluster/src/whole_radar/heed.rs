@@ -1,19 +1,21 @@
 //! One run of the HEED election (Younis and Fahmy, 2004).
 
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use trackmesh_types::NodeId;
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 /// `Cprob` of the paper.
 pub(super) const START_PROBABILITY: f64 = 0.05;
 /// `pmin` of the paper. It bounds a run to 15 iterations.
 const MIN_PROBABILITY: f64 = 1e-4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Announcement {
     pub cost: i64,
     pub is_final: bool,
 }
+
+impl_wire_form!(struct Announcement => wire::Announcement { cost, is_final });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {

@@ -7,10 +7,10 @@ mod split;
 use std::time::Duration;
 
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NodeId,
 };
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use self::{
     heed::{Announcement, Election, Outcome},
@@ -41,7 +41,7 @@ const UNCOVERED_CYCLES: u32 = 2;
 /// of one head do not all move at once.
 const REJOIN_PROBABILITY: f64 = 0.2;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 struct HeadAdvertisement {
     is_head: bool,
     /// The round that `announcement` belongs to, modulo 256.
@@ -52,9 +52,11 @@ struct HeadAdvertisement {
     split: Option<Split>,
 }
 
-impl Payload for HeadAdvertisement {
-    const FORMAT: u8 = 0x02;
+impl_wire_form!(struct HeadAdvertisement => wire::RadarHeadAdvertisement {
+    is_head, round, announcement, position, split,
+});
 
+impl Payload for HeadAdvertisement {
     fn is_valid(&self) -> bool {
         self.split.iter().all(Split::is_valid)
     }

@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Ecef, Instant, NodeId};
+use trackmesh_wire::{impl_wire_form, messages::clustering as wire};
 
 use crate::{
     Network,
@@ -30,11 +30,13 @@ const INCUMBENCY: f64 = 2.5;
 /// Keeps the elected head among the heads of its cluster.
 const ELECTED_INCUMBENCY: f64 = 100.0;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Split {
     site: Site,
     pub table: RangeTable,
 }
+
+impl_wire_form!(struct Split => wire::Split { site, table });
 
 impl Split {
     pub fn is_valid(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Converts a radar's request to the root merge to and from its wire message.
 
-use serde::{Deserializer, Serializer, de::Error};
+use serde::{Deserialize, Deserializer, Serializer, de::Error};
 use trackmesh_fusion::{
     ErrorProfile, LabelClaim, LabelCursor, PageSize, ReportingState, SensorState, SyncRequest,
     UploadedLabel,
@@ -11,26 +11,25 @@ use trackmesh_types::{
 use trackmesh_wire::{
     DecodeError, decode_label_changes, encode_label_changes,
     messages::{
-        narrow_integer,
+        WireMessage, narrow_integer,
         source_log::{decode_log_page, encode_log_page},
         sync::*,
     },
 };
 
-use crate::wire_message;
-
 pub fn serialize<S: Serializer>(request: &SyncRequest, serializer: S) -> Result<S::Ok, S::Error> {
-    wire_message::serialize(&encode_request(request), serializer)
+    serializer.serialize_bytes(&encode_request(request).to_bytes())
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Box<SyncRequest>, D::Error> {
-    let request = decode_request(&wire_message::deserialize(deserializer)?);
+    let message = RequestMessage::from_bytes(<&[u8]>::deserialize(deserializer)?);
+    let request = message.and_then(|message| decode_request(&message));
     request.map(Box::new).map_err(D::Error::custom)
 }
 
-fn encode_request(request: &SyncRequest) -> RequestMessage {
+pub fn encode_request(request: &SyncRequest) -> RequestMessage {
     let cycle = request.cycle;
     let encode_claims = |is_doubtful| {
         let claims = request.claims.iter().filter(|claim| claim.is_doubtful == is_doubtful);
@@ -63,7 +62,7 @@ fn encode_request(request: &SyncRequest) -> RequestMessage {
     }
 }
 
-fn decode_request(message: &RequestMessage) -> Result<SyncRequest, DecodeError> {
+pub fn decode_request(message: &RequestMessage) -> Result<SyncRequest, DecodeError> {
     let (cycle, mut claims) = (Cycle(message.cycle), Vec::new());
     for (bytes, is_doubtful) in [(&message.claimed_labels, false), (&message.doubtful_labels, true)]
     {

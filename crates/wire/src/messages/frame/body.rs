@@ -32,3 +32,6 @@ pub fn parse_body(mut bytes: &[u8], hop: Hop) -> Option<Body<'_>> {
     }
     Some(body)
 }
+
+#[cfg(test)]
+mod tests;
