@@ -74,9 +74,9 @@ async fn run_authorized(
         return Err(ApiError::from_not_found(message));
     }
     let Some(role) = find_required_role(is_read, path) else { return Ok(next.run(request).await) };
-    let account = authorize_request(hub, &request, role)?;
-    // These show an operator why the users are outdated.
+    // These show an operator why the users are missing or outdated.
     let is_diagnostic = ["/v1/status", "/metrics"].contains(&path);
+    let account = authorize_request(hub, &request, role, is_diagnostic)?;
     let needs_current_users = !is_diagnostic && account.credential.is_managed(&hub.config);
     if needs_current_users {
         confirm_user_lag(hub).await?;
@@ -93,6 +93,12 @@ async fn run_authorized(
         check_user_lag(hub)?;
     }
     Ok(response)
+}
+
+/// Returns false if this root cannot tell whether `account` is revoked.
+pub fn is_account_current(hub: &Hub, account: &Account) -> bool {
+    !account.credential.is_managed(&hub.config)
+        || get_current_access(hub).is_ok() && check_user_lag(hub).is_ok()
 }
 
 /// Like `check_user_lag`, on the present picture. A refused client makes the node fetch none, so its
@@ -137,13 +143,20 @@ fn find_required_role(is_read: bool, path: &str) -> Option<UserRole> {
     })
 }
 
-fn authorize_request(hub: &Hub, request: &Request, role: UserRole) -> Result<Account, ApiError> {
+fn authorize_request(
+    hub: &Hub,
+    request: &Request,
+    role: UserRole,
+    is_diagnostic: bool,
+) -> Result<Account, ApiError> {
     let (config, token) = (&hub.config, find_bearer_token(request.headers()));
     let is_personal = token.is_some_and(|token| {
         token.starts_with(PERSONAL_TOKEN_PREFIX) || token.starts_with(SESSION_TOKEN_PREFIX)
     });
     let is_personal = is_personal && hub.history.is_some();
-    let saved = if is_personal { get_current_access(hub)? } else { hub.accounts.get_saved() };
+    // With a user key, the account of a token file can be revoked too.
+    let needs_users = is_personal || token.is_some() && config.user_key.is_some() && !is_diagnostic;
+    let saved = if needs_users { get_current_access(hub)? } else { hub.accounts.get_saved() };
     let credential = token.and_then(|token| saved.find_credential(config, token));
     let is_open = !config.requires_credentials() && !is_personal;
     let credential = credential.or(is_open.then_some(Credential::Anonymous));

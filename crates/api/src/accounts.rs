@@ -37,7 +37,7 @@ pub enum Credential {
 }
 
 impl Credential {
-    /// Returns whether it needs the present users. Without `user_key`, a token file outlasts them.
+    /// Returns whether it needs the present users. Without `user_key`, no token file is revocable.
     pub fn is_managed(&self, config: &ApiConfig) -> bool {
         match self {
             Self::Anonymous => false,

@@ -75,8 +75,7 @@ impl ArchiveReads {
                 summaries.insert(author.clone(), Summary::default());
                 summary
             };
-            // `record_event` logs a failure.
-            let _ = record_event(self.hub.clone(), author.clone(), summary.into_event()).await;
+            record_event(self.hub.clone(), author.clone(), summary.into_event()).await;
             tokio::time::sleep(SUMMARY_INTERVAL).await;
         }
     }

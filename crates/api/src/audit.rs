@@ -17,13 +17,14 @@ use trackmesh_types::{AuditEvent, AuditPage, Author, BoundingBox, Cycle, Scope};
 
 use crate::{
     accounts::SavedAccess,
+    backlog::lock_mutex,
     connection::Connection,
     edits::{limit_changes, send_edit},
     error::ApiError,
     hub::Hub,
     job::run_job,
     message::{NoParameters, Parameters},
-    pending_events::{PendingEvent, read_event_files},
+    pending_events::{MAX_PENDING_COUNT, PendingEvent, create_spare_files, read_event_files},
     saved_epoch::{SavedEpoch, create_refill_error},
 };
 
@@ -117,34 +118,47 @@ async fn post_export(
     }
     let event = AuditEvent::new("archive.export", "archive").with_field("selection", "", selection);
     // A client that disconnects does not cancel the record.
-    let cycle =
-        tokio::spawn(record_event(hub, author, event)).await.map_err(std::io::Error::other)??;
+    let cycle = tokio::spawn(store_event(hub, PendingEvent::new(author, event)))
+        .await
+        .map_err(std::io::Error::other)??;
     let status = if cycle.is_some() { StatusCode::OK } else { StatusCode::ACCEPTED };
     Ok((status, Json(json!({ "cycle": cycle }))).into_response())
 }
 
 /// Returns the cycle that holds `event`, or `None` if it waits on the disk for a majority.
-pub async fn record_event(
-    hub: Arc<Hub>,
-    author: Author,
-    event: AuditEvent,
-) -> Result<Option<Cycle>, ApiError> {
-    let pending = PendingEvent::new(author.clone(), event.clone());
-    if let Ok(cycle) = send_edit(&hub, author.clone(), pending.to_edit()).await {
+async fn store_event(hub: Arc<Hub>, event: PendingEvent) -> Result<Option<Cycle>, ApiError> {
+    if let Ok(cycle) = send_edit(&hub, event.author.clone(), event.to_edit()).await {
         return Ok(Some(cycle));
     }
     let directory = hub.config.audit_directory.clone();
-    let write_file = move || pending.write_file(&directory.ok_or(std::io::ErrorKind::NotFound)?);
+    let write_file = move || event.write_file(&directory.ok_or(std::io::ErrorKind::NotFound)?);
     run_job(write_file).await.map(|_| None).map_err(|error| {
-        tracing::error!(?error, ?author, ?event, "cannot keep an event for the audit log");
-        ApiError::from_unavailable("this root has no majority, and cannot keep the audit event")
+        tracing::debug!(?error, "cannot write an event for the audit log");
+        ApiError::from_unavailable("this root has no majority, and its disk takes no audit event")
     })
+}
+
+/// For an event that has already happened. If the disk does not take it, it waits in memory.
+pub async fn record_event(hub: Arc<Hub>, author: Author, event: AuditEvent) {
+    let pending = PendingEvent::new(author.clone(), event.clone());
+    if store_event(hub.clone(), pending.clone()).await.is_err() {
+        tracing::error!(?author, ?event, "an event for the audit log is only in memory");
+        let mut events = lock_mutex(&hub.unwritten_events);
+        if events.len() < MAX_PENDING_COUNT {
+            events.push_back(pending);
+        }
+    }
 }
 
 /// Runs on a root for as long as the server.
 pub async fn submit_pending_events(hub: Arc<Hub>) {
     while let Some(directory) = hub.config.audit_directory.clone() {
-        let events = run_job(move || read_event_files(&directory, MAX_SUBMISSION_COUNT)).await;
+        let read_files = move || {
+            // It fails on a full disk, and is repeated.
+            let _ = create_spare_files(&directory);
+            read_event_files(&directory, MAX_SUBMISSION_COUNT)
+        };
+        let events = run_job(read_files).await;
         let submit_event = async |(path, event): (_, PendingEvent)| {
             let edit = event.to_edit();
             if send_edit(&hub, event.author, edit).await.is_ok() {
@@ -153,6 +167,17 @@ pub async fn submit_pending_events(hub: Arc<Hub>) {
             }
         };
         join_all(events.unwrap_or_default().into_iter().map(submit_event)).await;
+        retry_unwritten_events(&hub).await;
         tokio::time::sleep(SUBMISSION_INTERVAL).await;
+    }
+}
+
+async fn retry_unwritten_events(hub: &Arc<Hub>) {
+    for _ in 0..MAX_SUBMISSION_COUNT {
+        let Some(event) = lock_mutex(&hub.unwritten_events).front().cloned() else { return };
+        if store_event(hub.clone(), event).await.is_err() {
+            return;
+        }
+        lock_mutex(&hub.unwritten_events).pop_front();
     }
 }

@@ -28,6 +28,7 @@ use crate::{
     job::run_job,
     outbox_store::Outbox,
     passwords::Passwords,
+    pending_events::PendingEvent,
     position::ServedNumbers,
     snapshot::Snapshot,
 };
@@ -62,6 +63,8 @@ pub struct Hub {
     pub config: ApiConfig,
     pub accounts: Accounts,
     pub passwords: Passwords,
+    /// The audit events that neither a majority nor the disk has taken.
+    pub unwritten_events: Mutex<VecDeque<PendingEvent>>,
     pub history: Option<Arc<dyn History>>,
     pub outbox: Option<Arc<Outbox>>,
     pub served_numbers: Mutex<ServedNumbers>,
@@ -96,6 +99,7 @@ impl Hub {
         Self {
             outbox: config.outbox_file.clone().map(|path| Arc::new(Outbox::open(path))),
             accounts: Accounts::new(),
+            unwritten_events: Mutex::default(),
             passwords: Passwords::new(&config),
             config,
             history,

@@ -1,8 +1,8 @@
 //! The events that wait in the data directory of a root until a majority has them in the audit log.
 
 use std::{
-    fs::{self, Permissions},
-    io,
+    fs::{self, File, Permissions},
+    io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::SystemTime,
@@ -15,7 +15,11 @@ use trackmesh_types::{AuditEvent, Author, Edit};
 use crate::credentials::generate_random_bytes;
 
 const FILE_PREFIX: &str = "audit-";
-const MAX_FILE_COUNT: usize = 10_000;
+pub const MAX_PENDING_COUNT: usize = 10_000;
+/// Holds the spare files, whose blocks an event can overwrite when the disk is full.
+const SPARE_DIRECTORY: &str = "audit_reserve";
+const SPARE_FILE_COUNT: usize = 64;
+const SPARE_FILE_BYTES: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PendingEvent {
@@ -37,12 +41,14 @@ impl PendingEvent {
 
     /// Returns the path of the file once it is synced.
     pub fn write_file(&self, directory: &Path) -> io::Result<PathBuf> {
-        if list_event_files(directory)?.len() >= MAX_FILE_COUNT {
-            return Err(io::Error::other(format!("{MAX_FILE_COUNT} events are pending")));
+        if list_event_files(directory)?.len() >= MAX_PENDING_COUNT {
+            return Err(io::Error::other(format!("{MAX_PENDING_COUNT} events are pending")));
         }
         let nonce = hex::encode(generate_random_bytes::<8>());
         let path = directory.join(format!("{FILE_PREFIX}{}-{nonce}.json", self.time_ms));
-        replace_file(&path, &serde_json::to_vec(self)?)?;
+        let content = serde_json::to_vec(self)?;
+        replace_file(&path, &content)
+            .or_else(|error| overwrite_spare_file(directory, &path, content).map_err(|_| error))?;
         // The root must be able to read the file of a command that ran under `sudo`.
         match fs::set_permissions(&path, Permissions::from_mode(0o644)) {
             // The root may already have saved the event.
@@ -50,6 +56,40 @@ impl PendingEvent {
             _ => Ok(path),
         }
     }
+}
+
+/// Creates the missing spare files, as far as the disk has room.
+pub fn create_spare_files(directory: &Path) -> io::Result<()> {
+    let directory = directory.join(SPARE_DIRECTORY);
+    if !directory.exists() {
+        fs::create_dir(&directory)?;
+    }
+    let paths = (0..SPARE_FILE_COUNT).map(|index| directory.join(index.to_string()));
+    for path in paths.filter(|path| !path.exists()) {
+        let temporary_path = directory.join("new");
+        fs::write(&temporary_path, [b' '; SPARE_FILE_BYTES])?;
+        fs::rename(temporary_path, path)?;
+    }
+    Ok(())
+}
+
+/// Turns a spare file into the file `path`, which allocates no block.
+fn overwrite_spare_file(directory: &Path, path: &Path, mut content: Vec<u8>) -> io::Result<()> {
+    let (spare_directory, temporary_path) =
+        (directory.join(SPARE_DIRECTORY), path.with_extension("tmp"));
+    // The rename claims the file, also against a command in another process.
+    let claim_file =
+        |index: usize| fs::rename(spare_directory.join(index.to_string()), &temporary_path).is_ok();
+    if content.len() > SPARE_FILE_BYTES || !(0..SPARE_FILE_COUNT).any(claim_file) {
+        let _ = fs::remove_file(&temporary_path);
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    content.resize(SPARE_FILE_BYTES, b' ');
+    let mut file = File::options().write(true).open(&temporary_path)?;
+    file.write_all(&content)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    File::open(directory)?.sync_all()
 }
 
 /// Returns the oldest first.
@@ -78,4 +118,36 @@ pub fn read_event_files(
         Some((path, event.ok()?))
     };
     Ok(list_event_files(directory)?.into_iter().filter_map(read_file).take(max_count).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use trackmesh_types::AuthorKind;
+
+    use super::*;
+
+    #[test]
+    fn events_take_the_blocks_of_the_spare_files_until_none_is_left() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        create_spare_files(directory).unwrap();
+        let read_inode = |path: &Path| fs::metadata(path).unwrap().ino();
+        let first_inode = read_inode(&directory.join(SPARE_DIRECTORY).join("0"));
+        let write_event = |index: usize| {
+            let event = AuditEvent::new("archive.export", index.to_string());
+            let event = PendingEvent::new(Author::new(AuthorKind::User, "anna"), event);
+            let path = directory.join(format!("{FILE_PREFIX}{index:03}.json"));
+            overwrite_spare_file(directory, &path, serde_json::to_vec(&event).unwrap())
+        };
+        (0..SPARE_FILE_COUNT).try_for_each(write_event).unwrap();
+        assert_eq!(write_event(SPARE_FILE_COUNT).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        let events = read_event_files(directory, usize::MAX).unwrap();
+        assert_eq!(read_inode(&events[0].0), first_inode);
+        let subjects = events.iter().map(|(_, it)| it.event.subject.parse::<usize>().unwrap());
+        assert!(subjects.eq(0..SPARE_FILE_COUNT));
+        create_spare_files(directory).unwrap();
+        write_event(SPARE_FILE_COUNT).unwrap();
+    }
 }

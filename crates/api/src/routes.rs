@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use trackmesh_types::{Cursor, Cycle, NodeStatus, Scope};
 
 use crate::{
-    access, annotations,
+    access,
+    accounts::Account,
+    annotations,
     archive_reads::{ArchiveReads, record_read},
     audit,
     connection::Connection,
@@ -217,10 +219,11 @@ struct StatusQuery {
 
 async fn get_status(
     State(hub): State<Arc<Hub>>,
+    Extension(account): Extension<Account>,
     query: Parameters<StatusQuery>,
 ) -> Result<Json<NodeStatus>, ApiError> {
     let (is_brief, mut status) = (query?.brief, hub.fetch_status().await?);
-    if is_brief {
+    if is_brief || !access::is_account_current(&hub, &account) {
         (status.neighbours, status.heads, status.radars) = Default::default();
     }
     Ok(Json(status))

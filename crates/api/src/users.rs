@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use trackmesh_formats::users_json::list_users;
 use trackmesh_types::{
     AuditEvent, Author, AuthorKind, Edit, EditError, SessionId, UserEdit, UserRole,
-    parse_account_name,
+    check_revocable, parse_account_name,
 };
 
 use crate::{
@@ -220,7 +220,9 @@ async fn put_revocation(
     name: Names<String>,
     _: NoParameters,
 ) -> ChangeResult {
-    UserChange::from_administrator(account, &name?)?.submit_edit(&hub, UserEdit::Revoke).await
+    let change = UserChange::from_administrator(account, &name?)?;
+    check_revocable(&change.name, hub.config.user_key.is_some()).map_err(convert_error)?;
+    change.submit_edit(&hub, UserEdit::Revoke).await
 }
 
 async fn delete_revocation(

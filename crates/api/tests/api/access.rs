@@ -97,3 +97,17 @@ fn a_root_that_fetches_its_pictures_refuses_the_accounts_that_it_cannot_check() 
         assert_eq!(send_request("/v1/picture").status(), 200);
     }
 }
+
+#[test]
+fn a_root_without_users_serves_a_revocable_token_file_only_its_diagnostics() {
+    let pictures = generate_pictures(1, 1);
+    let user_key = Some(trackmesh_api::UserKey::new(b"user key"));
+    let config = ApiConfig { token: Some(TOKEN.into()), user_key, ..ApiConfig::default() };
+    let node = TestNode::start(config, Some(&[]));
+    node.start_confirming_reads();
+    let send_request = |path| node.build_request(path).bearer_auth(TOKEN).send().unwrap().status();
+    node.publish_picture(&pictures[0]);
+    assert_eq!(["/v1/picture", "/v1/stream", "/v1/status"].map(send_request), [503, 503, 200]);
+    node.server.set_access_state(pictures[0].cycle, Default::default());
+    assert_eq!(send_request("/v1/picture"), 200);
+}

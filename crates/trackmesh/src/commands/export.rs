@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context;
 use clap::ValueEnum;
-use trackmesh_client::{Method, NodeClient};
+use trackmesh_client::{ClientError, Method, NodeClient};
 use trackmesh_formats::{
     audit_json::format_unix_second,
     geojson::CollectionWriter,
@@ -97,7 +97,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
                 if address.is_some() { selected.join_across_gaps() } else { selected.ranges }
             }
         };
-        record_export(&client, &arguments, format, &ranges);
+        record_export(&client, &arguments, format, &ranges)?;
         write_export(output, format, &arguments, &mut client, &ranges)
     };
     match &arguments.out {
@@ -120,13 +120,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     Ok(Outcome::Success)
 }
 
-/// The roots also record the reads themselves, so a failure here hides no export.
 fn record_export(
     client: &NodeClient,
     arguments: &Arguments,
     format: Format,
     ranges: &[RangeInclusive<Cycle>],
-) {
+) -> anyhow::Result<()> {
     let Arguments {
         range: RangeArguments { from, to }, bbox, ids, mmsi, icao, epoch, partial, ..
     } = arguments;
@@ -149,8 +148,12 @@ fn record_export(
     let tracks = ids.iter().take(MAX_RECORDED_ID_COUNT).map(|id| format!("track {id}"));
     let selection = Vec::from_iter(parts.into_iter().flatten().chain(tracks)).join("; ");
     let body = serde_json::json!({ "selection": selection });
-    if let Err(error) = client.send_json(Method::POST, "/v1/exports", Some(body)) {
-        print_diagnostic!("warning: cannot record the export in the audit log: {error}");
+    match client.send_json(Method::POST, "/v1/exports", Some(body)) {
+        // A radar, or a root of version 0.1.0, has no audit log.
+        Err(ClientError::Refused { status, .. }) if matches!(status.as_u16(), 404 | 405) => Ok(()),
+        result => {
+            result.map(drop).context("nothing was exported: cannot record it in the audit log")
+        }
     }
 }
 

@@ -235,7 +235,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             })?
         }
         Command::Revoke(user) => {
-            backend.send_change(put(&user.name, "/revocation", None), |_| Ok(UserEdit::Revoke))?
+            backend.send_change(put(&user.name, "/revocation", None), |config| {
+                trackmesh_types::check_revocable(&user.name, config.api.user_key_file.is_some())?;
+                Ok(UserEdit::Revoke)
+            })?
         }
         Command::Reinstate(user) => {
             let change = delete(&user.name, "/revocation".into());

@@ -344,7 +344,15 @@ fn the_audit_log_and_the_users_survive_a_lost_majority_and_a_restore() {
         sector.run_command(&format!("roster --config root-{id}.toml")).find("no root majority")
     });
     sector.log_in(id, "anna").unwrap();
-    sector.run_command(&format!("export {url} {token} --from {cycle} --to {cycle} --out rows.csv"));
+    let export = format!("export {url} {token} --from {cycle} --to {cycle} --out rows.csv");
+    // With the limit of pending events reached, the root stores no further one.
+    let data_directory = sector.get_path().join(format!("data-{id}"));
+    let fillers = (0..10_000).map(|index| data_directory.join(format!("audit-x{index}.json")));
+    fillers.clone().for_each(|path| std::os::unix::fs::symlink("absent", path).unwrap());
+    let (_, text) = run_command(sector.get_path(), &export).unwrap_err();
+    assert!(text.contains("nothing was exported") && !sector.get_path().join("rows.csv").exists());
+    fillers.for_each(|path| fs::remove_file(path).unwrap());
+    sector.run_command(&export);
     roots.clear();
     roots.extend(ROOT_IDS.map(|id| sector.start_node(id)));
     let log = wait_until("the export is in the log", || {
@@ -387,6 +395,18 @@ fn the_audit_log_and_the_users_survive_a_lost_majority_and_a_restore() {
     assert_eq!(restored_log[..log.len()], log);
     expect_one_record(&restored_log, "OPERATOR root.restore root 1 arguments:>--from backup");
     expect_one_record(&restored_log, "OPERATOR root.recover root 1 epoch:0000000000000000>");
+}
+
+#[test]
+fn a_token_file_is_revocable_only_with_a_user_key() {
+    let sector = Sector::create(7640);
+    let config = fs::read_to_string(sector.get_path().join("root-1.toml")).unwrap();
+    let lines = Vec::from_iter(config.lines().filter(|line| !line.contains("user_key_file")));
+    sector.write_file("root-1.toml", &lines.join("\n"));
+    sector.expect_refusal(
+        "user revoke Write-Token-File --config root-1.toml",
+        "revoking write-token-file needs api.user_key_file",
+    );
 }
 
 #[test]
