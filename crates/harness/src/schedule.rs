@@ -82,6 +82,10 @@ impl Schedule {
         self.list_node_faults(id).any(|fault| fault.action == action && fault.is_active(time_s))
     }
 
+    pub fn has_active_kill(&self, id: NodeId, time_s: f64) -> bool {
+        self.list_node_faults(id).any(|fault| fault.is_kill() && fault.is_active(time_s))
+    }
+
     /// Returns the earliest time from `time_s` on at which `node` has power.
     pub fn find_power_time_s(&self, node: &NodeSpec, time_s: f64) -> f64 {
         let kills = self.list_node_faults(node.id).filter(|fault| fault.is_kill());
@@ -203,6 +207,8 @@ mod tests {
         let are_running = times_s.map(|time_s| schedule.is_running(&node, time_s));
         assert_eq!(are_running, [false, true, false, true, false, true]);
         assert_eq!(times_s.map(|time_s| schedule.get_boot(id, time_s)), [1, 1, 1, 3, 3, 4]);
+        let are_killed = times_s.map(|time_s| schedule.has_active_kill(id, time_s));
+        assert_eq!(are_killed, [false, false, true, false, false, false]);
         assert_eq!(schedule.get_boot(NodeId(5), 10.0), 1);
     }
 }

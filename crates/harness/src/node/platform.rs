@@ -35,6 +35,8 @@ pub struct EmulatedPlatform {
     events: EventSink,
     disk_faults: Arc<DiskFaults>,
     clock_offset_s: f64,
+    /// The signal of a kill can be late, whereas the generator stops the lists at its exact time.
+    is_killed: bool,
     /// The scenario time until which the faults above hold.
     faults_expiry: Instant,
     /// The monotonic time of the first cycle. Negative if the host booted after it.
@@ -68,6 +70,7 @@ impl EmulatedPlatform {
             events,
             disk_faults,
             clock_offset_s: 0.0,
+            is_killed: false,
             faults_expiry: Instant(0),
             origin_us: 0,
             relayed_bytes: 0,
@@ -105,6 +108,7 @@ impl EmulatedPlatform {
         self.emulator.advance_network(time_s as u32);
         self.emulator.link_faults = schedule.build_link_faults(time_s);
         self.clock_offset_s = schedule.get_clock_offset_s(self.id, time_s);
+        self.is_killed = schedule.has_active_kill(self.id, time_s);
         let is_disk_full = schedule.has_active_action(self.id, FaultAction::DiskFull, time_s);
         self.disk_faults.set_faults(is_disk_full, schedule.get_sync_delay(self.id, time_s));
         let expiry_s = schedule.find_next_change_s(time_s, time_s.floor() + 1.0);
@@ -155,7 +159,9 @@ impl Link for EmulatedPlatform {
 
     fn send(&mut self, now: Instant, frame: Frame) {
         let now = self.update_faults(now);
-        self.emulator.send_frame(now, &frame);
+        if !self.is_killed {
+            self.emulator.send_frame(now, &frame);
+        }
     }
 
     fn get_radio_queue(&mut self, now: Instant) -> SendQueue {
