@@ -17,20 +17,29 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 PROTOCOL_2_MARKER = "read a message of protocol 2"
-# The path, the text and its replacement. Protocol 2 gives most messages another first byte.
+# The path, the text and its replacement. From its start, the next build adds a record to each hello
+# and a field to each positional message. Protocol 2 gives most other messages another first byte.
 NEXT_RELEASE_EDITS = [
     ("Cargo.toml", '\nversion = "0.', '\nversion = "9.'),
     ("crates/types/src/fleet.rs", "{ min: 1, max: 1 }", "{ min: 1, max: 2 }"),
     (
-        "crates/node/src/message.rs",
+        "crates/wire/src/messages/positional.rs",
+        'grow");\n',
+        'grow");\n        prost::encoding::uint32::encode(15, &7, &mut bytes);\n',
+    ),
+    ("crates/mesh/src/routing/hello_body.rs", "BYTES: usize = 12;", "BYTES: usize = 16;"),
+    (
+        "crates/mesh/src/routing/hello_body.rs",
+        "bodies.push(body);",
+        "encode_into(&mut body, &(127u8, &[8u8, 7][..]));\n            bodies.push(body);",
+    ),
+    (
+        "crates/wire/src/messages/payload.rs",
         "            MESSAGE_TAG => ",
         f"""            0xD1 => {{
                 static FIRST_READ: std::sync::Once = std::sync::Once::new();
-                FIRST_READ.call_once(|| tracing::info!("{PROTOCOL_2_MARKER}"));
-                match Payload::parse(&[&[MESSAGE_TAG], body].concat())? {{
-                    Payload::Message(message) => Some(Self::Message(message)),
-                    _ => None,
-                }}
+                FIRST_READ.call_once(|| eprintln!("{PROTOCOL_2_MARKER}"));
+                M::decode(&[&[MESSAGE_TAG], body].concat()).map(Self::Message)
             }}
             MESSAGE_TAG => """,
     ),
