@@ -32,9 +32,27 @@ file defines, so the files of one type can still call each other.
 | `Scenario` | 6 | 4 |
 | `Consensus` | 5 | 3 |
 
-The rest of `Mesh` is mutually recursive. A hello updates the election, which triggers a hello; a
-delivered packet can be a time probe, which originates a packet. Dividing it takes a queue of events
-between the parts, which changes the order of frames and of random draws, and so every seeded result.
+## The five parts of the mesh
+
+The rest of `Mesh` was mutually recursive. A hello updates the election, which triggers a hello; a
+delivered packet can be a time probe, which originates a packet. The first guess was that a queue of events
+between the parts must change the order of frames and of random draws, and so every seeded result.
+
+That holds for a queue that is drained once for each input. `Mesh` instead drains it after each call of a part,
+and the calls end where a later step reads what an event changes. Only three needed such a cut: a hello's broadcast, a
+standstill, and the response to a time probe.
+
+| part | borrows to change | emits |
+|---|---|---|
+| `Admitter` (session) | keys, stamps, the peers' sessions | lost broadcasts, standstills |
+| `Routing` | routes, advertisements, the hello schedule | control frames |
+| `Transport`, `Transmitter` | packets, transfers, links | duplicate IDs, time probes |
+| `Timekeeper` | the clock and the replicas' votes | requests for hellos, steps of the clock |
+| `Elector` | candidacies, epochs | requests for hellos, changes of candidacy and epoch |
+
+`Mesh` has 14 fields in place of 42. Its 8 files hold the public calls and the order of the parts. The peers, the media and the
+random numbers are still shared. Ten runs with seed 90417 gave the `report.json` of the base commit: `small`, also with HEED and
+with key changes, `failures`, `thin`, `split`, `one-way`, `rejoin`, `tour` and `csma`, for 5 to 70 s.
 
 ## Check
 

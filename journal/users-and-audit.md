@@ -58,6 +58,19 @@ cycle to the first frame of a replay. So the first is recorded afterwards, and t
 `root recover` and `root restore` run when nothing can be saved. Their events wait in files, which the root submits
 until it has a confirmation. The leader drops a repetition that is still on its page.
 
+## Roots with a full or empty disk
+
+A test from outside found three gaps.
+
+| gap | rejected | fix |
+|---|---|---|
+| A root on an empty disk took a revoked token file, as did one on an old disk while it caught up | | With a user key, a token file waits for the users like any credential |
+| Without a user key, a root that could not save served a revoked token file | Refusing it there: 0.1.0 serves token files on a full or empty disk, and must go on. Sending the revocations in the replicas' status: a lone empty root still cannot know them | Revoking a token file needs the user key. So an account is either irrevocable, or checked against present users |
+| With no majority and a full disk, an export had no record | Deleting a reserve to make room: the archive's writer can take the space first | 64 spare files of 4 KiB, which an event overwrites in place. After those the export is refused, and logins and reads wait in memory |
+
+A file system that copies on write needs new blocks for that too, so there the export is refused at once.
+`/v1/status` and `/metrics` must show an operator why the root has no users, so they stay open to such an account, without the lists of nodes in the status.
+
 ## Monitoring
 
 The series of the radars come from the saved picture, so every root has them and a failover leaves no gap. A root
@@ -79,6 +92,9 @@ zones. The leader was killed three times, paused three times, and three times ki
 
 Prometheus 2.42 scraped that run with the shipped files, over HTTP. It named the killed radar, the one never started and
 the one without a feed, and evaluated every query of the dashboard. No Grafana was available to draw it.
+
+`tools/check_monitoring.py` repeats that with a killed leader, a killed radar, a misaligned one and stopped feeds: all 19 panels have
+data and the labels of their legends. The dashboard also type-checks against `@grafana/schema` 13.2, after the required `overrides` were added. It has still not been drawn.
 
 Not measured: a page of the log at 20,000 tracks, and the track age with many users. `audit --to` walks from the newest
 page; a lookup in the timeline would let it start at that time.
