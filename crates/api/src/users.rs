@@ -221,7 +221,9 @@ async fn put_revocation(
     _: NoParameters,
 ) -> ChangeResult {
     let change = UserChange::from_administrator(account, &name?)?;
-    check_revocable(&change.name, hub.config.user_key.is_some()).map_err(convert_error)?;
+    check_revocable(&change.name, hub.config.user_key.is_some())
+        .map_err(EditError::Invalid)
+        .map_err(convert_error)?;
     change.submit_edit(&hub, UserEdit::Revoke).await
 }
 

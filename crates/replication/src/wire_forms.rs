@@ -38,7 +38,7 @@ impl_wire_form!(struct EpochState => wire::EpochState {
 impl_wire_form!(struct Hop => wire::Hop { parent, receiver, depth });
 impl_wire_form!(struct Status => wire::Status {
     sent_at, echo, standing, history, measured_round_trip, distances, majority_age, is_backlogged,
-    deletion_limit, is_jammed, promise, is_term_synced, disk_speed, settings, pending_limit,
+    deletion_limit, has_degraded_link, promise, is_term_synced, disk_speed, settings, pending_limit,
     is_saving, rival_epoch, earlier_epochs,
 } without epoch);
 impl_wire_form!(struct Echo => wire::Echo { incarnation, sent_at, held_for });

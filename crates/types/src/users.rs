@@ -6,7 +6,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, EditError, Record, Table};
+use crate::{Cycle, Record, Table};
 
 const MAX_NAME_LENGTH: usize = 64;
 /// The accounts of `api.token_file` and `api.write_token_file`. They exist without being added.
@@ -87,13 +87,13 @@ pub fn find_token_file_role(name: &str) -> Option<UserRole> {
 
 /// Without the user key, a root serves token files also while it lacks the present users. It would
 /// miss their revocation, so it accepts none.
-pub fn check_revocable(name: &str, has_user_key: bool) -> Result<(), EditError> {
+pub fn check_revocable(name: &str, has_user_key: bool) -> Result<(), String> {
     if has_user_key || find_token_file_role(name).is_none() {
         return Ok(());
     }
-    Err(EditError::Invalid(format!(
+    Err(format!(
         "revoking {name} needs api.user_key_file on every root; set it, or replace the token file"
-    )))
+    ))
 }
 
 /// Returns the name of a user or a token in lower case, without surrounding white space.

@@ -236,7 +236,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         }
         Command::Revoke(user) => {
             backend.send_change(put(&user.name, "/revocation", None), |config| {
-                trackmesh_types::check_revocable(&user.name, config.api.user_key_file.is_some())?;
+                trackmesh_types::check_revocable(&user.name, config.api.user_key_file.is_some())
+                    .map_err(trackmesh_types::EditError::Invalid)?;
                 Ok(UserEdit::Revoke)
             })?
         }

@@ -142,7 +142,7 @@ pub struct Status {
     pub majority_age: Option<Duration>,
     pub is_backlogged: bool,
     pub deletion_limit: Cycle,
-    pub is_jammed: bool,
+    pub has_degraded_link: bool,
     pub promise: Option<RoundId>,
     pub is_term_synced: bool,
     pub disk_speed: DiskSpeed,
