@@ -7,11 +7,15 @@ use trackmesh_wire::{
     ClusterMessage, DecodeError, RadarMessage, ReportDecoder, decode_label_changes,
     decode_track_numbers, list_protocol_fixtures,
     messages::{
-        WireMessage,
+        WireMessage, clustering,
         crew_changes::CrewMessage,
+        edits,
         fleet::{Grant, ReportMessage},
+        frame::{Hop, parse_body},
         heads::{ReportNotice, SummaryMessage},
         pictures::{Directory, PictureMessage, decode_changes},
+        positional::PositionalMessage,
+        replicas,
         report_receipt::ReportReceipt,
         slow_links::decode_slow_links,
         source_log::{decode_log_page, decode_log_receipt},
@@ -31,7 +35,8 @@ const CREW_REQUEST: &str =
     "0a260a22080510091a050a01411004220220002a1108071002180620052808305a3a031102281001";
 
 pub fn list_message_seeds() -> Vec<Vec<u8>> {
-    let fixtures = ["message", "record", "replica"].into_iter().flat_map(list_protocol_fixtures);
+    let fixtures =
+        ["message", "record", "replica", "cluster"].into_iter().flat_map(list_protocol_fixtures);
     let list_suffixes =
         |bytes: Vec<u8>| (0..=MAX_PREFIX_BYTES).filter_map(move |n| Some(bytes.get(n..)?.to_vec()));
     let state = FleetState { revision: 1, revoked: [NodeId(17)].into(), ..FleetState::default() };
@@ -77,6 +82,12 @@ pub fn decode_message(bytes: &[u8]) -> usize {
         decode_relay_request(bytes).is_ok(),
         decode_relay_reply(bytes).is_ok(),
         decode_slow_links(bytes).is_ok(),
+        parse_body(bytes, Hop { sender: NodeId(1), receiver: NodeId(2) }).is_some(),
+        clustering::Beacon::decode(bytes).is_ok(),
+        clustering::HeadAdvertisement::decode(bytes).is_ok(),
+        clustering::ZoneMessage::decode(bytes).is_ok(),
+        edits::EditMessage::decode(bytes).is_ok(),
+        replicas::Envelope::decode(bytes).is_ok(),
         matches!(StreamFrame::decode(bytes), Ok(Some(_))),
     ];
     results.into_iter().filter(|&is_valid| is_valid).count()
