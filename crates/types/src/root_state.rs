@@ -16,6 +16,7 @@ pub enum StateTableId {
     CrewChanges = 20,
     Transmitters = 7,
     FrameErrors = 12,
+    PendingRetests = 13,
     FleetState = 30,
     UnitReports = 31,
     AlertEpisodes = 40,

@@ -12,18 +12,13 @@ use super::{
     possibly::{create_split_hint, record_duplicate_hints, record_mixing_errors},
     prefetch::{prefetch_bindings, prefetch_tracks},
     problem::{Granularity, Origin, Problem},
+    retests::RETEST_MARGIN,
     store::Store,
     survey::Survey,
     track::{Handle, Input, MeasuredAltitude},
 };
 use crate::association::{associator::CONFIRMATION_MARGIN, choice::Choice, row::Row};
 use crate::model::domain::get_model_domain;
-
-/// A source that was confirmed with a smaller margin is tested again, after this many cycles and
-/// as many more as twice the age of its binding.
-const RETEST_MARGIN: f64 = 13.0;
-const RETEST_CYCLES: std::ops::Range<u64> = 20..80;
-const MAX_RETEST_BACKOFF_CYCLES: u64 = 600;
 
 /// A solved problem, with the tracks whose identity goes to each of its groups.
 pub struct Decisions {
@@ -250,7 +245,7 @@ fn record_evidence(
         Some(source) => {
             store.confirm_source(source);
             if row.margin < RETEST_MARGIN {
-                schedule_retest(store, survey, source);
+                survey.retests.schedule_source(store, source);
             }
         }
         None if track == origin.track => state.history = take(&mut row.history),
@@ -265,15 +260,4 @@ fn record_evidence(
         origin.sources.iter().for_each(|&source| store.reopen_source(source));
         mark_conflict(store, blockers.chain(&origin.sources), track);
     }
-}
-
-/// A head cannot find every wrong binding, since a hull or a bias can explain the distance.
-fn schedule_retest(store: &Store, survey: &mut Survey, source: Source) {
-    let Some(binding) = store.find_binding(source) else { return };
-    // The track number spreads the retests after a cold start over many cycles.
-    let spread_cycles = u64::from(source.number) % (RETEST_CYCLES.end - RETEST_CYCLES.start);
-    let age_cycles = store.open_cycle.cycles_since(binding.bound_cycle);
-    let delay_cycles =
-        RETEST_CYCLES.start + spread_cycles + (2 * age_cycles).min(MAX_RETEST_BACKOFF_CYCLES);
-    survey.retests.insert((store.open_cycle + delay_cycles, source));
 }

@@ -47,6 +47,7 @@ mod responsibility;
 mod restart_window;
 mod restore;
 mod resumption;
+mod retests;
 mod rows;
 mod saved_state;
 mod shared_sites;
@@ -83,6 +84,7 @@ use self::{
     passes::{associate_early, associate_tracks},
     radar::RadarState,
     responsibility::Responsibility,
+    retests::Retests,
     store::Store,
     survey::Survey,
     track_corrections::TrackCorrections,
@@ -133,15 +135,17 @@ impl Registry {
         };
         let open_cycle = saved.map_or(Cycle(0), |picture| picture.cycle + 1);
         let mut store = Store::new(scope, open_cycle, next_id);
+        let mut survey = Survey::default();
         if let Some(picture) = saved {
             restore::restore_picture(&mut store, picture);
             alignment::restore_alignments(&mut store, picture);
+            survey.retests = Retests::restore(&mut store, picture);
         }
         let transponders = Transponders::new(&mut store, saved, stale_limit_cycles);
         let mut registry = Self {
             expected_count: store.tracks.count_awaited(),
             store,
-            survey: Survey::default(),
+            survey,
             early_passes: EarlyPasses::default(),
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),

@@ -49,6 +49,7 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
     state.set_table(StateTableId::Radars, records.collect());
     let encode_chunk = |chunk: &[(TrackId, Handle)]| {
         let (mut recent, mut stale, mut vacancies) = (Vec::new(), Vec::new(), Vec::new());
+        let mut retests = Vec::new();
         for &(TrackId(id), handle) in chunk {
             let Some(track) = store.tracks.states.get(handle) else { continue };
             let data = track.data.as_ref().filter(|data| data.cycle < cycle);
@@ -57,14 +58,16 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
                 data.and_then(|data| Some((id, encode_stale_data(&store.projection, data)?))),
             );
             vacancies.extend(encode_vacancies(track, cycle).map(|fields| (id, fields)));
+            retests.extend((track.retest_cycle >= cycle).then_some((id, [0; 0])));
         }
-        (recent, (stale, vacancies))
+        ((recent, retests), (stale, vacancies))
     };
-    let (recent, (stale, vacancies)): (Vec<_>, (Vec<_>, Vec<_>)) =
+    let ((recent, retests), (stale, vacancies)): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) =
         store.tracks.published.par_chunks(CHUNK_TRACK_COUNT).map(encode_chunk).unzip();
     state.set_table(StateTableId::RecentTracks, recent.into_iter().flatten().collect());
     state.set_table(StateTableId::StaleTracks, stale.into_iter().flatten().collect());
     state.set_table(StateTableId::Vacancies, vacancies.into_iter().flatten().collect());
+    state.set_table(StateTableId::PendingRetests, retests.into_iter().flatten().collect());
 }
 
 /// Returns the cycle of the first list that held `source`, if that is live in `state`.

@@ -1,7 +1,7 @@
 //! One pass over all tracks after a picture. It indexes them, learns what each radar detects, and
 //! finds the tracks that may be duplicates.
 
-use std::{collections::BTreeSet, f64::consts::PI};
+use std::f64::consts::PI;
 
 use rayon::prelude::*;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
@@ -11,6 +11,7 @@ use super::{
     detections::DetectionCounts,
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
+    retests::Retests,
     store::Store,
     track::{Handle, TrackState},
 };
@@ -73,8 +74,7 @@ pub struct Survey {
     /// By domain.
     clutter: [ClutterModel; 2],
     pub shares: ShareModel,
-    /// The confirmed sources that become tentative again, each with the cycle in which it does.
-    pub retests: BTreeSet<(Cycle, Source)>,
+    pub retests: Retests,
 }
 
 /// What one parallel task has found.
@@ -128,10 +128,7 @@ impl Survey {
         self.recent_tracks.clear();
         self.suspects.clear();
         self.stale_tracks.clear();
-        while let Some(&(_, source)) = self.retests.first().filter(|(due, _)| *due <= cycle) {
-            self.retests.pop_first();
-            store.reopen_source(source);
-        }
+        self.retests.reopen_due_sources(store, cycle);
         self.clutter.iter_mut().for_each(ClutterModel::begin_cycle);
         for radar in store.radars.values_mut() {
             radar.detection.iter_mut().for_each(|model| model.begin_cycle());

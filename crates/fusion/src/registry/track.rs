@@ -179,6 +179,8 @@ pub struct TrackState {
     pub is_superseded: bool,
     /// The evidence that its confirmed sources belong to other tracks.
     pub history: History<Handle>,
+    /// The last cycle for which a retest of one of its sources is scheduled.
+    pub retest_cycle: Cycle,
     /// The cycle for which a radar was asked to send its data directly.
     pub awaited_cycle: Cycle,
 }
