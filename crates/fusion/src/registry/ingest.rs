@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Absence, ClusterReport, Cycle, LogTime, Member, NodeId, Reporter, Source, TrackId,
+    Absence, ClusterReport, Cycle, LogTime, Member, NodeId, Reporter, Scope, Source, TrackId,
 };
 
 use super::{
@@ -17,7 +17,10 @@ use super::{
     store::Store,
     track::{Handle, Input, MAX_LATE_CYCLES, TrackData, TrackState},
 };
-use crate::model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance};
+use crate::{
+    association::group::MAX_BREAK_CYCLES,
+    model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance},
+};
 
 /// A head does not know which radars see nothing, so a smaller proposal may be two false tracks.
 const MIN_CONFIRMED_PROPOSAL_COUNT: usize = 3;
@@ -123,6 +126,23 @@ fn add_proposals(store: &mut Store, chunks: &mut [Rows]) -> usize {
     }
     store.insert_bindings(&pending);
     pending.len()
+}
+
+/// Moves the tentative `source` to a new track, and returns that, if it is young and would give an
+/// inherited track its first data in a partition. That data would replace the prediction of the older
+/// sources, so the binding could not be tested again while their radars are outside.
+fn release_young_source(store: &mut Store, source: Source) -> Option<Handle> {
+    let is_young =
+        |binding: &Binding| binding.get_earliest_cycle() + MAX_BREAK_CYCLES > store.base_cycle;
+    let handle =
+        store.find_binding(source).filter(|b| store.scope != Scope::Global && is_young(b))?.track;
+    let track = &store.tracks[handle];
+    track.data.filter(|data| data.cycle <= store.base_cycle && !store.is_locked(source))?;
+    track.sources.iter().filter_map(|&other| store.find_binding(other)).find(|b| !is_young(b))?;
+    store.tracks[handle].remove_sources(&[source]);
+    let new_track = store.tracks.create_track(store.open_cycle, None);
+    store.rebind_sources(new_track, &[source]);
+    Some(new_track)
 }
 
 /// Returns the greatest age in `cycle` that the newest observation of the sources of `track` can have.
@@ -238,12 +258,15 @@ impl Row<'_> {
                 store.tracks.resolve_label(label) == Some(binding.track)
                     || (binding.is_relabelled && binding.changed > member.reporter.label_version)
             };
-            let Some(binding) = store.find_binding(source).filter(is_same_source) else {
+            let Some(&Binding { track: binding_track, .. }) =
+                store.find_binding(source).filter(is_same_source)
+            else {
                 let track = store.tracks.adopt_label(label, self.report_cycle);
                 let is_unknown = !store.tracks[track].is_published;
                 return is_unknown.then(|| self.add_input(store, track, None));
             };
-            self.add_input(store, binding.track, Some(source));
+            let track = release_young_source(store, source).unwrap_or(binding_track);
+            self.add_input(store, track, Some(source));
             store.reopen_source(source);
             return Some(());
         }
