@@ -103,6 +103,20 @@ impl Hints {
         }
     }
 
+    /// Takes over the evidence for each predecessor that `other` has scored for longer.
+    pub fn inherit_evidence(&mut self, other: &Self) {
+        let find_first_cycle = |hint: &Hint| match hint.kind {
+            HintKind::Predecessor(evidence) => Some(evidence.first_cycle),
+            HintKind::Duplicate | HintKind::Rival => None,
+        };
+        let is_older = |hint: &&Hint| {
+            let own = self.iter().find(|own| own.id == hint.id).and_then(find_first_cycle);
+            find_first_cycle(hint).is_some_and(|first| own.is_none_or(|own| first < own))
+        };
+        let older: Vec<_> = other.iter().filter(is_older).copied().collect();
+        self.replace_hints(older, |_| false);
+    }
+
     /// Adds `hints` in place of the earlier ones for which `is_replaced` holds.
     pub fn replace_hints(
         &mut self,
@@ -130,5 +144,28 @@ pub struct MixingError {
 impl MixingError {
     pub fn get_variance_m2(self, cycle: Cycle) -> f64 {
         if cycle <= self.cycle + MIXING_HOLD_CYCLES { self.variance_m2.into() } else { 0.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_hints(first_cycle: u64) -> Hints {
+        let kind = HintKind::Predecessor(Evidence::continue_from(None, Cycle(first_cycle)));
+        Hints(vec![Hint { kind, ..Hint::new(TrackId(7), 4.0, Cycle(10)) }])
+    }
+
+    #[test]
+    fn the_longer_evidence_for_a_predecessor_survives_a_merge() {
+        for (mut own, other_cycle) in
+            [(Hints::default(), 8), (create_hints(10), 8), (create_hints(8), 10)]
+        {
+            own.inherit_evidence(&create_hints(other_cycle));
+            let [Hint { kind: HintKind::Predecessor(evidence), .. }] = own.0[..] else {
+                panic!("expected one hint to a predecessor: {own:?}")
+            };
+            assert_eq!(evidence.first_cycle, Cycle(8));
+        }
     }
 }

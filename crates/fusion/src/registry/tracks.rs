@@ -180,6 +180,10 @@ impl TrackManager {
         if self.survives_merge(handle, survivor) {
             return;
         }
+        if self.states[survivor].id.is_none() {
+            let hints = take(&mut self.states[handle].hints);
+            self.states[survivor].hints.inherit_evidence(&hints);
+        }
         // `take_ended_tracks` resolves this ID to that of the last survivor.
         let into = self.states[handle].id.unwrap_or(TrackId(0));
         for (label, since) in self.remove_track(handle, EndReason::Merged { into }, cycle) {
