@@ -53,7 +53,7 @@ pub fn build_picture(
 ) -> Picture {
     let cycle = store.open_cycle;
     let mut picture = Picture { previous_cycle, ..Picture::create_empty(cycle, store.scope) };
-    let unpublished_counts = publish_new_tracks(store, expiry_cycle);
+    let mut unpublished_counts = publish_new_tracks(store, expiry_cycle);
     // The survivor of a merge stays for one picture, so that clients can follow the merge.
     let survivors: FxHashSet<Handle> =
         store.tracks.ended.iter().filter_map(|end| store.tracks.resolve_label(end.id)).collect();
@@ -99,7 +99,12 @@ pub fn build_picture(
                 continue;
             }
             Some(Outcome::Ended(reason)) => end_track(store, handle, reason, expiry_cycle),
-            None => {}
+            None => {
+                let track = store.tracks.states.get(handle);
+                for source in track.map_or(&[][..], TrackState::get_live_sources) {
+                    *unpublished_counts.entry(source.radar).or_default() += 1;
+                }
+            }
         }
         // `Transponders::describe_tracks` lists a pinned track without radar data.
         store.tracks.published.extend(is_pinned(store, handle).then_some((id, handle)));

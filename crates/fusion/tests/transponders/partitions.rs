@@ -139,3 +139,21 @@ fn a_position_that_becomes_false_as_a_partition_starts_does_not_take_the_id() {
         assert_eq!(harbour.run_single_track(50), (expected_id, Disagrees, 2), "seed {seed}");
     }
 }
+
+#[test]
+fn a_returning_radar_is_not_watching_while_self_reported_tracks_omit_its_sources() {
+    let ships = [0.0, 1e3, 2e3, 3e3].map(|east_m| Target::new([east_m, 2e3], [6.0, 2.0]));
+    let mut harbour = Harbour::new(0, &ships, 4);
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = (0..4).collect());
+    harbour.run_cycles(20);
+    let saved = harbour.picture.clone();
+    harbour.start_partition(Some(&saved));
+    harbour.set_visible(true);
+    harbour.run_cycles(20);
+    harbour.change_scope(Scope::Global, Some(&saved));
+    // The requests of the radars have arrived, and no report of the next cycle has.
+    harbour.run_cycles(1);
+    let picture = harbour.sector.registry.build_picture(harbour.sector.cycle + 1);
+    assert!(picture.tracks.iter().all(|track| track.sources.is_empty()));
+    assert_eq!(Vec::from_iter(picture.radars.iter().map(|radar| radar.age_cycles)), [1, 1]);
+}
