@@ -5,7 +5,7 @@ mod sector;
 
 use sector::{ListFilter, Sector, Target};
 use trackmesh_fusion::Registry;
-use trackmesh_types::{EndReason, LocalPlane, Picture, Scope, Track, TrackId};
+use trackmesh_types::*;
 
 const SEEDS: std::ops::Range<u64> = 0..10;
 
@@ -78,10 +78,10 @@ fn create_exact_filter(plane: LocalPlane, targets: &[Target]) -> ListFilter {
     })
 }
 
-/// Two boats 60 m apart are stale for `gap_cycles`. Radar 6 then finds `found_target` midway
-/// between them. Returns the sector and the IDs of both boats.
-fn run_gap_of_two_boats(found_target: usize, gap_cycles: usize) -> (Sector, [TrackId; 2]) {
-    let boats = [-30.0, 30.0].map(|east_m| Target::new([east_m, 2e3], [0.0; 2]));
+/// Returns a sector with two boats that are `distance_m` apart, and their IDs. Radars 0 to 5 plot them
+/// exactly, and radar 6 holds neither.
+fn create_two_boats(distance_m: f64) -> (Sector, [TrackId; 2]) {
+    let boats = [-0.5, 0.5].map(|share| Target::new([share * distance_m, 2e3], [0.0; 2]));
     let mut sector = create_sector(0, 7, boats);
     sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
     sector.radars[6].hidden_targets = [0, 1].into();
@@ -90,44 +90,112 @@ fn run_gap_of_two_boats(found_target: usize, gap_cycles: usize) -> (Sector, [Tra
     }
     let before = sector.run_cycles(15);
     let old_ids = sector.get_pure_ids(&before);
-    sector.radars[..6].iter_mut().for_each(|radar| radar.is_silent = true);
-    sector.run_cycles(gap_cycles);
-    sector.targets[found_target].position_m[0] = 0.0;
-    sector.radars[6].filter = create_exact_filter(sector.plane, &[sector.targets[found_target]]);
-    sector.radars[6].hidden_targets.remove(&found_target);
     (sector, [old_ids[0], old_ids[1]])
+}
+
+/// Makes radar 6 hold the boats `targets`, and plot them at `easts_m`.
+fn set_plots(sector: &mut Sector, targets: &[usize], easts_m: &[f64]) {
+    let plots = Vec::from_iter(easts_m.iter().map(|&east_m| Target::new([east_m, 2e3], [0.0; 2])));
+    sector.radars[6].filter = create_exact_filter(sector.plane, &plots);
+    sector.radars[6].hidden_targets.retain(|target| !targets.contains(target));
+}
+
+fn set_silence(sector: &mut Sector, is_silent: bool) {
+    sector.radars[..6].iter_mut().for_each(|radar| radar.is_silent = is_silent);
 }
 
 #[test]
 fn a_boat_between_two_stale_tracks_names_both_and_takes_neither_id() {
-    for found_target in [0, 1] {
-        let (mut sector, old_ids) = run_gap_of_two_boats(found_target, 40);
-        let picture = sector.run_cycles(20);
-        let found = find_fresh_track(&sector, &picture, found_target).unwrap();
-        assert!(old_ids.iter().all(|id| found.possibly.contains(id)), "{found:?}");
-    }
-}
-
-#[test]
-fn after_a_short_gap_a_boat_resumes_one_track_and_names_the_other_until_their_radars_return() {
-    for found_target in [0, 1] {
-        let (mut sector, old_ids) = run_gap_of_two_boats(found_target, 6);
-        for cycle_count in [4, 30] {
+    for (found_target, gap_cycles) in [(0, 6), (1, 6), (0, 40), (1, 40)] {
+        let (mut sector, old_ids) = create_two_boats(60.0);
+        set_silence(&mut sector, true);
+        sector.run_cycles(gap_cycles);
+        set_plots(&mut sector, &[found_target], &[0.0]);
+        for cycle_count in [4, 16] {
             let picture = sector.run_cycles(cycle_count);
             let found = find_fresh_track(&sector, &picture, found_target).unwrap();
-            let mut ids = [&[found.id], &found.possibly[..]].concat();
-            ids.sort();
-            assert_eq!(ids, old_ids);
-            assert_eq!(picture.tracks.len(), sector.targets.len());
+            assert!(old_ids.iter().all(|id| found.possibly.contains(id)), "{found:?}");
         }
-        sector.radars.iter_mut().for_each(|radar| radar.is_silent = false);
-        sector.targets[found_target].position_m[0] = [-30.0, 30.0][found_target];
-        sector.radars[6].filter =
-            create_exact_filter(sector.plane, &[sector.targets[found_target]]);
+        set_silence(&mut sector, false);
+        set_plots(&mut sector, &[found_target], &[[-30.0, 30.0][found_target]]);
         let picture = sector.run_cycles(12);
         assert_eq!(sector.get_pure_ids(&picture)[..2], old_ids);
         assert!(picture.tracks.iter().all(|track| track.possibly.is_empty()));
     }
+}
+
+#[test]
+fn two_boats_that_may_have_exchanged_their_tracks_name_each_other_until_their_radars_return() {
+    for easts_m in [[-1.0, 1.0], [1.0, -1.0]] {
+        let (mut sector, old_ids) = create_two_boats(60.0);
+        set_silence(&mut sector, true);
+        sector.run_cycles(6);
+        set_plots(&mut sector, &[0, 1], &easts_m);
+        for cycle_count in [4, 30] {
+            let picture = sector.run_cycles(cycle_count);
+            for [id, other_id] in [old_ids, [old_ids[1], old_ids[0]]] {
+                assert_eq!(picture.find_track(id).unwrap().possibly[..], [other_id]);
+            }
+            assert_eq!(picture.tracks.len(), sector.targets.len());
+        }
+        set_silence(&mut sector, false);
+        set_plots(&mut sector, &[0, 1], &[-30.0, 30.0]);
+        let picture = sector.run_cycles(12);
+        assert_eq!(sector.get_pure_ids(&picture)[..2], old_ids);
+        assert!(picture.tracks.iter().all(|track| track.possibly.is_empty()));
+    }
+}
+
+#[test]
+fn a_partition_tests_a_young_tentative_source_against_the_stale_tracks() {
+    let (mut sector, old_ids) = create_two_boats(100.0);
+    set_plots(&mut sector, &[1], &[-12.0]);
+    let saved = sector.run_cycles(3);
+    assert_eq!(find_fresh_track(&sector, &saved, 1).unwrap().id, old_ids[0]);
+    set_silence(&mut sector, true);
+    set_plots(&mut sector, &[1], &[50.0]);
+    let scope = Scope::Partial { root: NodeId(6), since: sector.cycle };
+    sector.registry = Registry::new(scope, Some(&saved), 600);
+    let picture = sector.run_cycles(6);
+    assert_eq!(find_fresh_track(&sector, &picture, 1).unwrap().id, old_ids[1]);
+    assert!(picture.find_track(old_ids[0]).unwrap().is_stale());
+}
+
+#[test]
+fn a_new_leader_retests_a_source_that_was_confirmed_by_a_small_margin() {
+    let (mut sector, old_ids) = create_two_boats(80.0);
+    set_plots(&mut sector, &[1], &[-40.0]);
+    let saved = sector.run_cycles(15);
+    assert_eq!(find_fresh_track(&sector, &saved, 1).unwrap().id, old_ids[0]);
+    set_plots(&mut sector, &[1], &[40.0]);
+    sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
+    let picture = sector.run_cycles(70);
+    assert_eq!(sector.get_pure_ids(&picture)[..2], old_ids);
+}
+
+#[test]
+fn a_source_that_was_never_published_joins_no_track_after_a_long_gap() {
+    let mut sector = create_sector(0, 3, [Target::new([0.0, 2e3], [0.0; 2]); 2]);
+    sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [0, 1].into());
+    sector.run_cycles(5);
+    let reporter = Reporter { radar: NodeId(9), boot: 1, label_version: Cycle(0) };
+    let members = vec![Member { reporter, number: Some(1), ages: SourceAges::default() }];
+    let estimate = Estimate {
+        domain: Domain::Surface,
+        position_m: sector.targets[0].position_m,
+        position_covariance: Covariance { xx: 400.0, xy: 0.0, yy: 400.0 },
+        velocity_variance: 1.0,
+        ..Estimate::default()
+    };
+    let tracks = vec![ClusterTrack { label: None, estimate, members }];
+    let late = ClusterReport { cycle: sector.cycle, origin: FixedPoint::default(), tracks };
+    sector.registry.add_report(&late);
+    sector.run_cycles(40);
+    sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [1].into());
+    let picture = sector.run_cycles(5);
+    let mut sources = picture.tracks.iter().flat_map(|track| track.sources.iter());
+    assert!(sources.all(|source| source.radar != reporter.radar));
+    assert!(find_fresh_track(&sector, &picture, 0).is_some());
 }
 
 #[test]

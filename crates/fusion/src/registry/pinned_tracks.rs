@@ -11,6 +11,7 @@ use super::{
     track::{Handle, TrackState},
     tracks::TrackManager,
 };
+use crate::association::group::MAX_BREAK_CYCLES;
 
 impl TrackState {
     /// Returns whether the association of radar sources may change the track. If it coasts and its
@@ -19,7 +20,12 @@ impl TrackState {
         let has_newer_fix =
             self.pin.is_some_and(|pin| pin.fix_cycle >= self.data.map(|data| data.cycle));
         let is_carried = has_newer_fix && self.is_coasting(cycle);
-        !self.sources.is_empty() && !is_carried
+        // No client knows such a track, so a match could only add the sources of another target.
+        let is_unclaimed = self.id.is_none()
+            && self
+                .data
+                .is_some_and(|data| data.cycle.max(self.known_since) + MAX_BREAK_CYCLES < cycle);
+        !self.sources.is_empty() && !is_carried && !is_unclaimed
     }
 
     /// Two tracks for which this returns different addresses are two targets.

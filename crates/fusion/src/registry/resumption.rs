@@ -37,6 +37,8 @@ const MERGE_ODDS: f64 = 1.5;
 const MIN_EVIDENCE_CYCLES: u64 = 2;
 /// Replaces `MERGE_ODDS` after a long gap, in which any neighbour can have manoeuvred to the prediction.
 const LONG_GAP_MERGE_ODDS: f64 = 2.5;
+/// A pair with higher log odds is a plausible rival of the best one.
+const RIVAL_ODDS: f64 = -MERGE_ODDS;
 /// A pair with lower log odds is no hint.
 const HINT_ODDS: f64 = -3.0;
 /// After a long gap many tracks are in reach, and such a hint lasts for minutes.
@@ -82,6 +84,7 @@ pub fn resume_tracks(
     let claimants = claimants.into_par_iter().with_min_len(MIN_PARALLEL_COUNT);
     let mut claimants: Vec<_> = claimants.filter(is_affected).collect();
     let odds = compute_match_odds(&matches);
+    let contested = list_contested_tracks(store, &matches, &odds, cycle);
     let mut scored = matches.iter().zip(odds).peekable();
     let (mut problem, mut merged) =
         (Problem::new(survey, cycle, Granularity::Tracks), FxHashSet::default());
@@ -101,8 +104,9 @@ pub fn resume_tracks(
             };
             let is_final = is_last_chance(store, pair, &hint, evidence);
             let handles = [pair.predecessor, claimant];
+            let is_contested = handles.iter().any(|handle| contested.contains(handle));
             if pair.resumption.can_merge
-                && should_merge(store, pair, &hint, evidence, is_final)
+                && should_merge(store, pair, (&hint, evidence), is_final, is_contested)
                 && handles.iter().all(|handle| !merged.contains(handle))
             {
                 merged.extend(handles);
@@ -132,22 +136,49 @@ pub fn resume_tracks(
     claimants
 }
 
+/// Returns the tracks with a plausible rival that the best assignment leaves without a match. A
+/// claimant that shares no radar with the matched one may be the same target, and is no rival.
+fn list_contested_tracks(
+    store: &Store,
+    matches: &[Match],
+    odds: &[f64],
+    cycle: Cycle,
+) -> FxHashSet<Handle> {
+    let list_pairs = |min_odds: f64| {
+        matches.iter().zip(odds).filter(move |(_, odds)| **odds > min_odds).map(|(pair, _)| pair)
+    };
+    let partners: FxHashMap<_, _> = list_pairs(0.0)
+        .flat_map(|pair| [(pair.claimant, pair.predecessor), (pair.predecessor, pair.claimant)])
+        .collect();
+    let find_contested = |&Match { claimant, predecessor, .. }: &Match| match (
+        partners.contains_key(&claimant),
+        partners.get(&predecessor),
+    ) {
+        (_, None) => Some(claimant),
+        (false, Some(&other)) => {
+            (count_common_radars(store, [claimant, other], cycle) > 0).then_some(predecessor)
+        }
+        (true, Some(_)) => None,
+    };
+    list_pairs(RIVAL_ODDS).filter_map(find_contested).collect()
+}
+
 /// With `is_final` no further scan can count.
 ///
-/// The radars of a predecessor that has not ended return with its label, which undoes a wrong merge.
-/// After a short gap it therefore takes the best claimant that is no newcomer: two tracks of that
-/// target would be false for certain.
+/// Unless `is_contested`, every rival of `pair` has a match too, so only the permutation is in doubt.
+/// New IDs would then show each of these targets twice for certain. So after a short gap the held
+/// tracks take the likeliest permutation and name each other, until their radars return.
 fn should_merge(
     store: &Store,
     pair: &Match,
-    hint: &Hint,
-    evidence: Evidence,
+    (hint, evidence): (&Hint, Evidence),
     is_final: bool,
+    is_contested: bool,
 ) -> bool {
     let Resumption { has_long_gap, score, .. } = pair.resumption;
     let min_odds = match store.tracks[pair.predecessor].has_ended {
         _ if has_long_gap => LONG_GAP_MERGE_ODDS,
-        false if score >= MERGE_ODDS => 0.0,
+        false if score >= MERGE_ODDS && !is_contested => 0.0,
         _ => MERGE_ODDS,
     };
     let has_evidence = is_final || evidence.first_cycle + MIN_EVIDENCE_CYCLES <= hint.cycle;
