@@ -17,7 +17,7 @@ use crate::{
     steps::{join_steps, split_steps},
 };
 
-const MAGIC: &[u8] = b"TMINDEX1";
+const MAGIC_BYTES: usize = 8;
 
 /// An archive with one sealed segment.
 struct Station {
@@ -78,7 +78,7 @@ fn append_checksum(body: &[u8]) -> Vec<u8> {
 
 /// The seed has a step for the header and for each bucket, without their checksums.
 pub fn list_seeds() -> Vec<Vec<u8>> {
-    let (mut rest, mut steps) = (&STATION.file_bytes[MAGIC.len() + size_of::<u32>()..], Vec::new());
+    let (mut rest, mut steps) = (&STATION.file_bytes[MAGIC_BYTES + size_of::<u32>()..], Vec::new());
     while let Some(end) = (1..rest.len()).find(|&n| rest.starts_with(&append_checksum(&rest[..n])))
     {
         steps.push((0, &rest[..end]));
@@ -91,7 +91,8 @@ pub fn list_seeds() -> Vec<Vec<u8>> {
 pub fn search_file(input: &[u8]) -> usize {
     let parts = Vec::from_iter(split_steps(input).map(|(_, body)| append_checksum(body)));
     let header_length = parts.first().map_or(0, Vec::len) as u32;
-    let bytes = [MAGIC, &header_length.to_le_bytes(), &parts.concat()].concat();
+    let bytes = [&STATION.file_bytes[..MAGIC_BYTES], &header_length.to_le_bytes(), &parts.concat()]
+        .concat();
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join(&STATION.file_path);
     fs::create_dir(path.parent().unwrap()).and_then(|()| fs::write(&path, &bytes)).unwrap();
