@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path};
 
+use nix::sys::signal::Signal;
 use trackmesh_types::Cycle;
 
 use crate::{
@@ -42,6 +43,14 @@ fn expect_error(directory: &Path, arguments: &str, expected: &str) {
     assert!(code == Some(2) && message.contains(expected), "{arguments}: {message}");
 }
 
+fn wait_for_status_text(directory: &Path, url: &str, present: &[&str], absent: &[&str]) {
+    wait_until(&format!("status has {present:?} and lacks {absent:?}"), || {
+        let report = run_command(directory, &format!("status {url}")).unwrap_or_else(|it| it.1);
+        let is_listed = |text: &&str| report.contains(text);
+        (present.iter().all(is_listed) && !absent.iter().any(is_listed)).then_some(())
+    })
+}
+
 #[test]
 fn key_files_are_issued_once_and_checked() {
     let directory = tempfile::tempdir().unwrap();
@@ -76,13 +85,8 @@ fn a_radar_is_revoked_and_settings_apply_or_revert_through_a_failure_of_the_lead
     let mut nodes: BTreeMap<_, _> =
         ROOT_IDS.into_iter().chain(RADAR_IDS).map(|id| (id, start_node(path, id))).collect();
     let get_url = |id: u16| format!("http://{prefix}.{id}:7701");
-    let wait_for_report = |id: u16, present: &[&str], absent: &[&str]| {
-        wait_until(&format!("status has {present:?} and lacks {absent:?}"), || {
-            let report =
-                run_command(path, &format!("status {}", get_url(id))).unwrap_or_else(|it| it.1);
-            let is_listed = |text: &&str| report.contains(text);
-            (present.iter().all(is_listed) && !absent.iter().any(is_listed)).then_some(())
-        })
+    let wait_for_report = |id, present: &[&str], absent: &[&str]| {
+        wait_for_status_text(path, &get_url(id), present, absent)
     };
     wait_for_report(1, &["(protocol 1): 1, 2, 3, 13, 17, 18, 19\n"], &["no unit key"]);
 
@@ -131,4 +135,86 @@ fn a_radar_is_revoked_and_settings_apply_or_revert_through_a_failure_of_the_lead
     wait_for_cycle_after(path, leader, Cycle(0));
     wait_for_report(root, &["revoked: 19\n"], &["behind", "not yet", "reverted", "silent radar"]);
     assert_eq!(fs::metadata(path.join("data18/fleet_state")).unwrap().mode() & 0o077, 0);
+}
+
+#[test]
+fn a_fleet_changes_its_network_key_and_gets_unit_keys_whose_revocation_outlasts_a_restore() {
+    let (directory, prefix) = (tempfile::tempdir().unwrap(), get_subnet_prefix(2));
+    let path = directory.path();
+    create_fleet(path, &prefix);
+    let ids = Vec::from_iter(ROOT_IDS.into_iter().chain(RADAR_IDS));
+    let get_config_path = |id: u16| {
+        path.join(format!("{}-{id}.toml", if ROOT_IDS.contains(&id) { "root" } else { "radar" }))
+    };
+    let read_config = |&id: &u16| (id, fs::read_to_string(get_config_path(id)).unwrap());
+    let configs = BTreeMap::from_iter(ids.iter().map(read_config));
+    for (&id, text) in &configs {
+        let lines = Vec::from_iter(text.lines().filter(|line| !line.contains("_key_file")));
+        fs::write(get_config_path(id), lines.join("\n")).unwrap();
+    }
+    for id in ROOT_IDS {
+        run_command(path, &format!("root init --config root-{id}.toml")).unwrap();
+    }
+    let mut nodes = BTreeMap::from_iter(ids.iter().map(|&id| (id, start_node(path, id))));
+    let wait_for_report = |id, present: &[&str], absent: &[&str]| {
+        wait_for_status_text(path, &format!("http://{prefix}.{id}:7701"), present, absent)
+    };
+    let find_leader =
+        || wait_for_status(path, 1, |it| it.replica.leader.is_some()).replica.leader.unwrap().0;
+    wait_for_report(1, &["(protocol 1): 1, 2, 3, 13, 17, 18, 19\n"], &[]);
+
+    // The leader fails after the first step, and returns after the last.
+    run_command(path, "keygen new.key").unwrap();
+    let [old, new] =
+        ["network.key", "new.key"].map(|it| fs::read_to_string(path.join(it)).unwrap());
+    let leader = find_leader();
+    let root = leader % 3 + 1;
+    let list_key_ids = |id: u16| {
+        let status = fetch_json(&format!("http://{prefix}.{id}:7701"), "/v1/status").unwrap();
+        (status["key_id"].as_u64().unwrap(), status["has_secondary_key"].as_bool().unwrap())
+    };
+    for text in [format!("{old}{new}"), format!("{new}{old}"), new.clone()] {
+        fs::write(path.join("network.key"), text).unwrap();
+        for (&id, node) in &nodes {
+            let previous = list_key_ids(id);
+            node.send_signal(Signal::SIGHUP);
+            wait_until("the node has the keys", || (list_key_ids(id) != previous).then_some(()));
+        }
+        nodes.remove(&leader);
+    }
+
+    let mut add_key = |id: u16| {
+        fs::write(get_config_path(id), &configs[&id]).unwrap();
+        nodes.remove(&id);
+        nodes.insert(id, start_node(path, id));
+    };
+    for id in [leader, root, root % 3 + 1] {
+        add_key(id);
+        wait_for_status(path, id, |it| it.is_leader_reachable);
+    }
+    [13, 17, 18].into_iter().for_each(&mut add_key);
+    wait_for_report(root, &["no unit key: 19\n"], &["silent radar", "unfinished key change"]);
+    let to_arguments = |root, command| format!("units {command} --config root-{root}.toml");
+    expect_error(path, &to_arguments(root, "change-key"), "19");
+    add_key(19);
+    let commit = |root, command| {
+        wait_until(command, || run_command(path, &to_arguments(root, command)).ok())
+    };
+    commit(root, "change-key --within-s 4");
+    let leader = find_leader();
+    let root = leader % 3 + 1;
+    nodes.remove(&leader);
+    run_command(path, &format!("root backup --to backup --config root-{root}.toml")).unwrap();
+    commit(root, "revoke 19 --within-s 4");
+    wait_for_report(root, &["group key 2", "revoked: 19\n"], &["key change", "silent radar"]);
+
+    for id in ROOT_IDS {
+        nodes.remove(&id);
+        fs::remove_dir_all(path.join(format!("data{id}"))).unwrap();
+    }
+    run_command(path, "root restore --from backup --config root-1.toml").unwrap();
+    nodes.insert(1, start_node(path, 1));
+    let recovery = "root recover --accept-data-loss --replicas 1 --config root-1.toml";
+    wait_until(recovery, || run_command(path, recovery).ok());
+    wait_for_report(1, &["group key 2", "revoked: 19\n"], &["silent radar"]);
 }

@@ -303,6 +303,12 @@ fn users_have_their_roles_and_a_revocation_closes_their_streams_after_a_failover
     expect_one_record(&log, "anna token.delete user gis tokens:qgis>");
     assert_eq!(log.iter().filter(|line| line.contains("user.create")).count(), 3);
 
+    sector.run_command(&as_anna(second, "set-password bjørn --password-file password"));
+    sector.run_command(&as_anna(second, "set-role bjørn viewer"));
+    fs::remove_file(sector.get_path().join("bjørn.session")).unwrap();
+    sector.log_in(second, "bjørn").unwrap();
+    assert_eq!(sector.fetch_status_code(second, "bjørn.session", "GET /v1/audit"), 403);
+
     assert_eq!(sector.fetch_status_code(second, "anna.session", "POST /v1/logout"), 200);
     assert_eq!(sector.fetch_status_code(second, "anna.session", "GET /v1/status"), 401);
     let guess = json!({"name": "anna", "password": "a wrong password"});
