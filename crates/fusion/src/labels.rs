@@ -83,6 +83,8 @@ pub struct WithheldTracks {
 pub struct LabelTable {
     /// Of the channel around the radar.
     pub level: LoadLevel,
+    /// See `ReportingState::is_level_outdated`.
+    pub is_level_outdated: bool,
     /// See `ReportingState::defers_rows`.
     pub defers_rows: bool,
     /// Of the root merge that gets the next report.
@@ -403,6 +405,7 @@ impl LabelTable {
         let is_joining = sink_scope != Scope::Global
             && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
         let claim_share = match self.level {
+            _ if self.is_level_outdated => 1.0,
             level if level.is_overloaded() => MAX_CLAIM_SHARE / 2.0,
             level if level.is_saturated() => MAX_CLAIM_SHARE,
             _ => 1.0,

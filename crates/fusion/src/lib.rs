@@ -35,12 +35,13 @@ pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
-    Backlog, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress, Registry,
-    find_birth_cycle, frame_errors::FrameErrors, get_primary_count, has_new_sources, is_bulk,
+    Backlog, MERGE_SOURCE_COUNT, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress,
+    Registry, WorkLimits, find_birth_cycle, frame_errors::FrameErrors, get_primary_count,
+    has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
 pub use sync::{
     Assignment, ErrorProfile, LabelClaim, LabelCursor, LabelUpdate, PageReceipt, PageSize,
-    ReportingState, SensorState, SinkLoad, SyncRequest, UploadedLabel,
+    ReportingState, SensorState, SinkLoad, SyncRequest, TileCredit, UploadedLabel,
 };
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

@@ -73,7 +73,7 @@ impl PageSize {
 
     /// The smallest page has no claims, so that the ends in it travel in one frame.
     pub(crate) fn get_max_claim_count(self) -> usize {
-        (300 * (self.get_unit_count() - 1)).min(2000)
+        300 * (self.get_unit_count() - 1)
     }
 
     pub(crate) fn get_max_change_count(self) -> usize {
@@ -135,6 +135,8 @@ pub struct SensorState {
 pub struct ReportingState {
     /// Of the busiest channel between it and the sink.
     pub level: LoadLevel,
+    /// That channel has room by measurement, so `level` is high only by the estimate of a backlog.
+    pub is_level_outdated: bool,
     /// That all sources of its targets would take in one cycle, by its estimate.
     pub offered_airtime_ms: u16,
     pub errors: ErrorProfile,
@@ -196,6 +198,36 @@ impl ErrorProfile {
     }
 }
 
+/// The tiles whose targets the radars may introduce while the root merge limits the rate.
+///
+/// All radars order the tiles alike, so the sources of a target leave in the same cycle. A position in
+/// that order is a share of all tiles, in units of `1 / TileCredit::END`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TileCredit {
+    /// The tiles before `position` are open up to this cycle.
+    pub cycle: Cycle,
+    pub position: u32,
+    /// So many more open in each of the next `TileCredit::MAX_CYCLES`.
+    pub step: u32,
+}
+
+impl TileCredit {
+    pub const END: u32 = 1 << 12;
+    /// The reply that renews the credit follows a picture, and so misses the next cycle.
+    const MAX_CYCLES: u64 = 2;
+
+    /// Returns the position before which the tiles are open in `cycle`.
+    pub fn compute_limit(self, cycle: Cycle) -> u32 {
+        let cycle_count = cycle.cycles_since(self.cycle).min(Self::MAX_CYCLES) as u32;
+        self.position.saturating_add(self.step.saturating_mul(cycle_count))
+    }
+
+    /// The same for the secondary sources, which first wait for the labels of their targets.
+    pub fn compute_secondary_limit(self, cycle: Cycle) -> u32 {
+        self.compute_limit(cycle).saturating_sub(self.step.saturating_mul(Self::MAX_CYCLES as u32))
+    }
+}
+
 /// What the root merge tells one radar about the sources that are not bound yet, and about its cycles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SinkLoad {
@@ -204,6 +236,8 @@ pub struct SinkLoad {
     pub backlog_cycles: u8,
     /// The cycles that the root merge needs to associate those of all radars.
     pub merge_cycles: u8,
+    /// `None` if all tiles are open.
+    pub tile_credit: Option<TileCredit>,
     /// The usual time in a cycle by which nearly all rows of its picture have arrived.
     pub arrival_time: Option<Duration>,
 }

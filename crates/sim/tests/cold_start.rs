@@ -88,3 +88,15 @@ fn a_head_that_dies_in_a_start_costs_no_id() {
         assert!(run.failures.is_empty(), "{head_factor}: {:?}", run.failures);
     }
 }
+
+#[test]
+fn a_root_that_needs_seconds_for_its_first_pictures_recovers_without_old_tracks() {
+    let run = run_scenario("seed = 2\nduration_s = 60", "", [400.0, 1.0]);
+    for failure in &run.failures {
+        let is_late = LATENESS_KINDS.contains(&&*failure.kind);
+        assert!(is_late && failure.kind != "exactly_once/track_too_old", "{failure:?}");
+    }
+    for cycle in &run.report.cycles[55..] {
+        assert!(cycle.picture_delay_ms.is_some_and(|delay_ms| delay_ms < 1500.0), "{cycle:?}");
+    }
+}

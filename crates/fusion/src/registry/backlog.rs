@@ -45,14 +45,15 @@ const CONFLICT_CYCLES: u64 = 4;
 /// radios that share targets. A source and its label take about 20 bytes on the air of either.
 const SINK_SOURCES_PER_BIT_S: f64 = 0.0058;
 const LOCAL_SOURCES_PER_BIT_S: f64 = 0.005;
-/// The new sources that a root merge associates in a cycle.
-const MERGE_SOURCE_COUNT: f64 = 200_000.0;
+/// The new sources that a root merge of nominal speed associates in a cycle.
+pub const MERGE_SOURCE_COUNT: f64 = 200_000.0;
 /// An overloaded merge hears few radars, which is not the end of their backlog.
 const BACKLOG_MEMORY_CYCLES: u64 = 2;
 
 /// How long the unbound sources need to reach the root merge.
 #[derive(Debug, Default)]
 pub struct Backlog {
+    pub unbound_count: f64,
     /// For a radar that is not in `local_cycles`.
     network_load: SinkLoad,
     local_cycles: FxHashMap<NodeId, u8>,
@@ -88,14 +89,16 @@ impl Backlog {
             (demands.iter().take_while(|_| total_count > local_capacity))
                 .filter_map(compute_local_cycles)
                 .collect();
-        let merge_cycles = (total_count / MERGE_SOURCE_COUNT).ceil() as u8;
+        let merge_cycles =
+            (total_count / (store.work_limits.share * MERGE_SOURCE_COUNT)).ceil() as u8;
         let sink_cycles = (total_count / (SINK_SOURCES_PER_BIT_S * sink_rate_bit_s)).ceil() as u8;
         let backlog_cycles = match sink_cycles.max(merge_cycles) {
             0 | 1 => u8::from(!local_cycles.is_empty()),
             cycle_count => cycle_count,
         };
         Self {
-            network_load: SinkLoad { backlog_cycles, merge_cycles, arrival_time: None },
+            unbound_count: total_count,
+            network_load: SinkLoad { backlog_cycles, merge_cycles, ..SinkLoad::default() },
             local_cycles,
         }
     }
@@ -155,15 +158,22 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog
     }
 }
 
-/// Returns whether `track` is a withheld source that another source of its radar keeps out of a track
-/// which it fits better. The test of both takes so long that it would be a duplicate for 4 cycles.
+/// Returns whether `track` consists of withheld sources that other sources of their radars keep out of
+/// a track which they fit better. The test takes so long that it would be a duplicate for 4 cycles.
 fn awaits_rival_test(store: &Store, track: &TrackState) -> bool {
-    let [source] = track.sources[..] else { return false };
-    let tentative = store.radars.get(&source.radar).and_then(|r| r.tentative.get(&source.number));
-    tentative.is_some_and(|tentative| tentative.conflict.is_some())
-        && store.open_cycle < track.known_since + MAX_RIVAL_TEST_CYCLES
-        && (store.find_binding(source))
-            .is_some_and(|binding| binding.first_cycle + MAX_HOLD_CYCLES <= track.known_since)
+    let is_blocked = |&source: &Source| {
+        let radar = store.radars.get(&source.radar);
+        let tentative = radar.and_then(|radar| radar.tentative.get(&source.number));
+        // A source that a picture has listed has been displaced, and must stay listed.
+        tentative.is_some_and(|tentative| tentative.conflict.is_some())
+            && store.find_binding(source).is_some_and(|binding| {
+                binding.label.is_none()
+                    && binding.first_cycle + MAX_HOLD_CYCLES <= track.known_since
+            })
+    };
+    store.open_cycle < track.known_since + MAX_RIVAL_TEST_CYCLES
+        && !track.sources.is_empty()
+        && track.sources.iter().all(is_blocked)
 }
 
 /// Records that `sources` compete for one track, so that one of them is in `loser_track` instead.
@@ -181,8 +191,8 @@ pub fn mark_conflict<'a>(
     }
 }
 
-/// Sets `is_requested` of `max_count` tentative sources: first those of tracks that may be duplicates,
-/// then the most doubtful ones, and those that have waited longest.
+/// Sets `is_requested` of `max_count` tentative sources, track by track: first those of possible
+/// duplicates, then the most doubtful ones, and those that have waited longest.
 pub fn request_tentative_sources(
     store: &mut Store,
     coverage: &CoverageMap,
@@ -214,14 +224,23 @@ pub fn request_tentative_sources(
             prefetch_value(&track.sources);
         }
         tentative.values_mut().enumerate().map(move |(index, source)| {
-            (states.get(index).map_or(0.0, |&track| compute_rank(track, source)), source)
+            let rank = states.get(index).map_or(0.0, |&track| compute_rank(track, source));
+            (rank, handles.get(index).copied().flatten(), source)
         })
     });
     let mut sources: Vec<_> = sources.collect();
     if is_limited {
-        sources.select_nth_unstable_by(max_count, |a, b| a.0.total_cmp(&b.0));
+        // A source that is tested without the others of a mixed track leaves it, and forms a duplicate.
+        let mut track_ranks = FxHashMap::default();
+        for &(rank, track, _) in &sources {
+            track_ranks.entry(track).and_modify(|it: &mut f32| *it = it.min(rank)).or_insert(rank);
+        }
+        sources.iter_mut().for_each(|(rank, track, _)| *rank = track_ranks[track]);
+        sources.select_nth_unstable_by(max_count, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
     }
-    sources.into_iter().enumerate().for_each(|(index, (_, s))| s.is_requested = index < max_count);
+    for (index, (.., source)) in sources.into_iter().enumerate() {
+        source.is_requested = index < max_count;
+    }
 }
 
 /// Returns the share of the radars that cover `track` and have no source in it.

@@ -71,11 +71,12 @@ use trackmesh_types::{
 };
 
 pub use self::{
-    backlog::{Backlog, PRIMARY_SOURCE_COUNT, get_primary_count},
+    backlog::{Backlog, MERGE_SOURCE_COUNT, PRIMARY_SOURCE_COUNT, get_primary_count},
     radar_updates::MIN_PARALLEL_REQUEST_COUNT,
     rows::{has_new_sources, is_bulk},
     saved_state::find_birth_cycle,
     tracks::Progress,
+    workload::WorkLimits,
 };
 use self::{
     early::EarlyPasses,
@@ -90,7 +91,7 @@ use self::{
     track_corrections::TrackCorrections,
     transponders::Transponders,
 };
-use crate::{BiasSolver, TransponderReply, TransponderReport};
+use crate::{BiasSolver, ReportingState, TransponderReply, TransponderReport};
 
 /// The tentative sources that the radios carry in a cycle, for each bit/s of their rate.
 const TENTATIVE_SOURCES_PER_BIT_S: f64 = 0.002;
@@ -341,7 +342,11 @@ impl Registry {
     /// Returns the level that the busiest `BUSIEST_RADAR_SHARE` of the radars reach.
     fn compute_network_level(&self, cycle: Cycle) -> LoadLevel {
         let states = self.list_active_radars(cycle).filter_map(RadarState::get_reporting);
-        let mut levels: Vec<_> = states.map(|state| state.level).collect();
+        let get_level = |state: ReportingState| match state.is_level_outdated {
+            true => LoadLevel::default(),
+            false => state.level,
+        };
+        let mut levels: Vec<_> = states.map(get_level).collect();
         levels.sort_unstable_by(|a, b| b.cmp(a));
         levels
             .get((BUSIEST_RADAR_SHARE * levels.len() as f64) as usize)
@@ -419,6 +424,7 @@ impl Registry {
         let max_count = (share * self.max_tentative_count as f64) as usize;
         // Unbound sources use up to half of the same airtime.
         let count = max_count.saturating_sub(self.count_unbound_sources(cycle)).max(max_count / 2);
+        let count = count.min(self.store.work_limits.max_test_count);
         backlog::request_tentative_sources(&mut self.store, &self.survey.coverage, count, cycle);
     }
 

@@ -10,6 +10,7 @@ use super::{
     radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
+    workload::WorkLimits,
 };
 use crate::association::{element::Vacancy, group::MAX_BREAK_CYCLES, history::History};
 
@@ -53,6 +54,7 @@ pub struct Store {
     /// No source is ever confirmed, so each keeps its evidence.
     pub keeps_sources_tentative: bool,
     pub work_counts: WorkCounts,
+    pub work_limits: WorkLimits,
     /// The tracks whose inputs have changed since they were fused.
     changed_tracks: Vec<Handle>,
 }
@@ -70,6 +72,7 @@ impl Store {
             constraints: Constraints::default(),
             keeps_sources_tentative: false,
             work_counts: WorkCounts::default(),
+            work_limits: WorkLimits::default(),
             changed_tracks: Vec::new(),
         }
     }

@@ -164,10 +164,12 @@ impl Survey {
             proposed_suspects.append(&mut findings.proposed_suspects);
             young_tracks.append(&mut findings.young_tracks);
         }
+        // Few of these are duplicates, so a merge that is short of time tests them less often.
+        let scale_count = |count: usize| (store.work_limits.share * count as f64) as usize;
         for (tracks, max_count) in [
             (std::mem::take(&mut self.suspects), MAX_SUSPECT_COUNT),
-            (proposed_suspects, MAX_PROPOSED_SUSPECT_COUNT),
-            (young_tracks, MAX_YOUNG_TRACK_COUNT),
+            (proposed_suspects, scale_count(MAX_PROPOSED_SUSPECT_COUNT)),
+            (young_tracks, scale_count(MAX_YOUNG_TRACK_COUNT)),
         ] {
             self.suspects.extend(select_turn(&tracks, max_count, cycle));
         }

@@ -10,7 +10,26 @@ pub struct Workload {
     pub tentative_count: usize,
 }
 
+/// What a root merge has time for, by the durations of its jobs.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkLimits {
+    /// Of `MERGE_SOURCE_COUNT`. It also scales the comparisons of tracks that are rarely duplicates.
+    pub share: f64,
+    /// The tentative sources that it requests in a cycle.
+    pub max_test_count: usize,
+}
+
+impl Default for WorkLimits {
+    fn default() -> Self {
+        Self { share: 1.0, max_test_count: usize::MAX }
+    }
+}
+
 impl Registry {
+    pub fn set_work_limits(&mut self, limits: WorkLimits) {
+        self.store.work_limits = limits;
+    }
+
     pub fn get_work_counts(&self) -> WorkCounts {
         self.store.work_counts
     }

@@ -9,6 +9,7 @@ use crate::network::{Network, create_report};
 fn create_busy_network() -> Network {
     let mut network = Network::new(6, 50);
     network.reporting = Some(ReportingState {
+        is_level_outdated: false,
         offered_airtime_ms: 0,
         level: LoadLevel::TWO_SOURCES,
         errors: ErrorProfile::default(),
@@ -128,6 +129,51 @@ fn a_radar_may_not_omit_the_request_after_a_lost_one_or_an_unsaved_end() {
     assert!(!network.radars[0].labels.is_synchronized(Scope::Global));
 }
 
+/// Returns the index of the radar and the number of each source that the next reports send singly.
+fn list_requested_sources(network: &mut Network) -> Vec<(usize, TrackNumber)> {
+    let mut requested = Vec::new();
+    for (index, radar) in network.radars.iter_mut().enumerate() {
+        let mut report = create_report(NodeId(index as u16), radar, network.cycle + 1);
+        radar.labels.label_report(&mut report);
+        requested.extend(report.tracks.iter().filter_map(|t| Some((index, t.key.get_number()?))));
+    }
+    requested
+}
+
+/// Lets one radar after another start, so that no head proposes a group.
+fn add_tentative_sources(network: &mut Network, radio_rate_bit_s: f64) {
+    network.registry.keep_sources_tentative();
+    network.registry.set_radio_rate(radio_rate_bit_s);
+    for radar in std::mem::take(&mut network.radars) {
+        network.radars.push(radar);
+        network.run_cycles(2);
+    }
+}
+
+#[test]
+fn the_tentative_sources_of_a_track_are_requested_together() {
+    let mut network = Network::new(5, 10);
+    add_tentative_sources(&mut network, 5000.0);
+    for _ in 0..6 {
+        let picture = network.run_cycle();
+        let requested = list_requested_sources(&mut network);
+        let is_requested = |s: &&Source| requested.contains(&(s.radar.0.into(), s.number));
+        let counts = picture.tracks.iter().map(|it| it.sources.iter().filter(is_requested).count());
+        assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [5, 5]);
+    }
+}
+
+#[test]
+fn a_saturated_level_limits_the_tentative_sources_only_until_it_is_outdated() {
+    let counts = [false, true].map(|is_level_outdated| {
+        let mut network = create_busy_network();
+        network.reporting.iter_mut().for_each(|state| state.is_level_outdated = is_level_outdated);
+        add_tentative_sources(&mut network, 50_000.0);
+        list_requested_sources(&mut network).len()
+    });
+    assert_eq!(counts, [47, 100]);
+}
+
 #[test]
 fn the_sources_of_a_track_that_other_radars_lack_are_requested_first() {
     let mut network = Network::new(5, 10);
@@ -135,13 +181,7 @@ fn the_sources_of_a_track_that_other_radars_lack_are_requested_first() {
     network.registry.set_radio_rate(500.0);
     network.radars[3].number_by_target.insert(20, 20);
     network.run_cycles(4);
-    let mut requested = Vec::new();
-    for (index, radar) in network.radars.iter_mut().enumerate() {
-        let mut report = create_report(NodeId(index as u16), radar, network.cycle + 1);
-        radar.labels.label_report(&mut report);
-        requested.extend(report.tracks.iter().filter_map(|t| Some((index, t.key.get_number()?))));
-    }
-    assert_eq!(requested, [(3, 20)]);
+    assert_eq!(list_requested_sources(&mut network), [(3, 20)]);
 }
 
 #[test]

@@ -49,6 +49,7 @@ fn a_claimed_source_reports_only_if_its_channel_has_room() {
     let counts = [LoadLevel(0), LoadLevel::TWO_SOURCES].map(|level| {
         let (mut network, errors) = (create_network(), ErrorProfile::default());
         network.reporting = Some(ReportingState {
+            is_level_outdated: false,
             offered_airtime_ms: 0,
             level,
             errors,

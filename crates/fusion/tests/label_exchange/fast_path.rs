@@ -12,6 +12,7 @@ fn create_crowd(offered_airtime_ms: u16) -> Network {
     let mut network = Network::new(8, TARGET_COUNT as u16);
     network.reporting = Some(ReportingState {
         level: LoadLevel(0),
+        is_level_outdated: false,
         offered_airtime_ms,
         errors: ErrorProfile::default(),
         has_altitude: true,

@@ -72,6 +72,7 @@ impl Case {
     fn run_steps(&self) -> (Network, Vec<Picture>) {
         let mut network = Network::new(2, 0);
         network.reporting = self.omits_requests.then_some(ReportingState {
+            is_level_outdated: false,
             offered_airtime_ms: 0,
             level: LoadLevel::default(),
             errors: Default::default(),

@@ -10,6 +10,7 @@ fn create_overloaded_network(has_air_targets: bool) -> Network {
     let (mut network, level) = (Network::new(6, 50), LoadLevel(100));
     let errors = ErrorProfile::default();
     network.reporting = Some(ReportingState {
+        is_level_outdated: false,
         offered_airtime_ms: 0,
         level,
         errors,
@@ -69,7 +70,7 @@ fn a_backlog_is_as_long_as_the_slowest_of_the_radios_around_a_radar_and_of_the_r
     let expected = [0, 4, 7].map(|backlog_cycles| SinkLoad {
         backlog_cycles,
         merge_cycles: 1,
-        arrival_time: None,
+        ..SinkLoad::default()
     });
     assert_eq!([[1e7, 1e7], [1e6, 5e6], [5e6, 5e5]].map(estimate_load), expected);
 }

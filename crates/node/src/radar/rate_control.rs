@@ -16,6 +16,10 @@ const FALLING_GAIN: f64 = 0.1;
 const SPARE_FALLING_GAIN: f64 = 0.03;
 /// New tracks are paced on a channel that was busier in the last second.
 const MAX_IDLE_SHARE: f64 = 0.75;
+/// A channel that was less busy has room for all claims of its radars, and for the sources that remain.
+const MAX_FREE_SHARE: f64 = 0.5;
+/// A saturated channel also pauses while its radars wait for labels, so its peak fades by this factor a cycle.
+const PEAK_FACTOR: f64 = 0.9;
 /// The new sources that a neighbourhood sends in a cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.004;
 /// A backlog that the radios need this much longer for than the root merge overloads them.
@@ -24,7 +28,8 @@ const LONG_BACKLOG_CYCLES: u8 = 5;
 const NEGLIGIBLE_CYCLES: f64 = 0.25;
 /// Until a radar knows the load of the sink, it assumes the one below for more new tracks than this.
 const MAX_INITIAL_COUNT: usize = 100;
-const INITIAL_LOAD: SinkLoad = SinkLoad { backlog_cycles: 8, merge_cycles: 1, arrival_time: None };
+const INITIAL_LOAD: SinkLoad =
+    SinkLoad { backlog_cycles: 8, merge_cycles: 1, tile_credit: None, arrival_time: None };
 /// Deferred rows leave by this time, so that the root merge can test them before the next cycle.
 const MAX_DEFERRAL_TIME: Duration = Duration::from_millis(500);
 
@@ -56,6 +61,8 @@ pub struct Channel {
 pub struct RateControl {
     /// The smoothed busy share of the busiest channel between this radar and the sink.
     busy_share: f64,
+    /// The fading maximum of its measurements.
+    peak_share: f64,
     /// `None` until the root merge has heard the network.
     sink_load: Option<SinkLoad>,
     is_overloaded_by_bulk: bool,
@@ -64,6 +71,7 @@ pub struct RateControl {
 impl RateControl {
     /// Call it once a cycle.
     pub fn record_load(&mut self, busy_share: f64) {
+        self.peak_share = busy_share.max(PEAK_FACTOR * self.peak_share);
         let gain = if busy_share > self.busy_share {
             RISING_GAIN
         } else if self.get_level() > LoadLevel::TWO_SOURCES {
@@ -84,6 +92,7 @@ impl RateControl {
     /// Call it for each list, with whether many of its tracks lack a label. If those overload the
     /// channel, the updates make room for them at once, and until they have their labels.
     pub fn record_list(&mut self, has_bulk: bool, busy_share: f64) {
+        self.peak_share = self.peak_share.max(busy_share);
         let is_backlog_long = self.sink_load.is_some_and(|load| {
             load.backlog_cycles >= load.merge_cycles.saturating_add(LONG_BACKLOG_CYCLES)
         });
@@ -102,6 +111,16 @@ impl RateControl {
         LoadLevel::from_share(self.busy_share)
     }
 
+    pub fn is_channel_free(&self) -> bool {
+        self.peak_share < MAX_FREE_SHARE
+    }
+
+    /// Returns whether the measurements refute the level. The estimate of a backlog assumes that all
+    /// radars of a target share one channel, and the level falls slowly for the sake of the heads.
+    pub fn is_level_outdated(&self) -> bool {
+        self.is_channel_free() && self.busy_share > MAX_FREE_SHARE
+    }
+
     /// Returns the load by which the new tracks are paced, or `None` if all may leave in each cycle.
     pub fn get_admission_load(
         &self,
@@ -113,7 +132,7 @@ impl RateControl {
         }
         let mut load = self.sink_load.unwrap_or_default();
         // A backlog of 1 is that of other radars.
-        let has_own_backlog = load.backlog_cycles > 1;
+        let has_own_backlog = load.backlog_cycles > 1 || load.tile_credit.is_some();
         let is_busy = self.is_busy(channel.busy_share);
         let source_count = estimate_source_count(unlabelled_count, channel.neighbour_count);
         let cycle_count = source_count / (SOURCES_PER_BIT_S * channel.rate_bit_s);
@@ -176,7 +195,7 @@ mod tests {
             control.set_sink_load(SinkLoad {
                 backlog_cycles,
                 merge_cycles: backlog_cycles,
-                arrival_time: None,
+                ..SinkLoad::default()
             });
             find_backlog(&control, unlabelled_count, 0.1)
         };
@@ -202,10 +221,25 @@ mod tests {
     }
 
     #[test]
+    fn only_a_channel_that_stays_free_refutes_the_level_of_a_backlog() {
+        let results = [[0.2, 0.2, 0.2], [0.9, 0.2, 0.2]].map(|shares| {
+            let mut control = RateControl::default();
+            control.set_sink_load(SinkLoad { backlog_cycles: 5, ..SinkLoad::default() });
+            shares.into_iter().for_each(|share| control.record_load(share));
+            control.is_level_outdated()
+        });
+        assert_eq!(results, [true, false]);
+    }
+
+    #[test]
     fn only_a_backlog_of_the_radios_sheds_the_spare_sources_at_once() {
         let source_limits = [1, 5].map(|merge_cycles| {
             let mut control = RateControl::default();
-            control.set_sink_load(SinkLoad { backlog_cycles: 5, merge_cycles, arrival_time: None });
+            control.set_sink_load(SinkLoad {
+                backlog_cycles: 5,
+                merge_cycles,
+                ..SinkLoad::default()
+            });
             control.get_level().get_source_limit()
         });
         assert_eq!(source_limits, [2.0, 200.0]);

@@ -309,6 +309,7 @@ impl Radar {
             load: control.get_admission_load(unlabelled.count(), channel)?,
             level: control.get_level(),
             is_channel_shared: context.mesh.is_channel_shared(),
+            is_channel_free: control.is_channel_free(),
             has_bulk,
             busy_share,
             rate_bit_s,
@@ -345,6 +346,7 @@ impl Radar {
         let (level, errors) = (self.rate_control.get_level(), ErrorProfile::from_report(report));
         let reporting = ReportingState {
             level,
+            is_level_outdated: self.rate_control.is_level_outdated(),
             offered_airtime_ms: estimate_airtime_ms(
                 list.tracks.len(),
                 context.mesh.get_neighbours().count(),
@@ -356,6 +358,7 @@ impl Radar {
             withheld_count: self.shedding.clutter_count,
         };
         (self.labels.level, self.labels.defers_rows) = (level, reporting.defers_rows());
+        self.labels.is_level_outdated = reporting.is_level_outdated;
         self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
         let withheld = self.labels.label_report(report);
         self.shedding.redundant_count = withheld.redundant_count;

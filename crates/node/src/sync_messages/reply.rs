@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use trackmesh_fusion::{Assignment, LabelUpdate, PageReceipt, SinkLoad};
+use trackmesh_fusion::{Assignment, LabelUpdate, PageReceipt, SinkLoad, TileCredit};
 use trackmesh_types::{BiasEstimate, Cycle, NetworkTotals};
 use trackmesh_wire::{
     DecodeError, decode_label_changes, decode_track_numbers, encode_label_changes,
@@ -143,6 +143,9 @@ impl WireMessage for Box<SyncReply> {
             head_count: totals.head_count,
             backlog_cycles: load.backlog_cycles.into(),
             merge_cycles: load.merge_cycles.into(),
+            tile_credit: (load.tile_credit).map(|TileCredit { cycle, position, step }| {
+                TileCreditMessage { cycle: cycle.0, position, step }
+            }),
             arrival_time: (load.arrival_time)
                 .map(|time| time.div_duration_f64(ARRIVAL_TIME_STEP).ceil() as u32),
         });
@@ -156,8 +159,12 @@ impl WireMessage for Box<SyncReply> {
             let [backlog_cycles, merge_cycles] = [totals.backlog_cycles, totals.merge_cycles]
                 .map(|cycle_count| cycle_count.try_into().unwrap_or(u8::MAX));
             let arrival_time = totals.arrival_time.map(|step_count| ARRIVAL_TIME_STEP * step_count);
+            let tile_credit =
+                (totals.tile_credit).map(|TileCreditMessage { cycle, position, step }| {
+                    TileCredit { cycle: Cycle(cycle), position, step }
+                });
             let totals = NetworkTotals { radar_count, track_count, head_count };
-            (totals, SinkLoad { backlog_cycles, merge_cycles, arrival_time })
+            (totals, SinkLoad { backlog_cycles, merge_cycles, tile_credit, arrival_time })
         });
         Ok(Box::new(SyncReply { message, totals }))
     }

@@ -127,6 +127,7 @@ fn encode_sensor(sensor: SensorState) -> SensorMessage {
         next_hop: health.next_hop.map(|id| id.0.into()),
         reporting: sensor.reporting.map(|state| ReportingMessage {
             level: state.level.0.into(),
+            is_level_outdated: state.is_level_outdated,
             offered_airtime_ms: state.offered_airtime_ms.into(),
             range_sigma_m: state.errors.range_sigma_m.into(),
             cross_range_sigma_m: state.errors.cross_range_sigma_m.into(),
@@ -177,6 +178,7 @@ fn decode_sensor(sensor: &SensorMessage) -> Result<SensorState, DecodeError> {
 fn decode_reporting(state: &ReportingMessage) -> Result<ReportingState, DecodeError> {
     Ok(ReportingState {
         level: LoadLevel(narrow_integer(state.level, "load level")?),
+        is_level_outdated: state.is_level_outdated,
         offered_airtime_ms: narrow_integer(state.offered_airtime_ms, "offered airtime")?,
         errors: ErrorProfile {
             range_sigma_m: narrow_integer(state.range_sigma_m, "range sigma")?,

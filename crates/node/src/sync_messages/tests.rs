@@ -21,6 +21,7 @@ fn create_steady_request() -> SyncRequest {
         ..RadarHealth::default()
     };
     let reporting = ReportingState {
+        is_level_outdated: false,
         offered_airtime_ms: 3,
         level: LoadLevel(30),
         errors: ErrorProfile { range_sigma_m: 15, cross_range_sigma_m: 35 },
@@ -170,8 +171,7 @@ fn encode_request(request: SyncRequest) -> Vec<u8> {
 
 fn encode_reply(labels: LabelUpdate, bias: Option<BiasEstimate>) -> Vec<u8> {
     let mut reply = SyncReply::new(labels, bias);
-    reply.totals =
-        Some((TOTALS, SinkLoad { backlog_cycles: 3, merge_cycles: 0, arrival_time: None }));
+    reply.totals = Some((TOTALS, SinkLoad { backlog_cycles: 3, ..SinkLoad::default() }));
     Message::SyncReply(Box::new(reply)).encode()
 }
 
@@ -224,9 +224,22 @@ fn every_field_of_a_reply_round_trips() {
         assert_eq!((reply.unpack_labels(), reply.unpack_bias()), (Ok(expected), None));
         assert_eq!(
             reply.totals,
-            Some((TOTALS, SinkLoad { backlog_cycles: 3, merge_cycles: 0, arrival_time: None }))
+            Some((TOTALS, SinkLoad { backlog_cycles: 3, ..SinkLoad::default() }))
         );
     }
+}
+
+#[test]
+fn a_tile_credit_and_an_outdated_level_round_trip() {
+    let tile_credit = Some(TileCredit { cycle: Cycle(1_800_000_003), position: 700, step: 350 });
+    let mut reply = SyncReply::new(create_steady_update(), None);
+    let expected = Some((TOTALS, SinkLoad { tile_credit, ..SinkLoad::default() }));
+    reply.totals = expected;
+    let bytes = Message::SyncReply(Box::new(reply)).encode();
+    assert_eq!(decode_reply(&bytes).unwrap().totals, expected);
+    let mut request = create_steady_request();
+    request.sensor.as_mut().unwrap().reporting.as_mut().unwrap().is_level_outdated = true;
+    assert_eq!(decode_request(&encode_request(request.clone())), Some(request));
 }
 
 #[test]

@@ -116,6 +116,8 @@ pub struct ReportingMessage {
     pub lacks_altitude: bool,
     #[prost(uint32, tag = "7")]
     pub offered_airtime_ms: u32,
+    #[prost(bool, tag = "8")]
+    pub is_level_outdated: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -200,6 +202,18 @@ pub struct TotalsMessage {
     /// In steps of 10 ms.
     #[prost(uint32, optional, tag = "6")]
     pub arrival_time: Option<u32>,
+    #[prost(message, optional, tag = "7")]
+    pub tile_credit: Option<TileCreditMessage>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct TileCreditMessage {
+    #[prost(uint64, tag = "1")]
+    pub cycle: u64,
+    #[prost(uint32, tag = "2")]
+    pub position: u32,
+    #[prost(uint32, tag = "3")]
+    pub step: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

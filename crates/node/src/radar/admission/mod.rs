@@ -24,7 +24,7 @@ pub use self::samples::take_waiting_positions;
 use self::{
     credit::{Credit, Demand, Supply},
     neighbourhood::Neighbourhood,
-    order::{OrderKey, compute_order_key},
+    order::{OrderKey, compute_order_key, get_tile_position},
     samples::sample_positions,
 };
 
@@ -59,6 +59,9 @@ const MIN_SOURCES_PER_BIT_S: f64 = 0.0003;
 /// In a short backlog, a radar sends at least this many secondary sources a cycle. They are those that
 /// matched no label, so most need a test at the root.
 const REMAINDER_RATE: f64 = 64.0;
+/// Once claims have left at most this share of a radar's secondary sources, most of the rest match no
+/// label. Many are the rivals of wrong claims, whose repair starts when they reach the root.
+const REMAINDER_SHARE: f64 = 0.1;
 
 /// What limits the new tracks of one list.
 pub struct Limits {
@@ -66,6 +69,8 @@ pub struct Limits {
     pub level: LoadLevel,
     /// On separate channels, three introducers list all sources sooner than one, at any level.
     pub is_channel_shared: bool,
+    /// It has room by measurement, whatever `load` estimates.
+    pub is_channel_free: bool,
     /// Many tracks of the list lack a label.
     pub has_bulk: bool,
     /// Of the busiest channel between the radar and the sink.
@@ -112,7 +117,11 @@ impl Limits {
         let primary = Supply {
             channel_cycles: (PRIMARY_TIME_SHARE * secondary.channel_cycles).min(MAX_PRIMARY_CYCLES)
                 * if self.is_overloaded() { OVERLOADED_PRIMARY_FACTOR } else { 1.0 },
-            merge_cycles: PRIMARY_TIME_SHARE * secondary.merge_cycles,
+            // A count of sources would end at another tile for each radar.
+            merge_cycles: match self.load.tile_credit {
+                Some(_) => 0.0,
+                None => PRIMARY_TIME_SHARE * secondary.merge_cycles,
+            },
             goal_share: GOAL_SHARES[0],
             min_rate: MIN_SOURCES_PER_BIT_S * self.rate_bit_s / (self.neighbours.len() + 1) as f64,
             ..secondary
@@ -145,6 +154,8 @@ struct Class {
     demand: Demand,
     /// Those that may leave, each with whether that is its first attempt. So repeats sort first.
     candidates: Vec<(bool, OrderKey, TrackNumber)>,
+    /// They are the remainder of the claims on a free channel, and all leave at once.
+    is_remainder: bool,
 }
 
 /// What the admission has done with the unlabelled tracks of a report.
@@ -165,6 +176,8 @@ pub struct Admission {
     credits: [Credit; 2],
     /// The last cycle with a backlog of primary sources.
     primary_cycle: Cycle,
+    /// The most secondary sources that have waited at once since none did.
+    max_secondary_count: usize,
     /// The last list has had such a backlog on an overloaded channel.
     pub postpones_announcements: bool,
 }
@@ -241,7 +254,10 @@ impl Admission {
             let start = since.max(self.primary_cycle - 1);
             is_overdue || (!is_announcing && start + delay_cycles <= cycle)
         };
-        let mut classes = <[Class; 2]>::default();
+        let create_candidate = |is_first_attempt: bool, number, track| {
+            (is_first_attempt, compute_order_key(&neighbourhood.plane, track), number)
+        };
+        let (mut classes, mut early_sources) = (<[Class; 2]>::default(), Vec::new());
         for (number, track) in list_unlabelled(report) {
             let is_primary = neighbourhood.count_nearer_radars(track) < limits.get_primary_count();
             let class = &mut classes[usize::from(!is_primary)];
@@ -259,10 +275,35 @@ impl Admission {
                 State::WaitingSince(since) => (is_primary || may_follow(since), true),
             };
             class.demand.waiting_count += 1;
-            let create_key = || compute_order_key(&neighbourhood.plane, track);
-            class.candidates.extend(may_leave.then(|| (is_first_attempt, create_key(), number)));
+            match may_leave {
+                true => class.candidates.push(create_candidate(is_first_attempt, number, track)),
+                false => early_sources.push((number, track)),
+            }
+        }
+        let secondary = &mut classes[1];
+        let waiting_count = secondary.demand.waiting_count;
+        secondary.is_remainder =
+            self.record_secondary_count(waiting_count) && limits.is_channel_free;
+        if secondary.is_remainder {
+            let sources = early_sources.into_iter();
+            secondary.candidates.extend(sources.map(|(n, track)| create_candidate(true, n, track)));
+        }
+        if let Some(credit) = limits.load.tile_credit {
+            let tile_limits = [credit.compute_limit(cycle), credit.compute_secondary_limit(cycle)];
+            for (class, limit) in classes.iter_mut().zip(tile_limits) {
+                class.candidates.retain(|&(is_first_attempt, key, _)| {
+                    !is_first_attempt || get_tile_position(key) < limit
+                });
+            }
         }
         classes
+    }
+
+    /// Returns whether the `waiting_count` secondary sources are the remainder of a backlog.
+    fn record_secondary_count(&mut self, waiting_count: usize) -> bool {
+        self.max_secondary_count =
+            if waiting_count == 0 { 0 } else { self.max_secondary_count.max(waiting_count) };
+        (waiting_count as f64) < REMAINDER_SHARE * self.max_secondary_count as f64
     }
 
     /// Marks as many candidates of each class as sent in `cycle` as its credit allows, and returns them.
@@ -279,12 +320,17 @@ impl Admission {
             self.primary_cycle = cycle;
         }
         let (supplies, mut granted) = (limits.compute_supplies(), <[Vec<_>; 2]>::default());
-        for (index, Class { demand, mut candidates }) in classes.into_iter().enumerate() {
+        for (index, class) in classes.into_iter().enumerate() {
+            let (Class { demand, mut candidates, is_remainder }, mut supply) =
+                (class, supplies[index]);
+            if is_remainder {
+                supply.min_rate = supply.min_rate.max(demand.waiting_count as f64);
+            }
             if demand.waiting_count + demand.in_flight_count == 0 {
                 self.credits[index] = Credit::default();
             } else if !candidates.is_empty() {
                 candidates.sort_unstable();
-                candidates.truncate(self.credits[index].grant_sources(demand, supplies[index]));
+                candidates.truncate(self.credits[index].grant_sources(demand, supply));
                 granted[index].extend(candidates.iter().map(|&(.., number)| number));
             }
         }

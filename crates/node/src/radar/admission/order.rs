@@ -1,6 +1,7 @@
 //! The order in which all radars send their new sources, so that those of one target mostly reach its
 //! head in one cycle, and share a row to the root.
 
+use trackmesh_fusion::TileCredit;
 use trackmesh_types::{Domain, LocalPlane, METRES_PER_DEGREE, ReportedTrack};
 
 /// Tiles of this size spread the sources of one cycle over the heads of a crowd.
@@ -20,4 +21,9 @@ pub fn compute_order_key(plane: &LocalPlane, track: &ReportedTrack) -> OrderKey 
     let tile_key = ((row as i64 as u64).wrapping_mul(TILE_MULTIPLIERS[0]))
         .wrapping_add((column as i64 as u64).wrapping_mul(TILE_MULTIPLIERS[1]));
     (track.domain != Domain::Air, tile_key, track.position_m[0] as i64)
+}
+
+/// Returns the position of the tile of `key` in the order of `TileCredit`.
+pub fn get_tile_position((_, tile_key, _): OrderKey) -> u32 {
+    (tile_key >> (u64::BITS - TileCredit::END.ilog2())) as u32
 }

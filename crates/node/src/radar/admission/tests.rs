@@ -1,5 +1,6 @@
 use std::ops::Range;
 
+use trackmesh_fusion::TileCredit;
 use trackmesh_types::*;
 
 use super::{samples::SAMPLE_WEIGHT, *};
@@ -43,9 +44,10 @@ fn create_limits(backlog_cycles: u8, cycle: Cycle) -> Limits {
     let position_m = [2.0 * 96.0 * 500.0 - 50.0, 100.0];
     let neighbour = LocalPlane::new(GeoPoint::default()).unproject(position_m).to_geo_point();
     Limits {
-        load: SinkLoad { backlog_cycles, merge_cycles: 1, arrival_time: None },
+        load: SinkLoad { backlog_cycles, merge_cycles: 1, ..SinkLoad::default() },
         level: LoadLevel(20),
         is_channel_shared: true,
+        is_channel_free: false,
         has_bulk: true,
         busy_share: 0.2,
         rate_bit_s: 1e6,
@@ -220,4 +222,41 @@ fn the_credit_admits_neighbours_together_whatever_their_numbers_are() {
     let admitted: Vec<_> = report.tracks.iter().map(|t| t.position_m[0] as usize).collect();
     assert!(admitted.len() < 400);
     assert_eq!(admitted, Vec::from_iter(2000..2000 + admitted.len()));
+}
+
+#[test]
+fn the_remainder_of_the_claims_leaves_at_once_only_on_a_free_channel() {
+    let count_sent = |is_channel_free, remaining_count: u16| {
+        let (mut admission, mut sent_count) = (Admission::default(), 0);
+        for (index, claimed_count) in [(0, 0), (1, NUMBERS.end - remaining_count)] {
+            let cycle = Cycle(FIRST_CYCLE + index);
+            let claimed_numbers = (0..claimed_count).collect();
+            let limits = Limits { is_channel_free, claimed_numbers, ..create_limits(6, cycle) };
+            let mut report = create_report(cycle, NUMBERS.map(TrackKey::Unlabelled));
+            admission.limit_report(&mut report, Some(&limits));
+            sent_count = report.tracks.len();
+        }
+        sent_count
+    };
+    assert_eq!([count_sent(true, 40), count_sent(true, 200), count_sent(false, 40)], [40, 0, 0]);
+}
+
+#[test]
+fn with_a_tile_credit_two_radars_introduce_each_target_in_the_same_cycle() {
+    let credit =
+        TileCredit { cycle: Cycle(FIRST_CYCLE - 1), position: 0, step: TileCredit::END / 4 };
+    let turns = [0, PRIMARY_SOURCE_COUNT].map(|neighbour_count| {
+        admit_tracks(3, 2, |cycle| {
+            let mut limits = create_limits(4, cycle);
+            (limits.load.merge_cycles, limits.load.tile_credit) = (12, Some(credit));
+            limits.neighbours.truncate(neighbour_count);
+            limits
+        })
+    });
+    for (all_numbers, near_numbers) in turns[0].iter().zip(&turns[1]) {
+        assert!(all_numbers.iter().filter(|n| !SECONDARY_NUMBERS.contains(n)).eq(near_numbers));
+    }
+    let counts = Vec::from_iter(turns[0].iter().map(Vec::len));
+    assert!(counts[..2].iter().all(|count| count.abs_diff(250) < 40), "{counts:?}");
+    assert_eq!(counts[2], 0, "the credit has not been renewed");
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{
     Backlog, BiasSolver, BiasStatistics, LabelUpdate, Progress, Registry, SyncRequest,
-    TransponderReply, TransponderReport,
+    TransponderReply, TransponderReport, WorkLimits,
 };
 use trackmesh_types::{
     Cycle, GeoPoint, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope, Table,
@@ -164,6 +164,10 @@ impl Fuser {
 
     pub fn estimate_backlog(&self, cycle: Cycle, sink_rate_bit_s: f64) -> Backlog {
         self.registry.estimate_backlog(cycle, self.config.radio_rate_bit_s, sink_rate_bit_s)
+    }
+
+    pub fn set_work_limits(&mut self, limits: WorkLimits) {
+        self.registry.set_work_limits(limits);
     }
 
     pub fn record_overload(&mut self, cycle: Cycle) {

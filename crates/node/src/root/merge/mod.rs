@@ -8,6 +8,7 @@ mod queue;
 mod replay;
 mod scheduling;
 pub mod standby;
+mod throttle;
 mod work;
 
 use std::{
@@ -26,6 +27,7 @@ use trackmesh_wire::{ClusterMessage, MessageId};
 use self::{
     job::{Fuser, FuserConfig, Task},
     queue::TaskQueue,
+    throttle::Throttle,
 };
 pub use self::{
     job::{Job, Requester},
@@ -103,6 +105,7 @@ pub struct Merge {
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
     backlog: Backlog,
+    throttle: Throttle,
     /// The watched tracks and those in distress, until the next job takes them.
     urgent_ids: Option<Vec<TrackId>>,
     /// The last picture with very many new tracks.
@@ -166,6 +169,7 @@ impl Merge {
             detours,
             totals: None,
             backlog: Backlog::default(),
+            throttle: Throttle::default(),
             urgent_ids: None,
             burst_cycle: Cycle(0),
         }

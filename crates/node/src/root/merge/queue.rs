@@ -121,6 +121,12 @@ impl TaskQueue {
         std::iter::from_fn(|| self.pop_request(Instant::NEVER)).collect()
     }
 
+    /// Returns all tasks other than requests that have arrived by `latest_time`.
+    pub fn take_reports(&mut self, latest_time: Instant) -> Vec<Task> {
+        let take_batch = || Some(self.take_batch(true, latest_time)).filter(|it| !it.is_empty());
+        std::iter::from_fn(take_batch).flatten().collect()
+    }
+
     /// Returns whether a report has waited for over `MAX_PROMPT_WAIT`.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         self.others.front().is_some_and(|entry| entry.arrival_time + MAX_PROMPT_WAIT < now)

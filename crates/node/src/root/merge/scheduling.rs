@@ -43,7 +43,7 @@ const BURST_CYCLES: u64 = 5;
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
 /// A busy merge closes a cycle up to this long after its end, and otherwise skips it.
 const MAX_OVERRUN: Duration = Duration::from_millis(500);
-/// A cycle closes after its queued reports, but at most this long after the last one.
+/// A cycle closes after its queued reports. This long after the last one, a single job does both.
 const MAX_CLOSING_INTERVAL: Duration = Duration::from_secs(2);
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
@@ -93,8 +93,14 @@ impl Merge {
 
     pub fn finish_job(&mut self, context: &mut Context, job: Job) -> JobResults {
         (self.progress, self.track_count) = (job.fuser.get_progress(), job.fuser.count_tracks());
-        self.fuser = Some(job.fuser);
         let now = context.now.monotonic;
+        let (duration, counts) = (now - job.start_time, job.fuser.get_registry().get_work_counts());
+        let has_tested = job.outcomes.iter().any(|it| matches!(it, Outcome::Maintained { .. }));
+        self.throttle.record_job(duration, counts.row_count, has_tested);
+        if let Some(Outcome::Picture(picture)) = job.outcomes.last() {
+            self.throttle.record_picture([picture.cycle, context.get_cycle()], counts.bound_count);
+        }
+        self.fuser.insert(job.fuser).set_work_limits(self.throttle.get_limits());
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
         if now > job.start_time {
@@ -109,6 +115,7 @@ impl Merge {
                         self.update_totals(context, context.get_cycle());
                     }
                     let load = SinkLoad {
+                        tile_credit: self.throttle.create_credit(context.get_cycle()),
                         arrival_time: self.get_typical_time(),
                         ..self.backlog.get_load(requester.radar)
                     };
@@ -162,13 +169,14 @@ impl Merge {
         if is_maintenance_overdue && !is_holding && !is_overdue && self.queue.has_requests() {
             return self.queue.take_requests();
         }
-        let mut tasks = if !is_due {
-            self.queue.take_batch(is_holding, Instant::NEVER)
-        } else if self.urgent_cycle.is_none() && !is_overdue {
+        // An urgent picture waits for no report.
+        let latest_time = Some(context.get_cycle_start(cycle) + MAX_CLOSING_TIME)
+            .filter(|_| self.urgent_cycle.is_none());
+        let mut tasks = match latest_time {
+            _ if !is_due => self.queue.take_batch(is_holding, Instant::NEVER),
             // Each picture costs the same, so one without its reports would only add to an overload.
-            self.queue.take_batch(is_holding, context.get_cycle_start(cycle) + MAX_CLOSING_TIME)
-        } else {
-            Vec::new()
+            Some(time) if !is_overdue => self.queue.take_batch(is_holding, time),
+            _ => Vec::new(),
         };
         let is_closing = is_due && tasks.is_empty();
         self.intake_cycle =
@@ -182,8 +190,10 @@ impl Merge {
             tasks.push(Task::Maintain(self.next_cycle - 1));
         }
         if is_overdue {
-            // The picture lacks the queued reports, but must not list the sources that have ended.
+            // A picture without the queued reports would make every track stale, and stale tracks
+            // cost the next jobs more than those reports cost this one.
             tasks.extend(self.queue.take_requests());
+            tasks.extend(latest_time.into_iter().flat_map(|time| self.queue.take_reports(time)));
         }
         if is_closing {
             // The restoration may have lasted into the next cycle, whose reports are still to come.
@@ -281,6 +291,7 @@ impl Merge {
         let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
         self.backlog =
             fuser.map(|f| f.estimate_backlog(cycle, sink_rate_bit_s)).unwrap_or_default();
+        self.throttle.record_backlog(self.backlog.unbound_count);
         let head_count = self.heads.len() as u32;
         let totals = fuser.map(|fuser| NetworkTotals {
             head_count,
