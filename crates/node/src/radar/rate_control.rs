@@ -57,6 +57,14 @@ pub struct Channel {
     pub has_waiting_tracks: bool,
 }
 
+impl Channel {
+    /// Returns the cycles that all sources of the targets of `unlabelled_count` tracks take.
+    fn estimate_cycles(&self, unlabelled_count: usize) -> f64 {
+        estimate_source_count(unlabelled_count, self.neighbour_count)
+            / (SOURCES_PER_BIT_S * self.rate_bit_s)
+    }
+}
+
 #[derive(Default)]
 pub struct RateControl {
     /// The smoothed busy share of the busiest channel between this radar and the sink.
@@ -89,15 +97,23 @@ impl RateControl {
         }
     }
 
-    /// Call it for each list, with whether many of its tracks lack a label. If those overload the
-    /// channel, the updates make room for them at once, and until they have their labels.
-    pub fn record_list(&mut self, has_bulk: bool, busy_share: f64) {
-        self.peak_share = self.peak_share.max(busy_share);
+    /// Call it for each list, with the number of its tracks that lack a label if they are many. If those
+    /// overload the channel, the updates make room for them at once, and until they have their labels.
+    pub fn record_list(&mut self, bulk_count: Option<usize>, channel: Channel) {
+        self.peak_share = self.peak_share.max(channel.busy_share);
         let is_backlog_long = self.sink_load.is_some_and(|load| {
             load.backlog_cycles >= load.merge_cycles.saturating_add(LONG_BACKLOG_CYCLES)
         });
-        self.is_overloaded_by_bulk = has_bulk
-            && (self.is_overloaded_by_bulk || is_backlog_long || busy_share > MAX_IDLE_SHARE);
+        // Hellos and replicas can fill a channel for a second, whose new sources take a moment.
+        let is_backlog = |count| {
+            self.sink_load.is_some_and(|load| load.backlog_cycles > 0)
+                || channel.estimate_cycles(count) > NEGLIGIBLE_CYCLES
+        };
+        self.is_overloaded_by_bulk = bulk_count.is_some_and(|count| {
+            self.is_overloaded_by_bulk
+                || is_backlog_long
+                || (channel.busy_share > MAX_IDLE_SHARE && is_backlog(count))
+        });
         if self.is_overloaded_by_bulk {
             self.busy_share = self.busy_share.max(f64::from(LoadLevel::BACKLOG.0) / 100.0);
         }
@@ -134,8 +150,7 @@ impl RateControl {
         // A backlog of 1 is that of other radars.
         let has_own_backlog = load.backlog_cycles > 1 || load.tile_credit.is_some();
         let is_busy = self.is_busy(channel.busy_share);
-        let source_count = estimate_source_count(unlabelled_count, channel.neighbour_count);
-        let cycle_count = source_count / (SOURCES_PER_BIT_S * channel.rate_bit_s);
+        let cycle_count = channel.estimate_cycles(unlabelled_count);
         // Claims list the rest of a backlog in a tenth of the airtime.
         let has_remainder = channel.has_waiting_tracks && cycle_count > NEGLIGIBLE_CYCLES;
         if is_busy {
@@ -171,10 +186,16 @@ impl RateControl {
 mod tests {
     use super::*;
 
+    fn create_channel(busy_share: f64) -> Channel {
+        Channel { busy_share, rate_bit_s: 1e6, neighbour_count: 20, has_waiting_tracks: false }
+    }
+
     fn find_backlog(control: &RateControl, unlabelled_count: usize, busy_share: f64) -> Option<u8> {
-        let channel =
-            Channel { busy_share, rate_bit_s: 1e6, neighbour_count: 20, has_waiting_tracks: false };
-        Some(control.get_admission_load(unlabelled_count, channel)?.backlog_cycles)
+        Some(
+            control
+                .get_admission_load(unlabelled_count, create_channel(busy_share))?
+                .backlog_cycles,
+        )
     }
 
     #[test]
@@ -214,7 +235,7 @@ mod tests {
     fn a_bulk_of_new_tracks_takes_the_second_source_at_once_only_on_a_busy_channel() {
         let shares = [0.5, 0.8].map(|busy_share| {
             let mut control = RateControl::default();
-            control.record_list(true, busy_share);
+            control.record_list(Some(500), create_channel(busy_share));
             control.get_level().get_single_source_share()
         });
         assert_eq!(shares, [0.0, 1.0]);
@@ -229,6 +250,17 @@ mod tests {
             control.is_level_outdated()
         });
         assert_eq!(results, [true, false]);
+    }
+
+    #[test]
+    fn a_small_bulk_overloads_a_busy_channel_only_if_the_root_merge_states_a_backlog() {
+        let results = [0, 1].map(|backlog_cycles| {
+            let mut control = RateControl::default();
+            control.set_sink_load(SinkLoad { backlog_cycles, ..SinkLoad::default() });
+            control.record_list(Some(50), create_channel(0.8));
+            control.get_level().is_overloaded()
+        });
+        assert_eq!(results, [false, true]);
     }
 
     #[test]

@@ -190,7 +190,9 @@ impl Radar {
         let (mut introduced_numbers, has_bulk) = (Vec::new(), self.has_bulk(&list));
         // On separate channels, three introducers list all sources sooner than one.
         let has_shared_bulk = has_bulk && context.mesh.is_channel_shared();
-        self.rate_control.record_list(has_shared_bulk, context.mesh.get_path_busy_share());
+        let bulk_count = has_shared_bulk.then(|| self.count_unlabelled(&list));
+        let channel = self.measure_channel(context, context.mesh.get_neighbours().count());
+        self.rate_control.record_list(bulk_count, channel);
         let [direct_tracks, mut deferred_tracks] =
             self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         let direct_report =
@@ -294,17 +296,9 @@ impl Radar {
     ) -> Option<Limits> {
         let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
         let neighbours = list_radar_positions(context.now, context.mesh);
-        let (busy_share, rate_bit_s) =
-            (context.mesh.get_path_busy_share(), context.mesh.get_radio_rate_bit_s());
-        let (control, channel) = (
-            &self.rate_control,
-            Channel {
-                busy_share,
-                rate_bit_s,
-                neighbour_count: neighbours.len(),
-                has_waiting_tracks: self.admission.has_backlog(),
-            },
-        );
+        let (control, channel) =
+            (&self.rate_control, self.measure_channel(context, neighbours.len()));
+        let Channel { busy_share, rate_bit_s, .. } = channel;
         Some(Limits {
             load: control.get_admission_load(unlabelled.count(), channel)?,
             level: control.get_level(),
@@ -320,6 +314,15 @@ impl Radar {
             label_version: self.labels.get_version(),
             neighbours,
         })
+    }
+
+    fn measure_channel(&self, context: &Context, neighbour_count: usize) -> Channel {
+        Channel {
+            busy_share: context.mesh.get_path_busy_share(),
+            rate_bit_s: context.mesh.get_radio_rate_bit_s(),
+            neighbour_count,
+            has_waiting_tracks: self.admission.has_backlog(),
+        }
     }
 
     fn record_rejected_tracks(&mut self, list: &TrackList, rejected_count: usize) {
@@ -520,14 +523,16 @@ impl Radar {
 
     /// Returns whether so many of its sources are new that their targets are as a rule new too.
     fn has_bulk(&self, list: &TrackList) -> bool {
-        let unlabelled = list.tracks.iter().filter(|t| self.labels.get_label(t.number).is_none());
-        unlabelled.count()
+        self.count_unlabelled(list)
             > FEW_UNLABELLED_COUNT.max((MANY_UNLABELLED_SHARE * list.tracks.len() as f64) as usize)
     }
 
     fn lacks_labels(&self, list: &TrackList) -> bool {
-        let unlabelled = list.tracks.iter().filter(|t| self.labels.get_label(t.number).is_none());
-        unlabelled.count() > FEW_UNLABELLED_COUNT
+        self.count_unlabelled(list) > FEW_UNLABELLED_COUNT
+    }
+
+    fn count_unlabelled(&self, list: &TrackList) -> usize {
+        list.tracks.iter().filter(|track| self.labels.get_label(track.number).is_none()).count()
     }
 
     fn has_barometric_altitude(&self) -> bool {
