@@ -164,24 +164,20 @@ impl Router<'_> {
             }
             Target::Node(node) => {
                 let origin = header.name.origin;
+                let is_from_anchor = if origin == self.id {
+                    self.locator.sink.role.is_some()
+                } else {
+                    self.routes.get((RouteKind::Anchor, origin)).is_some()
+                };
                 // A partition root is a radar too, and its reports are no replies.
                 let is_report = header.priority == Priority::Tracks
                     && self.locator.election.has_candidacy_of(origin);
                 self.find_way_to_node(
                     node,
-                    (self.is_anchor(origin) && !is_report)
-                        || header.priority == Priority::Background,
+                    (is_from_anchor && !is_report) || header.priority == Priority::Background,
                 )
             }
             Target::NodeVia { waypoint, .. } => Way::Neighbour(PeerKey::on_radio(waypoint)),
-        }
-    }
-
-    /// Returns whether `node` is a replica or a partition root.
-    pub fn is_anchor(&self, node: NodeId) -> bool {
-        match node == self.id {
-            true => self.locator.sink.role.is_some(),
-            false => self.routes.get((RouteKind::Anchor, node)).is_some(),
         }
     }
 

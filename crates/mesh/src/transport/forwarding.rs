@@ -372,11 +372,6 @@ impl Transport<'_> {
         let key = transmission.peer;
         let airtime =
             self.borrow_view().get_medium(key.interface).get_airtime(packet.payload.len());
-        let is_anchor = |node| self.borrow_view().borrow_router().is_anchor(node);
-        let is_replication = key.interface == Interface::Radio
-            && packet.get_class(false) == Class::ControlFragment
-            && is_anchor(packet.header.name.origin)
-            && matches!(packet.header.target, Target::Node(node) if is_anchor(node));
         let Some(peer) = self.peers.get_mut(&key) else { return };
         let is_batched = packet.get_class(false) == Class::Background
             && matches!(packet.header.target, Target::Sink { .. })
@@ -391,7 +386,7 @@ impl Transport<'_> {
         for index in 0..transmission.copy_count {
             let is_spare = index > 0 && transmission.has_spare_copies;
             let copy = PacketCopy { packet: id, attempt: packet.attempt };
-            let entry = QueueEntry { copy, heading: transmission.heading, airtime, is_replication };
+            let entry = QueueEntry { copy, heading: transmission.heading, airtime };
             peer.link.enqueue((packet.get_class(is_spare), id, index), entry);
             packet.pending_count += u8::from(!is_spare);
         }

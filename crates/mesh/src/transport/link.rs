@@ -37,9 +37,6 @@ const MAX_SHORT_BODY_BYTES: usize = 200;
 const SHORT_LOSS_SMOOTHING: f32 = 1.0 / 32.0;
 /// From this loss on, most pictures of several frames would need a second round trip.
 const MIN_RANDOM_LOSS_SHARE: f32 = 0.1;
-/// A fragment is on the air at its sender and at its relay, whose acknowledgement can wait for a frame
-/// at each end. A smaller window idles the link. See journal/root-timers-and-radio.md.
-const REPLICATION_WINDOW_FRAMES: Micros = 4;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
 /// One copy of a packet.
@@ -57,8 +54,6 @@ pub struct QueueEntry {
     pub copy: PacketCopy,
     pub heading: Heading,
     pub airtime: Micros,
-    /// It is a fragment of a control message between two replicas, on the radio.
-    pub is_replication: bool,
 }
 
 /// A frame with packets that awaits its acknowledgement.
@@ -218,11 +213,6 @@ impl Link {
         let window = idle_timeout + full_airtime;
         let queue_delay = self.estimate_queue_delay(now, medium);
         let window = window * window / (window + (queue_delay * 6 - idle_timeout).max(0));
-        // A queue of reports is no reason to delay the entry that their picture waits for.
-        let is_replication = class == Class::ControlFragment
-            && self.get_entries(class).next().is_some_and(|(_, entry)| entry.is_replication);
-        let window =
-            window.max(REPLICATION_WINDOW_FRAMES * full_airtime * Micros::from(is_replication));
         // Frames that seem lost may only be queued, and late acknowledgements then cancel the rest.
         let window = if self.has_repeated_losses() { 0 } else { window };
         let share = if class >= Class::Background { 2 } else { 1 };
