@@ -40,13 +40,16 @@ async function timeApi(url: string, token: string, id: number, request: { action
     const body = method === "PUT" ? JSON.stringify(request) : undefined;
     const response = await fetch(`${url}/v1/corrections/${id}`, { method, headers, body });
     if (!response.ok) throw new Error(`${response.status}: ${await response.text()}`);
+    let lastAnswer = "none";
     for (const start = Date.now(); Date.now() - start < 10_000;) {
       const answer = await fetch(`${url}/v1/annotations`, { headers });
       const { cycle, corrections } = (await answer.json()) as Annotations & { cycle: number };
-      if (corrections?.find((it) => it.id === id)?.state === expectedState) return cycle;
+      const state = corrections?.find((it) => it.id === id)?.state;
+      if (state === expectedState) return cycle;
+      lastAnswer = `${state} in cycle ${cycle}`;
       await setTimeout(POLL_INTERVAL_MS);
     }
-    throw new Error(`correction ${id} is not ${expectedState} after 10 s`);
+    throw new Error(`correction ${id}, saved as ${await response.text()}, is ${lastAnswer}`);
   };
   await recordDuration(`API ${request.action}`, () => sendRequest("PUT", "active"));
   await recordDuration(`API ${request.action} undo`, () => sendRequest("DELETE", undefined));
