@@ -16,9 +16,11 @@ use crate::{
 };
 
 /// A file with another value is built again.
-const MAGIC: [u8; 8] = *b"TMINDEX2";
+const MAGIC: [u8; 8] = *b"TMINDEX3";
 const PREFIX_LENGTH: usize = MAGIC.len() + 4;
 const LEGS_PER_BUCKET: usize = 512;
+/// The leg has the label of the previous one, as the parts of a turning track do.
+const SAME_LABEL_CODE: u64 = 0;
 const COLUMN_COUNT: usize = 10;
 /// Bounds the memory for one bucket.
 const MAX_LEG_COUNT: usize = 1 << 22;
@@ -101,12 +103,16 @@ fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
 /// start of a leg are differences from the previous one. A leg over all pictures has no margins.
 fn encode_bucket(legs: &[Leg], picture_count: usize) -> Vec<u8> {
     let (mut previous_track, mut previous_start) = (TrackId(0), FixedPoint::default());
-    let mut numbers = Vec::new();
+    let (mut numbers, mut previous_label) = (Vec::new(), None);
     let to_row = |leg: &Leg| -> [u64; COLUMN_COUNT] {
         let [start, end] = leg.ends;
         let [lat_step, lon_step] =
             subtract_positions(start, mem::replace(&mut previous_start, start));
         let [lat_change, lon_change] = subtract_positions(end, start);
+        let label_code = match previous_label.replace(leg.label) == Some(leg.label) {
+            true => SAME_LABEL_CODE,
+            false => u64::from(encode_label(leg.label, &mut numbers)) + 1,
+        };
         let end_margin = picture_count as u64 - 1 - u64::from(*leg.get_indexes().end());
         [
             leg.track.0.wrapping_sub(mem::replace(&mut previous_track, leg.track).0),
@@ -114,7 +120,7 @@ fn encode_bucket(legs: &[Leg], picture_count: usize) -> Vec<u8> {
             lon_step,
             lat_change,
             lon_change,
-            encode_label(leg.label, &mut numbers).into(),
+            label_code,
             leg.status_bits.into(),
             leg.first_index.into(),
             end_margin,
@@ -146,9 +152,13 @@ fn decode_bucket(bytes: &[u8], index: &mut SegmentIndex) -> Option<()> {
         let last_index = (index.moments.len() as u64).checked_sub(end_margin)?.checked_sub(1)?;
         track.0 = track.0.wrapping_add(track_step);
         start = add_to_position(start, [lat_step, lon_step]);
+        let label = match label_code {
+            SAME_LABEL_CODE => index.legs.last().filter(|_| row > 0)?.label,
+            _ => decode_label((label_code - 1) as u8, &mut numbers)?,
+        };
         index.legs.push(Leg {
             track,
-            label: decode_label(label_code as u8, &mut numbers)?,
+            label,
             status_bits: status_bits as u8,
             first_index: first_index as u32,
             step_count: last_index.checked_sub(first_index)? as u32,

@@ -1,13 +1,13 @@
 //! Answers a query from the legs, and decodes pictures only where their errors leave a doubt.
 
 use std::{
-    collections::BTreeMap,
     ops::RangeInclusive,
     sync::LazyLock,
     time::{Duration, Instant},
 };
 
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use rustc_hash::FxHashMap;
 use trackmesh_archive::SegmentKey;
 use trackmesh_types::{
     Cycle, Domain, FixedPoint, SavedMoment, Track, TrackId, TransponderId, VISIT_TOLERANCE_CYCLES,
@@ -63,27 +63,31 @@ pub struct Draft {
 impl ArchiveIndex {
     /// Returns the matching tracks in the order of their first match. Fails if a cycle is missing.
     pub fn find_visits(&self, query: &VisitQuery) -> Result<Vec<Visit>, IndexError> {
+        POOL.install(|| self.search_segments(query))
+    }
+
+    fn search_segments(&self, query: &VisitQuery) -> Result<Vec<Visit>, IndexError> {
         let keys = self.reader.list_segments_for(&query.cycles)?;
         let (circle, deadline) =
             (query.circle.map(CircleTest::new), Instant::now() + BUILD_TIMEOUT);
-        let mut drafts = BTreeMap::new();
+        let mut drafts = FxHashMap::default();
         for batch in keys.chunks(BATCH_SEGMENT_COUNT) {
             let match_segment = |key| self.match_segment(key, query, circle.as_ref(), deadline);
             let mut segments: Vec<SegmentMatches> =
-                POOL.install(|| batch.par_iter().map(match_segment).collect::<Result<_, _>>())?;
+                batch.par_iter().map(match_segment).collect::<Result<_, _>>()?;
             add_matches(&mut drafts, &mut segments)?;
             let Some(circle) = &circle else { continue };
             let resolve_segment = |(key, segment): (_, &mut SegmentMatches)| {
                 segment.matches.retain(|candidate| is_undecided(&drafts, candidate));
                 self.resolve_matches(key, segment, circle)
             };
-            POOL.install(|| batch.par_iter().zip(&mut segments).try_for_each(resolve_segment))?;
+            batch.par_iter().zip(&mut segments).try_for_each(resolve_segment)?;
             add_matches(&mut drafts, &mut segments)?;
         }
         let mut drafts: Vec<Draft> = drafts.into_values().collect();
-        POOL.install(|| self.add_descriptions(&keys, &mut drafts))?;
+        self.add_descriptions(&keys, &mut drafts)?;
         let mut visits: Vec<Visit> = drafts.into_iter().map(finish_visit).collect();
-        visits.sort_by_key(|visit| visit.first);
+        visits.sort_unstable_by_key(|visit| (visit.first, visit.track, visit.addresses));
         Ok(visits)
     }
 
@@ -191,7 +195,7 @@ impl ArchiveIndex {
 }
 
 /// Returns whether the pictures of `candidate` could extend its visit by more than the tolerance.
-fn is_undecided(drafts: &BTreeMap<VisitKey, Draft>, candidate: &Match) -> bool {
+fn is_undecided(drafts: &FxHashMap<VisitKey, Draft>, candidate: &Match) -> bool {
     let Match { leg, possible, .. } = candidate;
     drafts.get(&(leg.track, leg.label.addresses)).is_none_or(|Draft { visit, .. }| {
         *possible.start() + VISIT_TOLERANCE_CYCLES < visit.first.cycle
@@ -200,7 +204,7 @@ fn is_undecided(drafts: &BTreeMap<VisitKey, Draft>, candidate: &Match) -> bool {
 }
 
 fn add_matches(
-    drafts: &mut BTreeMap<VisitKey, Draft>,
+    drafts: &mut FxHashMap<VisitKey, Draft>,
     segments: &mut [SegmentMatches],
 ) -> Result<(), IndexError> {
     for Match { leg, certain, points, .. } in segments.iter_mut().flat_map(|it| &mut it.matches) {
