@@ -39,9 +39,10 @@ pub fn undo_correction(picture: &mut Picture, id: u64) -> Result<(), EditError> 
     let Some(known) = corrections.find_record(id).cloned() else { return Ok(()) };
     match known.state {
         CorrectionState::Undoing => return Ok(()),
-        CorrectionState::Active if moves_sources(&known.request) => {
+        CorrectionState::Active if !matches!(known.request, CorrectionRequest::Drop { .. }) => {
             let is_later = |other: &&Arc<TrackCorrection>| {
                 other.cycle > known.cycle
+                    && moves_sources(&known.request)
                     && moves_sources(&other.request)
                     && other.state != CorrectionState::Undoing
                     && other.parts.iter().any(|part| known.has_track(part.track))
@@ -176,7 +177,10 @@ fn check_merge(picture: &Picture, tracks: [&Track; 2]) -> Check<u32> {
     let [first, second] = tracks.map(|track| get_live_sources(picture, track));
     if let Some(source) = first.iter().find(|a| second.iter().any(|b| a.radar == b.radar)) {
         let radar = source.radar;
-        return Err(format!("radar {radar} holds both {names}; drop the one that is false"));
+        return Err(format!(
+            "radar {radar} holds both {names}, so they are two targets unless one is a false echo; \
+             reject any hint, and drop a track only if it is certainly false"
+        ));
     }
     let [first, second] = tracks.map(|track| GeoPoint::from(track.position).to_ecef());
     let distance_m = first.distance_m(second);

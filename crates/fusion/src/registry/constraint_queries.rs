@@ -29,6 +29,14 @@ impl Store {
             && iterate_labels(track).any(|id| self.constraints.bonded_ids.contains(&id))
     }
 
+    /// Returns whether `track` is a merged one, or is kept apart from another.
+    pub fn is_corrected(&self, track: &TrackState) -> bool {
+        let constraints = &self.constraints;
+        track.id.is_some_and(|id| constraints.distinct_ids.contains_key(&id))
+            || (!constraints.locked_sources.is_empty()
+                && track.sources.iter().any(|&source| self.is_locked(source)))
+    }
+
     /// Returns whether the tracks of `handles` must not merge.
     pub fn are_distinct(&self, [first, second]: [Handle; 2]) -> bool {
         let excludes_track = |(own, other): (Handle, Handle)| {

@@ -26,7 +26,7 @@ use crate::{
 /// older labels gets all of them again from a new root merge.
 pub const RECENT_LABEL_CYCLES: u64 = 4;
 /// So it has after the start of its data, for as long as the association counts it as young,
-/// and while it has hints.
+/// and while it has hints, or a correction whose undo can bring them back.
 const RECENT_START_CYCLES: u64 = 16;
 const VACANCY_FIELD_COUNT: usize = 5;
 const AGE_UNIT_S: f64 = 0.25;
@@ -53,7 +53,7 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
         for &(TrackId(id), handle) in chunk {
             let Some(track) = store.tracks.states.get(handle) else { continue };
             let data = track.data.as_ref().filter(|data| data.cycle < cycle);
-            recent.extend(encode_recent_track(track, cycle).map(|fields| (id, fields)));
+            recent.extend(encode_recent_track(store, track, cycle).map(|fields| (id, fields)));
             stale.extend(
                 data.and_then(|data| Some((id, encode_stale_data(&store.projection, data)?))),
             );
@@ -119,10 +119,11 @@ fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 14] {
     ]
 }
 
-fn encode_recent_track(track: &TrackState, cycle: Cycle) -> Option<[i64; 5]> {
+fn encode_recent_track(store: &Store, track: &TrackState, cycle: Cycle) -> Option<[i64; 5]> {
     let is_recent = track.label_cycle + RECENT_LABEL_CYCLES > cycle
         || track.fresh_since + RECENT_START_CYCLES > cycle
-        || !track.hints.is_empty();
+        || !track.hints.is_empty()
+        || store.is_corrected(track);
     let reference = track.label_cycle.max(track.fresh_since);
     let cycles = [track.label_cycle, track.known_since, track.fresh_since, track.absent_since];
     let [label, known, fresh, absent] = cycles.map(|other| encode_cycle(other, reference));

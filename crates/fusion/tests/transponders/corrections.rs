@@ -304,6 +304,26 @@ fn a_rejected_hint_disappears_and_binds_the_associator_until_it_is_undone() {
 }
 
 #[test]
+fn the_undo_of_an_answer_to_a_hint_brings_the_hint_back() {
+    for (seed, is_accepted) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut harbour, [other, track]) = create_hint(seed);
+        let answer = if is_accepted { Accept { track, other } } else { Reject { track, other } };
+        harbour.save_change(seed, Some(answer));
+        harbour.run_cycles(10);
+        assert!(harbour.get_radar_track(0).possibly.is_empty());
+        harbour.save_change(seed, None);
+        for _ in 0..10 {
+            assert_eq!(
+                harbour.get_radar_track(0).possibly[..],
+                [other],
+                "seed {seed}, {is_accepted}"
+            );
+            harbour.run_cycles(1);
+        }
+    }
+}
+
+#[test]
 fn a_rebound_identity_stays_on_its_new_echo_and_an_undo_restores_both_bonds() {
     let addresses = [MMSI, MMSI + 1].map(TransponderId::Mmsi);
     for (seed, transmitter_count) in SEEDS.flat_map(|seed| [(seed, 1), (seed, 2)]) {

@@ -6,7 +6,7 @@ use trackmesh_types::{
 };
 
 use crate::registry::{
-    decisions::move_sources, restore::restore_row_data, store::Store, survey::Survey,
+    decisions::move_sources, hints::Hint, restore::restore_row_data, store::Store, survey::Survey,
     track::Handle, transponders::Transponders,
 };
 
@@ -45,9 +45,39 @@ impl Editor<'_> {
             // Sources that have since merged into a third track leave it only by the associator.
             CorrectionRequest::Split { .. } if parts[1].track != parts[1].first_track => None,
             CorrectionRequest::Split { .. } => self.merge_tracks(handles).map(drop),
+            CorrectionRequest::Reject { .. } => Some(()),
             CorrectionRequest::Rebind { .. } => self.undo_rebinding(correction, parts, handles[0]),
             _ => self.undo_merge(correction, parts, handles[0]),
         }
+    }
+
+    /// Links the tracks of an undone answer to a hint again, until the associator has scored them.
+    pub fn restore_hint(&mut self, answer: &TrackCorrection) -> Option<()> {
+        matches!(
+            answer.request,
+            CorrectionRequest::Accept { .. } | CorrectionRequest::Reject { .. }
+        )
+        .then_some(())?;
+        let find_track = |part: &CorrectionPart| {
+            let holder = part.sources.iter().find_map(|&source| self.store.find_binding(source));
+            let handle =
+                holder.map(|it| it.track).or(self.store.tracks.resolve_label(part.track))?;
+            Some((self.store.tracks[handle].id?, handle))
+        };
+        let [first, second] = answer.parts.as_array::<2>()?.each_ref().map(find_track);
+        let mut tracks = [first?, second?];
+        tracks.sort_by_key(|(id, _)| id.get_issue_order());
+        let [(older_id, older), (_, newer)] = tracks;
+        (older != newer).then_some(())?;
+        let hint = Hint::new(older_id, 0.0, self.store.open_cycle);
+        self.store.tracks[newer].hints.replace_hints([hint], |_| false);
+        self.survey.hinted_tracks.push(newer);
+        // Two current tracks are scored only through tentative sources.
+        (!self.store.tracks[older].is_predecessor(self.store.open_cycle)).then_some(())?;
+        for source in Sources::from_slice(self.store.tracks[newer].get_live_sources()) {
+            self.store.reopen_confirmed(source);
+        }
+        Some(())
     }
 
     fn resolve_parts<'a>(

@@ -56,6 +56,7 @@ impl TrackCorrections {
             self.records.remove_record(record.id);
             if record.state == CorrectionState::Undoing {
                 editor.undo_correction(record);
+                editor.restore_hint(record);
             } else if let Some(ids) = editor.apply_correction(record) {
                 let mut record = TrackCorrection::clone(record);
                 for (part, id) in record.parts.iter_mut().zip(ids) {
