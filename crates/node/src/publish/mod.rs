@@ -230,7 +230,7 @@ impl Pictures {
         if scope != self.relay.scope || has_new_epoch {
             self.relay.frame_limit =
                 std::mem::replace(&mut self.relay, Relay::new(scope)).frame_limit;
-            self.subscriber.reset_transfers(has_new_epoch);
+            self.subscriber.reset_transfers(context.get_cycle(), has_new_epoch);
         }
         while let Some((sender, bytes)) = context.mesh.poll_datagram() {
             self.relay.frame_limit.record_datagram(now, bytes.len());

@@ -35,6 +35,8 @@ pub struct Subscriber {
     store: Store,
     pub changes: ChangeFetcher,
     pub subscribed_at: Instant,
+    /// A sink that was last confirmed before this cycle may have been lost before this node learned of it.
+    scope_change_cycle: Cycle,
     renewal_time: Instant,
     /// When a fetch last got bytes.
     progress_at: Option<Instant>,
@@ -86,7 +88,8 @@ impl Subscriber {
     }
 
     /// Call it when the scope changes. Another epoch can reuse the global cycles.
-    pub fn reset_transfers(&mut self, has_new_epoch: bool) {
+    pub fn reset_transfers(&mut self, cycle: Cycle, has_new_epoch: bool) {
+        self.scope_change_cycle = cycle;
         self.views.iter_mut().for_each(View::reset_transfer);
         self.changes.reset_transfer();
         self.renewal_time = Instant(0);
@@ -246,7 +249,10 @@ impl Subscriber {
             _ if view.get_last_cycle(scope) == previous_cycle && is_established => {
                 !context.mesh.is_sink_in_doubt()
             }
-            _ => context.mesh.is_sink_confirmed_since(context.get_cycle_start(cycle)),
+            _ => {
+                let first_cycle = cycle.max(self.scope_change_cycle.min(context.get_cycle()));
+                context.mesh.is_sink_confirmed_since(context.get_cycle_start(first_cycle))
+            }
         };
         let has_arrived = view.fetch.as_ref()?.missing.is_empty();
         // The next input may confirm the sink.

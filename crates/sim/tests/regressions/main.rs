@@ -12,9 +12,12 @@ use trackmesh_sim::{Options, search::check_generated_scenario};
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions");
 
-fn assert_failure_is_absent(name: &str, kind: &str) {
-    let path = Path::new(SCENARIO_DIRECTORY).join(format!("{name}.toml"));
-    let (scenario, directory) = (Scenario::load(path).unwrap(), tempfile::tempdir().unwrap());
+fn load_scenario(name: &str) -> Scenario {
+    Scenario::load(Path::new(SCENARIO_DIRECTORY).join(format!("{name}.toml"))).unwrap()
+}
+
+fn assert_failure_is_absent(scenario: Scenario, kind: &str) {
+    let directory = tempfile::tempdir().unwrap();
     let result = check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
     result.failures.iter().for_each(|failure| assert!(failure.kind != kind, "{failure:?}"));
     common::assert_safety(&result.failures);
@@ -26,7 +29,7 @@ macro_rules! define_regression_tests {
         $(#[test]
         $(#[$attribute])*
         fn $name() {
-            assert_failure_is_absent(stringify!($name), $kind);
+            assert_failure_is_absent(load_scenario(stringify!($name)), $kind);
         })*
 
         #[test]
@@ -89,6 +92,13 @@ define_regression_tests! {
     joining_with_long_latency: "true_picture/not_watching",
     first_tracks_when_established: "true_picture/not_watching",
     aligned_adjacent_radars: "true_picture/accuracy_pessimistic",
+}
+
+/// On this seed a radar leaves its partition for a root that has just lost its majority.
+#[test]
+fn the_last_pictures_of_a_lost_majority_do_not_replace_a_partial_picture() {
+    let scenario = Scenario { seed: 95026, ..load_scenario("late_global_picture") };
+    assert_failure_is_absent(scenario, "partial_label/no_partial_picture");
 }
 
 /// The list of a lone radar waits for a link when the radar is paused.

@@ -113,6 +113,11 @@ impl Uplink {
         self.fruitless_count >= MAX_UNANSWERED_COUNT
     }
 
+    /// Returns whether a poll has timed out, and its repetition has no answer yet.
+    pub fn is_failing(&self) -> bool {
+        self.unanswered_count > 1
+    }
+
     pub fn has_failed(&self) -> bool {
         self.unanswered_count >= MAX_UNANSWERED_COUNT
     }

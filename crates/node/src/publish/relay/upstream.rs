@@ -33,6 +33,8 @@ const ROUTED_DURATION: Duration = Duration::from_secs(3);
 /// On a busier channel the picture is late for lack of airtime, and unicasts would take the rest.
 const MIN_DIRECT_SPARE_SHARE: f64 = 0.5;
 const MAX_DIRECT_PICTURE_SHARE: f64 = 0.02;
+/// A dozen unicasts of more than this share of a cycle have saturated the root of a large partition.
+const MAX_UNICAST_SHARE: f64 = 0.05;
 /// A gateway that was heard more recently has not failed, whatever a child states.
 const GATEWAY_SILENCE: Duration = Duration::from_millis(300);
 /// Further gaps in one object wait for the next poll.
@@ -219,17 +221,28 @@ impl Relay {
         // Below an intact path the picture is only queued, and each unicast would delay it further.
         let has_intact_path = self.uplink.as_ref().is_some_and(|uplink| {
             !uplink.is_routed
-                && !uplink.is_waiting_for_answer()
+                && !uplink.is_failing()
                 && self.tree.list_ancestors(context.id, uplink.parent).is_some()
         });
         if !has_intact_path
             && context.is_due(context.get_cycle_start(missing_cycle) + DIRECT_PHASE)
             && context.mesh.get_spare_share() > MIN_DIRECT_SPARE_SHARE
             && self.airtime.sum_picture_shares() < MAX_DIRECT_PICTURE_SHARE
+            && self.estimate_unicast_share(context) < MAX_UNICAST_SHARE
         {
             self.direct_until = context.now.monotonic + ROUTED_DURATION;
         }
         (!context.is_due(self.direct_until)).then_some(root)
+    }
+
+    /// Returns the airtime of one cycle's deltas for this node and its descendants, over all hops.
+    fn estimate_unicast_share(&self, context: &Context) -> f64 {
+        let Some(directory) = self.directories.values().last() else { return 0.0 };
+        let tiles = self.merge_subscriptions().list_tiles();
+        let tiles = tiles.unwrap_or_else(|| directory.tiles.keys().copied().collect());
+        let hop_count = context.mesh.get_sink().map_or(1, |sink| sink.hop_count);
+        directory.estimate_delta_bits(tiles) * f64::from(hop_count)
+            / context.mesh.get_radio_rate_bit_s()
     }
 
     /// `parent` holds the ID, and whether messages are routed.

@@ -8,6 +8,8 @@ use trackmesh_types::{AmbiguousCycles, ChangeLogEntry, Changes, Cycle};
 use super::tile_sets::{decode_tile_counts, encode_tile_counts};
 use crate::{DecodeError, TileId};
 
+const TRACK_DELTA_BITS: f64 = 30.0;
+
 /// Announces a picture. It tells an empty tile from one that has not arrived.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
@@ -49,6 +51,12 @@ impl Directory {
     /// Returns the number of tracks in `tile` within a factor of 1.5.
     pub fn estimate_track_count(&self, tile: TileId) -> f32 {
         self.tiles.get(&tile).map_or(0.0, |&bit_length| 0.7 * (1u64 << bit_length.min(32)) as f32)
+    }
+
+    /// Returns about the size of the deltas of `tiles` over one cycle.
+    pub fn estimate_delta_bits(&self, tiles: impl IntoIterator<Item = TileId>) -> f64 {
+        let track_counts = tiles.into_iter().map(|tile| self.estimate_track_count(tile));
+        TRACK_DELTA_BITS * f64::from(track_counts.sum::<f32>())
     }
 
     /// Returns the `kept_cycles` that are pictures of the scope itself.
