@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_types::{Cycle, Instant, NodeId, Scope};
 
 use crate::context::Context;
 
 /// The tracks of a cycle have the channel to themselves from this long before its start, until its
-/// picture is out or `MAX_PAUSE` has passed.
+/// picture is out or `MAX_PAUSE` has passed. A global picture that regularly closes at its deadline
+/// waits for tracks that are still on the air, so `MAX_GLOBAL_PAUSE` applies to it.
 const TRACKS_GUARD: Duration = Duration::from_millis(15);
 const MAX_PAUSE: Duration = Duration::from_millis(600);
+const MAX_GLOBAL_PAUSE: Duration = Duration::from_millis(880);
 /// A picture is late this long after the latest of the last few.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(50);
 /// Tracks that keep a channel busy for a share of the cycle have passed this much later.
@@ -22,6 +24,7 @@ const SPARE_FACTOR: f64 = 2.0;
 
 #[derive(Default)]
 pub struct Airtime {
+    is_global: bool,
     /// The newest cycle of which a picture is known to be out.
     announced_cycle: Cycle,
     /// The times in their cycles at which the last pictures were out.
@@ -35,22 +38,35 @@ pub struct Airtime {
 }
 
 impl Airtime {
+    pub fn new(scope: Scope) -> Self {
+        Self { is_global: scope == Scope::Global, ..Self::default() }
+    }
+
     pub fn record_announcement(&mut self, context: &Context, cycle: Cycle) {
         if cycle > self.announced_cycle || self.announced_cycle > context.get_cycle() + 2 {
             self.announced_cycle = cycle;
             self.arrival_phases.rotate_right(1);
             let phase = context.now.monotonic - context.get_cycle_start(cycle);
-            self.arrival_phases[0] = phase.min(MAX_PAUSE);
+            self.arrival_phases[0] = phase;
         }
     }
 
     /// Returns the time at which a node that lacks the picture of `cycle` should ask for it.
     pub fn get_overdue_time(&self, context: &Context, cycle: Cycle) -> Instant {
+        self.estimate_arrival_time(context, cycle, MAX_PAUSE)
+    }
+
+    fn estimate_arrival_time(
+        &self,
+        context: &Context,
+        cycle: Cycle,
+        max_phase: Duration,
+    ) -> Instant {
         if cycle <= self.announced_cycle {
             return context.get_cycle_start(cycle);
         }
-        let phase = self.arrival_phases.into_iter().max().unwrap_or_default() + ARRIVAL_MARGIN;
-        context.get_cycle_start(cycle) + phase
+        let phase = self.arrival_phases.into_iter().max().unwrap_or_default();
+        context.get_cycle_start(cycle) + phase.min(max_phase) + ARRIVAL_MARGIN
     }
 
     /// Returns whether the picture of this cycle is overdue, and no neighbour has announced it.
@@ -66,7 +82,8 @@ impl Airtime {
             cycle = cycle + 1;
         }
         let pause_end = context.get_cycle_start(cycle) + self.max_pause;
-        time.max(self.get_overdue_time(context, cycle).min(pause_end))
+        let max_phase = if self.is_global { MAX_GLOBAL_PAUSE } else { MAX_PAUSE };
+        time.max(self.estimate_arrival_time(context, cycle, max_phase).min(pause_end))
     }
 
     pub fn begin_cycle_if_due(&mut self, context: &Context) {

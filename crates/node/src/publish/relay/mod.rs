@@ -112,7 +112,7 @@ impl Relay {
             offered: BTreeSet::new(),
             demands: BTreeMap::new(),
             status_schedule: StatusSchedule::default(),
-            airtime: Airtime::default(),
+            airtime: Airtime::new(scope),
             frame_limit: FrameLimit::default(),
             tree: Tree::default(),
             broadcast_number: 0,
