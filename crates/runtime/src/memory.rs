@@ -33,6 +33,14 @@ pub(crate) fn set_purge_period(period: Duration) {
     }
 }
 
+/// Makes mimalloc return freed memory to the kernel at once, so that the bursts of one second do not
+/// add up in the peak of a radar (journal/radar-memory.md). Call it before the process starts a thread.
+#[allow(unsafe_code)]
+pub(crate) fn purge_immediately() {
+    // SAFETY: As in `set_purge_period`.
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, 0) }
+}
+
 /// Sets whether this process and its future children use huge pages. They would double the memory
 /// of a radar. Without them, the lookups of a root in a large registry mostly miss the TLB.
 pub fn allow_huge_pages(is_allowed: bool) {

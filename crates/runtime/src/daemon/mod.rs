@@ -104,6 +104,7 @@ impl Daemon {
         let (history, _admin, epoch_control) = match &role {
             RoleSetup::Radar { .. } => {
                 memory::allow_huge_pages(false);
+                memory::purge_immediately();
                 (None, None, None)
             }
             RoleSetup::Root { archive, data_directory, .. } => {
