@@ -40,11 +40,11 @@ between the parts must change the order of frames and of random draws, and so ev
 
 That holds for a queue that is drained once for each input. `Mesh` instead drains it after each call of a part,
 and the calls end where a later step reads what an event changes. Only three needed such a cut: a hello's broadcast, a
-standstill, and the response to a time probe.
+suspension, and the response to a time probe.
 
 | part | borrows to change | emits |
 |---|---|---|
-| `Admitter` (session) | keys, stamps, the peers' sessions | lost broadcasts, standstills |
+| `Admitter` (session) | keys, stamps, the peers' sessions | lost broadcasts, suspensions |
 | `Routing` | routes, advertisements, the hello schedule | control frames |
 | `Transport`, `Transmitter` | packets, transfers, links | duplicate IDs, time probes |
 | `Timekeeper` | the clock and the replicas' votes | requests for hellos, steps of the clock |
