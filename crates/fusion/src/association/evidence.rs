@@ -144,7 +144,8 @@ impl<'a> Scorer<'a> {
         libm::log(self.target_density * missed_share + clutter_density)
     }
 
-    /// Returns the evidence against a `track` that is beyond the range of the element's radar.
+    /// Returns the evidence against a `track` that is beyond the range of the element's first radar,
+    /// whose miss of it is then no evidence.
     fn compute_range_cost(&self, track: &Measurement) -> f64 {
         let compute_excess_m = |estimate: &Estimate| {
             let (range_m, _) =
@@ -153,7 +154,7 @@ impl<'a> Scorer<'a> {
         };
         let (own, other) = (&self.element.measurement.estimate, &track.estimate);
         let excess_m = compute_excess_m(other);
-        if excess_m <= 0.0 || self.element.radars.len() > 1 || SlantPlot::find(track).is_some() {
+        if excess_m <= 0.0 || SlantPlot::find(track).is_some() {
             return 0.0;
         }
         // A plot that is itself far beyond the range shows that the stated range is too short.
@@ -180,6 +181,18 @@ pub(crate) mod tests {
             expected_support: 3.0 * f64::from(radar_count),
             has_withheld_sources: false,
         }
+    }
+
+    #[test]
+    fn a_track_beyond_the_range_of_its_radars_is_no_duplicate_of_several_sources() {
+        let (radars, support) = ([1, 2].map(trackmesh_types::NodeId).into_iter().collect(), 6.0);
+        let own = Element { radars, support, ..create_element(1, 11_900.0) };
+        let [inside, beyond] = [11_600.0, 12_200.0].map(|east_m| {
+            let group = Summary::compute([&create_element(3, east_m)].into_iter()).unwrap();
+            Scorer::new(&create_prior(3), &own, Cycle(100), 0.0)
+                .score_current::<()>(&group, None, true)
+        });
+        assert!(beyond < inside - 5.0, "inside {inside}, beyond {beyond}");
     }
 
     fn score_pair(radar_count: u16, east_m: [f64; 2]) -> f64 {
