@@ -93,6 +93,37 @@ fn find_age_bin(age_cycles: u64) -> usize {
     (age_cycles.saturating_add(1).ilog2() as usize).min(AGE_BIN_COUNT - 1)
 }
 
+/// The share of newcomers that the score of a resumption assumes, and its weight in new tracks.
+const PRIOR_NEWCOMER_SHARE: f64 = 0.22;
+const PRIOR_NEW_TRACK_COUNT: f64 = 20.0;
+/// The estimate follows about this many new tracks.
+const MAX_NEW_TRACK_COUNT: f64 = 200.0;
+
+/// How many of the new tracks in the reach of long stale ones are none of their targets. Few are if
+/// the lost radars covered the whole area, and most if those only passed through it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NewcomerModel {
+    track_count: f64,
+    newcomer_count: f64,
+}
+
+impl NewcomerModel {
+    /// Counts a new track that has these `scores` with stale tracks, against a newcomer.
+    pub fn count_track(&mut self, scores: impl Iterator<Item = f64>) {
+        let decay_factor = 1.0 - 1.0 / MAX_NEW_TRACK_COUNT;
+        let probability = 1.0 / (1.0 + scores.map(libm::exp).sum::<f64>());
+        self.track_count = decay_factor * self.track_count + 1.0;
+        self.newcomer_count = decay_factor * self.newcomer_count + probability;
+    }
+
+    /// Returns by how many nats a newcomer is likelier than the score assumes.
+    pub fn compute_cost(&self) -> f64 {
+        let share = (self.newcomer_count + PRIOR_NEW_TRACK_COUNT * PRIOR_NEWCOMER_SHARE)
+            / (self.track_count + PRIOR_NEW_TRACK_COUNT);
+        libm::log(share / PRIOR_NEWCOMER_SHARE).max(0.0)
+    }
+}
+
 /// How common the rare causes of a distance are, by online expectation maximization.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ShareModel {

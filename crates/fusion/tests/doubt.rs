@@ -56,6 +56,41 @@ fn a_ship_that_may_have_turned_unseen_names_the_stale_track_until_its_radar_retu
     }
 }
 
+/// Radar 0 holds ship 0, and is cut off for 100 s. Radar 1 then finds a ship on another course near
+/// its prediction. Before that it finds `newcomer_count` ships that cannot be ship 0.
+fn run_late_turn(newcomer_count: usize) -> (Track, TrackId) {
+    let mut sector = create_sector(0, 2, [Target::new([0.0, 2e3], [10.0, 0.0]); 2]);
+    let buoys = (0..400).map(|index| [index % 20, index / 20].map(|i| 300.0 * f64::from(i)));
+    sector.targets.extend(buoys.map(|[x, y]| Target::new([x - 3e3, -3500.0 - y], [0.0; 2])));
+    let first_index = sector.targets.len();
+    sector.radars[1].hidden_targets.insert(0);
+    sector.radars[1].filter = Box::new(|list| list.sensor_range_m = 10e3);
+    let before = sector.run_cycles(15);
+    let old_id = find_fresh_track(&sector, &before, 0).unwrap().id;
+    sector.radars[0].is_silent = true;
+    sector.run_cycles(85);
+    let [east_m, north_m] = sector.targets[0].position_m;
+    sector.targets.extend((0..newcomer_count).map(|index| {
+        let [column, row] = [index % 8, index / 8].map(|index| 200.0 * index as f64 - 700.0);
+        Target::new([east_m + column, north_m + row], [-25.0, 0.0])
+    }));
+    sector.run_cycles(3);
+    sector.radars[1].hidden_targets.extend(first_index..first_index + newcomer_count);
+    sector.targets[0].turn_by(90.0);
+    sector.run_cycles(12);
+    sector.radars[1].hidden_targets.remove(&0);
+    let picture = sector.run_cycles(5);
+    (find_fresh_track(&sector, &picture, 0).unwrap().clone(), old_id)
+}
+
+#[test]
+fn a_weak_match_after_a_long_gap_stays_a_hint_where_newcomers_are_common() {
+    let (found, old_id) = run_late_turn(0);
+    assert_eq!(found.id, old_id);
+    let (found, old_id) = run_late_turn(64);
+    assert_eq!(found.possibly[..], [old_id]);
+}
+
 #[test]
 fn a_hint_survives_a_failover() {
     let (mut sector, old_id) = run_long_gap(0, 0, 10.0);

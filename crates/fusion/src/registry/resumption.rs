@@ -76,7 +76,8 @@ pub fn resume_tracks(
     let mut claimants: Vec<_> = claimants.filter(is_claimant).collect();
     claimants.par_sort_unstable();
     claimants.dedup();
-    let matches = list_matches(store, survey, &claimants, cycle);
+    let mut matches = list_matches(store, survey, &claimants, cycle);
+    let newcomer_cost = apply_newcomer_cost(store, survey, &mut matches, cycle);
     let is_affected = |handle: &Handle| {
         !store.tracks[*handle].hints.is_empty()
             || matches.binary_search_by_key(handle, |pair| pair.claimant).is_ok()
@@ -99,7 +100,8 @@ pub fn resume_tracks(
             if pair.resumption.has_manoeuvred() && share < MIN_MANOEUVRE_SHARE {
                 continue;
             }
-            let Some((hint, evidence)) = create_hint(store, pair, log_odds, cycle) else {
+            let Some((hint, evidence)) = create_hint(store, pair, log_odds, newcomer_cost, cycle)
+            else {
                 continue;
             };
             let is_final = is_last_chance(store, pair, &hint, evidence);
@@ -134,6 +136,30 @@ pub fn resume_tracks(
     claimants
         .retain(|&handle| store.tracks.states.get(handle).is_some_and(|t| !t.hints.is_empty()));
     claimants
+}
+
+/// Lowers the scores across a long gap by what the share of newcomers has shown, learns that share
+/// from the claimants of `cycle`, and returns the cost.
+fn apply_newcomer_cost(
+    store: &Store,
+    survey: &mut Survey,
+    matches: &mut [Match],
+    cycle: Cycle,
+) -> f64 {
+    let cost = survey.newcomers.compute_cost();
+    for pairs in matches.chunk_by_mut(|a, b| a.claimant == b.claimant) {
+        let claimant = &store.tracks[pairs[0].claimant];
+        let mut is_sample = false;
+        for pair in pairs.iter_mut().filter(|pair| pair.resumption.has_long_gap) {
+            pair.resumption.score -= cost;
+            is_sample =
+                claimant.known_since == cycle && claimant.id.is_none() && claimant.hints.is_empty();
+        }
+        if is_sample {
+            survey.newcomers.count_track(pairs.iter().map(|pair| pair.resumption.score));
+        }
+    }
+    cost
 }
 
 /// Returns the tracks with a plausible rival that the best assignment leaves without a match. A
@@ -315,11 +341,12 @@ fn compute_match_odds(matches: &[Match]) -> Vec<f64> {
     compute_pair_odds(columns.len(), &candidates, HINT_ODDS)
 }
 
-/// Returns `None` if `pair` is too unlikely for a hint.
+/// Returns `None` if `pair` is too unlikely for a hint. `newcomer_cost` prevents no hint.
 fn create_hint(
     store: &Store,
     pair: &Match,
     log_odds: f64,
+    newcomer_cost: f64,
     cycle: Cycle,
 ) -> Option<(Hint, Evidence)> {
     let (claimant, id) = (&store.tracks[pair.claimant], store.tracks[pair.predecessor].id?);
@@ -329,7 +356,9 @@ fn create_hint(
         ended = store.tracks[pair.predecessor].has_ended, age = cycle.cycles_since(store.tracks[pair.predecessor].data?.cycle), "resumption"
     );
     let evidence = Evidence::continue_from(claimant.hints.iter().find(|hint| hint.id == id), cycle);
-    let min_odds = if pair.resumption.has_long_gap { LONG_GAP_HINT_ODDS } else { HINT_ODDS };
+    let Resumption { has_long_gap, score, .. } = pair.resumption;
+    let lost_odds = if score < 0.0 { newcomer_cost } else { 0.0 };
+    let min_odds = if has_long_gap { LONG_GAP_HINT_ODDS - lost_odds } else { HINT_ODDS };
     let hint = Hint { kind: HintKind::Predecessor(evidence), ..Hint::new(id, log_odds, cycle) };
     (log_odds >= min_odds).then_some((hint, evidence))
 }

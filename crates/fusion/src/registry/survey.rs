@@ -27,7 +27,7 @@ use crate::{
         domain::{get_domain_index, get_model_domain},
         score::MAX_MANOEUVRE_GAP_S,
     },
-    scene::{ClutterModel, ShareModel},
+    scene::{ClutterModel, NewcomerModel, ShareModel},
     sensor::{Coverage, CoverageMap},
 };
 
@@ -74,6 +74,7 @@ pub struct Survey {
     /// By domain.
     clutter: [ClutterModel; 2],
     pub shares: ShareModel,
+    pub newcomers: NewcomerModel,
     pub retests: Retests,
 }
 
