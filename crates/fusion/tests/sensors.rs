@@ -221,6 +221,27 @@ fn a_long_ship_is_one_track_at_its_centre() {
     }
 }
 
+/// All radars face the southern end of ship 0, which is long in only one of the two worlds.
+#[test]
+fn the_accuracy_of_a_ship_that_is_seen_from_one_side_allows_for_the_long_hulls_of_its_sector() {
+    for (seed, has_long_hulls) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut targets = vec![Target::new([0.0, 12e3], [0.0, 8.0])];
+        let ring = create_ring(40, 3000.0).into_iter();
+        targets.extend(ring.map(|ship| Target::new(ship.position_m, [0.0, 8.0])));
+        let mut sector = Sector::new(seed, 6, targets);
+        for radar in sector.radars.iter_mut().filter(|_| has_long_hulls) {
+            radar.filter = filter_tracks(|_, track, [_, y]| {
+                *y -= if track.number % 8 == 0 { 90.0 * y.signum() } else { 0.0 };
+            });
+        }
+        let picture = sector.run_cycles(30);
+        let track = picture.tracks.iter().find(|t| sector.list_targets(t).contains(&0)).unwrap();
+        let (error_m, accuracy_m) = (sector.compute_error_m(track), f64::from(track.accuracy_m));
+        assert!(error_m < 3.0 * accuracy_m, "seed {seed}: error {error_m} m of {accuracy_m} m");
+        assert!(has_long_hulls || accuracy_m < 25.0, "seed {seed}: accuracy {accuracy_m} m");
+    }
+}
+
 #[test]
 fn understated_sigmas_are_learned_within_ten_cycles() {
     let mut sector = Sector::new(1, 4, create_ring(100, 9000.0));

@@ -18,6 +18,10 @@ use crate::estimate::{CovarianceExt, Measurement, dot, split_vector, subtract};
 pub const LONG_HULL_SHARE: f64 = 0.05;
 const LONG_HULL_DISTANCE_M: f64 = 112.0;
 
+/// At most this share of the tracks may be farther from their targets than so many `accuracy_m`.
+const MAX_OUTLIER_SHARE: f64 = 0.01;
+const OUTLIER_SIGMA_COUNT: f64 = 3.0;
+
 const CLASS_COUNT: usize = 4;
 /// The displacement of the plot of each class, seen bow on. It is about a third of the length.
 const DISPLACEMENTS_M: [f64; CLASS_COUNT] = [0.0, 20.0, 55.0, 110.0];
@@ -142,8 +146,9 @@ pub fn centre_members(members: &mut [Measurement], ship: &Estimate, shares: &Hul
     let prior = compute_unit_prior(ship);
     let fits = DISPLACEMENTS_M.map(|metres| fit_class(&information, gradient, &prior, metres));
     let best = fits.iter().fold(0.0, |best, fit| fit.log_likelihood.max(best));
+    let directions = jacobians.iter().map(|jacobian| jacobian.column(0).into());
     let end_likelihood =
-        END_ECHO_SHARE * compute_same_end_probability(&jacobians) * libm::exp(-best);
+        END_ECHO_SHARE * compute_same_end_probability(directions) * libm::exp(-best);
     let fit_likelihoods =
         fits.each_ref().map(|fit| (1.0 - END_ECHO_SHARE) * libm::exp(fit.log_likelihood - best));
     let mut likelihoods = fit_likelihoods.map(|likelihood| likelihood + end_likelihood);
@@ -167,11 +172,25 @@ pub fn centre_members(members: &mut [Measurement], ship: &Estimate, shares: &Hul
     Hull { likelihoods, variance: variance + end_variance + 2.0 * shape_variance }
 }
 
-/// Approximates the probability that the radars all face one end of a ship with a random keel.
-fn compute_same_end_probability(jacobians: &[Matrix2x3<f64>]) -> f64 {
-    let direction_sum: Vector2<f64> =
-        jacobians.iter().map(|jacobian| jacobian.column(0).into_owned()).sum();
-    (direction_sum.norm_squared() / (jacobians.len() as f64).powi(2)).powi(2)
+/// Approximates the probability that radars in `directions` all face one end of a ship with a random keel.
+fn compute_same_end_probability(directions: impl Iterator<Item = [f64; 2]>) -> f64 {
+    let add_direction = |(sum, count), direction| (sum + Vector2::from(direction), count + 1.0);
+    let (sum, count) = directions.fold((Vector2::<f64>::zeros(), 0.0_f64), add_direction);
+    (sum.norm_squared() / count.max(1.0).powi(2)).powi(2)
+}
+
+/// Returns the least variance that the accuracy of a ship at `position_m` must state, if a share of
+/// `long_hull_share` of the ships is long. Radars at `radars_m` that face one end cannot tell such a
+/// ship, and its error is too rare to show in a mean square.
+pub fn compute_min_stated_variance(
+    position_m: [f64; 2],
+    radars_m: impl Iterator<Item = [f64; 2]>,
+    long_hull_share: f64,
+) -> f64 {
+    let directions = radars_m.map(|radar_m| split_vector(subtract(radar_m, position_m)).1);
+    let probability = long_hull_share * compute_same_end_probability(directions);
+    let distance_m = DISPLACEMENTS_M[CLASS_COUNT - 1] * (1.0 + CLASS_VARIANCE.sqrt());
+    (distance_m / OUTLIER_SIGMA_COUNT).powi(2) * (probability / MAX_OUTLIER_SHARE).min(1.0)
 }
 
 /// Clamps the eigenvalues of the matrix, so that no hull explains two ships that drift apart.

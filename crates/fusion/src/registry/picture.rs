@@ -285,6 +285,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         variance += compute_manoeuvre_probability(seconds)
             * compute_manoeuvre_error(estimate.velocity_mps, seconds).position_covariance.trace();
     }
+    variance = variance.max(track.min_variance_m2.into());
     let altitude_m = find_altitude_m(store, track);
     let sources = list_sources(store, track);
     Some(Track {

@@ -25,6 +25,7 @@ use crate::{
     estimate::{add_scaled, split_vector},
     model::{
         domain::{get_domain_index, get_model_domain},
+        hull::{LONG_HULL_SHARE, compute_min_stated_variance},
         score::MAX_MANOEUVRE_GAP_S,
     },
     scene::{ClutterModel, NewcomerModel, ShareModel},
@@ -94,6 +95,8 @@ struct Findings {
     proposed_suspects: Vec<Handle>,
     young_tracks: Vec<Handle>,
     stale_tracks: Vec<Handle>,
+    /// The new `TrackState::min_variance_m2` of each track for which it has changed.
+    min_variances_m2: Vec<(Handle, f32)>,
     /// The sources of the current tracks that have several.
     shared_source_count: usize,
 }
@@ -158,6 +161,9 @@ impl Survey {
             for &(age_cycles, domain) in &findings.targets {
                 self.clutter[get_domain_index(domain)].count_target(age_cycles);
             }
+            for &(handle, variance_m2) in &findings.min_variances_m2 {
+                store.tracks[handle].min_variance_m2 = variance_m2;
+            }
             self.hinted_tracks.append(&mut findings.hinted_tracks);
             self.recent_tracks.append(&mut findings.recent_tracks);
             self.suspects.append(&mut findings.suspects);
@@ -216,6 +222,10 @@ impl Survey {
             if track.sources.len() > 1 {
                 findings.shared_source_count += track.sources.len();
             }
+            let variance_m2 = self.compute_min_variance_m2(store, track, &measurement.estimate);
+            if variance_m2 != track.min_variance_m2 {
+                findings.min_variances_m2.push((handle, variance_m2));
+            }
             let verdict = findings.counts.count_track(
                 &store.radars,
                 &self.coverage,
@@ -240,6 +250,21 @@ impl Survey {
             }
         }
         findings
+    }
+
+    fn compute_min_variance_m2(
+        &self,
+        store: &Store,
+        track: &TrackState,
+        estimate: &Estimate,
+    ) -> f32 {
+        // Ships that cannot show their length leave the share near its prior.
+        let share = self.shares.compute_observed_hull_share();
+        if share <= LONG_HULL_SHARE || get_model_domain(estimate) != Domain::Surface {
+            return 0.0;
+        }
+        let radars_m = track.sources.iter().filter_map(|s| store.radars.get(&s.radar)?.position_m);
+        compute_min_stated_variance(estimate.position_m, radars_m, share) as f32
     }
 
     /// Returns the stale tracks whose data has resumed since `examine_tracks`. Other radars may have

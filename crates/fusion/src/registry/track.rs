@@ -175,6 +175,8 @@ pub struct TrackState {
     pub vacancies: SmallVec<[Vacancy; 1]>,
     pub hints: Hints,
     pub mixing_error: MixingError,
+    /// The least variance that its accuracy states, since it may be a long ship.
+    pub min_variance_m2: f32,
     /// It has ended, and a new track that may be its target has failed to prove that.
     pub is_superseded: bool,
     /// The evidence that its confirmed sources belong to other tracks.
