@@ -291,3 +291,15 @@ On top of 9c8777f, these fixes and [that of overdue tracks](bugs/lost-request-en
 
 The feeder's replay moved no ID on seeds 1 to 4. Seeds 2 to 4 have 1.35% to 2.0% of the tracks beyond 3 `accuracy_m`, against a limit of 1%. Most are
 long moored ships that every radar plots 60 to 130 m towards one side.
+
+## Causes at 35e80780
+
+15 of about 290 seeds from 7100000 failed. None moved an ID beyond the allowance of ambiguous cases, and none of these is fixed.
+
+| class | seeds |
+|---|---|
+| Half of the radars are away for 35 to 120 s: over 2% of hints, or too many ambiguous doubles and changed IDs | 6 |
+| `balance`, for one cycle or a few, each in another situation | 5 |
+| An incomplete partial picture, a restart just before a picture, a late end, a velocity error | 1 each |
+
+The first class needs a change of the promise. It requires a hint for 80% of the targets that cannot be recognized, and allows hints on 2% of the tracks, however many those targets are.

@@ -169,3 +169,77 @@ tentative, its bias, and the last states of the tracks that it has just lost. A 
 partition root starts from those. It lacks the histories and the detection rates, which form again within about
 15 cycles, and the errors of fresh tracks until their next report. A picture that a radar has fetched
 has no root state, so any end of a track number ends the source that it lists.
+
+## No ID beside a rival without a match
+
+The rule above gave a held track its best match despite any rival. A match now needs 1.5 nats if a plausible rival (over −1.5) has no match of its own,
+and is otherwise a new ID with `possibly`. 80 seeds of `crowd_beside_partition` from 1000:
+
+| rule | seeds that hold | violations / ambiguous cases | wrong resumptions of about 2,800 |
+|---|---|---|---|
+| the best match | 59 | 0 / 53 | 60 |
+| 1.5 nats for every match | 54 | 152 / 178 | 38 |
+| **1.5 nats beside a rival without a match**, in a first version that tested only the stale rivals | 59 | 0 / 53 | 60 |
+
+**Wrong guess:** that this would remove many wrong IDs. Nearly every weak match in a lane is a permutation: one radar has found both ships. Of the 73 merges under 1.5 nats,
+20 were wrong. The two worlds of a permutation give the same reports, and the errors stay correlated for longer than the 3 pictures that a double may last. A picture then has three choices:
+
+| choice | consequence |
+|---|---|
+| new IDs beside the stale tracks | four tracks for two ships, which the promise never excuses while one radar holds both |
+| new IDs, and the stale tracks end | an untrue end, no link to the old IDs and their marks, and 53 right IDs lost to avoid 20 wrong ones (not built) |
+| the likelier permutation, and each names the other | the right number of tracks, and a stated doubt |
+
+So the last stays, for permutations only. Keeping the stale prediction to revise a merge was not built: each revision is a further change of two IDs, and the labels make it anyway on healing.
+
+## Causes in `tour` and `rejoin`
+
+At 35e80780, `tour` held on 27 of 32 seeds from 71000, and `rejoin` on 26 of 32 from 72000. Each change was first tested on the seed that showed its cause.
+
+| seed | cause | change |
+|---|---|---|
+| 71006, a moved ID | Two sources were confirmed on each other's boats by 7 and 9 nats, and the leader failed before their retest. A head takes 90 m for a hull | The root state lists the tracks with a pending retest |
+| 71011, 71025 | A source was tentatively on a neighbour when the partition formed. Its data replaced the prediction, so no test was left | A partition treats such a source of under 10 cycles as new |
+| 71011 | Two new tracks of one ship merged, and the evidence for its stale track began again | The survivor keeps the longer evidence |
+| 71002 | After healing, self-reported tracks omitted the sources of a radar that was shown as watching | They count as unlisted |
+| 72022, 72023 | A source that was never published stayed a candidate for minutes, and joined a ship after its radar had reused the number | It is none after 10 cycles |
+| 73006, a moved ID | Radars that did not yet cover a ship counted as missing it, so the ship 320 m behind merged with it at 0.6 nats | The cost of the range applies to several sources too. This seed was not rerun, since other changes had altered its timing |
+| 71029 | A radar left a lane as another reached it, and its tracks were 80 m off | Open |
+| 72015, 74002, 74016 | Published clutter merged with a ship, in the traced case at about 1 nat | Open |
+| 72012, 72020, 74004, 74008, 74012 | In the traced one, two groups parted at 119 s and their root was heard until 122 s. The first picture of the new root, at 125 s, lacked most radars and said so | Open |
+
+The first two changes and the rule on rivals took a copy of the lane of `tour` from 33 to 35 of 40 seeds, and from 78 to 48 ambiguous cases.
+
+**Wrong guess** for 73006: that a resumption had hidden the overlap of one radar's two sources. Counting it changed nothing, and was taken out.
+
+## Newcomers after a long gap
+
+The score assumes that the lost radars had seen the neighbours of their tracks. That holds where they covered the whole area, and not where they passed through it.
+Wrong / all merges after over 60 s, from the true targets, by their total log odds:
+
+| scenario | under 3 | 3 to 4 | 4 to 5 | more |
+|---|---|---|---|---|
+| `stale_ships`, 24 seeds | 0/73 | 2/135 | 1/192 | 0/1,914 |
+| `rejoin`, 28 seeds from 73000 | 10/46 | 0/45 | 0/67 | 0/469 |
+| `rejoin`, 24 from 74000 | 4/29 | 1/41 | 2/63 | 0/422 |
+| the same, with the learned share | 2/37 | 3/61 | 0/72 | 0/349 |
+
+The root now learns the share of newcomers among the new tracks in the reach of such tracks. It only ever lowers a score: by about 1 nat in `rejoin`, while the merges of `stale_ships` stay as they were.
+The gain is small, 5 wrong merges for 7, and at least one more seed has a hinted double. A higher limit for all would cost `stale_ships` right merges for nothing.
+For gaps of 22 to 60 s the count called 13 to 18 merges of about 120 wrong, many with nearly perfect fits. That is probably an error of the count, by reused track numbers, and was not traced.
+
+## The accuracy of a ship that is seen from one side
+
+A 400 m ship whose radars all face one end is plotted 100 m off, and no plot shows it. The mean square over all such ships gave 28 m, so each long one was an outlier.
+Share of the tracks beyond 3 `accuracy_m` in the feeder's replay, against a limit of 1%:
+
+| change | seed 2 | 3 | 4 | 5 |
+|---|---|---|---|---|
+| none | 1.44% | 2.09% | 1.22% | 0.88% |
+| The probability of one end follows from the known course | 1.43% | 1.92% | 1.14% | |
+| &nbsp; and the covariance covers the 99th percentile | 0.94% | 1.35% | 1.01% | |
+| Only `accuracy_m` covers it, at the root, from a learned share of long hulls of 1% | 0.38% | 0.69% | 0.58% | 0.29% |
+| **The same, from a share of 5%** | 0.38% | 1.04% | 0.58% | |
+
+A wider covariance would also loosen the association, although every radar on that side sees the same end. From a share of 1%, a small sector without any long ship had an accuracy of 44 m,
+because the estimate leaves its prior of 5% slowly. So the share must exceed that prior. Seeds 1, 6 and 7 then have 0.75%, 0.52% and 0.55%. Many remaining outliers are aircraft in a steady turn, which all trackers trail alike.
