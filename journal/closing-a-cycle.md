@@ -52,3 +52,25 @@ usual arrival time plus 30 ms. Tracks that miss a picture are in the next one.
 
 The budget grows by 0.4% of the tracks in each cycle, up to 40%, and each picture spends the share that it lacks.
 So one fault does not delay the other regions, and a network that is always slow is waited for.
+
+## Tracks that never arrive
+
+On real processes `reference` had a median close near 97 ms, and one or two cycles of each run closed at 156 to 213 ms, although the
+last head's first report had arrived by 112. Those cycles alone set the p99.
+
+**Wrong guess:** the disk. With the run directory on tmpfs the p99 was 237, 228 and 218 ms, and on the disk 176, 183 and 178.
+
+A trace of the awaited labels in the simulator showed the cause. A head's first report held only the audit row of a redundant source.
+The head counted that label as sent, and left out its responsible sources, which came 5 ms later. But the root takes no data from a
+redundant source alone. So the track stayed stale, and the picture waited for it until the deadline. A row now states that it is
+redundant, and does not count as sent unless it is fused.
+
+| `up reference --duration-s 45`, seeds 41011 to 41013 | p99, ms | tracks missing at the close, mean of a cycle |
+|---|---|---|
+| before | 246 | 0.8 |
+| the row states it | 143 | 0.0 |
+| that, and up to 5 missing in 10,000 close at 1.15 times the usual time (not kept) | 175 | 0.1 |
+
+Each is one run of three: in the others the virtual machine waited 45 to 890 s for its host, and the p99 was 160 to 6,372 ms.
+[figures.md](../docs/figures.md) has the alternating runs of the final code. The slowest cycles now wait for a whole frame of a head, so
+closing without up to 40 tracks would gain under 5 ms in them. A single track is still missing now and then in cycles 7 to 10; that is not traced.
