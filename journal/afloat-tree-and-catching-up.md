@@ -100,7 +100,7 @@ Radars of the whole picture take 58 to 70 MB, heads 40 to 71, and radars that we
 
 A client starts on a radar that was cut off 3 cycles earlier. The radar now got two global pictures in a row, and the second hid the partial picture of its cycle.
 So during a client's first 2 s, each global picture needs a sink that is confirmed in its cycle. Of the seeds 21829 to 21840 of `late_global_picture`, 1 failed on 720449a9, 5 before
-this rule and 3 with it. Those three are not traced.
+this rule and 3 with it. [Those three had another cause](afloat-faults.md#a-global-sink-that-is-already-lost).
 
 ## The rules of the tree
 
@@ -120,3 +120,24 @@ A new partition root holds its pictures back for up to 3 cycles, while their sou
 
 A node that elects a partition root serves no global picture that it still overhears. After a gap or for a new client, it serves one only if it was joined
 to the roots both ways in that cycle.
+
+## Pictures competed with late tracks
+
+In a cold start, and always at 2 Mbit/s, the root closes at 900 ms, but the pause ended at 650. It now lasts until a global picture is out, where the channel is that busy.
+
+| `afloat`, 19 s, seeds 9001 to 9004 | before | after |
+|---|---|---|
+| gaps | 46, 5, 4, 22 | 8, 14, 0, 8 |
+| the end of the first listed gap, s | 13.5, 13.2, 13.5, 13.6 | 14.7, 16.6, none, 13.5 |
+| p99 ashore, ms | 304, 281, 281, 297 | 246, 302, 259, 250 |
+
+Three further variants lost, each in one run. The commit "Try three variants of catching up" has them.
+
+| variant | result |
+|---|---|
+| One delta to the newest cycle, instead of up to three single ones | Seed 9001: half of the whole-picture clients have tracks 3 s sooner, and the last is in step 0.1 s later. 47 gaps against 46 |
+| No minimum share while the root states a backlog, or arrivals after 800 ms | At 10 Mbit/s it states neither. At 2 Mbit/s pictures still take 1.0 MB, from the spare share |
+| A view whose delta cannot arrive within 2.8 s asks for nothing (with the longer pause) | 2 Mbit/s: 0.92 MB against 1.05, and still no crew has a picture |
+
+At 2 Mbit/s the tracks alone take over 100% of the busiest channel, and completed fetches are 11 to 16 s old. Without crews, the same seed has the same p99 ashore of 1.9 s,
+and unlisted sources until cycle 25 against 27.
