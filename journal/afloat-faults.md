@@ -18,6 +18,7 @@ A node now states the failed gateway in its requests, and all who get that choos
 | or if three polls bring nothing, since an orphan can overhear a directory (4 seeds) | 4, 4.13 s |
 
 An overheard directory also no longer counts as an answer of the parent. With collisions each poll takes over 100 ms, so some waits remain.
+On 8 fresh seeds of `csma`, 2 have a gap, against all 8 on 35e80780.
 
 ## The first pictures of a large partition
 
