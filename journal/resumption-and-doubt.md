@@ -210,6 +210,9 @@ At 35e80780, `tour` held on 27 of 32 seeds from 71000, and `rejoin` on 26 of 32 
 
 The first two changes and the rule on rivals took a copy of the lane of `tour` from 33 to 35 of 40 seeds, and from 78 to 48 ambiguous cases.
 
+**Fresh seeds show no gain.** Against 35e80780, with all changes below and those to other parts in between, both builds fail 2 of 36 seeds of `tour` from 75000, and 10 of 160 random seeds from 7600000.
+Each cause has only a few seeds in a hundred. `rejoin` held on 24 of 28 and on 18 of 24 seeds with parts of the changes. One of those seeds of `tour` has a `confirmed_early` in both builds, which is not traced.
+
 **Wrong guess** for 73006: that a resumption had hidden the overlap of one radar's two sources. Counting it changed nothing, and was taken out.
 
 ## Newcomers after a long gap
