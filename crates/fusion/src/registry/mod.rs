@@ -75,8 +75,8 @@ pub use self::{
     radar_updates::MIN_PARALLEL_REQUEST_COUNT,
     rows::{has_new_sources, is_bulk},
     saved_state::find_birth_cycle,
+    store::WorkLimits,
     tracks::Progress,
-    workload::WorkLimits,
 };
 use self::{
     early::EarlyPasses,

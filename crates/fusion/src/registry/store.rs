@@ -10,7 +10,6 @@ use super::{
     radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
-    workload::WorkLimits,
 };
 use crate::association::{element::Vacancy, group::MAX_BREAK_CYCLES, history::History};
 
@@ -35,6 +34,21 @@ pub struct WorkCounts {
     pub assessed_count: usize,
     /// The tracks that a picture has listed without data of its cycle.
     pub stale_count: usize,
+}
+
+/// What a root merge has time for, by the durations of its jobs.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkLimits {
+    /// Of `MERGE_SOURCE_COUNT`. It also scales the comparisons of tracks that are rarely duplicates.
+    pub share: f64,
+    /// The tentative sources that it requests in a cycle.
+    pub max_test_count: usize,
+}
+
+impl Default for WorkLimits {
+    fn default() -> Self {
+        Self { share: 1.0, max_test_count: usize::MAX }
+    }
 }
 
 #[derive(Debug)]

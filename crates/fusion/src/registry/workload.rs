@@ -1,6 +1,9 @@
 //! The sizes that the computing time of the root merge depends on.
 
-use super::{Registry, store::WorkCounts};
+use super::{
+    Registry,
+    store::{WorkCounts, WorkLimits},
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
@@ -8,21 +11,6 @@ pub struct Workload {
     /// The tracks that are in no picture yet.
     pub unpublished_count: usize,
     pub tentative_count: usize,
-}
-
-/// What a root merge has time for, by the durations of its jobs.
-#[derive(Clone, Copy, Debug)]
-pub struct WorkLimits {
-    /// Of `MERGE_SOURCE_COUNT`. It also scales the comparisons of tracks that are rarely duplicates.
-    pub share: f64,
-    /// The tentative sources that it requests in a cycle.
-    pub max_test_count: usize,
-}
-
-impl Default for WorkLimits {
-    fn default() -> Self {
-        Self { share: 1.0, max_test_count: usize::MAX }
-    }
 }
 
 impl Registry {
