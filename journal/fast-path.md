@@ -90,6 +90,14 @@ new sources, 53 tentative ones, 28 targets at two heads, and 6 supplements. A la
 The differences are within the noise of a changed timing. 90% was chosen because seed 12 meets the limit with it, and is no demonstrated gain.
 That seed has been within 0.01 of the limit on every build, so another change of timing can cross it again.
 
+| `clumped`, 20 cycles, fresh seeds 8001 to 8024 | root input: mean, standard deviation | seeds over 1.15 | mean p50 / p99, ms | accuracy ratio |
+|---|---|---|---|---|
+| 88% | 1.117, 0.020 | 2 | 44.3 / 57.2 | 0.313 |
+| 90% | 1.118, 0.022 | 2 | 44.9 / 59.7 | 0.298 |
+
+So the share does not affect the root input, and the reason for 90% was wrong. The layout of a seed decides it, and 1 seed in 12 exceeds the limit with either share.
+90% lowers the error by 5%, on 23 of the 24 seeds, for 0.5 ± 0.4 ms of the p50. It stays for that.
+
 ## One introducer needs a shared channel
 
 A radar also reached the overloaded level on separate channels, where only the nearest radar then introduced a target. `radio_roots` lacked sources
