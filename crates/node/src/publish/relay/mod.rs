@@ -78,7 +78,7 @@ pub struct Relay {
     offered: BTreeSet<ObjectName>,
     demands: BTreeMap<ObjectName, Demand>,
     status_schedule: StatusSchedule,
-    airtime: Airtime,
+    pub airtime: Airtime,
     pub frame_limit: FrameLimit,
     tree: Tree,
     broadcast_number: u8,
