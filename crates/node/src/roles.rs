@@ -201,7 +201,6 @@ impl Roles {
         if let Some(radar) = &mut self.radar {
             radar.handle_cycle(context);
             self.head.set_limits(&radar.rate_control);
-            self.pictures.set_track_backlog(radar.rate_control.xp_backlog());
         }
         let level = self.radar.as_ref().map(|radar| radar.rate_control.get_level());
         let merge_node = self.sink.find_merge_node(context);

@@ -39,11 +39,6 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The clients of a sink get its picture before it is encoded for the radio.
 const SUPPLY_DELAY: Duration = Duration::from_millis(1);
 
-pub fn xp(n: u32) -> bool {
-    static X: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    X.get_or_init(|| std::env::var("XP").unwrap_or_default())
-        .contains(char::from_digit(n, 10).unwrap())
-}
 pub struct Pictures {
     source: Source,
     /// When `source` next supplies `relay`.
@@ -142,11 +137,6 @@ impl Pictures {
         let others = self.subscriber.iterate_pictures().chain(self.source.get_newest_picture());
         let others = others.filter(|picture| picture.cycle <= cycle).cloned();
         others.chain(saved).max_by_key(|picture| (picture.cycle, picture.tracks.len()))
-    }
-
-    /// Call it once a cycle, with whether new tracks will fill the channel for many more cycles.
-    pub fn set_track_backlog(&mut self, is_long: bool) {
-        self.relay.airtime.has_track_backlog = is_long;
     }
 
     pub fn record_track_list(&mut self, now: Instant, list: &TrackList) {

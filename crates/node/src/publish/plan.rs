@@ -93,14 +93,6 @@ impl Planner<'_> {
         let end = if self.is_near { round_cycles.next() } else { round_cycles.next_back() };
         let skipped_cycles = later_cycles.iter().take_while(|&it| Some(it) <= end);
         let has_steps = skipped_cycles.map(|&it| ObjectName::from_step(it, part)).all(is_cached);
-        let is_long = super::xp(3)
-            && !self.is_near
-            && end.is_none()
-            && later_cycles.len() > 1
-            && !later_cycles.iter().all(|&it| is_cached(ObjectName::from_step(it, part)));
-        if is_long {
-            return Some(create_jump(&cycle));
-        }
         cached.or(end.filter(|_| !has_steps).map(create_jump)).or(Some(step))
     }
 

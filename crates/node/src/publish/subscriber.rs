@@ -113,7 +113,6 @@ impl Subscriber {
             self.renewal_time = now + RENEWAL_PERIOD;
             self.views.retain(|view| now < view.expiry);
             self.views.iter_mut().for_each(|view| view.update_urgency(context.mesh.get_position()));
-            self.views.iter_mut().for_each(|view| view.update_suspension(context, relay));
         }
         if !(std::mem::take(&mut relay.has_new_objects) || is_renewal_due) {
             return publications;

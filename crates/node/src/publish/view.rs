@@ -13,7 +13,6 @@ use super::{
     relay::Relay,
     store::Store,
 };
-use crate::context::Context;
 
 /// An area is near if it has at most this many tiles, and lies this close to the radar.
 const MAX_NEAR_TILE_COUNT: usize = 25;
@@ -62,8 +61,6 @@ pub struct View {
     /// The last picture that was complete, of any scope.
     pub last: Option<Arc<Picture>>,
     pace: Pace,
-    /// No picture of the area could arrive in time, so the view takes no airtime.
-    is_suspended: bool,
     /// See [`Planner`].
     first_kept_cycle: Option<Cycle>,
     range: Option<TileRange>,
@@ -79,7 +76,6 @@ impl View {
             fetch: None,
             last: None,
             pace: Pace::Pushed,
-            is_suspended: false,
             first_kept_cycle: None,
             range,
         }
@@ -105,19 +101,6 @@ impl View {
         self.urgency = if is_small && is_close { Urgency::Near } else { Urgency::Distant };
     }
 
-    /// Suspends the view while the airtime for pictures is too little for a delta to arrive in time.
-    pub fn update_suspension(&mut self, context: &Context, relay: &Relay) {
-        let Some(directory) = relay.directories.values().last() else { return };
-        let rate_bit_s =
-            relay.airtime.get_allowed_share(context).max(0.2) * context.mesh.get_radio_rate_bit_s();
-        let duration_s =
-            4.0 * directory.estimate_delta_bits(self.list_tiles(directory)) / rate_bit_s;
-        self.is_suspended = super::xp(2) && duration_s > super::MAX_PICTURE_DELAY.as_secs_f64();
-        if self.is_suspended {
-            self.reset_transfer();
-        }
-    }
-
     fn list_tiles(&self, directory: &Directory) -> Vec<TileId> {
         let is_inside =
             |&tile: &TileId| self.range.as_ref().is_none_or(|it| it.contains_tile(tile));
@@ -125,9 +108,6 @@ impl View {
     }
 
     pub fn extend_subscription(&self, subscription: &mut Subscription, relay: &Relay) {
-        if self.is_suspended {
-            return;
-        }
         let is_pushed = self.pace == Pace::Pushed;
         subscription.has_summary |= is_pushed;
         let tiles = match self.urgency {
@@ -170,7 +150,7 @@ impl View {
         (relay, rate_bit_s): (&Relay, f64),
         store: &Store,
     ) -> Option<&Fetch> {
-        let directory = self.select_directory(relay).filter(|_| !self.is_suspended)?;
+        let directory = self.select_directory(relay)?;
         let tiles = self.list_tiles(directory);
         let last_cycle = self.get_last_cycle(relay.scope);
         let planner = Planner {

@@ -168,15 +168,6 @@ impl RateControl {
         arrival_time.unwrap_or(Duration::MAX).min(MAX_DEFERRAL_TIME)
     }
 
-    pub fn xp_backlog(&self) -> bool {
-        let n = self.sink_load.map_or(0, |l| l.backlog_cycles.saturating_sub(l.merge_cycles));
-        let a = self.sink_load.and_then(|l| l.arrival_time);
-        tracing::debug!(target: "trackmesh_node::publish", n, level = self.get_level().0, ?a, "backlog");
-        (crate::publish::xp(1) && n >= 5)
-            || (crate::publish::xp(7) && a >= Some(Duration::from_millis(550)))
-            || (crate::publish::xp(5) && a >= Some(Duration::from_millis(800)))
-    }
-
     pub fn knows_sink_load(&self) -> bool {
         self.sink_load.is_some()
     }

@@ -25,7 +25,6 @@ const SPARE_FACTOR: f64 = 2.0;
 #[derive(Default)]
 pub struct Airtime {
     is_global: bool,
-    pub has_track_backlog: bool,
     /// The newest cycle of which a picture is known to be out.
     announced_cycle: Cycle,
     /// The times in their cycles at which the last pictures were out.
@@ -99,13 +98,7 @@ impl Airtime {
     /// divide the spare airtime by max-min fairness.
     pub fn has_budget(&self, context: &Context) -> bool {
         let heard_share: f64 = self.heard_shares.values().map(|it| it.min(self.used_share)).sum();
-        self.used_share + heard_share < self.get_allowed_share(context)
-    }
-
-    /// Returns the share of the channel for the relays within reach of each other.
-    pub fn get_allowed_share(&self, context: &Context) -> f64 {
-        let min_share = if self.has_track_backlog { 0.02 } else { MIN_SHARE };
-        min_share + SPARE_FACTOR * context.mesh.get_spare_share()
+        self.used_share + heard_share < MIN_SHARE + SPARE_FACTOR * context.mesh.get_spare_share()
     }
 
     /// Returns the airtime of the pictures that this node has sent and heard in this cycle.

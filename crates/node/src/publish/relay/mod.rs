@@ -78,7 +78,7 @@ pub struct Relay {
     offered: BTreeSet<ObjectName>,
     demands: BTreeMap<ObjectName, Demand>,
     status_schedule: StatusSchedule,
-    pub airtime: Airtime,
+    airtime: Airtime,
     pub frame_limit: FrameLimit,
     tree: Tree,
     broadcast_number: u8,
