@@ -61,7 +61,25 @@ busy host, and `reference` and `scale` three times each on 32 cores, at 6762a70e
 | 100,000 | 1.2–1.3 | 1.3–2.0 | 0.1–0.8 | 1.3–2.0 | 2.9 and 6.8, without a GPU |
 
 Three of the six rounds at 100,000 tracks failed, in the two runs whose processors waited 255 and 388 s for their host: one request got 504, and
-two splits were saved and were not active 10 s later. Whether those had lapsed or were late was not traced.
+two splits were saved and were not active 10 s later.
+
+That was reproduced by stopping 40% of the processes for up to 2.5 s at a time, while splits were requested. Those two rounds logged too little
+to tell their own cause, so each lapse is now logged, and the benchmark prints the last state.
+
+| tracks | saved | active at the next reading | of those after over 10 s | without effect | refused: 409, 503 |
+|---|---|---|---|---|---|
+| 2,000 | 362 | 362 | 0 | 0 | 7, 31 |
+| 100,000 | 176 | 175 | 7 | 1 | 15, 9 |
+
+No correction stayed pending after a newer picture, so a late one had waited until such a picture could be read. The one without effect split a track of two sources, which the
+registry found changed when it came to apply it. On 4 cores `reference` gave almost no pictures, and 16 of 20 requests got 504. **Wrong guess:** that a
+worker which is a picture ahead overwrites a saved record. The records reach it before its next job.
+
+## The undo of an answer to a hint
+
+The associator scores only young or hinted tracks, so a hint that an answer had removed never returned. The undo now restores the hint, and the
+associator keeps or drops it. Two further causes showed only with a failover: the undo of a rejection removed its record at once, so that a
+successor never saw it, and the start of a track was saved only while it had a hint.
 
 ## What a drop can still hide
 

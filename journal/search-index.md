@@ -26,7 +26,7 @@ Replicas cut their segments differently, so their first and last cycles of a vis
 tolerance. Their lists are equal.
 
 The header of a file lists the cycles of its segment. After a start those give the timeline, before the check
-has read the segments. The check itself is unchanged, and `status` raises its alarm until it ends.
+has read the segments. The check itself is unchanged. `status` raises no alarm for it once the files are listed and no gap is known.
 
 The reader kept one replay position, which concurrent exports took from each other. It now keeps up to 32.
 Eight exports at once cost 1.1 times as much as in turn, and cost 7.2 times before.
@@ -57,4 +57,37 @@ The generated archive has 3.3 bytes a track and cycle, since its sources never c
 A root process on the 30 days answered `/v1/timeline` 1.2, 1.6 and 1.4 s after its start, and a search for an MMSI
 over all of it after 2.0, 2.7 and 2.2 s.
 
-Not measured: the effect of searches on the live track age.
+## Columns and split legs
+
+| change | index of the 24 hours | the lane with aircraft, library calls on a busy host |
+|---|---|---|
+| postcard records | 576 MB: 10.1% | 2.2 and 1.8 s, after one starved run |
+| Rice-coded columns, and legs split at their worst point while the error exceeds 250 m | 513 MB: 9.0% | 1.2, 1.3, 1.2 s |
+
+The two changes were not measured apart. A further leg of a track now also omits its addresses, which can only shrink the file, and was not measured.
+
+A release root with the index of 9.0% served the 24 hours from tmpfs, on 32 cores with a load of 300 to 370. Times are in seconds.
+
+| query | `trackmesh find` | `GET /v1/visits` | processor time of the root |
+|---|---|---|---|
+| vessels within 2 km at sea, 2 hours | 1.67, 1.53, 0.51 | 0.32, 0.41, 0.37 | 0.8 |
+| vessels within 1 km in the lane | 1.69, 1.24, 2.09 | 1.54, 1.65, 1.34 | 2.8 |
+| the same with aircraft | 1.73, 1.72, 1.67 | 1.76, 1.88, 1.48 | 3.5 |
+| all tracks within 50 km | 1.83, 1.92, 2.05 | 1.67, 1.39, 1.57 | 2.5 |
+| one MMSI, 24 hours | 0.29, 0.24, 0.25 | 0.20, 0.19, 0.25 | 0.2 |
+
+An earlier series, beside a network of 100,000 tracks that was being stopped and resumed, took 0.6 to 26 s: a search has the lowest priority, and so no bound on a
+saturated host. There is no series on a quiet one.
+
+## The live track age
+
+`tools/time_under_searches.sh BINARY 2 60` against a `LOOP_COUNT` of 0, alternately, on 32 quiet cores at 97e1407f. Six loops made 55 searches a second,
+each of which decodes the open segment, and doubled the processor time of the host, their own processes included.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| without searches | 126, 125, 123 | 220, 206, 189 |
+| with searches | 149, 143, 144 | 235, 224, 226 |
+
+The median p99 rises by 9.7%, which is less than the spread of the runs without searches, and the p50 by 15%. The merging of matches has since moved to the
+threads of low priority too.
