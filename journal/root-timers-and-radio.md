@@ -132,3 +132,52 @@ saving stopped for good. The rule existed so that leaders would not step down in
 The flag is the one that states jamming on a radio, so no message grew. If every link was degraded, all are suspect, and nothing shows that
 the others have recovered. So a leader that has delivered nothing for 2 minutes steps down in any case. A first version counted from the
 oldest undelivered entry, and deposed a leader that was slow but made progress.
+
+On real processes, with 4,000 tracks and a policer of 16 kB/s, one run each: after the second election nothing was saved for the remaining
+19 s of the run, and with the fix the longest gap, which spans both faults, was 3.5 s. With all three roots policed, `status` stated both rates.
+
+## The cold start on slow radios
+
+`radio_roots` failed 19 of its 72 seeds against a budget of 11, and was taken for a recent regression. It is none: 720449a9 fails 28 of them,
+and the same code on two sets of fresh seeds 14 of 64 and 27 of 120. The cause is capacity. From cycle 3, when the heads exist, to cycle 11, the
+leader's radio of 1 Mbit/s is busy for 6.6 of 8 s (seed 3):
+
+| use | s |
+|---|---|
+| two copies of each entry of 14 to 29 kB, with retries | 1.7 |
+| reports and requests | 2.0 |
+| frame headers, acknowledgements and hellos | 1.7 |
+| replies | 0.5 |
+| heartbeats and statuses | 0.5 |
+| other | 0.2 |
+
+So even without an idle moment the start would end in cycle 9.6, and the warm-up ends in cycle 10. Seeds that pass, at 15 cycles:
+
+| change | of 64 | with `picture_gap` | of 120 others | with `picture_gap` |
+|---|---|---|---|---|
+| none | 50 | 7 | 93 | 9 |
+| followers hold reports after 0.2 s, not 0.7 | 34 | 2 | | |
+| after 1.4 s | 51 | 9 | | |
+| requests wait 1.1 s for a late picture, not 0.45 | 49 | 6 | | |
+| new sources are paced for half of the leader's rate | 46 | 0 | | |
+| a window of 4 frames for all long control messages | 51 | 3 | 100 | 2 |
+| that, and pacing for 70% of the rate | 55 | 2 | | |
+| that window, and holding after 1.05 s | 55 | 3 | 104 | 5 |
+| that window only between replicas (the commit "Keep four fragments of an entry in flight on a radio link") | | | 91 | 6 |
+
+Slower pacing trades the gaps for unlisted sources. I took the window's gain for that of the entries, but it vanished when only they had it, and on
+an idle line it shortens a transfer by 5%. So it is chance, or that of the labels, whose window would change every cold start and was not measured
+elsewhere. Nothing was kept. Fewer bytes would help: one copy of an entry from the leader, or merging reports at each root.
+
+`one_way_radio_cut` did regress, but at its start and not at its cut. In cycle 1 the hellos and the replicas' messages fill the shared channel,
+and a radar with new tracks took that for an overload, although the channel was then about 55% busy. That level delays secondary sources for
+6 cycles. A busy channel now counts only if the new sources need a quarter of a cycle, or the root merge states a backlog.
+
+| 60 fresh seeds | pass | `source_unlisted` | `not_watching` |
+|---|---|---|---|
+| 720449a9 | 33 | 3 | 6 |
+| before | 20 | 25 | 14 |
+| no overloaded level for new tracks at all | 27 | 5 | 7 |
+| **only for a backlog** | 27 | 7 | 10 |
+
+`saturated_channel` is identical on 12 seeds, `saturated_corridor` on 11 of 12, and `channel_surge` is better on 6 of 8 and worse on none.

@@ -36,7 +36,9 @@ Longest time without a picture, on real processes, one run each. With one slow l
 
 The tests are `two_with_degraded_links`, `saving_resumes_after_two_degraded_leaders`, `is_not_elected_again` and `refuses_a_handover`.
 
-**Open: slow replacements.** Two degraded leaders in a row, or replicas 100 ms or more apart, can take over 3 s (`two_degraded_leaders_are_replaced`, `distant_replicas_replace`). A degraded replica that wins after a leader's death, or because the others elect nobody in time, still stays.
+**Open: slow replacements.** Two degraded leaders in a row, or replicas 100 ms or more apart, can take over 3 s (`two_degraded_leaders_are_replaced`, `distant_replicas_replace`). The network of those tests proposes only on whole seconds, whereas a node that becomes leader closes the open cycle at once. On real processes, two of five roots at 16 kB/s gave gaps of 2.2 and 2.4 s.
+
+**Fourth fix.** A degraded replica that won after a leader's death stayed. It now [steps down again](../root-timers-and-radio.md#a-degraded-root-that-is-elected-again), and the flag of jammed replicas is reused after all: it only says whom to prefer, so an earlier fault keeps nobody from a first step-down.
 
 **Open.** The root behind the slow link serves no picture while the fault lasts, as a follower with that fault did before, and `status` names no fault. It hears a leader with a majority, so it offers the global scope. Without that offer it would pull pictures over the same link, so a fix needs the mesh to give up a backbone link that still answers. `a_follower_behind_a_slow_link_leaves_the_global_scope` is the expected failure.
 
