@@ -406,7 +406,10 @@ fn two_epochs_that_restart_in_one_cycle_issue_different_ids() {
 /// Asserts that the stations 0 and 1 save in different epochs and ranges of IDs.
 #[track_caller]
 fn assert_different_ranges(tier: &mut Tier) {
-    let [first, second] = [0, 1].map(|index| tier.wait_for_publication(index).picture.clone());
+    // The first publication after a start is the inherited picture.
+    tier.run_for_ms(4000);
+    let [first, second] = [0, 1].map(|index| tier.get_last_picture(index));
+    assert_eq!([first.epoch, second.epoch], [0, 1].map(|index| tier.stations[index].pin.epoch));
     assert_ne!(first.epoch, second.epoch);
     let [first, second] = [first, second].map(|picture| picture.next_track_id);
     assert_ne!(first.find_range_start(0), second.find_range_start(0), "{first} and {second}");
