@@ -52,3 +52,11 @@ The unlisted source was born in cycle 5 and blocked by a wrong binding of anothe
 
 On `saturated_corridor`, 32 seeds had unlisted sources on none, against 11 without these changes. No other metric differed, nor any on 24 seeds of `cold_start` against 35e80780.
 On 12 seeds `cold_start` was no worse than 720449a9 either: 14,600 violations per million against 30,000, with doubles on 2 seeds against 0.
+
+| with / without these changes, simulated | p99 of each seed, ms | violations |
+|---|---|---|
+| `reference`, seeds 62002 to 62005, 15 cycles | 104, 146, 161, 173 / 110, 146, 134, 119 | none |
+| `reference` at factor 1, seeds 62001 and 62002, against 35e80780 | 113, 92 / 99, 164 | one head at 1.52 times the mean in cycle 10 / none |
+| `shared-channel`, seeds 63001 to 63003, 14 cycles | 221, 163, 205 / 180, 184, 175 | none |
+
+Each p99 is the slowest of 4 to 6 cycles. The mean p50 of the first row is 87 against 90 ms. These runs are too few to exclude a higher p99 just after the start.
