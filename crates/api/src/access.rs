@@ -95,10 +95,12 @@ async fn run_authorized(
     Ok(response)
 }
 
-/// Returns false if this root cannot tell whether `account` is revoked.
+/// Returns false if this root cannot tell whether `account` is revoked, or has learned that it is
+/// since the start of the request.
 pub fn is_account_current(hub: &Hub, account: &Account) -> bool {
+    let is_valid = |saved: SavedAccess| saved.find_account(&account.credential).is_some();
     !account.credential.is_managed(&hub.config)
-        || get_current_access(hub).is_ok() && check_user_lag(hub).is_ok()
+        || get_current_access(hub).is_ok_and(is_valid) && check_user_lag(hub).is_ok()
 }
 
 /// Like `check_user_lag`, on the present picture. A refused client makes the node fetch none, so its
