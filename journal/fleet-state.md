@@ -64,8 +64,18 @@ Restarts in random order, two rollbacks, a tenth cut off through the restarts an
 | 1 | all held | 11 of 12; one was called silent |
 | 2 | one `wrong_age`, in cycle 75 | 12 of 12 |
 
-The only source of that track was on a radar whose kill was scheduled for 75.000 s. The signal probably arrived after the radar had sent that cycle, but this was not traced.
-The script schedules every kill on a cycle boundary.
+The only source of that track was on a radar whose kill was scheduled for 75.000 s. The generator stops a radar's lists at that exact time,
+and the checker takes a radar as fed until its logged death. If the signal is over 90 ms late, the radar repeats its last list, as it should.
+The recording of seed 2 is lost, but 30 kills of 4 radars reproduce the case:
+
+| launcher | harness | `wrong_age` | `not_fresh` |
+|---|---|---|---|
+| on time | old | 0 | 0 |
+| stopped for 300 ms at each kill | old | 4 | 4 |
+| the same | a node sends no frame from the time of its kill | 0 | 0 |
+
+With that harness, and a next build that also adds fields and records from its start, seeds 38101, 38102 and 38103 held every promise
+on a saturated host. After the late rollback, each named 12 of 12 radars as too old.
 
 ## Wrong guesses
 
@@ -81,11 +91,8 @@ The script schedules every kill on a cycle boundary.
 
 ## What is left
 
-- Hellos, clustering messages, edits and replica messages are still positional postcard. A change of them needs a new protocol version,
-  where a protobuf message could add a field. `wire/src/protocol-1.txt` pins the kinds that simulated runs sent, by decoding and encoding again.
-  That misses rare variants, such as edits of users, and a swap of two fields of one type. `Mesh` is not split.
 - A flood of forged announcements or requests keeps a node from its handshake, at far less power than jamming.
 - A radar that is too old, and that hears only such radars, is called silent.
 - A node does not repeat a failed write of its fleet state. After a restart it fetches the state again.
 - A lost root means new keys on every node. An offline authority that certifies the roots' key would allow that over the mesh.
-- Settings do not reach the roots. A restore from a backup that precedes a revocation has only unit tests.
+- Settings do not reach the roots.
