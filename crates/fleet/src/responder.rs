@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use trackmesh_types::{ChannelModel, Instant, LinkConfig, NodeId};
+use trackmesh_types::{Instant, LinkConfig, NodeId};
 use trackmesh_wire::messages::fleet::{ResponseFragment, StateRequest};
 
 /// Links that drop long frames mostly pass these.
@@ -15,8 +15,6 @@ const MAX_CACHED_COUNT: usize = 8;
 const REQUEST_COST: Duration = Duration::from_millis(20);
 /// Responses take at most one part in this many of the airtime.
 const AIRTIME_DIVISOR: u32 = 10;
-/// On a channel with collisions, a request or its response can wait out the tracks of a cycle.
-const CONTENDED_CHANNEL_WAIT: Duration = Duration::from_millis(400);
 const MAX_BURST: Duration = Duration::from_millis(300);
 /// Further fragments follow the next request.
 const MAX_FRAGMENTS_PER_REQUEST: usize = 8;
@@ -41,9 +39,7 @@ pub fn compute_airtime(link: LinkConfig, byte_count: usize) -> Duration {
 
 /// Returns the time within which a responder that is not overloaded answers.
 pub fn compute_response_timeout(link: LinkConfig) -> Duration {
-    let channel_wait =
-        if link.channel == ChannelModel::Csma { CONTENDED_CHANNEL_WAIT } else { Duration::ZERO };
-    channel_wait + 3 * REQUEST_COST + compute_airtime(link, MAX_FRAGMENT_BYTES) * AIRTIME_DIVISOR
+    3 * REQUEST_COST + compute_airtime(link, MAX_FRAGMENT_BYTES) * AIRTIME_DIVISOR
 }
 
 impl Responder {
