@@ -48,7 +48,18 @@ The cold start has no handshake. With a change every 15 s, 5,760 times the daily
 | `small` with the radio of `csma` | 169, 236 | 383, 422 ms | 1.6 to 5.7 s |
 
 With collisions a change costs each node about 16 kB of control frames, against 1.3 kB in `reference`. The likely cause is the request timeout, which ignores the
-wait for the channel. `csma` itself, with 600 radars, was not measured: check there that all nodes have a key within 20 s.
+wait for the channel. In `csma` itself, seed 38104, all 605 nodes got the key, but one change added 88,000 control frames (19 MB).
+About 600 tracks were too old for three cycles, 5 s after it; the same seed without a change had none then.
+
+The commit "Wait longer for a handshake on a channel with collisions" adds 400 ms to that timeout, and was reverted. Seed 38105, with a change at 24 s of 35:
+
+| timeout | control kB a cycle | deferred samples | nodes with the key at the end |
+|---|---|---|---|
+| 64 ms (kept) | 1,218 | 1.6% | 605 |
+| 464 ms | 823 | 0.35% | 476 |
+
+Neither had a track that was too old. A node without the key after 20 s loses contact, which is worse than late tracks. The control frames fell by
+only a third, so the timeout is not the only cause. Next: count the announcements, and send these frames through the mesh's channel access.
 
 Both narrowband scenarios broke promises with and without the changes; `shared-narrowband` had 164 violations of `exactly_once` against 75.
 
