@@ -233,3 +233,8 @@ On one host of 32 cores, `up reference --duration-s 45` with the seeds 31011 to 
 
 So the track age of `reference` has not improved. The last report still arrives at about twice the radio's limit, through
 hops and retries, and the p99 is the slowest of 35 cycles.
+
+## The final code: commit ba41cf69
+
+The question for several machines: what are the p99 of `reference`, `scale` and `capacity` with each root on its own machine, also when
+the leader's loses power at peak? And do the scenarios with a shared channel hold once the radars do not wait for the cores of one host?
