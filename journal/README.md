@@ -33,10 +33,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The slowest cycles of `reference`](slowest-cycles.md)
 - [The event loop of a node](event-loop.md)
 - [The memory of a root](root-memory.md)
+- [The memory of a radar](radar-memory.md)
 - [Link-time optimization gave other results](link-time-optimization.md)
 - [What the bug fixes cost on `reference`](cost-of-the-fixes.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The root at 100,000 and 300,000 targets](scaling-the-root.md)
+- [Backpressure of the root](backpressure-of-the-root.md)
 
 ## Radio and airtime
 
@@ -57,6 +59,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [One airtime budget](airtime-budget.md)
 - [A fast path of three sources in a crowd](fast-path.md)
 - [Medium access with collisions](medium-access.md)
+- [Doubles of a paced start](doubles-of-a-paced-start.md)
+- [Explicit types for the frequent messages](explicit-wire-types.md)
 
 ## Clustering
 
@@ -98,10 +102,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Pacing the output to a display](output-pacing.md)
 - [Cursors](cursors.md)
 - [A crew's marks, unit and console](crews.md)
+- [Distribution of pictures to radars](picture-distribution.md)
 - [The tree and the catching up of 600 crews](afloat-tree-and-catching-up.md)
+- [Pictures afloat after a fault](afloat-faults.md)
 - [Named users and the audit log](users-and-audit.md)
 - [Alerts as triggers of zones](alerts.md)
 - [Marks, emergencies and NMEA on other displays](displays.md)
+- [Times of the sensors, alerts and displays](feature-timings.md)
 
 ## Input
 
@@ -127,4 +134,5 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An independent check of the promises](independent-promise-check.md)
 - [Import cycles, and types that span many files](module-structure.md)
 - [Rate budgets](rate-budgets.md)
+- [Fuzzing the parsers](fuzzing.md)
 - [Judging 600 clients on radars without storing their pictures](clients-afloat-checks.md)
