@@ -54,6 +54,18 @@ fn run_scenario(settings: &str, suffix: &str, [compute_factor, head_factor]: [f6
     Run { report, failures, first_row_count: row_counts.pop_first().unwrap().1 }
 }
 
+/// Asserts that every violation precedes `formation_cycles`. A gap counts in its first cycle.
+#[track_caller]
+fn assert_no_violation_after_formation(report: &Report) {
+    let formation_cycle = report.formation_cycles.expect("the picture has not formed");
+    for (promise, tally) in report.promises.list_tallies() {
+        for (kind, kind_tally) in &tally.kinds {
+            let late_steps = Vec::from_iter(kind_tally.by_step.range(formation_cycle..));
+            assert!(late_steps.is_empty(), "{promise}, {kind:?}: {late_steps:?}");
+        }
+    }
+}
+
 #[test]
 fn heads_group_a_crowd_also_if_the_first_lists_are_empty() {
     for (suffix, formation_cycle) in [("", 2), ("latency_ms = [400, 600]", 3)] {
@@ -72,6 +84,7 @@ fn a_slow_root_or_head_is_late_and_never_wrong() {
         let formation_cycle = run.report.formation_cycles.expect("the picture has not formed");
         let is_late = formation_cycle > 4 || !run.failures.is_empty();
         assert!(is_late && formation_cycle < 12, "{factors:?}: cycle {formation_cycle}");
+        assert_no_violation_after_formation(&run.report);
         for failure in &run.failures {
             assert!(LATENESS_KINDS.contains(&&*failure.kind), "{factors:?}: {failure:?}");
         }
@@ -96,6 +109,7 @@ fn a_root_that_needs_seconds_for_its_first_pictures_recovers_without_old_tracks(
         let is_late = LATENESS_KINDS.contains(&&*failure.kind);
         assert!(is_late && failure.kind != "exactly_once/track_too_old", "{failure:?}");
     }
+    assert_no_violation_after_formation(&run.report);
     for cycle in &run.report.cycles[55..] {
         assert!(cycle.picture_delay_ms.is_some_and(|delay_ms| delay_ms < 1500.0), "{cycle:?}");
     }

@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, path::Path, rc::Rc, sync::Arc};
 
+use rayon::prelude::*;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Officer, Options, simulate_with_officer};
 use trackmesh_types::*;
@@ -74,8 +75,8 @@ fn can_merge_again(picture: &Picture, split: &TrackCorrection) -> bool {
 
 #[test]
 fn a_confirmed_split_shows_in_the_next_picture_and_lasts_until_its_undo() {
-    let (mut checked_count, mut undone_count) = (0, 0);
-    for seed in [2, 10] {
+    let check_seed = |seed| {
+        let (mut checked_count, mut undone_count) = (0, 0);
         let mut scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
         scenario.seed = seed;
         let officer = Rc::new(RefCell::new(SplittingOfficer::default()));
@@ -119,6 +120,11 @@ fn a_confirmed_split_shows_in_the_next_picture_and_lasts_until_its_undo() {
                 checked_count += 1;
             }
         }
-    }
+        (checked_count, undone_count)
+    };
+    let (checked_counts, undone_counts): (Vec<u32>, Vec<u32>) =
+        (1..=12).into_par_iter().map(check_seed).unzip();
+    let [checked_count, undone_count] =
+        [checked_counts, undone_counts].map(|counts| counts.iter().sum::<u32>());
     assert!(checked_count > 2000 && undone_count > 15, "{checked_count}, {undone_count}");
 }
