@@ -1,0 +1,69 @@
+# Changed tests, and whether they are as strict
+
+A reader who wrote none of these changes compared each test with its predecessor. *Weaker* means that a
+product which failed the old test can pass the new one. The reader wrote only the two restorations.
+
+## From 35e80780 to the final code
+
+No budget and no rule of the checker changed, and no test became an expected failure.
+
+| test | change | reason | verdict |
+|---|---|---|---|
+| `.ci/run`, also against 4375386 | Other order, four checks at a time, further checks, no expected failure of the feeder | Run time | As strict. No check is lost, and a failed job or background build fails the script |
+| Kills in `up` (e9e1c15e) | A node sends no frame from the scheduled time of its kill | The signal came late, while the generator had stopped the feed | As strict. The checker still counts the node as running until the signal, and judges what it serves and syncs. Only `has_active_kill` has a test |
+| `after_a_short_gap_a_boat_resumes_one_track_…` | Now a case of `a_boat_between_two_stale_tracks_…`, which expects a new ID, both hints and both old IDs in the end | No ID passes while a rival has no match | As strict |
+| `a_node_without_a_sensor_reads_its_position_…` | Sends two fixes, and asserts that the first locates nothing | A first fix needs confirmation | As strict |
+| `assert_different_ranges`, `the_audit_log_and_the_users_survive_…`, `check_upgrade.py` | Pictures of the new epochs, a refused export, unknown fields | Further cases | As strict |
+| The other changed test files | Names, messages, new fields and moved helpers | | As strict |
+| Property tests of `wire`: segments, spool, crew changes | A fixed seed | Repeatable results; the fuzz targets draw new input | Weaker, sound |
+
+## The checker since 4375386
+
+The rules for `observation_age_s`, hints, transmitter IDs and renumbered cycles follow promises that were extended with them. No numeric limit rose. These rules are looser than the released ones.
+
+| rule | change | reason | verdict |
+|---|---|---|---|
+| `ghost` after a cut | Waits for a radar that is cut off within 4 cycles of an end. It was 3, and only before a picture held that data | The track may restart in 3 cycles and must then keep its ID. Losing it meanwhile is now `id_changed` | Weaker, sound |
+| `ghost` without sources | A stale track whose numbers were reused may stay for 5 cycles | Listing, omitting and ending each broke a promise | Weaker, sound |
+| `ghost` of a transmitter | A stale and `silent` track may stay until the stale limit | A transmitter reports no end | Weaker, sound |
+| `id_changed` when partitions meet | An older ID is accepted if the old one is absent | A reset lists no merges | Weaker, sound |
+| `transponder_id_changed` | Not for a first binding that was only probable | That binding gives no ID, and `wrong_identity` judges it | Weaker, sound |
+| `untrue_transponder` | The position's tolerance grows with the age of the last fix sent | `observation_age_s` can be that of a radar | Weaker, sound |
+| Reused numbers | A source can mean its earlier use in a first picture, or its newest if `radars` shows its radar as heard | Each applies only to the same target | Weaker, sound |
+
+## Other changes since 4375386
+
+| test | change | reason | verdict |
+|---|---|---|---|
+| Rate budgets after fabf2bdf | Every limit of every commit was compared: none rose | | As strict |
+| Rate budgets in cea81116 and fabf2bdf | Thresholds moved both ways | The released product was measured on more seeds | Weaker, sound |
+| `a_fixed_batch_keeps_every_promise`, 21 tests of `scenarios.rs`, the other kinds in `regressions` | Fixed seeds and hard limits became budgets | Any change of timing selects other seeds. [The power is low](rate-budgets.md) for one small scenario | Weaker, sound |
+| `retries_do_not_congest_a_backbone_reduced_to_330_kbit_s` | At most 3 of 48 seeds with a gap; it was 0 of 3 | The release has gaps too. At ccb14cc2 none of the 48 has one | Weaker, sound |
+| Read-back in `up` | Does not compare the replicas' control states | Clients no longer get them. The simulator compares them; neither compares the root states | Weaker, sound |
+| `a_confirmed_split_shows_…_until_its_undo`: the undo | Stops at the picture of the undo | The associator may then move the source. The first form fails on seed 10; that move was not traced | Weaker, sound |
+| The same: its seeds | 2 instead of 12 | None stated | **Restored**; all 12 pass |
+| `a_slow_root_or_head_is_late_and_never_wrong`, `a_root_that_needs_seconds_…` | New, and excused six kinds in any cycle | None stated | **Restored** to a limit: no violation from the cycle of formation on. A root that is 400 times slower still gives no picture for 37 s |
+| `backlogged_senders_keep_the_target_load_…` | The load may be 41% over its target; it was 25% | None stated. The loads are 0.32, 0.37 and 0.41 for a target of 0.32, so the old margin fails | **Weaker, no reason** |
+| `a_random_heading_error_of_one_of_two_radars_widens_the_errors` | Requires no correction, and allows a false `accuracy_m` in 15% of the layouts. The release had to correct half | Two radars cannot show which is wrong. But the limit followed the result (30%, 25%, 15%), and the promise allows none. It is a known issue | **Weaker, no reason** for the limit |
+| `every_picture_passes_radios_that_drop_long_frames` | New. It passes with the relay's `FrameLimit` disabled, also at 400 and 800 bytes | Probably the mesh's own probes find the limit first | **Does not test its fix** |
+
+## Tests of 4375386 that are gone
+
+203 names of passing tests are gone, renamed ones included. None that remains is ignored or an expected failure.
+
+| tests | change | reason | verdict |
+|---|---|---|---|
+| About 80 of forced recoveries, forks and stale archives | 28 tests of the root tier, and a model | An operator's pin replaced the rules that chose a history | Mechanism deleted |
+| Pairing of senders and guessed domains in the feed; observation ages by source; the picture pull; `SourceBudget`; guessed scopes and refused pictures; zone sizing | Tests of `ingest`, the source log, tiles, admission, cursors and apportionment | Redesigns | Mechanism deleted |
+| Four `…_is_corrected` tests of alignment with fewer than two references | Expect wider errors | The data does not tell which radar is wrong | Weaker, sound |
+| `a_manoeuvring_target_whose_sources_restarted_in_an_outage_keeps_its_id` | Expects a new ID with a hint | A newcomer gives the same data | Weaker, sound |
+| `a_server_that_closes_after_each_scan_keeps_a_manoeuvring_source` | The same step of 300 m now ends the source; one of 185 m does not | A reused number gives the same data | Weaker, sound |
+| `a_vessel_with_a_distress_beacon_aboard_is_one_track`, `…_radio_cut_joins_its_vessel`, `…_below_a_helicopter_is_a_surface_track` | Expect two tracks with a hint | A beacon in the water, or a second target, gives the same data | Weaker, sound |
+| `a_track_is_lost_if_its_receiver_restarts_and_hears_nothing` | Expects expiry at the stale limit | A transmitter reports no end | Weaker, sound |
+
+## Not read
+
+- Most of the 203 tests were matched to their successors by name and subject, not case by case.
+- Tests that kept their names and changed before 35e80780, other than those above.
+- New tests, and the checker's added modules `afloat`, `timing`, `hints`, `confirmations` and its recording of views.
+- The changes of `tools/audit` before 35e80780.
