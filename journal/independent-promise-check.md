@@ -292,3 +292,111 @@ the truth, with no single hot spot. Reading the truth in a second process gave 5
 Three replicas and a radar of commit 74a94ca saved 23 cycles and a backup. The new program returned all 23 with every old member unchanged: from the same disks, from the old backup, and from
 that backup after it had been continued. The old manual's configurations, scenarios, fleet file, Python examples and commands ran, with loopback addresses. No option, metric or JSON member is gone.
 The package, several hosts, `root replace` and TLS were not run. The breaks are the binary stream, the further columns of CSV, and `true_picture` on an old recording.
+
+## Fifth check: deployed nodes, officers and operators
+
+The earlier checks ran under `up`, which cannot replace a root or restore a tier, and they read only pictures. A further author who had
+written none of the system therefore built a rig that shares no code with it or with `tools/audit`. The rig is not in the repository.
+
+### What is promised
+
+| area | promise | page |
+|---|---|---|
+| Saved cycles | A global picture is identical for every client, ashore and afloat, and on every replica. None is lost. A plain read is never older than one that any client had. The timeline lists exactly the saved cycles | promises, api |
+| Cursors | Cycles increase. A reset comes exactly with a change of scope, partition or epoch; otherwise the client gets every end | api |
+| Tracks | Each due target is there once, at most 3 cycles old, under a stable ID. Each source is listed once. Ends, ages, coverage and confirmed transponders are true | promises |
+| Delay | A client that reaches the majority waits at most 3 s, also on a radar | promises |
+| Partitions | A cut-off node serves a complete partial picture, and no global one | promises |
+| Balance | The largest head load is at most 1.5 times the mean | promises |
+| The past | A history equals the saved pictures, and a search lists exactly the tracks that matched | api |
+| Marks and zones | 200 means saved in that cycle, and kept. A refusal changes nothing, `expected` holds, and nothing takes effect twice. A crew's change outlasts a partition and a restart | marks, crews |
+| Corrections | The next picture shows the effect, and an undo ends it | corrections |
+| Users | A confirmed user can log in on every root. A revoked one is refused within 10 s. A viewer changes nothing | users |
+| Audit log | Each change has one record with its author, and a refused one none. All replicas have the same log, without gaps | users |
+| Alarms | An entry or a distress signal raises one alarm, which is open until it is acknowledged, and reaches the webhook | marks, alerts |
+| Operations | Released data opens whole. A revoked radar is locked out. A station can be replaced. A restore loses only what followed the backup | changelog, fleet, root-tier |
+
+### Method
+
+Unmodified `trackmesh root` and `trackmesh radar` processes run on loopback, from configuration files. A preloaded library drops their
+datagrams by distance, with the loss and the outages of `reference`. A NumPy generator sends the native feed and AIS: 600 moving radars,
+5 roots, 20,000 targets of which 5,000 are in a corridor, and 130,000 to 160,000 local tracks.
+
+Clients follow every root and 19 radars by cursor, roam between nodes, run `watch` and `notify`, replay, search, edit marks, correct tracks,
+acknowledge alarms, and create and revoke users. Three crews edit marks. In 5 minutes the run does this, in order:
+
+1. It starts on 4375386, upgrades all nodes together, adds users and unit keys, and changes the group key.
+2. It kills the leader, and pauses the next with two heads. It kills the busiest head and 30 radars, which return on old, empty and intact disks.
+3. It cuts off a fifth of the fleet with one root for 25 s, and restarts a crew's radar there.
+4. One root returns on an old disk, and another on an empty one. A radar is revoked, and the leader is cut off.
+5. It kills all roots. It replaces a dead station. It cuts off a group without a root, and kills the leader meanwhile.
+6. It backs up, removes every root disk, restores, recovers, and kills the new leader.
+
+Then it reads every cycle from every replica, and again from the removed disks. The check takes 43 s. It detects each of 36 corruptions
+of the record of seed 11, such as a lost cycle, a swapped ID, a vanished mark, a missing audit record or a served revoked user.
+
+### Results
+
+Commit ba41cf69, release build, on a 32-core host that was about 30% busy. Violations, and in brackets the checks:
+
+| | seed 11 | seed 12 |
+|---|---|---|
+| Global pictures that differ from the saved one, or are lost | 0 (9,097, of which 4,863 afloat) | 0 (9,086, of which 4,872 afloat) |
+| Cycles that differ between replicas; older reads | 0 (523); 0 (2,316) | 0 (519); 0 (2,311) |
+| Cursors: order, resets, ends | 0 (6,937) | 0 (6,933) |
+| Histories; searches | 0 (293); 0 (324) | 0 (290); 0 (327) |
+| Marks with their audit records; corrections; revoked users; zone entries | 0 (1,420); 0 (311); 0 (531); 0 (183) | 0 (1,443); 0 (310); 0 (527); 0 (185) |
+| Partial pictures: false label; unlisted sources | 0 (167); 0 (403,978) | 0 (161); 0 (430,548) |
+| Waits of over 3 s afloat | 0 (4,777) | 0 (4,766) |
+| Waits of over 3 s ashore | **1**, of 7.2 s (finding 22) | **1**, of 4.9 s (finding 22) |
+| Missing targets; duplicates; changed or moved IDs (4.3 million) | **1** (finding 22); 0; 0 | **1** (finding 22); **1** (finding 23); 0 |
+| Ambiguous ID changes, of about 2,100 allowed | 33 | 68 |
+| Unlisted sources; ghosts | **11**; **14** (finding 22) | **7** (finding 22); 0 |
+| Overloaded head (44 samples) | **2**, the first at 1.63 (finding 22) | 0 |
+
+Seed 12 shared the host with several small test fleets. An earlier run of 35e80780 at this size had a load average of 500. It broke most promises about
+tracks and delays, and still lost or changed no saved cycle, mark, user, audit record or alarm.
+
+| also at ba41cf69 | result |
+|---|---|
+| Upgrade of a running tier, and a total restore of its backup and of the continued backup: 2adfe39, 74a94ca, aedcfb8, 4375386 (1 and 5 roots) and 35e80780 | Every member of every cycle, the annotations and the roster are kept. The first two printed speeds with one decimal, and now get two. The upgrade keeps every ID |
+| The console in Chromium, on 5 roots with TLS and users: 15 steps from the login to a revocation, with a failover, a crew's mark in a partition, and both answers to a hint | All hold |
+| Prometheus with the shipped rules and the dashboard's queries; `publish` in four formats to a TLS server that requires a client certificate | All hold. Dead and cut-off roots, a silent radar and a lost majority raise their alerts, which then end |
+| Accept, reject and undo of a hint, each with a failover | All hold |
+| The regression scripts of earlier bugs | All 113 pass |
+| The regression cases: 36 of feeds, and 23 of links, load and sensors, with 17 controls | All pass. Three with clients on radars fail on a saturated host, at 073c94ce and 35e80780 alike |
+| Three regression scenarios, simulated on seeds 1, 6 and 15 | 8 of 9 hold (finding 25) |
+
+Twelve scripts follow procedures that no longer exist. Their replacements keep every assertion. Eleven were checked by this author, who wrote
+the twelfth: `export` now writes an unnamed file, so the old script's signal came too late. That one and the one about an old AIS fix still show their bugs at aedcfb8.
+
+### Findings
+
+22. **Open: a gap of 5 to 7 s after the upgrade,** in both runs. It begins about 4 s after all nodes have restarted. In seed 11 the leader stayed the same, and the first pictures
+    after the gap lacked one new target in the corridor and kept 14 ended tracks. The cause is not traced. The merge threads use 1 to 2 cores in those seconds. Without clients and zones,
+    the same upgrade leaves at most one cycle in a row unsaved (two runs), and at 35e80780 two (two runs), so that test does not reproduce it.
+23. **Open: a duplicate in the corridor,** for 4 pictures, once in 8.5 million checks. In a traced case at 35e80780, two neighbours had exchanged two of their nine sources, and
+    one track stayed on such a source when its own target vanished.
+24. **Open: most hints name two tracks that one radar holds both of** (382 of 702). The console offers **One target** for them, which is refused with the advice to drop the
+    false one, although both can be real. Some of these pairs may have exchanged sources, which the check does not tell apart.
+25. **Open: `wrong_age` in the first picture after an outage of 200 s,** for two tracks on one simulated seed. 35e80780 has three.
+26. **Known: a restore renumbers most aircraft if all radars have restarted since the backup.** 77% of all IDs remained after the `recover` of three or five roots, and 100% with
+    one root, whose outage is shorter.
+27. **Fixed: a hint did not return after the undo of its answer.** It now did in 4 of 4 cases.
+28. **Fixed: a starting root could give a revoked token file one full status.** It now gives at most the brief one, which the manual allows. My first
+    test counted that as a failure too, so the fix rests on its author's reading of the race.
+
+### Wrong guesses
+
+- The first checker called a stale track beside an unrecognizable aircraft a duplicate, blamed the system for a split whose undo the restore had lost, and missed that a drop can lapse.
+- It also excused gaps in the 10 s after the upgrade, which no promise does. That hid finding 22.
+- I took the failed cases with clients on radars for a regression, believing that they were simulated. They ran real processes on a saturated host, and pass on a quiet one.
+- b9e17d3 and c76c4ea introduced archives 1 and 2, but are no releases. The first has no `root` command, and a checkpoint of the second is not readable.
+
+### Not covered
+
+- The radio has no delay, contention or collisions beyond the node's own rate limit. Sensors have no bias, clutter or misses, and scan once a second.
+- Wrong clocks, full and slow disks, one-way cuts and roots without a backbone occur only in the regression scripts. Data was on tmpfs, so no power cut lost an unsynced write.
+- Velocity, altitude, `accuracy_m`, `observation_age_s`, origins and the freshness of age 0 beyond the presence of data are not judged. Partial pictures are judged only by their sources, ends and coverage.
+- Head loads are those that the leader's status states. Track age is not measured.
+- The large run has no merge or rebinding by hand, no alert trigger, no ADS-B, and no rolling upgrade between two protocols. Grafana and a real TAK server were not run.
