@@ -383,8 +383,8 @@ the twelfth: `export` now writes an unnamed file, so the old script's signal cam
 26. **Known: a restore renumbers most aircraft if all radars have restarted since the backup.** 77% of all IDs remained after the `recover` of three or five roots, and 100% with
     one root, whose outage is shorter.
 27. **Fixed: a hint did not return after the undo of its answer.** It now did in 4 of 4 cases.
-28. **Fixed: a starting root could give a revoked token file one full status.** It now gives at most the brief one, which the manual allows. My first
-    test counted that as a failure too, so the fix rests on its author's reading of the race.
+28. **Not shown: a full status for a revoked token file on a starting root.** My first test counted every answer 200, also the brief status that the manual allows.
+    The corrected test passes before and after the change that followed my report, so that change rests on its author's reading of a race.
 
 ### Wrong guesses
 
