@@ -207,6 +207,10 @@ fn a_fleet_changes_its_network_key_and_gets_unit_keys_whose_revocation_outlasts_
     run_command(path, &format!("root backup --to backup --config root-{root}.toml")).unwrap();
     commit(root, "revoke 19 --within-s 4");
     wait_for_report(root, &["group key 2", "revoked: 19\n"], &["key change", "silent radar"]);
+    // The roots can take back only a revocation that has reached the radars.
+    for id in [13, 17, 18] {
+        wait_for_report(id, &["revoked: 19\n"], &[]);
+    }
 
     for id in ROOT_IDS {
         nodes.remove(&id);
