@@ -134,5 +134,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [An independent check of the promises](independent-promise-check.md)
 - [Import cycles, and types that span many files](module-structure.md)
 - [Rate budgets](rate-budgets.md)
+- [A second reading of the changed tests](changed-tests.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging 600 clients on radars without storing their pictures](clients-afloat-checks.md)

@@ -28,3 +28,18 @@ It is not the first on which `up reference` started. On that one, a single call 
 ## Where the gain comes from
 
 In simulation, with residuals, `nu-ftg` has a median age of 228 ms and `balanced` of 105 ms. So most of the step from 680 ms is the encoding, which relieves the hotspot head by a factor of three, and clustering halves what is left.
+
+## Clustering policies at commit 67360c6
+
+`trackmesh compare reference` runs the first four. Each row is `trackmesh simulate reference --clustering POLICY`. `nu-ftg` is a reconstruction from the paper's abstract. These runs are of commit `67360c6`, before the present association.
+
+| policy | worst load ratio | head change share | root input | MB on air a cycle | p50 / p99, ms |
+|---|---|---|---|---|---|
+| `balanced` | 1.18 | 0.0004 | 1.04 | 4.5 | 93 / 130 |
+| `nu-ftg` | 34.5 | 0.004 | 1.73 | 3.4 | 197 / 226 |
+| `heed` | 29.1 | 0.078 | 2.27 | 4.3 | 156 / 496 |
+| `leach` | 17.7 | 0.092 | 1.56 | 4.2 | 206 / 739 |
+| `nu-ftg-least-loaded` | 12.9 | 0.003 | 3.01 | 4.1 | 118 / 157 |
+| `nu-ftg-split` | 6.49 | 0.004 | 1.76 | 3.7 | 95 / 150 |
+
+All but `balanced` break `balance`, and no other promise.

@@ -42,3 +42,16 @@ Why it lowers the p99 of `afloat` is not traced. A delay of 50 ms gained nothing
 ## What is left
 
 `afloat` exceeds the limit by 12 to 14 MB. Pictures could share the tracks of the tiles, which would save 4 MB. A smaller program would help every radar.
+
+## On a saturated host
+
+`up scale --duration-s 30` on 32 cores, three alternating runs, with freed memory returned at once and with that change reverted:
+
+| | at once | after 1 s |
+|---|---|---|
+| p99, ms | 5,587, 2,602, 4,635 | 3,222, 4,851, 1,783 |
+| cores | 18.8, 17.1, 19.4 | 16.5, 19.3, 17.5 |
+| violations of `exactly_once` | 3,810, 5,060, 4,827 | 408, 592, 260 |
+
+So it does not explain why `scale` is slower on one host than at 4375386, but it multiplies the violations there by ten. It is kept for the memory
+of `afloat`; the comparison is worth repeating on machines that are not saturated.

@@ -238,3 +238,95 @@ hops and retries, and the p99 is the slowest of 35 cycles.
 
 The question for several machines: what are the p99 of `reference`, `scale` and `capacity` with each root on its own machine, also when
 the leader's loses power at peak? And do the scenarios with a shared channel hold once the radars do not wait for the cores of one host?
+
+Of 40 machines, the 32 fastest in a checksum test took part. The second question was a mistake: a shared channel needs all nodes on one
+host. [figures.md](../docs/figures.md) has every run. The power loss meant for the leader of `scale` hit a follower, since another root had won that election.
+
+| | limit, ms | p50 / p99 | p99 over the limit |
+|---|---|---|---|
+| `reference`, seed 52001 | 55 | 129 / 220 | 4.0 |
+| `scale`, seed 52002 | 65 | 295 / 626 | 9.6 |
+| `capacity`, seed 52009 | 143 | 735 / 1,123 | 7.9 |
+
+### `reference`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 600 | 2 | 4 | 26 | 59 | 605, in 14 of 35 cycles |
+| head_reported | 50 | 28 | 41 | 55 | 93 | 173, in 8 of 35 cycles |
+| head_report_arrived | 51 | 57 | 74 | 96 | 138 | 173, in 18 of 35 cycles |
+| root_closed | 1 | 105 | 105 | 105 | 173 | 2, in 35 of 35 cycles |
+| root_fused | 1 | 111 | 111 | 111 | 183 | 2, in 35 of 35 cycles |
+| synced | 5 | 122 | 128 | 128 | 210 | 3, in 24 of 35 cycles |
+| saved | 5 | 125 | 133 | 133 | 221 | 3, in 18 of 35 cycles |
+| client_decoded | 5 | 129 | 141 | 141 | 227 | 7, in 17 of 35 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 2.0 | 0.7 | 0.6 | 0.5 | 0.0 | 0.0 | 0.8 |
+| radar_reported | last 10% | 0.0 | 8.1 | 3.7 | 2.5 | 1.0 | 0.0 | 0.0 | 3.7 |
+| head_reported | first 90% | 0.0 | 28.9 | 9.1 | 9.1 | 10.5 | 0.0 | 0.0 | 9.5 |
+| head_reported | last 10% | 0.0 | 49.7 | 12.7 | 10.9 | 14.4 | 0.0 | 0.0 | 22.6 |
+| head_report_arrived | first 90% | 29.7 | 25.4 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 42.4 | 44.6 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 109.6 | 41.0 | 61.1 | 18.7 | 1.0 | 0.0 | 49.9 |
+| root_fused | first 90% | 109.6 | 6.3 | 6.2 | 17.0 | 0.4 | 0.0 | 0.0 | 0.0 |
+| saved | first 90% | 115.9 | 13.6 | 7.5 | 14.1 | 0.3 | 2.5 | 1.0 | 2.6 |
+
+### `scale`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 10 | 25 | 92 | 218 | 939, in 2 of 35 cycles |
+| head_reported | 84 | 57 | 86 | 121 | 269 | 424, in 4 of 35 cycles |
+| head_report_arrived | 85 | 89 | 128 | 170 | 317 | 399, in 4 of 35 cycles |
+| root_closed | 1 | 202 | 202 | 202 | 399 | 1, in 35 of 35 cycles |
+| root_fused | 1 | 227 | 227 | 227 | 480 | 1, in 35 of 35 cycles |
+| synced | 5 | 247 | 257 | 257 | 535 | 3, in 30 of 35 cycles |
+| saved | 5 | 257 | 270 | 270 | 644 | 3, in 26 of 35 cycles |
+| client_decoded | 200 | 290 | 319 | 442 | 753 | 180, in 3 of 35 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 10.0 | 4.0 | 2.3 | 1.8 | 0.0 | 0.0 | 4.5 |
+| radar_reported | last 10% | 0.0 | 41.6 | 17.1 | 5.2 | 3.0 | 0.0 | 0.0 | 21.6 |
+| head_reported | first 90% | 0.0 | 59.0 | 29.1 | 21.5 | 30.1 | 0.0 | 0.0 | 5.1 |
+| head_reported | last 10% | 0.0 | 110.3 | 66.8 | 29.7 | 46.9 | 0.0 | 0.0 | 8.7 |
+| head_report_arrived | first 90% | 59.6 | 28.5 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 105.1 | 45.4 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 214.9 | 129.3 | 311.5 | 75.1 | 4.8 | 0.0 | 17.3 |
+| root_fused | first 90% | 214.9 | 23.7 | 23.6 | 75.4 | 1.5 | 0.1 | 0.0 | 0.0 |
+| saved | first 90% | 238.7 | 29.5 | 27.7 | 60.7 | 2.2 | 13.4 | 0.0 | 0.0 |
+
+### `capacity`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 26 | 56 | 201 | 525 | 1003, in 9 of 40 cycles |
+| head_reported | 83 | 96 | 151 | 250 | 740 | 546, in 10 of 40 cycles |
+| head_report_arrived | 96 | 143 | 223 | 297 | 810 | 571, in 9 of 40 cycles |
+| root_closed | 1 | 457 | 457 | 457 | 709 | 2, in 40 of 40 cycles |
+| root_fused | 1 | 522 | 522 | 522 | 818 | 2, in 40 of 40 cycles |
+| synced | 5 | 660 | 710 | 710 | 926 | 3, in 40 of 40 cycles |
+| saved | 5 | 689 | 740 | 740 | 959 | 3, in 39 of 40 cycles |
+| client_decoded | 20 | 731 | 756 | 865 | 1290 | 5, in 32 of 40 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 25.8 | 15.0 | 5.3 | 2.0 | 0.0 | 0.0 | 9.0 |
+| radar_reported | last 10% | 0.0 | 106.3 | 62.9 | 9.8 | 3.9 | 0.0 | 0.2 | 39.4 |
+| head_reported | first 90% | 0.0 | 98.4 | 47.8 | 30.8 | 35.5 | 0.0 | 0.0 | 19.3 |
+| head_reported | last 10% | 0.0 | 211.2 | 135.1 | 44.1 | 57.2 | 0.0 | 0.0 | 32.8 |
+| head_report_arrived | first 90% | 99.1 | 44.4 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 204.9 | 69.2 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 488.5 | 358.7 | 1072.1 | 239.5 | 15.0 | 0.1 | 0.9 |
+| root_fused | first 90% | 488.5 | 65.9 | 65.9 | 232.1 | 19.9 | 1.1 | 0.0 | 0.0 |
+| saved | first 90% | 554.4 | 110.3 | 110.1 | 253.4 | 32.7 | 48.2 | 0.0 | 0.0 |
+
+### What stands in the way
+
+- **`reference`:** the last report arrives at 96 ms against the radio's 47. The last tenth of the heads wait 23 ms for their radars, and their
+  reports travel for 45. From the close to the median client take another 24 ms, against 8. The slowest cycle was cycle 10, which closed 36 ms after its last first report.
+- **`scale`:** radars and heads wait for a core (67 ms computing for 30 ms of CPU time), and 120 ms pass from the last report to the median client. The last
+  clients decode 150 ms after the median, and up to 400 in the slowest cycles; that is not traced.
+- **`capacity`:** the leader is busy. It closes 160 ms after the last report, and saving takes another 230.
