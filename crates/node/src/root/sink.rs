@@ -8,8 +8,8 @@ use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Author, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
-    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, ReportDecoder, messages::fleet::ReportMessage,
-    read_message_id,
+    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, ReportDecoder, limit_log_entry,
+    messages::fleet::ReportMessage, read_message_id,
 };
 
 use crate::{
@@ -363,7 +363,13 @@ impl Sink {
                 self.crew_changes.apply_changes(now, Arc::make_mut(&mut picture), base);
                 merge.set_track_corrections(&picture.annotations.corrections);
                 let cycle = picture.cycle;
-                if replica.propose(context.now.monotonic, picture).is_err() {
+                let limitation = limit_log_entry(Arc::make_mut(&mut picture), base);
+                match &limitation {
+                    Ok(false) => {}
+                    Ok(true) => tracing::warn!(%cycle, "truncated the root state to its limit"),
+                    Err(error) => tracing::error!(%cycle, %error, "the picture cannot be saved"),
+                }
+                if limitation.is_err() || replica.propose(now, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.
                     self.merge = None;
                 } else {

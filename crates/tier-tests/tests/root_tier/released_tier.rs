@@ -20,7 +20,8 @@ const FIRST_CYCLE: u64 = 1_799_432_392;
 fn load_fixture(name: &str) -> MemoryFileSystem {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../archive/tests/golden/released-tier");
     let (fixture, disk) = (DiskFileSystem::new(root.join(name)), MemoryFileSystem::new());
-    let mut paths = vec!["initialized".to_owned()];
+    let markers = fixture.list_directory("").unwrap().into_iter().map(|file| file.name);
+    let mut paths = Vec::from_iter(markers.filter(|name| name.starts_with("initialized")));
     for directory in ["log", "history/00000000"] {
         let files = fixture.list_directory(directory).unwrap();
         paths.extend(files.iter().map(|file| format!("{directory}/{}", file.name)));
@@ -143,4 +144,24 @@ fn another_released_tier_does_not_join_although_no_member_holds_the_compared_ent
         cluster.expect_wait(3, "its log conflicts");
         cluster.expect_readable_backup(3, &load_fixture(name));
     }
+}
+
+/// Commit c7adeaa saved entries whose root state its own decoder refused, and then stopped: one track
+/// had 2,000 pairs in a `closest_approach` zone, beside 2,001 episodes of a `dwell` zone.
+#[test]
+fn a_tier_that_stopped_at_an_oversized_root_state_opens_whole_and_saves_again() {
+    let mut cluster = Cluster::new_stopped(STATION_COUNT, BACKBONE, 1);
+    cluster.members = list_node_ids(&MEMBERS);
+    let get_name = |index| format!("../oversized-state/replica-{index}");
+    for index in MEMBERS {
+        cluster.stations[index].drive.file_system = load_fixture(&get_name(index));
+    }
+    cluster.reset_saved(&open_fixture(&get_name(1)));
+    assert!(cluster.saved.keys().copied().eq((1_799_590_926..=1_799_590_942).map(Cycle)));
+    let (_, last) = cluster.saved.values().next_back().unwrap();
+    assert_eq!((last.tracks.len(), last.annotations.zones.len()), (2001, 2));
+    cluster.last_fixture_cycle = Some(last.cycle);
+    cluster.power_cycle(&MEMBERS);
+    cluster.expect_saving(&MEMBERS);
+    cluster.expect_one_history(&MEMBERS);
 }

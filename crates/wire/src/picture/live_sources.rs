@@ -6,8 +6,9 @@ use rayon::prelude::*;
 use trackmesh_types::{LiveSource, NodeId, SourceState, TrackNumber, merge_live_sources};
 
 use super::{
-    alignment::{IdEdit, MAX_LIST_LENGTH, Provenance, convert_gaps_to_indexes},
+    alignment::{IdEdit, Provenance, convert_gaps_to_indexes},
     column::{decode_residual, encode_residual, read_column, write_column},
+    limits::MAX_READ_SOURCE_COUNT,
 };
 use crate::{
     DecodeError,
@@ -25,8 +26,6 @@ const REMOVED_INDEX: usize = 2;
 const NUMBER_GAP: usize = 3;
 const BIRTH: usize = 4;
 const STATE: usize = 5;
-/// Bounds the memory that a short input can demand.
-const MAX_EDIT_COUNT: u64 = 4 * MAX_LIST_LENGTH as u64;
 
 /// The radars of one parallel task.
 const CHUNK_RADAR_COUNT: usize = 64;
@@ -111,7 +110,7 @@ pub fn read_live_sources(
             REMOVED_INDEX => sum_column(REMOVED_COUNT),
             _ => sum_column(STATED_COUNT),
         };
-        if length > MAX_EDIT_COUNT {
+        if length > MAX_READ_SOURCE_COUNT as u64 {
             return Err(DecodeError::InvalidField("source count"));
         }
         read_column(reader, length as usize, &mut columns[index])?;

@@ -14,6 +14,7 @@ mod decoder;
 mod encoder;
 mod header;
 mod identity;
+mod limits;
 mod live_sources;
 mod optional;
 mod radars;
@@ -40,6 +41,7 @@ pub use self::{
     },
     encoder::{MIN_PARALLEL_TRACK_COUNT, encode_log_entry, encode_picture, to_client_bytes},
     header::{PictureHeader, read_picture_header},
+    limits::limit_log_entry,
     subset::SubsetEncoder,
     summary::{AnnotationRecord, RecordReference, Summary},
     tile::{TileId, TileRange, decode_tile, encode_tile, index_tiles},

@@ -5,17 +5,15 @@ use std::sync::Arc;
 use trackmesh_types::{Cycle, RootState, StateTable};
 
 use super::{
-    alignment::{IdEdit, MAX_LIST_LENGTH, Provenance},
+    alignment::{IdEdit, Provenance},
     column::{decode_residual, encode_residual, read_column, write_column},
+    limits::MAX_READ_VALUE_COUNT,
     live_sources::{read_live_sources, write_live_sources},
 };
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
 };
-
-/// Bounds the memory that a short input can demand: the records and fields of all changed tables.
-const MAX_VALUE_COUNT: usize = 16 * MAX_LIST_LENGTH;
 
 /// Writes the live sources, the edit of the table codes, and for each table a flag and its delta if
 /// it has changed.
@@ -38,7 +36,7 @@ pub fn read_root_state(
     cycle: Cycle,
 ) -> Result<RootState, DecodeError> {
     let live_sources = read_live_sources(reader, &base.live_sources)?;
-    let mut reader = TableReader { reader, remaining_count: MAX_VALUE_COUNT };
+    let mut reader = TableReader { reader, remaining_count: MAX_READ_VALUE_COUNT };
     let (edit, base) = (reader.read_edit(base.tables.len())?, Vec::from_iter(&base.tables));
     let read_item = |provenance| {
         let (code, base) = match provenance {
@@ -66,8 +64,8 @@ struct Predictor {
 }
 
 impl Predictor {
-    fn new(base: &StateTable, index: usize) -> Self {
-        Self { index, last_value: base.iter().map(|record| record.get(index)).max().unwrap_or(0) }
+    fn new(base_maxima: &[i64], index: usize) -> Self {
+        Self { index, last_value: base_maxima.get(index).copied().unwrap_or(0) }
     }
 
     /// Passes the prediction to `get_value`, and returns its result.
@@ -78,6 +76,19 @@ impl Predictor {
         self.last_value = get_value(self.last_value);
         self.last_value
     }
+}
+
+/// Returns the maximum of each column of `base`, in which a missing field counts as 0. One pass keeps
+/// the time linear in the fields, whatever the lengths of the records.
+fn list_column_maxima(base: &StateTable) -> Vec<i64> {
+    let (mut maxima, mut min_width) = (Vec::new(), usize::MAX);
+    for record in base.iter() {
+        min_width = min_width.min(record.fields.len());
+        maxima.resize(maxima.len().max(record.fields.len()), i64::MIN);
+        maxima.iter_mut().zip(record.fields).for_each(|(max, &field)| *max = field.max(*max));
+    }
+    maxima.iter_mut().skip(min_width).for_each(|max| *max = 0.max(*max));
+    maxima
 }
 
 /// Returns the fields of the base record of each row, and the field count of a row without one.
@@ -103,6 +114,7 @@ fn write_table(writer: &mut BitWriter, table: &StateTable, base: &StateTable) {
         encode_residual(fields.len() as i64, predict_field_count(base, usual_count))
     };
     let mut residuals: Vec<u64> = rows.iter().map(encode_count).collect();
+    let base_maxima = list_column_maxima(base);
     for index in 0.. {
         write_column(writer, &residuals);
         rows.retain(|(fields, _)| index < fields.len());
@@ -110,7 +122,7 @@ fn write_table(writer: &mut BitWriter, table: &StateTable, base: &StateTable) {
             break;
         }
         residuals.clear();
-        let mut predictor = Predictor::new(base, index);
+        let mut predictor = Predictor::new(&base_maxima, index);
         for (fields, base) in &rows {
             predictor.predict_value(base, |prediction| {
                 residuals.push(encode_residual(fields[index], prediction));
@@ -156,14 +168,14 @@ impl TableReader<'_, '_> {
         }
         let mut fields = vec![0; field_count];
         let mut rows: Vec<_> = ranges.iter().zip(base_rows).collect();
+        let base_maxima = list_column_maxima(base);
         for index in 0.. {
             rows.retain(|(range, _)| index < range.len());
             if rows.is_empty() {
                 break;
             }
-            self.reserve_values(base.get_keys().len())?;
             read_column(self.reader, rows.len(), &mut residuals)?;
-            let mut predictor = Predictor::new(base, index);
+            let mut predictor = Predictor::new(&base_maxima, index);
             for (&(range, base), &residual) in rows.iter().zip(&residuals) {
                 fields[range.start + index] =
                     predictor.predict_value(base, |value| decode_residual(residual, value));
@@ -225,6 +237,16 @@ mod tests {
             let client_bytes = &to_client_bytes(&entry).unwrap()[..];
             prop_assert_eq!(client_bytes, encode_picture(&picture, base.as_ref()));
             prop_assert!(decode_picture(client_bytes, base.as_ref()).unwrap().root_state.is_empty());
+        }
+
+        #[test]
+        fn the_maxima_are_those_of_a_scan_of_each_column(state in any_state()) {
+            let table = state.get_table(StateTableId::Radars);
+            let maxima = list_column_maxima(table);
+            for index in 0..6 {
+                let expected = table.iter().map(|record| record.get(index)).max().unwrap_or(0);
+                prop_assert_eq!(Predictor::new(&maxima, index).last_value, expected);
+            }
         }
 
         #[test]
