@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::{prelude::*, test_runner::RngSeed};
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64;
 use trackmesh_types::*;
 use trackmesh_wire::{
@@ -255,6 +255,77 @@ fn a_message_whose_base_was_lost_is_resent_in_full_once() {
     let decoded = decode_all(&mut decoder, &encoder.encode(receiver, &message, MAX_BYTES));
     assert_within_quarter_sigma(&decoded, &message.report);
     assert!(encoder.take_for_resend(report.cycle, 0).is_none());
+}
+
+/// A sender restarts within a cycle, and the receiver discards its second message 0 as a duplicate.
+#[test]
+fn a_message_is_not_decoded_against_another_message_with_the_id_of_its_base() {
+    for track_count in [100, 99, 40] {
+        let (mut report, mut rng) = (generate_radar_report(100), Pcg64::seed_from_u64(2));
+        let mut decoder = ReportDecoder::<RadarMessage>::default();
+        let mut first_report = report.clone();
+        first_report.tracks.iter_mut().for_each(|track| track.position_m[0] += 5000.0);
+        let first_messages =
+            ReportEncoder::new(SENDER).encode(None, &to_message(&first_report), MAX_BYTES);
+        decode_all(&mut decoder, &first_messages);
+
+        let mut encoder = ReportEncoder::new(SENDER);
+        report.tracks.truncate(track_count);
+        encoder.encode(None, &to_message(&report), MAX_BYTES);
+        advance_report(&mut report, &mut rng);
+        let bytes = encoder.encode(None, &to_message(&report), MAX_BYTES).remove(0);
+        assert_eq!(decoder.decode(&bytes).err(), Some(DecodeError::MissingBase));
+
+        let receipt = decoder.create_receipt(read_message_id(&bytes).unwrap(), true);
+        encoder.apply_receipt(None, &receipt);
+        let (_, resent) = encoder.take_for_resend(report.cycle, 0).unwrap();
+        advance_report(&mut report, &mut rng);
+        for expected in [resent.report, report] {
+            let messages = encoder.encode(None, &to_message(&expected), MAX_BYTES);
+            assert_within_quarter_sigma(&decode_all(&mut decoder, &messages), &expected);
+        }
+    }
+}
+
+#[test]
+fn with_restarts_and_lost_delayed_and_repeated_messages_every_decoded_track_is_right() {
+    let (mut report, mut rng) = (generate_radar_report(300), Pcg64::seed_from_u64(5));
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    report.tracks.iter_mut().for_each(|track| track.range_sigma_m = 10.0);
+    let (mut in_flight, mut decoded_count) = (Vec::new(), 0);
+    for _ in 0..200 {
+        advance_report(&mut report, &mut rng);
+        decoder.remove_old_messages(report.cycle);
+        for has_restarted in [false, true].into_iter().take(1 + usize::from(rng.random_bool(0.2))) {
+            if has_restarted {
+                encoder = ReportEncoder::new(SENDER);
+            }
+            let mut sent = report.clone();
+            sent.tracks.retain(|_| rng.random_bool(0.8));
+            for bytes in encoder.encode(None, &to_message(&sent), 600) {
+                let copy_count = [0, 1, 1, 1, 1, 1, 1, 1, 2, 2][rng.random_range(0..10)];
+                in_flight.extend(std::iter::repeat_n((bytes, sent.clone()), copy_count));
+            }
+        }
+        let mut arrivals: Vec<_> = in_flight.extract_if(.., |_| rng.random_bool(0.9)).collect();
+        arrivals.shuffle(&mut rng);
+        for (bytes, mut expected) in arrivals {
+            match decoder.decode(&bytes) {
+                Ok::<RadarMessage, _>(message) => {
+                    let keys = BTreeSet::from_iter(message.report.tracks.iter().map(|t| t.key));
+                    expected.tracks.retain(|track| keys.contains(&track.key));
+                    assert_within_quarter_sigma(&[message], &expected);
+                    decoded_count += keys.len();
+                }
+                Err(error) => {
+                    assert_eq!(error, DecodeError::MissingBase);
+                    let receipt = decoder.create_receipt(read_message_id(&bytes).unwrap(), false);
+                    encoder.apply_receipt(None, &receipt);
+                }
+            }
+        }
+    }
+    assert!(decoded_count > 200 * 240 / 2, "{decoded_count} tracks");
 }
 
 /// Returns the size of `messages` for each of their tracks.

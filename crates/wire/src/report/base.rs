@@ -18,6 +18,8 @@ use crate::{
 /// A track that its receiver was last sent more cycles ago is sent in full.
 pub const MAX_BASE_AGE_CYCLES: u64 = 8;
 
+const CHECKSUM_BITS: u32 = 24;
+
 /// Names an earlier message of the same sender. The order is newest cycle first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BaseReference {
@@ -72,6 +74,8 @@ pub struct BasePart {
     pub origin: FixedPoint,
     pub rows: Vec<BaseRow>,
     pub constant_values: Vec<i64>,
+    /// The CRC-32 of the message's bytes, which include the checksum of its own base.
+    pub checksum: u32,
 }
 
 /// The index of a part in its `Base`, and of a row in that part.
@@ -87,6 +91,32 @@ impl Base {
     /// Returns the constants of the newest part.
     pub fn get_constants(&self) -> Constants {
         Constants::new(self.parts.first().map_or(&[], |(_, part)| &part.constant_values))
+    }
+
+    /// Ends a message with the checksum of this base. A `MessageId` does not identify the content,
+    /// since a sender repeats it after a restart, a new epoch or a step of its clock.
+    pub fn write_checksum(&self, writer: &mut BitWriter) {
+        if !self.parts.is_empty() {
+            writer.write_bits(self.compute_checksum(), CHECKSUM_BITS);
+        }
+    }
+
+    /// Fails if the message was encoded against another base. Release c7adeaa sends no checksum.
+    pub fn verify_checksum(&self, reader: &mut BitReader) -> Result<(), DecodeError> {
+        let has_only_padding = reader.count_remaining_bits() < 8;
+        if self.parts.is_empty()
+            || has_only_padding
+            || reader.read_bits(CHECKSUM_BITS)? == self.compute_checksum()
+        {
+            return Ok(());
+        }
+        Err(DecodeError::InvalidField("base checksum"))
+    }
+
+    fn compute_checksum(&self) -> u64 {
+        let mut hasher = crc32fast::Hasher::new();
+        self.parts.iter().for_each(|(_, part)| hasher.update(&part.checksum.to_le_bytes()));
+        (hasher.finalize() >> (u32::BITS - CHECKSUM_BITS)).into()
     }
 
     /// Returns the parts that the sorted `locations` name, and the locations among those.

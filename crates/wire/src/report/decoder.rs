@@ -34,29 +34,31 @@ impl<M: Report> ReportDecoder<M> {
         let body = bytes.strip_prefix(&[M::TAG]).ok_or(DecodeError::InvalidField("tag"))?;
         let reader = &mut BitReader::new(body);
         let Header { id, track_count, references, .. } = Header::read(reader)?;
-        let find_part = |reference: BaseReference| {
-            let (cycle, sequence) = (reference.get_cycle(id.cycle), reference.sequence);
-            Some((reference, self.parts.get(&MessageId { cycle, sequence, ..id })?.clone()))
+        let resolve_reference = |reference: BaseReference| MessageId {
+            cycle: reference.get_cycle(id.cycle),
+            sequence: reference.sequence,
+            ..id
         };
+        let find_part =
+            |reference| Some((reference, self.parts.get(&resolve_reference(reference))?.clone()));
         let parts: Option<Vec<_>> = references.into_iter().map(find_part).collect();
         let base = Base { parts: parts.ok_or(DecodeError::MissingBase)? };
-        let mut constants = base.get_constants();
-        let origin = read_origin(reader, &mut constants)?;
-        let predictions = base.predict_rows(&base.read_locations(reader)?, origin);
-        let absences = read_absences(reader)?;
-        let message =
-            M::read_body(reader, &mut constants, Preamble { id, origin, absences, predictions })?;
-        if message.get_tracks().len() != track_count as usize {
-            return Err(DecodeError::InvalidField("track count"));
+        match read_message(reader, id, track_count, &base, crc32fast::hash(bytes)) {
+            Ok((message, part)) => {
+                if !part.rows.is_empty() {
+                    self.parts.insert(id, Arc::new(part));
+                }
+                Ok(message)
+            }
+            Err(error) if base.parts.is_empty() => Err(error),
+            // The sender holds another message under one of these IDs, so no receipt may list them.
+            Err(_) => {
+                for &(reference, _) in &base.parts {
+                    self.parts.remove(&resolve_reference(reference));
+                }
+                Err(DecodeError::MissingBase)
+            }
         }
-        let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
-        let mut rows = Vec::with_capacity(iterate_rows().count());
-        rows.extend(iterate_rows());
-        if !rows.is_empty() {
-            let constant_values = constants.into_values();
-            self.parts.insert(id, Arc::new(BasePart { origin, rows, constant_values }));
-        }
-        Ok(message)
     }
 
     /// Returns the receipt for the sender of the message `id`, whose base is missing.
@@ -88,6 +90,30 @@ impl<M: Report> ReportDecoder<M> {
 pub(super) fn is_retained(other: Cycle, cycle: Cycle) -> bool {
     (cycle - (MAX_BASE_AGE_CYCLES + MAX_DELAY_CYCLES)..=cycle + MAX_DELAY_CYCLES + 1)
         .contains(&other)
+}
+
+/// Reads what follows the header. Also returns the message as a base, with `checksum`.
+fn read_message<M: Report>(
+    reader: &mut BitReader,
+    id: MessageId,
+    track_count: u32,
+    base: &Base,
+    checksum: u32,
+) -> Result<(M, BasePart), DecodeError> {
+    let mut constants = base.get_constants();
+    let origin = read_origin(reader, &mut constants)?;
+    let predictions = base.predict_rows(&base.read_locations(reader)?, origin);
+    let absences = read_absences(reader)?;
+    let message =
+        M::read_body(reader, &mut constants, Preamble { id, origin, absences, predictions })?;
+    if message.get_tracks().len() != track_count as usize {
+        return Err(DecodeError::InvalidField("track count"));
+    }
+    base.verify_checksum(reader)?;
+    let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
+    let mut rows = Vec::with_capacity(iterate_rows().count());
+    rows.extend(iterate_rows());
+    Ok((message, BasePart { origin, rows, constant_values: constants.into_values(), checksum }))
 }
 
 fn to_base_row<M: Report>(track: &M::Track) -> Option<BaseRow> {

@@ -232,10 +232,10 @@ fn write_tracks(
     write_sigmas(writer, constants, tracks.iter().map(|track| track.range_sigma_m));
     write_sigmas(writer, constants, tracks.iter().map(|track| track.velocity_sigma_mps));
     write_sigmas(writer, constants, with_altitude().map(|track| track.altitude_sigma_m));
-    // This last field is optional: the padding of a message without it reads as `false`.
     let redundant_rows = (0..tracks.len() as u64).filter(|&row| tracks[row as usize].is_redundant);
-    if redundant_rows.clone().next().is_some() {
-        writer.write_bool(true);
+    let has_redundant_rows = redundant_rows.clone().next().is_some();
+    writer.write_bool(has_redundant_rows);
+    if has_redundant_rows {
         write_sorted(writer, redundant_rows);
     }
 }
@@ -280,6 +280,7 @@ fn read_tracks(
     let velocity_sigmas = read_sigmas(reader, constants, keys.len())?;
     let altitude_count = rows.iter().filter(|row| row.altitude_m.is_some()).count();
     let mut altitude_sigmas = read_sigmas(reader, constants, altitude_count)?.into_iter();
+    // Release c7adeaa omits a flag that is `false`.
     let has_redundant_rows = reader.count_remaining_bits() > 0 && reader.read_bool()?;
     let redundant_rows = if has_redundant_rows { read_sorted(reader)? } else { Vec::new() };
     let tracks = rows.iter().enumerate().map(|(index, row)| ReportedTrack {

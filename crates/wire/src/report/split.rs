@@ -152,6 +152,7 @@ pub fn split_into_messages<M: Report>(
             &tracks[clip(0, tracks.len())],
             &predictions[predicted.clone()],
         );
+        own_base.write_checksum(&mut writer);
         let bytes = writer.finish();
         // The margin of 2% makes it likely that the next attempt fits.
         row_limit = (end - start) * max_bytes * 49 / (bytes.len() * 50);
