@@ -12,7 +12,9 @@ use crate::{
         format_history_path, format_log_path, list_history_files, list_log_paths,
         read_unreadable_logs,
     },
-    markers::{RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore},
+    markers::{
+        RESTORING_PATH, begin_restore, finish_restore, has_marker, refuse_interrupted_restore,
+    },
     retention::read_pending_retention,
     segment::{Segment, Span, contains_commit_mark, is_unfinished_record},
 };
@@ -56,9 +58,6 @@ pub fn back_up_archive(
 }
 
 /// Copies `backup` into `destination`, which holds no archive, or an unfinished restore.
-///
-/// An absent file can be lost, or on a disk that is not mounted. So an incomplete restore finishes
-/// only when it is repeated with the same result.
 pub fn restore_archive(
     backup: Arc<dyn FileSystem>,
     destination: Arc<dyn FileSystem>,
@@ -69,18 +68,38 @@ pub fn restore_archive(
         return Err(ArchiveError::AlreadyExists);
     }
     destination.lock_for_writing()?;
-    let previous_report = destination.read_file(RESTORING_PATH).unwrap_or_default();
-    destination.write_file_atomically(RESTORING_PATH, &previous_report)?;
-    let (mut summary, last_index) = copy_archive(backup.as_ref(), destination, ReadMode::Restore)?;
-    let CopySummary { damaged_paths, missing_cycles, .. } = &summary;
-    let report = format!("{last_index} {damaged_paths:?} {missing_cycles:?}\n").into_bytes();
-    summary.is_restore_pending = !summary.is_complete() && previous_report != report;
-    if summary.is_restore_pending {
-        destination.write_file_atomically(RESTORING_PATH, &report)?;
-    } else {
-        destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
+    begin_restore(destination)?;
+    let (mut summary, last_index) = copy_restored_archive(backup.as_ref(), destination)?;
+    record_restore_result(destination, &mut summary, last_index)?;
+    if !summary.is_restore_pending {
+        finish_restore(destination, last_index)?;
     }
     Ok(summary)
+}
+
+/// Also returns the last index of the copied log. `destination` has the marker of an unfinished restore.
+pub(crate) fn copy_restored_archive(
+    backup: &dyn FileSystem,
+    destination: &dyn FileSystem,
+) -> Result<(CopySummary, u64), ArchiveError> {
+    copy_archive(backup, destination, ReadMode::Restore)
+}
+
+/// Sets `summary.is_restore_pending`. An absent file can be lost, or on a disk that is not mounted. So
+/// an incomplete restore may finish only when it is repeated with the same result.
+pub(crate) fn record_restore_result(
+    destination: &dyn FileSystem,
+    summary: &mut CopySummary,
+    last_index: u64,
+) -> Result<(), ArchiveError> {
+    let CopySummary { damaged_paths, missing_cycles, .. } = &*summary;
+    let report = format!("{last_index} {damaged_paths:?} {missing_cycles:?}\n").into_bytes();
+    summary.is_restore_pending = !summary.is_complete()
+        && destination.read_file(RESTORING_PATH).unwrap_or_default() != report;
+    if summary.is_restore_pending {
+        destination.write_file_atomically(RESTORING_PATH, &report)?;
+    }
+    Ok(())
 }
 
 /// Like `back_up_archive`, for an epoch that no longer grows. `backup` can have more of it.
@@ -91,15 +110,21 @@ pub(crate) fn back_up_inactive_archive(
     Ok(copy_archive(source, backup, ReadMode::Inactive)?.0)
 }
 
-/// Like `restore_archive`, for an epoch that no replica is about to run. Damage does not delay its
-/// end. `destination` has the marker of an unfinished restore.
-pub(crate) fn restore_inactive_archive(
+/// Returns the damaged files of `backup` whose entries no other file there holds.
+pub(crate) fn verify_backup(backup: &dyn FileSystem) -> Result<Vec<String>, ArchiveError> {
+    let destination = Destination::verify_files(backup)?;
+    let damaged =
+        destination.damaged_history.iter().filter(|it| !destination.contains_span(it.span));
+    Ok(damaged.map(|file| &file.path).chain(&destination.found.damaged_paths).cloned().collect())
+}
+
+/// Returns whether `backup` holds an entry that contradicts `source`, an archive of the same epoch.
+pub(crate) fn is_backup_conflicting(
+    source: &dyn FileSystem,
     backup: &dyn FileSystem,
-    destination: &dyn FileSystem,
-) -> Result<CopySummary, ArchiveError> {
-    let (summary, last_index) = copy_archive(backup, destination, ReadMode::Restore)?;
-    destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
-    Ok(summary)
+) -> Result<bool, ArchiveError> {
+    let backup = Source::read_files(backup, ReadMode::Destination)?;
+    Source::read_files(source, ReadMode::Inactive)?.conflicts_with(&backup)
 }
 
 /// Returns the segment that reaches furthest, which can be empty, and a damaged file of the log.

@@ -1,28 +1,28 @@
-//! Backups and restores of all epochs of a station.
+//! Backups of all epochs of a station.
 
 use std::sync::Arc;
 
+use trackmesh_replication::Lineage;
 use trackmesh_types::EpochId;
 
 use crate::{
     ArchiveError, CopySummary, FileSystem,
     backup::{
-        back_up_archive, back_up_inactive_archive, read_newest_log, restore_archive,
-        restore_inactive_archive,
+        back_up_archive, back_up_inactive_archive, is_backup_conflicting, read_newest_log,
+        verify_backup,
     },
-    catalog::{contains_archive, list_history_files},
+    catalog::list_history_files,
     epochs::identify_epoch,
     file_system::{Subdirectory, join_paths},
     inheritance::{find_inherited_segments, share_segments},
     layout::{
-        ABANDONED_DIRECTORY, ArchiveDirectory, format_epoch_directory, list_archive_directories,
-        open_epoch_directory,
+        ABANDONED_DIRECTORY, ArchiveDirectory, list_archive_directories, open_epoch_directory,
     },
-    markers::{RESTORING_PATH, has_marker, refuse_interrupted_restore},
+    markers::refuse_interrupted_restore,
 };
 
 /// Each station numbers its abandoned archives from 1, so a copy is named by its epoch.
-fn format_copy_directory(source: &ArchiveDirectory) -> Result<String, ArchiveError> {
+pub(crate) fn format_copy_directory(source: &ArchiveDirectory) -> Result<String, ArchiveError> {
     Ok(match source.epoch {
         Some(_) => source.path.clone(),
         None => format!("{ABANDONED_DIRECTORY}/{}", identify_epoch(source)?),
@@ -30,7 +30,7 @@ fn format_copy_directory(source: &ArchiveDirectory) -> Result<String, ArchiveErr
 }
 
 /// Gives the first copy of `source` in `directory` the history that `root` has under other epochs.
-fn inherit_history(
+pub(crate) fn inherit_history(
     source: &dyn FileSystem,
     root: &Arc<dyn FileSystem>,
     directory: &str,
@@ -46,7 +46,7 @@ fn inherit_history(
 
 impl CopySummary {
     /// Adds the bytes and the damage of a copy from `source` to `destination`.
-    fn add_copy(&mut self, other: Self, source: &str, destination: &str) {
+    pub(crate) fn add_copy(&mut self, other: Self, source: &str, destination: &str) {
         self.copied_bytes += other.copied_bytes;
         self.damaged_paths.extend(other.damaged_paths.iter().map(|path| join_paths(source, path)));
         let unrepaired = other.unrepaired_paths.iter();
@@ -76,10 +76,13 @@ pub fn back_up_epochs(
         return Err(ArchiveError::NotFound);
     }
     backup.lock_for_writing()?;
+    let mut unverified = list_archive_directories(backup)?;
+    refuse_other_tier(&directories, &unverified)?;
     directories.sort_by_key(|directory| directory.epoch != Some(pinned));
     let mut summary = CopySummary::default();
     for source in directories {
         let directory = format_copy_directory(&source)?;
+        unverified.retain(|other| other.path != directory);
         inherit_history(source.files.as_ref(), backup, &directory)?;
         let destination = Subdirectory::open(backup, &directory);
         if source.epoch == Some(pinned) {
@@ -89,60 +92,60 @@ pub fn back_up_epochs(
             summary.add_copy(copy, &source.path, &directory);
         }
     }
+    for ArchiveDirectory { path, files, .. } in unverified {
+        let damaged_paths = verify_backup(files.as_ref())?;
+        summary.unrepaired_paths.extend(damaged_paths.iter().map(|it| join_paths(&path, it)));
+    }
     Ok(summary)
 }
 
-/// Copies every epoch of `backup` that `station` lacks. The cycles of the summary are those of
-/// `pinned`, or if the backup lacks that, of the epoch with the newest cycle.
-pub fn restore_epochs(
-    backup: &Arc<dyn FileSystem>,
-    station: &Arc<dyn FileSystem>,
-    pinned: EpochId,
-) -> Result<CopySummary, ArchiveError> {
-    let mut directories = list_archive_directories(backup)?;
-    if directories.len() > 1 {
-        directories.sort_by_cached_key(|ArchiveDirectory { epoch, files, .. }| {
-            let newest_cycle =
-                read_newest_log(files.as_ref()).map(|(log, _)| log.compute_span().last_cycle);
-            (*epoch == Some(pinned), epoch.is_some(), newest_cycle.ok())
-        });
-    }
-    let Some(main) = directories.pop() else {
-        refuse_interrupted_restore(backup.as_ref())?;
-        return Err(ArchiveError::NotFound);
-    };
-    let epoch = main.epoch.ok_or(ArchiveError::NotFound)?;
-    let destination = open_epoch_directory(station, epoch);
-    let is_unfinished = |files: &dyn FileSystem| has_marker(files, RESTORING_PATH);
-    if !directories.is_empty() && !is_unfinished(destination.as_ref())? {
-        if contains_archive(destination.as_ref())? {
-            return Err(ArchiveError::AlreadyExists);
-        }
-        station.lock_for_writing()?;
-        destination.write_file_atomically(RESTORING_PATH, &[])?;
-    }
-    let mut copies = Vec::new();
-    for source in &directories {
-        let directory = format_copy_directory(source)?;
-        let files = Subdirectory::open(station, &directory);
-        if !contains_archive(files.as_ref())? || is_unfinished(files.as_ref())? {
-            station.lock_for_writing()?;
-            files.write_file_atomically(RESTORING_PATH, &[])?;
-            inherit_history(source.files.as_ref(), station, &directory)?;
-            copies.push((
-                restore_inactive_archive(source.files.as_ref(), files.as_ref())?,
-                source,
-                directory,
-            ));
+/// What the log of one epoch records of the tier that has written it.
+struct Ancestry<'a> {
+    directory: &'a ArchiveDirectory,
+    lineage: Lineage,
+    /// The own epoch and the superseded ones, without the first, which every tier has.
+    epochs: Vec<EpochId>,
+}
+
+/// Omits the archives without an entry.
+fn read_ancestries(directories: &[ArchiveDirectory]) -> Result<Vec<Ancestry<'_>>, ArchiveError> {
+    let mut ancestries = Vec::new();
+    for directory in directories {
+        let (log, _) = read_newest_log(directory.files.as_ref())?;
+        let mut epochs = log.compute_group_state().epoch.superseded;
+        epochs.extend(directory.epoch);
+        epochs.retain(|&epoch| epoch != EpochId::RELEASED);
+        if log.get_last_position().index > 0 {
+            let lineage = Lineage::from_log(&log.checkpoint, &log.entries);
+            ancestries.push(Ancestry { directory, lineage, epochs });
         }
     }
-    let directory = format_epoch_directory(epoch);
-    if is_unfinished(destination.as_ref())? {
-        inherit_history(main.files.as_ref(), station, &directory)?;
+    Ok(ancestries)
+}
+
+/// Fails, before any write, if `backup` has entries and nothing shows that they are of the tier of
+/// `station`.
+fn refuse_other_tier(
+    station: &[ArchiveDirectory],
+    backup: &[ArchiveDirectory],
+) -> Result<(), ArchiveError> {
+    let is_later = |own: &ArchiveDirectory| own.epoch != Some(EpochId::RELEASED);
+    // The copy compares the archives of one epoch itself.
+    if station.iter().chain(backup).all(|directory| !is_later(directory)) {
+        return Ok(());
     }
-    let mut summary = restore_archive(main.files, destination)?.prefix_paths(&directory);
-    for (copy, source, directory) in copies {
-        summary.add_copy(copy, &source.path, &directory);
+    let (station, backup) = (read_ancestries(station)?, read_ancestries(backup)?);
+    let mut is_related = station.is_empty() || backup.is_empty();
+    for (own, other) in station.iter().flat_map(|own| backup.iter().map(move |it| (own, it))) {
+        if !is_later(own.directory) && !is_later(other.directory) {
+            let [source, backup] = [own, other].map(|it| it.directory.files.as_ref());
+            if is_backup_conflicting(source, backup)? {
+                return Err(ArchiveError::ForeignBackup);
+            }
+            is_related = true;
+        }
+        is_related |= own.lineage.has_common_term(&other.lineage)
+            || own.epochs.iter().any(|epoch| other.epochs.contains(epoch));
     }
-    Ok(summary)
+    is_related.then_some(()).ok_or(ArchiveError::ForeignBackup)
 }

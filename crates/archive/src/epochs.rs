@@ -6,8 +6,9 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use trackmesh_replication::EpochBranch;
-use trackmesh_types::{EpochId, NodeId};
+use trackmesh_replication::{EpochBranch, Payload};
+use trackmesh_types::{Cycle, EpochId, NodeId, Picture};
+use trackmesh_wire::{decode_picture, encode_log_entry};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
@@ -18,6 +19,8 @@ use crate::{
     layout::{
         ArchiveDirectory, format_epoch_directory, list_archive_directories, open_epoch_directory,
     },
+    markers::{RESIZING_PATH, has_marker},
+    segment::Segment,
 };
 
 /// Returns the epoch of `directory`. An abandoned archive gets one from the end of its log, so each
@@ -31,6 +34,43 @@ pub(crate) fn identify_epoch(directory: &ArchiveDirectory) -> Result<EpochId, Ar
     let cycle = log.compute_span().last_cycle.0;
     let checksum = crc32fast::hash(&[last.term, last.index].map(u64::to_le_bytes).concat());
     Ok(EpochId((cycle << u32::BITS | u64::from(checksum)).max(1)))
+}
+
+/// Moves to `epoch` the pictures of `parent` after `saved_cycle` that have no commit mark. They can be
+/// the only copy of saved cycles, or the majority can have saved others for those cycles. A term and
+/// an index name one content, so their entries and all later ones get `term`.
+fn relabel_unconfirmed_pictures(
+    log: &mut Segment,
+    parent: EpochId,
+    saved_cycle: Option<Cycle>,
+    epoch: EpochId,
+    term: u64,
+) -> Result<(), ArchiveError> {
+    let saved_cycle = saved_cycle.unwrap_or_default().max(log.compute_span().last_cycle);
+    if log.entries.iter().all(|entry| entry.get_picture().is_none_or(|it| it.cycle <= saved_cycle))
+    {
+        return Ok(());
+    }
+    let keyframe = log.checkpoint.picture.as_ref();
+    let mut original: Option<Picture> =
+        keyframe.map(|it| decode_picture(&it.bytes, None)).transpose()?;
+    let mut relabelled: Option<Picture> = None;
+    for entry in &mut log.entries {
+        if let Payload::Picture(encoded) = &mut entry.payload {
+            let picture = decode_picture(&encoded.bytes, original.as_ref())?;
+            if relabelled.is_some() || (picture.cycle > saved_cycle && picture.epoch == parent) {
+                let copy = Picture { epoch, ..picture.clone() };
+                encoded.bytes =
+                    encode_log_entry(&copy, relabelled.as_ref().or(original.as_ref())).into();
+                relabelled = Some(copy);
+            }
+            original = Some(picture);
+        }
+        if relabelled.is_some() {
+            entry.position.term = term;
+        }
+    }
+    Ok(())
 }
 
 /// Clones share their readers.
@@ -107,21 +147,51 @@ impl StoredEpochs {
         Ok((log.get_last_position().index > 0).then(|| members.collect()))
     }
 
-    /// Begins the epoch of `branch` from the log of `parent`, which can be empty. It changes no file
-    /// of `parent`, so its replica may run.
-    pub fn begin_epoch(&self, parent: EpochId, branch: &EpochBranch) -> Result<(), ArchiveError> {
-        let (mut log, damaged_path) =
-            read_newest_log(open_epoch_directory(&self.root, parent).as_ref())?;
-        if let Some(path) = damaged_path {
-            return Err(ArchiveError::Damaged { path });
+    /// Fails if no epoch could begin from the log of `epoch`.
+    pub fn verify_log(&self, epoch: EpochId) -> Result<(), ArchiveError> {
+        self.read_intact_log(epoch).map(drop)
+    }
+
+    fn read_intact_log(&self, epoch: EpochId) -> Result<Segment, ArchiveError> {
+        match read_newest_log(open_epoch_directory(&self.root, epoch).as_ref())? {
+            (_, Some(path)) => Err(ArchiveError::Damaged { path }),
+            (log, None) => Ok(log),
         }
+    }
+
+    /// Records that `root resize` on this station retires `epoch`. Its replica may run.
+    pub fn mark_resize(&self, epoch: EpochId) -> io::Result<()> {
+        let files = open_epoch_directory(&self.root, epoch);
+        // The replica uses the temporary file of `write_file_atomically`.
+        let temporary_path = format!("{RESIZING_PATH}.tmp");
+        files.write_tail(&temporary_path, 0, &[])?;
+        files.rename_file(&temporary_path, RESIZING_PATH)
+    }
+
+    pub fn has_resize_mark(&self, epoch: EpochId) -> io::Result<bool> {
+        has_marker(open_epoch_directory(&self.root, epoch).as_ref(), RESIZING_PATH)
+    }
+
+    /// Begins the epoch of `branch` from the log of `parent`, which can be empty. It changes no file
+    /// of `parent`, so its replica may run. The pictures up to `saved_cycle` are known to be saved,
+    /// with or without a commit mark.
+    pub fn begin_epoch(
+        &self,
+        parent: EpochId,
+        branch: &EpochBranch,
+        saved_cycle: Option<Cycle>,
+    ) -> Result<(), ArchiveError> {
+        let mut log = self.read_intact_log(parent)?;
         let directory = format_epoch_directory(branch.id);
         let staging_directory = format!("{directory}.tmp");
         let first_index = log.checkpoint.position.index;
         let history =
             list_segments_up_to(&self.root, &format_epoch_directory(parent), first_index)?;
         share_segments(&self.root, &staging_directory, &history)?;
-        log.entries.extend(branch.create_entries(log.term, log.get_last_position().index));
+        let entries = branch.create_entries(log.term, log.get_last_position().index);
+        let (epoch, term) = (branch.get_unconfirmed_epoch(), entries[0].position.term);
+        relabel_unconfirmed_pictures(&mut log, parent, saved_cycle, epoch, term)?;
+        log.entries.extend(entries);
         (log.committed_count, log.term) = (log.entries.len(), log.get_last_position().term);
         let files = Subdirectory::open(&self.root, &staging_directory);
         files.write_file_atomically(&format_log_path(first_index), &log.encode_file())?;

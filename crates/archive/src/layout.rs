@@ -36,6 +36,22 @@ pub struct ArchiveDirectory {
 
 /// Returns each directory of `root` that holds an archive, unless its restore is unfinished.
 pub fn list_archive_directories(root: &Arc<dyn FileSystem>) -> io::Result<Vec<ArchiveDirectory>> {
+    filter_directories(root, |files| {
+        Ok(contains_archive(files)? && !has_marker(files, RESTORING_PATH)?)
+    })
+}
+
+/// Returns each directory of `root` whose restore is unfinished.
+pub fn list_unfinished_directories(
+    root: &Arc<dyn FileSystem>,
+) -> io::Result<Vec<ArchiveDirectory>> {
+    filter_directories(root, |files| has_marker(files, RESTORING_PATH))
+}
+
+fn filter_directories(
+    root: &Arc<dyn FileSystem>,
+    predicate: impl Fn(&dyn FileSystem) -> io::Result<bool>,
+) -> io::Result<Vec<ArchiveDirectory>> {
     let epochs = root.list_directory(EPOCHS_DIRECTORY)?.into_iter();
     let epochs = epochs.filter_map(|entry| entry.name.parse().ok()).chain([EpochId::RELEASED]);
     let abandoned = root.list_directory(ABANDONED_DIRECTORY)?.into_iter();
@@ -43,11 +59,11 @@ pub fn list_archive_directories(root: &Arc<dyn FileSystem>) -> io::Result<Vec<Ar
     let mut directories = Vec::new();
     for (path, epoch) in epochs.map(|id| (format_epoch_directory(id), Some(id))).chain(abandoned) {
         let files = Subdirectory::open(root, &path);
-        let is_present = match contains_archive(files.as_ref()) {
+        let is_selected = match predicate(files.as_ref()) {
             Err(error) if error.kind() == io::ErrorKind::NotADirectory => false,
             result => result?,
         };
-        if is_present && !has_marker(files.as_ref(), RESTORING_PATH)? {
+        if is_selected {
             directories.push(ArchiveDirectory { path, epoch, files });
         }
     }

@@ -14,10 +14,22 @@ use crate::{
 pub const RESTORING_PATH: &str = "restoring";
 const RESTORED_PREFIX: &str = "restored-";
 const INITIALIZATION_TIME_PREFIX: &str = "initialized-";
+/// `root resize` on this station has submitted the retirement of the epoch.
+pub const RESIZING_PATH: &str = "resizing";
+
+fn format_restored_path(last_index: u64) -> String {
+    format!("{RESTORED_PREFIX}{last_index}")
+}
+
+/// Keeps the result of an earlier run in the marker.
+pub fn begin_restore(file_system: &dyn FileSystem) -> io::Result<()> {
+    let previous_report = file_system.read_file(RESTORING_PATH).unwrap_or_default();
+    file_system.write_file_atomically(RESTORING_PATH, &previous_report)
+}
 
 /// `last_index` is that of the last entry of the restored log, committed or not.
-pub fn format_restored_path(last_index: u64) -> String {
-    format!("{RESTORED_PREFIX}{last_index}")
+pub fn finish_restore(file_system: &dyn FileSystem, last_index: u64) -> io::Result<()> {
+    file_system.rename_file(RESTORING_PATH, &format_restored_path(last_index))
 }
 
 pub fn write_initialization_time(file_system: &dyn FileSystem, time: UnixTime) -> io::Result<()> {

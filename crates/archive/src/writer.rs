@@ -13,7 +13,10 @@ use crate::{
     catalog::{MARKER_PATH, SegmentFile, Store, format_log_path},
     history::History,
     inheritance::{InheritedSegment, find_inherited_segments, share_segments},
-    layout::{format_epoch_directory, list_archive_directories, open_epoch_directory},
+    layout::{
+        format_epoch_directory, list_archive_directories, list_unfinished_directories,
+        open_epoch_directory,
+    },
     markers::{
         read_initialization_time, read_origin, refuse_interrupted_restore,
         write_initialization_time,
@@ -96,6 +99,10 @@ impl Archive {
         let (epoch, file_system) = (pin.epoch, open_epoch_directory(&root, pin.epoch));
         file_system.lock_for_writing()?;
         refuse_interrupted_restore(file_system.as_ref())?;
+        // A restore marks the epochs that it copies, which need not include the pinned one.
+        if list_unfinished_directories(&root).is_ok_and(|directories| !directories.is_empty()) {
+            return Err(ArchiveError::InterruptedRestore);
+        }
         let store = Store::open(file_system)?;
         let history = History::new(store.clone());
         let (path, segment) = recover_log(&store, &history, has_peers)?

@@ -1,7 +1,7 @@
 //! The requests of an operator to a running replica.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{NodeId, ReplicaStatus};
+use trackmesh_types::{Cycle, NodeId, ReplicaStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -11,6 +11,9 @@ pub enum AdminRequest {
     /// Asks whether a new epoch can begin from the log of this replica. Repeat it until
     /// `GroupStatus::is_command_complete`.
     PrepareBranch,
+    /// Has the replica fill the gaps of its history also without a vote. `PrepareBranch` then waits
+    /// for all that the reachable replicas can supply.
+    FetchHistory,
 }
 
 /// A change to the replicated settings. Each is idempotent.
@@ -46,6 +49,16 @@ pub struct GroupStatus {
     pub has_saved_in_epoch: bool,
     /// The log is empty, or as `root restore` wrote it, so its members may be out of date.
     pub is_log_restored: bool,
+    /// The members and reachable replicas that may hold history that this one lacks. `None` if it has
+    /// no gap, and empty if no replica can fill its gaps.
+    #[serde(default)]
+    pub history_sources: Option<Vec<NodeId>>,
+    /// The epoch saves no lower cycle.
+    #[serde(default)]
+    pub min_cycle: Cycle,
+    /// Full disks prevent commits, and the reachable members can take a pending retention limit.
+    #[serde(default)]
+    pub is_blocked_by_full_disks: bool,
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,

@@ -61,6 +61,14 @@ pub struct EpochBranch {
     pub omitted: Vec<NodeId>,
 }
 
+impl EpochBranch {
+    /// Returns the epoch of the inherited pictures that are not known to be saved. It differs from `id`,
+    /// whose first picture has a later cycle than any lost history, and track IDs of its own.
+    pub fn get_unconfirmed_epoch(&self) -> EpochId {
+        EpochId((!self.id.0).max(1))
+    }
+}
+
 impl EpochState {
     pub(crate) fn start_epoch(&mut self, branch: &EpochBranch) {
         push_newest(&mut self.superseded, std::mem::replace(&mut self.id, branch.id));

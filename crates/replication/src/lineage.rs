@@ -48,6 +48,11 @@ impl Lineage {
             || ![index_order, Ordering::Equal].contains(&cycle_order)
     }
 
+    /// Returns whether one term begins at the same index in both logs, as only within one tier.
+    pub fn has_common_term(&self, other: &Self) -> bool {
+        self.find_common_start(other).is_some()
+    }
+
     /// Returns the index up to which both logs are proven to have the same committed entries.
     pub fn find_shared_index(&self, other: &Self) -> u64 {
         let is_proven = self.find_common_start(other).is_some_and(|start| is_random(start.term));

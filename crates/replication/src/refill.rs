@@ -91,6 +91,12 @@ impl Refill {
         !self.progress.gaps.is_empty() && self.progress.gaps.iter().all(is_refused)
     }
 
+    /// Returns whether `peer` can hold a missing entry, which is unknown until the check has ended.
+    pub fn is_possible_source(&self, peer: NodeId) -> bool {
+        let is_refused = |&gap| self.refusals.contains(&(peer, gap));
+        self.progress.is_checking || !self.progress.gaps.iter().all(is_refused)
+    }
+
     /// Looks for gaps at once, after the log has skipped entries.
     pub fn recheck_history(&mut self, now: Instant) {
         (self.progress.is_checking, self.progress.is_listed, self.due_at) = (true, false, now);

@@ -29,9 +29,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use trackmesh_api::{PendingEvent, SESSION_TOKEN_PREFIX, generate_personal_token};
 use trackmesh_node::EDIT_TIMEOUT;
 use trackmesh_replication::{AdminRequest, AdminResponse, EpochBranch};
-use trackmesh_types::{Author, AuthorKind, Edit, EditResult};
+use trackmesh_types::{Author, AuthorKind, Cycle, Edit, EditResult};
 
 pub(crate) use self::epoch_control::{EpochControl, is_branched_epoch};
+pub use self::epoch_control::{FileLocation, RootSetup};
 pub use crate::roster_report::RosterReport;
 use crate::{
     clock,
@@ -48,7 +49,9 @@ const ANSWER_TIMEOUT: Duration = EDIT_TIMEOUT.saturating_add(Duration::from_secs
 enum Operation {
     GetRoster,
     Edit(Author, Edit),
-    BeginEpoch(EpochBranch),
+    GetSetup,
+    MarkResize,
+    BeginEpoch(EpochBranch, Option<Cycle>),
     Restart,
     #[serde(untagged)]
     Replica(AdminRequest),
@@ -125,10 +128,28 @@ pub fn send_edit(data_directory: &Path, edit: Edit) -> anyhow::Result<EditResult
     send_operation(data_directory, &Operation::Edit(identify_operator(), edit))
 }
 
+pub fn fetch_setup(data_directory: &Path) -> anyhow::Result<RootSetup> {
+    send_operation(data_directory, &Operation::GetSetup)
+        .context("the replica does not state its setup; if it runs an earlier release, restart it")
+}
+
+/// Has the root record that `root resize` on this station retires its epoch.
+pub fn mark_resize(data_directory: &Path) -> anyhow::Result<()> {
+    send_operation::<Result<(), String>>(data_directory, &Operation::MarkResize)?
+        .map_err(|reason| anyhow::anyhow!("cannot write to the archive: {reason}"))
+}
+
 /// Has the root begin an epoch from its log. It continues in its present one until `restart_root`.
-pub fn begin_epoch(data_directory: &Path, branch: &EpochBranch) -> anyhow::Result<()> {
-    send_operation::<Result<(), String>>(data_directory, &Operation::BeginEpoch(branch.clone()))?
-        .map_err(|reason| anyhow::anyhow!("cannot begin epoch {}: {reason}", branch.id))
+pub fn begin_epoch(
+    data_directory: &Path,
+    branch: &EpochBranch,
+    saved_cycle: Option<Cycle>,
+) -> anyhow::Result<()> {
+    send_operation::<Result<(), String>>(
+        data_directory,
+        &Operation::BeginEpoch(branch.clone(), saved_cycle),
+    )?
+    .map_err(|reason| anyhow::anyhow!("cannot begin epoch {}: {reason}", branch.id))
 }
 
 /// Has the root read its configuration and its pin again, in the same process.
@@ -144,7 +165,7 @@ fn send_operation<T: DeserializeOwned>(
     let exchange = || {
         let stream = connect_socket(data_directory)?;
         // A new epoch links every segment of the history.
-        let is_unbounded = matches!(request, Operation::BeginEpoch(_));
+        let is_unbounded = matches!(request, Operation::BeginEpoch(..));
         stream.set_read_timeout((!is_unbounded).then_some(ANSWER_TIMEOUT * 2))?;
         writeln!(&stream, "{}", serde_json::to_string(request)?)?;
         anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
@@ -246,7 +267,11 @@ fn serve_stream(
         Operation::Edit(author, edit) => {
             ask_node(sender, |reply| Request::Edit(author, edit, reply))
         }
-        Operation::BeginEpoch(branch) => Ok(serde_json::to_string(&control.begin_epoch(&branch))?),
+        Operation::GetSetup => Ok(serde_json::to_string(&control.describe_setup())?),
+        Operation::MarkResize => Ok(serde_json::to_string(&control.mark_resize())?),
+        Operation::BeginEpoch(branch, saved_cycle) => {
+            Ok(serde_json::to_string(&control.begin_epoch(&branch, saved_cycle))?)
+        }
         Operation::Restart => {
             // The client reads to the end of the stream, which must precede that of the process.
             writeln!(&stream, "null")?;
@@ -277,7 +302,7 @@ mod tests {
 
     fn start_server(data_directory: &Path, queue: &RequestQueue) -> AdminServer {
         let archive = Archive::open(Arc::new(MemoryFileSystem::new())).unwrap();
-        let control = EpochControl::new(&archive, Arc::default());
+        let control = EpochControl::new(&archive, PathBuf::new(), false, Arc::default());
         AdminServer::start(data_directory, queue.create_sender(), control.into()).unwrap()
     }
 

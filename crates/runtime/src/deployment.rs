@@ -56,7 +56,8 @@ fn load_pin(config: &Config) -> anyhow::Result<EpochPin> {
 }
 
 fn open_archive(directory: &Path, pin: EpochPin, has_peers: bool) -> Result<Archive, ArchiveError> {
-    let create_file_system = || Arc::new(DiskFileSystem::new(directory));
+    // Without its disk, the replica would begin a second archive in the mount point.
+    let create_file_system = || Arc::new(DiskFileSystem::new(directory).with_pinned_root());
     let deadline = Instant::now() + ARCHIVE_OPEN_TIMEOUT;
     while Instant::now() < deadline {
         match Archive::open_replica(create_file_system(), pin.clone(), false) {
@@ -83,7 +84,9 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
     let api = load_api_config(config)?;
     // The ports also keep a second process from opening the data directory of this node.
     let mut link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
-    spawn_address_reloader(&mut link, config_path.to_owned(), &is_reload_requested)?;
+    if role == Role::Root {
+        spawn_address_reloader(&mut link, config_path.to_owned(), &is_reload_requested)?;
+    }
     // A root has no sources to number, and must start on a full disk.
     let boot = match config.get_role() {
         Role::Radar => boot::advance_boot(&config.data_directory, clock::read_wall_clock())?,
@@ -119,6 +122,7 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
                 archive: Box::new(archive),
                 replicas: config.replicas.clone(),
                 data_directory: config.data_directory.clone(),
+                epoch_file: config.epoch_file.clone(),
             }
         }
     };
@@ -170,10 +174,14 @@ fn spawn_address_reloader(
     config_path: PathBuf,
     is_reload_requested: &AtomicBool,
 ) -> anyhow::Result<()> {
-    let Some(sender) = link.open_address_channel() else { return Ok(()) };
+    let sender = link.open_address_channel();
     let reload_addresses = move || {
         let backbone = Config::load(&config_path, Role::Root)?.backbone;
-        let addresses = backbone.context("removing [backbone] needs a restart")?.addresses;
+        let (sender, addresses) = match (&sender, backbone) {
+            (Some(sender), Some(backbone)) => (sender, backbone.addresses),
+            (None, None) => return Ok(()),
+            _ => bail!("adding or removing [backbone] needs a restart"),
+        };
         tracing::info!(?addresses, "reloaded the backbone addresses");
         anyhow::Ok(sender.send(addresses)?)
     };

@@ -176,7 +176,7 @@ impl Tier {
         let id = EpochId(u64::from(self.start_count) << 56);
         let Station { disk, pin, .. } = &mut self.stations[index];
         let branch = EpochBranch { id, min_cycle: Cycle(0), members, omitted };
-        StoredEpochs::new(disk.clone()).begin_epoch(pin.epoch, &branch).unwrap();
+        StoredEpochs::new(disk.clone()).begin_epoch(pin.epoch, &branch, None).unwrap();
         pin.move_to(id);
         let mut archive = self.open_archive(index);
         archive.mark_as_branched();

@@ -56,7 +56,7 @@ fn epochs_share_their_segments_on_a_station_in_a_backup_and_after_a_restore() {
             archive.seal_previous_log();
         }
     }
-    archive.get_stored_epochs().begin_epoch(EpochId::RELEASED, &create_branch()).unwrap();
+    archive.get_stored_epochs().begin_epoch(EpochId::RELEASED, &create_branch(), None).unwrap();
     assert!(back_up_epochs(&station, &backup, CHILD).unwrap().is_complete());
     assert!(restore_epochs(&backup, &restored, CHILD).unwrap().is_complete());
     for (directory, root) in directories.iter().zip([&station, &backup, &restored]) {
@@ -81,7 +81,7 @@ fn an_interrupted_beginning_leaves_a_whole_epoch_or_none() {
         let (root, stored): (Arc<dyn FileSystem>, _) =
             (disk.clone(), StoredEpochs::new(disk.clone()));
         disk.set_sync_faults(Some(seed));
-        let result = stored.begin_epoch(EpochId::RELEASED, &create_branch());
+        let result = stored.begin_epoch(EpochId::RELEASED, &create_branch(), None);
         disk.set_sync_faults(None);
         disk.lose_power(Some(seed));
         let epochs = stored.list_epochs().unwrap();
@@ -96,7 +96,9 @@ fn an_interrupted_beginning_leaves_a_whole_epoch_or_none() {
 fn no_replica_starts_on_an_interrupted_restore_of_several_epochs() {
     let pictures = generate_pictures(25, 2);
     let backup: Arc<dyn FileSystem> = write_disk(&pictures, 10);
-    StoredEpochs::new(backup.clone()).begin_epoch(EpochId::RELEASED, &create_branch()).unwrap();
+    StoredEpochs::new(backup.clone())
+        .begin_epoch(EpochId::RELEASED, &create_branch(), None)
+        .unwrap();
     for seed in 0..100 {
         let disk = MemoryFileSystem::new();
         let root: Arc<dyn FileSystem> = Arc::new(disk.clone());
@@ -121,7 +123,9 @@ fn a_backup_keeps_the_longest_copy_of_an_earlier_epoch() {
     let (pictures, backup) = (generate_pictures(25, 2), Arc::new(MemoryFileSystem::new()) as _);
     let longer: Arc<dyn FileSystem> = write_disk(&pictures, 10);
     let shorter: Arc<dyn FileSystem> = write_disk(&pictures[..12], 7);
-    StoredEpochs::new(shorter.clone()).begin_epoch(EpochId::RELEASED, &create_branch()).unwrap();
+    StoredEpochs::new(shorter.clone())
+        .begin_epoch(EpochId::RELEASED, &create_branch(), None)
+        .unwrap();
     assert!(back_up_epochs(&longer, &backup, EpochId::RELEASED).unwrap().is_complete());
     assert!(back_up_epochs(&shorter, &backup, CHILD).unwrap().is_complete());
     expect_pictures(&backup, EpochId::RELEASED, &pictures);

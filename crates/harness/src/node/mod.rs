@@ -53,6 +53,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
                 &disk_faults,
             )?),
             replicas: plan.list_replicas().collect(),
+            epoch_file: Default::default(),
             data_directory: plan.get_replica_directory(id),
         }
     } else {

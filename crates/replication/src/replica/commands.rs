@@ -100,6 +100,10 @@ impl Replica {
             }
             (None, None) => false,
         };
+        if submission.command == Command::Retire && self.consensus.is_retired() {
+            // Syncs the commit mark. Members leave a retired epoch, so no leader may repeat it.
+            self.consensus.writes.push_probe();
+        }
         self.submission = Some(submission);
         Ok(is_complete)
     }
@@ -185,6 +189,27 @@ impl Replica {
         })
     }
 
+    /// Returns the statuses of the reachable members, if they are a majority with this replica, and a
+    /// full disk keeps them from committing.
+    pub(super) fn list_blocked_members(&self, now: Instant) -> Option<Vec<Status>> {
+        let (own, members) = (self.get_standing(), self.consensus.list_members());
+        let own_status = self.create_status(now, own.get_node());
+        let others = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let is_member = |status: &&Status| {
+            members.contains(&status.standing.get_node())
+                && self.compute_relation(status).is_same_history()
+        };
+        let statuses: Vec<Status> =
+            others.chain([&own_status]).filter(is_member).cloned().collect();
+        let can_save =
+            |status: &&Status| status.standing.can_write && status.disk_speed != DiskSpeed::Stalled;
+        let can_commit = statuses.iter().all(|status| status.standing.can_write)
+            || (statuses.iter().any(|status| status.standing.knows_leader)
+                && statuses.iter().filter(can_save).count() > members.len() / 2);
+        (members.contains(&own.get_node()) && statuses.len() > members.len() / 2 && !can_commit)
+            .then_some(statuses)
+    }
+
     /// Takes the request of an operator while a full disk prevents commits, and returns `None`
     /// otherwise. Every reachable member applies the limit at once, which frees the space for its log
     /// entry. Returns whether all of them have it and a majority has stored it, so that the next
@@ -195,25 +220,7 @@ impl Replica {
         retention_cycles: Option<u64>,
         is_repeated: bool,
     ) -> Option<bool> {
-        let (own, members) = (self.get_standing(), self.consensus.list_members());
-        let own_status = self.create_status(now, own.get_node());
-        let others = self.peers.iterate_reachable(now).map(|peer| &peer.status);
-        let is_member = |status: &&Status| {
-            members.contains(&status.standing.get_node())
-                && self.compute_relation(status).is_same_history()
-        };
-        let statuses: Vec<&Status> = others.chain([&own_status]).filter(is_member).collect();
-        let can_save = |status: &&&Status| {
-            status.standing.can_write && status.disk_speed != DiskSpeed::Stalled
-        };
-        if !members.contains(&own.get_node())
-            || statuses.len() <= members.len() / 2
-            || statuses.iter().all(|status| status.standing.can_write)
-            || (statuses.iter().any(|status| status.standing.knows_leader)
-                && statuses.iter().filter(can_save).count() > members.len() / 2)
-        {
-            return None;
-        }
+        let (members, statuses) = (self.consensus.list_members(), self.list_blocked_members(now)?);
         let iterate_limits = || statuses.iter().filter_map(|status| status.pending_limit);
         // Any two majorities share a member, so a later request gets a higher index.
         let get_index = |limit: PendingLimit| {

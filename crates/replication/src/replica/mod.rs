@@ -393,7 +393,10 @@ impl Replica {
                 self.events.push_back(ReplicaEvent::Saved(picture));
             }
         }
-        while let Some(request_id) = self.reads.pop_ready(self.consensus.applied.position.index) {
+        // The majority of a retired epoch cannot tell whether a later one has saved newer pictures.
+        while !self.consensus.is_retired()
+            && let Some(request_id) = self.reads.pop_ready(self.consensus.applied.position.index)
+        {
             self.events.push_back(ReplicaEvent::ReadReady { request_id });
         }
     }

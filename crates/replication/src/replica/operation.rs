@@ -1,5 +1,7 @@
 //! The status of a replica, and the commands of an operator.
 
+use std::collections::BTreeSet;
+
 use raft::StateRole;
 use trackmesh_types::{
     EpochStatus, Instant, MemberFault, MemberFaultKind, NodeId, PartialHistory, ReplicaState,
@@ -8,8 +10,11 @@ use trackmesh_types::{
 
 use super::Replica;
 use crate::{
-    AdminRequest, AdminResponse, GroupStatus, membership::list_recovery_members, peers::DiskSpeed,
-    recovery::Obstacle, relation::Relation,
+    AdminRequest, AdminResponse, GroupStatus,
+    membership::list_recovery_members,
+    peers::{DiskSpeed, Peer},
+    recovery::Obstacle,
+    relation::Relation,
 };
 
 const CHECKSUM_WAIT: &str = "the check of the archive's checksums";
@@ -80,7 +85,7 @@ impl Replica {
     }
 
     /// Returns whether the log is a restored backup, to which no entry has been added.
-    fn is_restored(&self) -> bool {
+    pub fn is_restored(&self) -> bool {
         self.recovery.history.is_restored(&self.consensus)
     }
 
@@ -113,6 +118,20 @@ impl Replica {
         let mut peers = self.consensus.list_members();
         peers.retain(|&node| node != self.consensus.get_incarnation().get_node());
         self.refill.is_exhausted(&peers)
+    }
+
+    /// See `GroupStatus::history_sources`.
+    fn list_history_sources(&self, now: Instant) -> Option<Vec<NodeId>> {
+        let mut nodes = BTreeSet::from_iter(self.consensus.list_members());
+        for Peer { status, .. } in self.peers.iterate_reachable(now) {
+            match self.compute_relation(status) {
+                Relation::Conflicting => nodes.remove(&status.standing.get_node()),
+                _ => nodes.insert(status.standing.get_node()),
+            };
+        }
+        nodes.remove(&self.consensus.get_incarnation().get_node());
+        nodes.retain(|&node| self.refill.is_possible_source(node));
+        (!self.refill.is_complete()).then(|| Vec::from_iter(nodes))
     }
 
     /// Returns the number of applied entries that are not on this replica's disk yet.
@@ -163,6 +182,10 @@ impl Replica {
             AdminRequest::GetStatus => Ok(false),
             AdminRequest::Submit(command) => self.submit_command(now, command),
             AdminRequest::PrepareBranch => self.prepare_branch(now),
+            AdminRequest::FetchHistory => {
+                self.recovery.needs_history = true;
+                Ok(self.refill.is_complete())
+            }
         };
         self.process_output(now);
         let is_command_complete = match result {
@@ -182,6 +205,9 @@ impl Replica {
         AdminResponse::Accepted(GroupStatus {
             replica,
             reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
+            history_sources: self.list_history_sources(now),
+            min_cycle: self.get_min_cycle(),
+            is_blocked_by_full_disks: self.list_blocked_members(now).is_some(),
             retention_cycles,
             is_retention_pending: self.retention.pending.is_some(),
             is_command_complete,

@@ -3,7 +3,9 @@
 //! The epoch of a process is constant, so no state of one epoch can reach another.
 
 use std::{
-    env,
+    env, fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering},
@@ -11,9 +13,10 @@ use std::{
 };
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize};
 use trackmesh_archive::{Archive, StoredEpochs};
 use trackmesh_replication::EpochBranch;
-use trackmesh_types::EpochId;
+use trackmesh_types::{Cycle, EpochId};
 
 use crate::restart::restart_program;
 
@@ -25,7 +28,36 @@ pub(crate) fn is_branched_epoch(epoch: EpochId) -> bool {
     env::var(BRANCHED_EPOCH_VARIABLE).is_ok_and(|text| text == epoch.to_string())
 }
 
+/// Where a file is, or would be created. Two processes can reach one directory by different paths.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileLocation {
+    pub path: PathBuf,
+    /// The device and the inode of the parent of `path`.
+    directory: Option<(u64, u64)>,
+}
+
+impl FileLocation {
+    pub fn from_path(path: &Path) -> Self {
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+        let metadata = path.parent().and_then(|parent| fs::metadata(parent).ok());
+        Self { directory: metadata.map(|it| (it.dev(), it.ino())), path }
+    }
+
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        (self.directory, self.path.file_name()) == (other.directory, other.path.file_name())
+    }
+}
+
+/// What a root has taken from its configuration at its start.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RootSetup {
+    pub epoch_file: FileLocation,
+    pub has_backbone: bool,
+}
+
 pub struct EpochControl {
+    epoch_file: PathBuf,
+    has_backbone: bool,
     epoch: EpochId,
     stored_epochs: StoredEpochs,
     branched_epoch: Mutex<Option<EpochId>>,
@@ -34,8 +66,15 @@ pub struct EpochControl {
 }
 
 impl EpochControl {
-    pub(crate) fn new(archive: &Archive, is_stop_requested: Arc<AtomicBool>) -> Self {
+    pub(crate) fn new(
+        archive: &Archive,
+        epoch_file: PathBuf,
+        has_backbone: bool,
+        is_stop_requested: Arc<AtomicBool>,
+    ) -> Self {
         Self {
+            epoch_file,
+            has_backbone,
             epoch: archive.get_epoch(),
             stored_epochs: archive.get_stored_epochs(),
             branched_epoch: Mutex::default(),
@@ -44,9 +83,26 @@ impl EpochControl {
         }
     }
 
-    pub(super) fn begin_epoch(&self, branch: &EpochBranch) -> Result<(), String> {
+    pub(super) fn describe_setup(&self) -> RootSetup {
+        RootSetup {
+            epoch_file: FileLocation::from_path(&self.epoch_file),
+            has_backbone: self.has_backbone,
+        }
+    }
+
+    pub(super) fn mark_resize(&self) -> Result<(), String> {
+        self.stored_epochs.mark_resize(self.epoch).map_err(|error| error.to_string())
+    }
+
+    pub(super) fn begin_epoch(
+        &self,
+        branch: &EpochBranch,
+        saved_cycle: Option<Cycle>,
+    ) -> Result<(), String> {
         let mut branched_epoch = self.branched_epoch.lock().unwrap_or_else(PoisonError::into_inner);
-        self.stored_epochs.begin_epoch(self.epoch, branch).map_err(|error| error.to_string())?;
+        self.stored_epochs
+            .begin_epoch(self.epoch, branch, saved_cycle)
+            .map_err(|error| error.to_string())?;
         tracing::warn!(parent = %self.epoch, epoch = %branch.id, "began an epoch");
         *branched_epoch = Some(branch.id);
         Ok(())

@@ -51,8 +51,15 @@ const INDEX_DIRECTORY: &str = "search-index";
 const TIMER_SLACK_NS: u64 = 1000;
 
 pub enum RoleSetup {
-    Radar { feed: Box<dyn Feed> },
-    Root { archive: Box<Archive>, replicas: Vec<NodeId>, data_directory: PathBuf },
+    Radar {
+        feed: Box<dyn Feed>,
+    },
+    Root {
+        archive: Box<Archive>,
+        replicas: Vec<NodeId>,
+        data_directory: PathBuf,
+        epoch_file: PathBuf,
+    },
 }
 
 pub struct DaemonSetup {
@@ -107,12 +114,17 @@ impl Daemon {
                 memory::purge_immediately();
                 (None, None, None)
             }
-            RoleSetup::Root { archive, data_directory, .. } => {
+            RoleSetup::Root { archive, data_directory, epoch_file, .. } => {
                 api.audit_directory = Some(data_directory.clone());
                 raise_file_limit();
                 memory::allow_huge_pages(true);
                 memory::set_purge_period(memory::ROOT_PURGE_PERIOD);
-                let control = Arc::new(EpochControl::new(archive, Arc::clone(&is_stop_requested)));
+                let control = Arc::new(EpochControl::new(
+                    archive,
+                    epoch_file.clone(),
+                    node.backbone.is_some(),
+                    Arc::clone(&is_stop_requested),
+                ));
                 let admin =
                     AdminServer::start(data_directory, requests.create_sender(), control.clone());
                 let history = ArchiveHistory::new(archive)

@@ -167,6 +167,7 @@ impl Cluster {
     #[track_caller]
     pub fn begin_epoch(&mut self, index: usize, members: &[usize]) -> EpochId {
         assert_eq!(self.prepare_branch(index), None, "{}", self.describe_stations());
+        let saved_cycle = self.get_status(index).newest_saved_cycle;
         let (station, members) = (&mut self.stations[index], list_node_ids(members));
         let newest_cycle = list_newest_cycles(&station.drive.file_system).pop().and_then(|it| it.0);
         let branch = EpochBranch {
@@ -181,7 +182,7 @@ impl Cluster {
             members: members.clone(),
         };
         let stored = StoredEpochs::new(share_disk(&station.drive.file_system));
-        stored.begin_epoch(station.pin.epoch, &branch).unwrap();
+        stored.begin_epoch(station.pin.epoch, &branch, saved_cycle).unwrap();
         station.pin.move_to(branch.id);
         self.other_members.insert(branch.id, members);
         self.next_configuration = Some(station.configured.clone());

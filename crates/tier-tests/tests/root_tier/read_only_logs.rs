@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use trackmesh_archive::{Archive, FileSystem};
+use trackmesh_types::EpochId;
 
 use crate::cluster::{BACKBONE, Cluster, millis, seconds};
 
@@ -32,8 +33,10 @@ fn a_forced_recovery_continues_from_the_best_log() {
     let mut cluster = create_stopped_tier(&[0, 1, 2, 3, 4], 100);
     (0..4).for_each(|index| cluster.restart_station(index));
     cluster.run_for(seconds(2));
-    let expected = cluster.saved.clone();
-    cluster.recover_tier(1, &[1, 2, 3]);
+    let mut expected = cluster.saved.clone();
+    let epoch = cluster.recover_tier(1, &[1, 2, 3]);
+    // The loss of power has dropped the last commit mark, so no replica can confirm that picture.
+    Arc::make_mut(&mut expected.values_mut().next_back().unwrap().1).epoch = EpochId(!epoch.0);
     cluster.saved = expected;
     cluster.expect_one_history(&[1, 2, 3]);
 }

@@ -5,17 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use trackmesh_replication::{AdminRequest, GroupStatus};
+use trackmesh_procedures::{fetch_status, join_ids};
+use trackmesh_replication::GroupStatus;
 use trackmesh_runtime::{
     admin::{PendingEvent, identify_operator},
     config::Config,
 };
 use trackmesh_types::AuditEvent;
 
-use super::{
-    outcome::Outcome,
-    root_requests::{join_ids, request_status},
-};
+use super::{outcome::Outcome, root_station::LocalStation};
 
 /// A root with a majority saves a pending event within this time.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,7 +26,7 @@ pub fn run_recorded(
     changes_tier: bool,
     command: impl FnOnce() -> anyhow::Result<Outcome>,
 ) -> anyhow::Result<Outcome> {
-    let fetch_status = || request_status(config, &AdminRequest::GetStatus).ok();
+    let fetch_status = || fetch_status(&LocalStation::new(config)).ok();
     let read_epoch = || {
         config.read_pin().map(|pin| pin.unwrap_or_default().epoch.to_string()).unwrap_or_default()
     };
