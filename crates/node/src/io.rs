@@ -125,7 +125,7 @@ pub enum Output {
     },
     /// Outcomes of `Input::CrewChanges`. They repeat until the driver has replaced those changes.
     CrewAnswer(trackmesh_types::CrewAnswer),
-    /// The driver may call `Evaluation::run` on another thread, which spares the next picture that.
+    /// The driver may call `Evaluation::run_guarded` on another thread, which spares the next picture that.
     Evaluation(Arc<Evaluation>),
     Spool(SpoolInput),
     Sealing(Sealing),

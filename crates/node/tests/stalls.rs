@@ -17,6 +17,12 @@ struct Driver {
     job_duration: Duration,
     sensor_position: GeoPoint,
     track_count: u16,
+    /// This many of the tracks are too fast to be reported.
+    invalid_track_count: u16,
+    /// This many of the next jobs panic.
+    failing_job_count: usize,
+    /// Those of the last picture.
+    track_ids: Vec<TrackId>,
     profile: SensorProfile,
     /// The cycle of the first picture with an `unseen` transponder.
     first_unseen_cycle: Option<Cycle>,
@@ -57,6 +63,9 @@ impl Driver {
             job_duration,
             sensor_position: GeoPoint::default(),
             track_count: TRACK_COUNT,
+            invalid_track_count: 0,
+            failing_job_count: 0,
+            track_ids: Vec::new(),
             profile: SensorProfile::default(),
             first_unseen_cycle: None,
             watching_cycles: Vec::new(),
@@ -86,6 +95,7 @@ impl Driver {
                 Output::Picture(Publication { picture, .. })
                     if picture.radars.iter().any(|r| r.age_cycles == 0 && r.feed_ok) =>
                 {
+                    self.track_ids = picture.tracks.iter().map(|track| track.id).collect();
                     self.watching_cycles.push(picture.cycle);
                     let flag = picture.tracks.first().map(|t| picture.is_altitude_barometric(t));
                     self.barometric_flags.extend(flag.map(|flag| (picture.cycle, flag)));
@@ -113,7 +123,7 @@ impl Driver {
                 lat_deg: f64::from(number / 50) * 0.003,
                 lon_deg: f64::from(number % 50) * 0.003,
             },
-            velocity_mps: [0.0; 2],
+            velocity_mps: [if number < self.invalid_track_count { 5000.0 } else { 0.0 }, 0.0],
             altitude_m: None,
             position_covariance: Covariance { xx: 100.0, xy: 0.0, yy: 100.0 },
             velocity_sigma_mps: 1.0,
@@ -137,7 +147,9 @@ impl Driver {
             let job_end = self.running_job.as_ref().map_or(end, |(time, _)| *time);
             self.time = self.time.max(self.node.next_deadline().min(job_end).min(end));
             if let Some((_, mut job)) = self.running_job.take_if(|(time, _)| *time <= self.time) {
-                job.run();
+                let is_failing = self.failing_job_count > 0;
+                self.failing_job_count -= usize::from(is_failing);
+                job.run_guarded(&|step| (!is_failing).then(step).is_some());
                 self.send_input(Input::JobFinished(job));
             } else {
                 self.send_input(Input::Timeout);
@@ -253,4 +265,33 @@ fn the_picture_of_the_first_barometric_list_has_barometric_altitudes() {
             (&driver.barometric_flags, (FIRST_CYCLE + step, step >= START_STEP));
         assert!(flags.contains(&expected), "{expected:?} is not in {flags:?}");
     }
+}
+
+fn run_subscribed_cycles(driver: &mut Driver, cycle_count: u64) {
+    for _ in 0..cycle_count {
+        driver.send_input(Input::Subscribe { area: None, after: None });
+        driver.run_cycle();
+    }
+}
+
+#[test]
+fn rejected_tracks_do_not_count_as_a_backlog() {
+    let mut driver = Driver { invalid_track_count: 1500, ..Driver::create_radar() };
+    run_subscribed_cycles(&mut driver, START_STEP + 5);
+    let status = driver.node.get_status(to_now(driver.time));
+    assert_eq!(status.radars[0].track_count, 1500);
+    assert_eq!(driver.track_ids.len(), 1500);
+}
+
+#[test]
+fn a_root_merge_starts_again_after_panics_once_a_cycle_and_keeps_its_ids() {
+    let mut driver = Driver { track_count: 100, ..Driver::create_radar() };
+    run_subscribed_cycles(&mut driver, START_STEP);
+    let ids = std::mem::take(&mut driver.track_ids);
+    driver.failing_job_count = 4;
+    run_subscribed_cycles(&mut driver, 2);
+    assert_eq!(driver.failing_job_count, 2);
+    run_subscribed_cycles(&mut driver, 8);
+    assert_eq!(driver.watching_cycles.last(), Some(&(FIRST_CYCLE + START_STEP + 9)));
+    assert_eq!((driver.track_ids.len(), &driver.track_ids), (100, &ids));
 }

@@ -98,7 +98,15 @@ impl SettingsKeeper {
         &self.report
     }
 
-    /// Call it about once a second. `has_contact` means that the roots have saved `get_report`, and
+    /// Returns false if `advance` has nothing to do.
+    pub fn has_work(&self, state: &FleetState) -> bool {
+        let settings = Vec::from_iter(state.list_settings(self.config.id).cloned());
+        self.report.outcome == SettingsOutcome::OnTrial
+            || self.write_retry_time.is_some()
+            || (state.revision > 0 && compute_settings_digest(&settings) != self.report.digest)
+    }
+
+    /// It can block on the disk. Call it about once a second. `has_contact` means that the roots have saved `get_report`, and
     /// are still reached. Returns whether the radar must restart.
     pub fn advance(&mut self, now: Instant, state: &FleetState, has_contact: bool) -> bool {
         let elapsed = now - *self.start_time.get_or_insert(now);

@@ -135,7 +135,9 @@ impl TrackManager {
             let track = TrackState { id: Some(label), end_cycle: cycle, ..TrackState::default() };
             return self.insert_track(track);
         }
-        if self.scope == Scope::Global && !label.is_partial() && label >= self.next_id {
+        // A partial label is beyond the last range, and so is that of a faulty peer.
+        let is_in_range = label.0 - label.find_range_start(0).0 < TrackId::RANGE_LENGTH;
+        if self.scope == Scope::Global && is_in_range && label >= self.next_id {
             // After a recovery that lost saved cycles, radars hold IDs that must not be issued again.
             // No count of missing cycles covers the time-based IDs that followed `label` and have ended.
             self.next_id = if label >= TrackId::MIN_TIME_BASED {
@@ -282,6 +284,15 @@ mod tests {
     use trackmesh_types::NodeId;
 
     use super::*;
+
+    #[test]
+    fn a_label_that_no_history_can_have_issued_leaves_the_next_id() {
+        let mut tracks = TrackManager::new(Scope::Global, TrackId(7));
+        for (label, expected) in [((1 << 63) - 5, 7), (1 << 53, 8)] {
+            let adopted = tracks.adopt_label(TrackId(label), Cycle(1_800_000_000));
+            assert_eq!(tracks.publish_track(adopted), TrackId(expected));
+        }
+    }
 
     #[test]
     fn a_time_based_label_of_a_lost_history_skips_all_ids_of_that_history() {

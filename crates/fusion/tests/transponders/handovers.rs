@@ -463,3 +463,19 @@ fn a_boat_that_stops_between_two_fixes_keeps_its_id() {
         assert!(keeps_id_after_stop(gap_s), "the boat has a new ID after {gap_s} s");
     }
 }
+
+#[test]
+fn a_beacon_that_gets_its_fix_far_from_its_stored_position_has_one_track() {
+    let mut harbour = create_harbour_for_beacon();
+    for _ in 0..3 {
+        add_beacon_message(&mut harbour, true);
+        harbour.run_cycles(2);
+    }
+    harbour.sector.targets[0].position_m[0] += 20_000.0;
+    for _ in 0..8 {
+        add_beacon_message(&mut harbour, false);
+        harbour.run_cycles(60);
+    }
+    assert_eq!(harbour.picture.tracks.len(), 1, "{:?}", harbour.picture.tracks);
+    assert!(harbour.picture.tracks[0].observation_age_s <= 60);
+}

@@ -578,7 +578,8 @@ impl Radar {
         let sensor = Some(SensorState {
             position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
-            track_count: self.count_tracks(),
+            // The root would wait for a rejected track for ever.
+            track_count: self.count_tracks().saturating_sub(self.rejected_count as u32),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
             is_starting: (!is_for_open_picture && self.is_awaiting_tracks())
                 || (feed_fault.is_none() && is_list_old),

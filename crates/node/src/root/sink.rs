@@ -26,7 +26,7 @@ use crate::{
         downlink::{Downlink, send_reply},
         edits::Edits,
         fleet_ledger::FleetLedger,
-        merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
+        merge::{Job, Merge, Requester, detours::Detour, failures::Failures, standby::Standby},
         zone_relay::SinkRelay,
     },
 };
@@ -58,6 +58,7 @@ pub struct Sink {
     merge: Option<Merge>,
     merge_count: u64,
     standby: Standby,
+    failures: Failures,
     continuity: Continuity,
     downlink: Downlink,
     pub edits: Edits,
@@ -96,6 +97,7 @@ impl Sink {
             merge: None,
             merge_count: 0,
             standby: Standby::default(),
+            failures: Failures::default(),
             continuity: Continuity::default(),
             downlink: Downlink::default(),
             edits: Edits::default(),
@@ -300,6 +302,10 @@ impl Sink {
         let Some(merge) = &mut self.merge else { return self.update_standby(context) };
         send_detours(context, merge);
         while let Some(mut job) = self.merge.as_mut().and_then(|merge| merge.start_job(context)) {
+            job.attach_evaluation(|| {
+                let base = self.replica.as_ref()?.get_newest_proposed()?;
+                Some(pictures.annotations.get_evaluation(base))
+            });
             if self.has_worker {
                 return context.outputs.push_back(Output::Job(job));
             }
@@ -330,6 +336,14 @@ impl Sink {
 
     /// Sends the replies of `job`, and saves or serves its picture.
     pub fn finish_job(&mut self, context: &mut Context, pictures: &mut Pictures, job: Job) {
+        if job.has_failed() {
+            self.standby.discard_merge(&job);
+            self.suspended_merge.take_if(|merge| merge.is_origin_of(&job));
+            if self.merge.take_if(|merge| merge.is_origin_of(&job)).is_some() {
+                self.failures.record_failure(context.get_cycle());
+            }
+            return;
+        }
         let mut merges =
             self.merge.iter_mut().chain(&mut self.suspended_merge).chain(self.standby.merge_mut());
         let Some(merge) = merges.find(|merge| merge.is_origin_of(&job)) else { return };
@@ -341,13 +355,20 @@ impl Sink {
             send_reply(context, entry, radar, &Message::TransponderReply(reply));
         }
         let Some(mut picture) = results.picture else { return };
+        self.failures.record_picture();
         context.stamp_picture(&mut picture);
         let base = self.replica.as_ref().and_then(match picture.scope {
             Scope::Global => Replica::get_newest_proposed,
             Scope::Partial { .. } => Replica::get_newest_saved,
         });
         pictures.roster.complete_picture(Arc::make_mut(&mut picture), base.as_deref());
-        pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base.clone());
+        let base_cycle = base.as_ref().map(|base| base.cycle);
+        match results.evaluation.filter(|evaluation| Some(evaluation.get_cycle()) == base_cycle) {
+            Some(evaluation) => evaluation.complete_successor(Arc::make_mut(&mut picture)),
+            None => {
+                pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base.clone())
+            }
+        }
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
                 let network_id = base.as_ref().map(|base| base.network_id).filter(|&id| id != 0);
@@ -476,6 +497,7 @@ impl Sink {
         let has_base = scope != Some(Scope::Global)
             || self.replica.as_ref().is_some_and(|replica| self.continuity.is_saved(replica));
         if let Some(scope) = scope.filter(|_| self.merge.is_none() && has_base)
+            && self.failures.allows_start(context.get_cycle())
             && (self.replica.as_ref().filter(|_| scope == Scope::Global))
                 .is_none_or(|replica| self.continuity.is_cycle_unused(context, replica))
         {
@@ -485,6 +507,7 @@ impl Sink {
                 Scope::Global => saved,
                 Scope::Partial { .. } => pictures.select_partition_base(saved, context.get_cycle()),
             };
+            let saved = saved.map(|saved| self.failures.reduce_base(saved));
             let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
             let merge = resumed.unwrap_or_else(|| self.create_merge(context, scope, saved));
             let is_global = scope == Scope::Global;

@@ -44,6 +44,8 @@ use crate::{
 
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// The wait for the disk at an exit. A write that has not finished was never confirmed.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_SLICE: Duration = Duration::from_micros(500);
 /// A large log entry has thousands of frames. Jobs start and frames are read between such slices.
 const SEND_SLICE: Duration = Duration::from_millis(1);
@@ -146,7 +148,7 @@ impl<P: Platform> EventLoop<P> {
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
             if self.services.fleet.is_restart_requested {
-                self.workers.wait_until_idle(Worker::Disk);
+                self.workers.wait_until_idle(Worker::Disk, EXIT_TIMEOUT);
                 tracing::info!("restarting to apply or revert the settings from shore");
                 return Ok(Exit::Restart);
             }
@@ -155,7 +157,7 @@ impl<P: Platform> EventLoop<P> {
                 self.handle_wake_up(readiness, &mut frames)
             })?;
         }
-        self.workers.wait_until_idle(Worker::Disk);
+        self.workers.wait_until_idle(Worker::Disk, EXIT_TIMEOUT);
         tracing::info!("stopped by a signal");
         Ok(Exit::Stop)
     }
@@ -203,7 +205,9 @@ impl<P: Platform> EventLoop<P> {
         self.status_log.log_stall(now, now.monotonic - wake_time);
         self.status_log.log_changes(now, &self.node);
         self.store_radar_state();
-        if let Some(input) = self.services.fleet.poll_settings(now.monotonic, &self.node) {
+        if let Some(input) =
+            self.services.fleet.poll_settings(now.monotonic, &self.node, &mut self.workers)
+        {
             self.handle_input(input);
         }
         self.platform.inspect_node(now, &self.node)
@@ -355,12 +359,16 @@ impl<P: Platform> EventLoop<P> {
                 }
             }
             Output::CrewAnswer(answer) => self.services.api.record_crew_answer(answer),
-            Output::Evaluation(evaluation) => self.workers.start_task(Worker::Codec, move || {
-                evaluation.run();
-                None
-            }),
-            Output::Job(mut job) => self.workers.start_task(Worker::Merge, || {
-                job.run();
+            Output::Evaluation(evaluation) => {
+                // A follower that is behind skips the evaluations that it no longer needs.
+                let evaluation = Arc::downgrade(&evaluation);
+                self.workers.start_guarded_task(Worker::Evaluation, move |guard| {
+                    evaluation.upgrade()?.run_guarded(guard);
+                    None
+                })
+            }
+            Output::Job(mut job) => self.workers.start_guarded_task(Worker::Merge, |guard| {
+                job.run_guarded(guard);
                 Some(Input::JobFinished(job))
             }),
             Output::GroupingJob(mut job) => self.workers.start_task(Worker::Grouping, || {
@@ -423,6 +431,7 @@ impl<P: Platform> EventLoop<P> {
                 let mut status = self.node.get_status(now);
                 status.counters.insert("wake_ups".into(), self.wake_count);
                 status.counters.insert("timeouts".into(), self.timeout_count);
+                status.counters.insert("panics".into(), self.workers.get_panic_count());
                 status.spool = self.services.spool.get_status();
                 reply.send_status(status);
             }

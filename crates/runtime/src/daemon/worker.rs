@@ -3,12 +3,17 @@
 use std::{
     collections::BTreeMap,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::mpsc::{self, Receiver, Sender},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+        mpsc::{self, Receiver, RecvTimeoutError, Sender},
+    },
     thread,
+    time::Duration,
 };
 
 use anyhow::Context;
-use trackmesh_node::Input;
+use trackmesh_node::{Input, PanicGuard};
 
 use super::activity::{Activity, ActivityMeter};
 use crate::request::RequestSender;
@@ -18,9 +23,11 @@ use crate::request::RequestSender;
 pub enum Worker {
     Merge,
     Grouping,
+    Evaluation,
     Codec,
     Disk,
     Spool,
+    Settings,
 }
 
 type Task = Box<dyn FnOnce() -> Option<Input<'static>> + Send>;
@@ -33,12 +40,20 @@ pub struct Workers {
     queues: BTreeMap<Worker, Sender<Task>>,
     result_sender: Sender<TaskResult>,
     results: Receiver<TaskResult>,
+    panic_count: Arc<AtomicU64>,
 }
 
 impl Workers {
     pub fn new(waker: RequestSender, meter: ActivityMeter) -> Self {
         let (result_sender, results) = mpsc::channel();
-        Self { waker, meter, queues: Default::default(), result_sender, results }
+        Self {
+            waker,
+            meter,
+            queues: Default::default(),
+            result_sender,
+            results,
+            panic_count: Arc::default(),
+        }
     }
 
     /// The event loop wakes if `task` returns an input. `take_input` reports any failure.
@@ -56,26 +71,54 @@ impl Workers {
             })
         });
         let activity = match worker {
-            Worker::Merge | Worker::Grouping | Worker::Codec => Activity::Computing,
-            Worker::Disk | Worker::Spool => Activity::Disk,
+            Worker::Merge | Worker::Grouping | Worker::Evaluation | Worker::Codec => {
+                Activity::Computing
+            }
+            Worker::Disk | Worker::Spool | Worker::Settings => Activity::Disk,
         };
         let meter = self.meter.clone();
         let _ = queue.send(Box::new(move || meter.measure_task(activity, task)));
+    }
+
+    /// Like `start_task`, for work that every replica repeats on the same saved picture, so that one
+    /// panic would end them all. The process outlives a panic inside the guard that `task` gets.
+    pub fn start_guarded_task(
+        &mut self,
+        worker: Worker,
+        task: impl FnOnce(PanicGuard) -> Option<Input<'static>> + Send + 'static,
+    ) {
+        let panic_count = self.panic_count.clone();
+        self.start_task(worker, move || {
+            task(&|step| {
+                let has_panicked = catch_unwind(AssertUnwindSafe(step)).is_err();
+                if has_panicked {
+                    tracing::error!(?worker, "discarding the work that has panicked");
+                    panic_count.fetch_add(1, Ordering::Relaxed);
+                }
+                !has_panicked
+            })
+        });
+    }
+
+    /// Returns the number of panics that `start_guarded_task` has caught.
+    pub fn get_panic_count(&self) -> u64 {
+        self.panic_count.load(Ordering::Relaxed)
     }
 
     pub fn take_input(&self) -> anyhow::Result<Option<Input<'static>>> {
         self.results.try_recv().ok().transpose()
     }
 
-    /// Blocks until the tasks of `worker` have run.
-    pub fn wait_until_idle(&mut self, worker: Worker) {
+    /// Blocks until the tasks of `worker` have run, or for `timeout`.
+    pub fn wait_until_idle(&mut self, worker: Worker, timeout: Duration) {
         let (sender, receiver) = mpsc::channel::<()>();
         self.start_task(worker, move || {
             drop(sender);
             None
         });
-        // Returns an error when `sender` is dropped.
-        let _ = receiver.recv();
+        if receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!(?worker, ?timeout, "abandoning the tasks that have not finished");
+        }
     }
 }
 
@@ -99,4 +142,37 @@ fn spawn_thread(
         send_result(Err(error));
     }
     queue
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::request::RequestQueue;
+
+    fn create_workers() -> Workers {
+        Workers::new(RequestQueue::new().unwrap().create_sender(), ActivityMeter::default())
+    }
+
+    #[test]
+    fn only_a_panic_outside_a_guard_ends_the_daemon() {
+        let mut workers = create_workers();
+        workers.start_guarded_task(Worker::Merge, |guard| {
+            let results = [guard(&mut || panic!("a defect")), guard(&mut || ())];
+            (results == [false, true]).then_some(Input::Timeout)
+        });
+        workers.start_task(Worker::Merge, || panic!("a defect"));
+        workers.wait_until_idle(Worker::Merge, Duration::from_secs(600));
+        assert!(matches!(workers.take_input(), Ok(Some(Input::Timeout))));
+        assert!(workers.take_input().is_err());
+        assert_eq!(workers.get_panic_count(), 1);
+    }
+
+    #[test]
+    fn a_stalled_task_does_not_block_the_exit() {
+        let (mut workers, (sender, receiver)) = (create_workers(), mpsc::channel::<()>());
+        workers.start_task(Worker::Disk, move || receiver.recv().ok().map(|()| Input::Timeout));
+        workers.wait_until_idle(Worker::Disk, Duration::from_millis(10));
+        assert!(matches!(workers.take_input(), Ok(None)));
+        drop(sender);
+    }
 }

@@ -38,7 +38,8 @@ fn create_state(revision: u32, settings: &[(Option<u16>, &str, &str)]) -> FleetS
 fn run_radar(directory: &TempDir, keeper: &mut SettingsKeeper, state: &FleetState) -> usize {
     let restarts = (0..100).filter(|time_s| {
         let has_contact = keeper.get_config().radio.rate_mbit_s >= 1.0;
-        let needs_restart = keeper.advance(Instant(time_s * 1_000_000), state, has_contact);
+        let needs_restart = keeper.has_work(state)
+            && keeper.advance(Instant(time_s * 1_000_000), state, has_contact);
         needs_restart.then(|| *keeper = start_radar(directory)).is_some()
     });
     restarts.count()

@@ -222,6 +222,13 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
             link.required_bit_s.div_ceil(1000)
         )
     }));
+    let panic_count = status.counters.get("panics").filter(|&&count| count > 0);
+    alarms.extend(panic_count.map(|count| {
+        format!(
+            "has discarded work after {count} panics since its start, so pictures or alarms may be \
+             missing: report its log"
+        )
+    }));
     let lost_count = Some(status.spool.lost_picture_count).filter(|&count| count > 0);
     alarms.extend(lost_count.map(|count| {
         format!("has lost {count} partial pictures since its start, to its disk or spool_limit_mb")
@@ -430,6 +437,8 @@ mod tests {
             .unwrap();
             status.scope = Some(Scope::Global);
             assert_eq!(list_node_alarms(&status).is_empty(), is_only_checking);
+            status.counters.insert("panics".into(), 2);
+            assert!(list_node_alarms(&status).iter().any(|alarm| alarm.contains("2 panics")));
         }
     }
 

@@ -138,8 +138,10 @@ impl Transponders {
             };
             let stopped = list_transmitters().filter(has_stopped);
             let Some((old_key, old)) = stopped.max_by_key(|(_, old)| old.time) else { continue };
-            let is_successor = |(_, new): &(TransmitterKey, &Transmitter)| {
-                new.first_time > old.time
+            // An inoperative transmitter is dated before its own `first_time`.
+            let is_successor = |&(new_key, new): &(TransmitterKey, &Transmitter)| {
+                new_key != old_key
+                    && new.first_time > old.time
                     && new.fix_count > 1
                     && !(new.evidence.bond.is_some() && old.evidence.bond.is_some())
             };
@@ -168,7 +170,8 @@ impl Transponders {
         other_key: TransmitterKey,
     ) -> Option<Transmitter> {
         let [own, other] = [key, other_key].map(|key| store.tracks.find_pinned_track(key));
-        if !self.transmitters.contains_key(key)
+        if key == other_key
+            || !self.transmitters.contains_key(key)
             || own.zip(other).is_some_and(|(own, other)| !store.have_disjoint_radars(own, other))
         {
             return None;

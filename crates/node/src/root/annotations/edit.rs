@@ -85,9 +85,7 @@ pub fn mark_absent_track(
     if fields == MarkFields::default() {
         return Err(EditError::Conflict(format!("track {track} is not in the picture")));
     }
-    if annotations.marks.len() >= MAX_MARK_COUNT {
-        evict_mark(&mut annotations)?;
-    }
+    check_mark_count(&annotations)?;
     annotations.advance_revision(picture.cycle);
     if fields.watched {
         raise_alarm(&mut annotations, picture, AlarmCause::Ended, track, sighting);
@@ -131,8 +129,8 @@ fn edit_mark(
         return Ok(());
     }
     let annotations = &mut picture.annotations;
-    if old.is_none() && annotations.marks.len() >= MAX_MARK_COUNT {
-        evict_mark(annotations)?;
+    if old.is_none() {
+        check_mark_count(annotations)?;
     }
     annotations.advance_revision(picture.cycle);
     let removals = &mut picture.control_state.mark_removals;
@@ -170,15 +168,12 @@ fn find_conflict(
     conflicts.into_iter().find_map(|(name, is_conflict)| is_conflict.then_some(name))
 }
 
-/// Removes the unwatched mark whose track ended first. Saved pictures still hold it.
-fn evict_mark(annotations: &mut Annotations) -> Result<(), EditError> {
-    let unwatched = annotations.marks.iter().filter(|mark| !mark.fields.watched);
-    let oldest = unwatched.filter_map(|mark| Some((mark.end?.1.time, mark.track))).min();
-    let (_, track) = oldest.ok_or_else(|| {
-        EditError::Conflict(format!("the limit of {MAX_MARK_COUNT} marks is reached; remove one"))
-    })?;
-    annotations.marks.remove_record(track.0);
-    Ok(())
+/// The mark of an ended track counts too: it is confirmed, and returns with its vessel.
+fn check_mark_count(annotations: &Annotations) -> Result<(), EditError> {
+    if annotations.marks.len() < MAX_MARK_COUNT {
+        return Ok(());
+    }
+    Err(EditError::Conflict(format!("the limit of {MAX_MARK_COUNT} marks is reached; remove one")))
 }
 
 fn edit_zone(

@@ -27,12 +27,13 @@ use std::{
 use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope, StateTable, StateTableId};
 
 pub use self::edit::{apply_annotation_edit, find_survivor, mark_absent_track};
+use crate::panic_guard::{PanicGuard, run_unguarded};
 
 /// The clients of a picture have the processor for this long before its evaluation starts.
 const EVALUATION_DELAY: Duration = Duration::from_millis(100);
 
-/// The alarms that one saved picture raises. The node needs the result for the next picture, and
-/// computes it then unless a driver has called `run`.
+/// The alarms that one saved picture raises. The job that builds the next picture needs the result, and
+/// computes it unless a driver has called `run_guarded`.
 pub struct Evaluation {
     picture: Arc<Picture>,
     /// With the episodes of the alerts.
@@ -50,20 +51,36 @@ impl Evaluation {
         Self { picture, result: OnceLock::new() }
     }
 
-    pub fn run(&self) -> &Annotations {
-        &self.compute_result().0
+    pub(super) fn get_cycle(&self) -> Cycle {
+        self.picture.cycle
     }
 
-    fn compute_result(&self) -> &(Annotations, StateTable) {
+    pub fn run(&self) -> &Annotations {
+        &self.compute_result(&run_unguarded).0
+    }
+
+    /// Like `run`. A step that panics has no effect, and the other steps still raise their alarms.
+    pub fn run_guarded(&self, guard: PanicGuard) {
+        self.compute_result(guard);
+    }
+
+    fn compute_result(&self, guard: PanicGuard) -> &(Annotations, StateTable) {
         self.result.get_or_init(|| {
-            let mut annotations = self.picture.annotations.clone();
-            returns::move_returned_marks(&mut annotations, &self.picture);
-            alarms::follow_merges(&mut annotations, &self.picture);
-            distress::detect_distress_signals(&mut annotations, &self.picture);
-            zones::detect_entries(&mut annotations, &self.picture);
-            marks::detect_stale_tracks(&mut annotations, &self.picture);
-            let episodes = alerts::detect_alerts(&mut annotations, &self.picture);
-            alarms::limit_alarms(&mut annotations);
+            let (picture, mut annotations) = (&*self.picture, self.picture.annotations.clone());
+            let mut run_step = |step: &mut dyn FnMut(&mut Annotations, &Picture)| {
+                let mut changed = annotations.clone();
+                if guard(&mut || step(&mut changed, picture)) {
+                    annotations = changed;
+                }
+            };
+            let mut episodes = StateTable::new();
+            run_step(&mut returns::move_returned_marks);
+            run_step(&mut alarms::follow_merges);
+            run_step(&mut distress::detect_distress_signals);
+            run_step(&mut zones::detect_entries);
+            run_step(&mut marks::detect_stale_tracks);
+            run_step(&mut |changed, picture| episodes = alerts::detect_alerts(changed, picture));
+            run_step(&mut |changed, _| alarms::limit_alarms(changed));
             (annotations, episodes)
         })
     }
@@ -71,7 +88,19 @@ impl Evaluation {
     /// Gives `picture`, which follows the evaluated one in the log, its annotations. It has its
     /// corrections from the root merge.
     pub fn continue_annotations(&self, picture: &mut Picture) {
-        let (mut annotations, episodes) = self.compute_result().clone();
+        self.prepare_successor(picture, &run_unguarded);
+        self.complete_successor(picture);
+    }
+
+    /// The part of `continue_annotations` whose time grows with the tracks and the zones.
+    pub(super) fn prepare_successor(&self, picture: &mut Picture, guard: PanicGuard) {
+        let annotations = &self.compute_result(guard).0;
+        guard(&mut || zones::record_crossings(annotations, &self.picture, picture));
+    }
+
+    /// Follows `prepare_successor`, once `picture` has its time.
+    pub(super) fn complete_successor(&self, picture: &mut Picture) {
+        let (mut annotations, episodes) = self.compute_result(&run_unguarded).clone();
         picture.root_state.set_table(StateTableId::AlertEpisodes, episodes);
         if annotations.corrections != picture.annotations.corrections {
             annotations.corrections = picture.annotations.corrections.clone();
@@ -82,7 +111,6 @@ impl Evaluation {
         marks::record_skipped_cycles(&self.picture, picture);
         returns::record_addresses(&self.picture, picture);
         edit::record_merges(&self.picture, picture);
-        zones::record_crossings(&self.picture, picture);
     }
 }
 
@@ -155,16 +183,19 @@ impl AnnotationKeeper {
         self.evaluation.clone()
     }
 
+    /// Returns the evaluation of the saved picture `base`, which may already have run.
+    pub fn get_evaluation(&self, base: Arc<Picture>) -> Arc<Evaluation> {
+        let known = self.evaluation.clone().filter(|known| known.picture.cycle == base.cycle);
+        known.unwrap_or_else(|| Arc::new(Evaluation::new(base)))
+    }
+
     /// `base` is the last picture in the log of this replica. A partial picture shows the newest
     /// known annotations unchanged, because it can save neither an alarm nor an acknowledgement.
     pub fn complete_picture(&self, picture: &mut Picture, base: Option<Arc<Picture>>) {
         if picture.scope != Scope::Global {
             picture.annotations = self.newest.clone();
         } else if let Some(base) = base {
-            match self.evaluation.as_ref().filter(|known| known.picture.cycle == base.cycle) {
-                Some(evaluation) => evaluation.continue_annotations(picture),
-                None => Evaluation::new(base).continue_annotations(picture),
-            }
+            self.get_evaluation(base).continue_annotations(picture);
         }
     }
 }

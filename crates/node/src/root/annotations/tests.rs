@@ -4,7 +4,7 @@ mod edit_targets;
 mod paths;
 mod returns;
 
-use std::sync::Arc;
+use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use trackmesh_types::*;
 
@@ -349,8 +349,14 @@ fn the_counts_of_marks_and_zones_are_limited() {
     log.watch_track(100);
     assert!(log.patch_mark(100 + last_id, build_name_patch("x")).is_err());
     log.append_ends(tracks[2..].into(), &[(100, EndReason::Lost), (101, EndReason::Lost)]);
+    let marks = log.picture.annotations.marks.clone();
+    let refusal = log.patch_mark(100 + last_id, build_name_patch("x"));
+    assert!(matches!(refusal, Err(EditError::Conflict(text)) if text.contains("1000 marks")));
+    let (patch, sighting) = (build_name_patch("x"), Sighting::default());
+    assert!(super::mark_absent_track(&mut log.picture, TrackId(7), &patch, sighting).is_err());
+    assert_eq!(log.picture.annotations.marks, marks);
+    log.remove_mark(101, MarkPatch::default()).unwrap();
     log.patch_mark(100 + last_id, build_name_patch("x")).unwrap();
-    assert!(log.find_mark(100).is_some() && log.find_mark(101).is_none());
 
     let alarm_zone = build_zone(1000.0, ZoneFilter::default());
     let mask_zone = ZoneFields { kind: ZoneKind::Mask, ..alarm_zone.clone() };
@@ -446,4 +452,24 @@ fn a_partial_picture_shows_no_annotations_that_a_restore_has_abandoned() {
         keeper.update_picture(&mut picture);
         assert_eq!(picture.annotations.get_revision_cycle(), Cycle(expected));
     }
+}
+
+#[test]
+fn a_step_that_panics_leaves_the_alarms_of_the_other_steps() {
+    let mut log = Log::create_with_zone(Vec::new(), build_zone(1000.0, ZoneFilter::default()));
+    log.append_tracks(vec![build_track(1, 5000.0)]);
+    log.watch_track(1);
+    let stale = Track { age_cycles: 9, ..build_track(1, 5000.0) };
+    log.append_ends(vec![stale, build_track(2, 0.0)], &[]);
+    let list_causes = |failing_index| {
+        let (evaluation, index) = (Evaluation::new(log.picture.clone().into()), Cell::new(0));
+        // The failed step has run, as one that panics at its end has.
+        evaluation.run_guarded(&|step| {
+            step();
+            index.replace(index.get() + 1) != failing_index
+        });
+        Vec::from_iter(evaluation.run().alarms.iter().map(|alarm| alarm.cause.get_name()))
+    };
+    let outcomes = BTreeSet::from_iter((0..10).map(list_causes));
+    assert_eq!(outcomes, [vec!["entry"], vec!["entry", "stale"], vec!["stale"]].into());
 }

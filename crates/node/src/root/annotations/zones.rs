@@ -39,10 +39,10 @@ impl AlarmZone {
     }
 }
 
-/// Tests the line between the last two fresh positions of each track against the alarm zones. The
-/// evaluation of `picture` raises the alarms, and cannot see `previous`.
-pub fn record_crossings(previous: &Picture, picture: &mut Picture) {
-    let zones = list_alarm_zones(&picture.annotations);
+/// Tests the line between the last two fresh positions of each track against the alarm zones of
+/// `annotations`. The evaluation of `picture` raises the alarms, and cannot see `previous`.
+pub fn record_crossings(annotations: &Annotations, previous: &Picture, picture: &mut Picture) {
+    let zones = list_alarm_zones(annotations);
     if zones.is_empty() {
         return;
     }

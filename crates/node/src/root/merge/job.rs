@@ -17,7 +17,11 @@ use trackmesh_types::{
 };
 use trackmesh_wire::ClusterMessage;
 
-use crate::message::SyncReply;
+use crate::{
+    Evaluation,
+    message::SyncReply,
+    panic_guard::{PanicGuard, run_unguarded},
+};
 
 /// The state that tasks work on.
 pub struct Fuser {
@@ -110,6 +114,10 @@ pub struct Job {
     /// The newest picture whose IDs the replies may disclose.
     pub(super) released_cycle: Cycle,
     pub(super) outcomes: Vec<Outcome>,
+    /// Of the predecessor of the global picture that this job builds.
+    pub(super) evaluation: Option<Arc<Evaluation>>,
+    /// A task has panicked, so `fuser` is inconsistent.
+    pub(super) has_failed: bool,
 }
 
 impl fmt::Debug for Job {
@@ -120,8 +128,40 @@ impl fmt::Debug for Job {
 
 impl Job {
     pub fn run(&mut self) {
-        for step in split_into_steps(std::mem::take(&mut self.tasks)) {
-            self.outcomes.extend(self.fuser.run_step(step, self.released_cycle));
+        self.run_guarded(&run_unguarded);
+    }
+
+    /// Like `run`. After a panic, the node starts a new merge from its last picture.
+    pub fn run_guarded(&mut self, guard: PanicGuard) {
+        self.has_failed = !guard(&mut || {
+            for step in split_into_steps(std::mem::take(&mut self.tasks)) {
+                self.outcomes.extend(self.fuser.run_step(step, self.released_cycle));
+            }
+        });
+        self.prepare_annotations(guard);
+    }
+
+    pub(super) fn prepare_annotations(&mut self, guard: PanicGuard) {
+        if let (Some(evaluation), Some(Outcome::Picture(picture))) =
+            (&self.evaluation, self.outcomes.last_mut())
+        {
+            evaluation.prepare_successor(Arc::make_mut(picture), guard);
+        }
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// Calls `get_evaluation` if this job builds a global picture.
+    pub(crate) fn attach_evaluation(
+        &mut self,
+        get_evaluation: impl FnOnce() -> Option<Arc<Evaluation>>,
+    ) {
+        if self.fuser.config.scope == Scope::Global
+            && matches!(self.tasks.last(), Some(Task::Close(_)))
+        {
+            self.evaluation = get_evaluation();
         }
     }
 }

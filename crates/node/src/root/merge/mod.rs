@@ -3,8 +3,10 @@
 mod closing;
 mod deferral;
 pub mod detours;
+pub mod failures;
 mod job;
 mod queue;
+mod queue_order;
 mod replay;
 mod scheduling;
 pub mod standby;

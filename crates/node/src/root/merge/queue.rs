@@ -10,7 +10,7 @@ use trackmesh_fusion::has_new_sources;
 use trackmesh_types::{ClusterReport, Cycle, Instant, NodeId};
 use trackmesh_wire::ClusterMessage;
 
-use super::job::Task;
+use super::{job::Task, queue_order::QueueOrder};
 
 /// Any task that has waited this long is dropped. With the rate of the links, this bounds the memory.
 const MAX_WAIT: Duration = Duration::from_secs(4);
@@ -53,7 +53,7 @@ pub struct TaskQueue {
     requests: VecDeque<Entry>,
     /// The arrival time of each radar's newest request.
     request_times: FxHashMap<NodeId, Instant>,
-    others: VecDeque<Entry>,
+    others: QueueOrder<Entry>,
     /// The deferred rows that wait for the close of their cycle.
     held: Vec<Entry>,
     dropped_count: u64,
@@ -63,7 +63,7 @@ impl TaskQueue {
     pub fn push_task(&mut self, now: Instant, task: Task) {
         self.drop_expired_tasks(now);
         let Task::Sync { requester, .. } = task else {
-            return self.others.push_back(Entry { arrival_time: now, origin: None, task });
+            return self.others.push_back(None, Entry { arrival_time: now, origin: None, task });
         };
         self.request_times.insert(requester.radar, now);
         self.requests.push_back(Entry { arrival_time: now, origin: None, task });
@@ -77,7 +77,7 @@ impl TaskQueue {
         arrival_cycle: Cycle,
     ) {
         self.drop_expired_tasks(now);
-        self.others.push_back(Entry::new_report(now, head, message, arrival_cycle));
+        self.others.push_back(Some(head), Entry::new_report(now, head, message, arrival_cycle));
     }
 
     /// Like `push_report`, but the rows of `message` wait for `release_reports`.
@@ -100,7 +100,9 @@ impl TaskQueue {
     pub fn release_reports(&mut self, open_cycle: Cycle) {
         let is_closed =
             |entry: &mut Entry| entry.origin.is_some_and(|origin| origin.1 < open_cycle);
-        self.others.extend(self.held.extract_if(.., is_closed));
+        for entry in self.held.extract_if(.., is_closed) {
+            self.others.push_back(entry.origin.map(|(head, _)| head), entry);
+        }
     }
 
     /// Returns the next tasks that have arrived by `latest_time`, the most urgent first. Successive
@@ -129,7 +131,7 @@ impl TaskQueue {
 
     /// Returns whether a report has waited for over `MAX_PROMPT_WAIT`.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.others.front().is_some_and(|entry| entry.arrival_time + MAX_PROMPT_WAIT < now)
+        self.others.iter().next().is_some_and(|entry| entry.arrival_time + MAX_PROMPT_WAIT < now)
     }
 
     pub fn has_requests(&self) -> bool {
@@ -147,15 +149,18 @@ impl TaskQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.others.is_empty()
+        self.requests.is_empty() && self.others.iter().next().is_none()
     }
 
     fn drop_expired_tasks(&mut self, now: Instant) {
-        self.held.retain(|entry| now < entry.arrival_time + MAX_WAIT);
-        for queue in [&mut self.requests, &mut self.others] {
-            while queue.pop_front_if(|entry| entry.arrival_time + MAX_WAIT <= now).is_some() {
-                self.dropped_count += 1;
-            }
+        let is_expired = |entry: &Entry| entry.arrival_time + MAX_WAIT <= now;
+        self.held.drain(..self.held.partition_point(is_expired));
+        while self.requests.pop_front_if(|entry| is_expired(entry)).is_some() {
+            self.dropped_count += 1;
+        }
+        while self.others.iter().next().is_some_and(is_expired) {
+            self.others.remove_first(is_expired);
+            self.dropped_count += 1;
         }
     }
 
@@ -174,17 +179,16 @@ impl TaskQueue {
 
     fn pop_other_task(&mut self, latest_time: Instant) -> Option<Task> {
         let has_arrived = |entry: &Entry| entry.arrival_time <= latest_time;
-        let index = self.others.iter().position(has_arrived)?;
-        let Entry { origin, mut task, .. } = self.others.remove(index)?;
-        let mut origins = self.others.iter().filter(|e| has_arrived(e)).filter_map(|e| e.origin);
+        let Entry { origin, mut task, .. } = self.others.remove_first(has_arrived)?;
         if let (Some((head, cycle)), Task::Reports { messages, .. }) = (origin, &mut task)
-            && origins.any(|other| other.0 == head && other.1 > cycle)
+            && self
+                .others
+                .iterate_head(head)
+                .any(|it| has_arrived(it) && it.origin > Some((head, cycle)))
         {
             messages.iter_mut().for_each(|message| message.report.tracks.retain(has_new_sources));
             self.dropped_count += 1;
-            // The sort is stable.
-            let entries = self.others.make_contiguous();
-            entries.sort_by_key(|entry| entry.origin.is_none_or(|origin| origin.0 != head));
+            self.others.move_to_front(head);
         }
         Some(task)
     }

@@ -13,7 +13,7 @@ use super::{
     },
     job::{Job, Outcome, Task},
 };
-use crate::{Event, Stage, context::Context, message::SyncReply};
+use crate::{Evaluation, Event, Stage, context::Context, message::SyncReply};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -54,6 +54,8 @@ pub struct JobResults {
     pub transponder_replies: Vec<(Requester, TransponderReply)>,
     /// The next picture waits for `Merge::release_picture`.
     pub picture: Option<Arc<Picture>>,
+    /// Has prepared `picture` for its annotations.
+    pub evaluation: Option<Arc<Evaluation>>,
 }
 
 impl Merge {
@@ -78,7 +80,16 @@ impl Merge {
         self.urgent_ids.take().into_iter().for_each(|ids| fuser.set_urgent_tracks(ids));
         let (merge_id, released_cycle) = (self.id, self.released_cycle);
         let start_time = context.now.monotonic;
-        Some(Job { merge_id, start_time, fuser, tasks, released_cycle, outcomes: Vec::new() })
+        Some(Job {
+            merge_id,
+            start_time,
+            fuser,
+            tasks,
+            released_cycle,
+            outcomes: Vec::new(),
+            evaluation: None,
+            has_failed: false,
+        })
     }
 
     /// Returns whether a burst of new tracks may overflow the queue of the radio in `cycle`.
@@ -107,7 +118,7 @@ impl Merge {
             self.busy_until = now;
         }
         tracing::trace!(duration = ?(now - job.start_time), progress = ?self.progress, "finished a job");
-        let mut results = JobResults::default();
+        let mut results = JobResults { evaluation: job.evaluation, ..JobResults::default() };
         for outcome in job.outcomes {
             match outcome {
                 Outcome::Reply(requester, mut reply) => {

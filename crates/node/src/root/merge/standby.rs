@@ -66,6 +66,11 @@ impl Standby {
         job
     }
 
+    /// Discards the merge of the failed `job`. The next saved picture is restored again.
+    pub fn discard_merge(&mut self, job: &Job) {
+        self.merge.take_if(|(_, merge)| merge.is_origin_of(job));
+    }
+
     pub fn merge_mut(&mut self) -> Option<&mut Merge> {
         self.merge.as_mut().map(|(_, merge)| merge)
     }

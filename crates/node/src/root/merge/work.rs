@@ -6,6 +6,7 @@ use trackmesh_fusion::{MIN_PARALLEL_REQUEST_COUNT, Registry, is_bulk};
 use trackmesh_types::Cycle;
 
 use super::job::{Fuser, Job, Outcome, Task, split_into_steps};
+use crate::panic_guard::run_unguarded;
 
 /// An item whose processing takes about constant time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +63,7 @@ impl Job {
         for step in split_into_steps(std::mem::take(&mut self.tasks)) {
             self.outcomes.extend(work.run_step(&mut self.fuser, step, self.released_cycle));
         }
+        self.prepare_annotations(&run_unguarded);
         work
     }
 }
