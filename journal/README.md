@@ -75,6 +75,7 @@ One file for each design decision: the problem, every option with its numbers, a
 ## Root tier, partitions and time
 
 - [Restarts without a trusted disk](root-recovery.md)
+- [Excluding absent members](excluding-absent-members.md)
 - [The identity of a history](history-identity.md)
 - [A failover within its cycle](failover.md)
 - [Failover, and replication over the radio](root-timers-and-radio.md)

@@ -47,6 +47,7 @@ class Topology:
         self.majority: dict[int, frozenset[int]] = defaultdict(frozenset)
         self.connected: dict[int, frozenset[int]] = defaultdict(frozenset)
         self._cycles_until_counted = dict.fromkeys(truth.roots, 0)
+        self._absent_cycles = dict.fromkeys(truth.roots, 0)
         for cycle in range(truth.first_cycle, truth.end_cycle):
             state = truth.cycles[cycle]
             usable_links = (link for link in state.losses if self._is_usable(cycle, *link))
@@ -75,6 +76,12 @@ class Topology:
             if 2 * len(voters) > len(roots):
                 self.majority[cycle], self.connected[cycle] = voters, component
         for root in roots:
+            # The others may exclude a replica that they lack for 30 cycles, which ends its vote.
+            others = roots - self.usable[cycle][root]
+            is_absent = any(2 * len(self.audible[cycle][it] & others) > len(roots) for it in others)
+            self._absent_cycles[root] = self._absent_cycles[root] + 1 if is_absent else 0
+            if self._absent_cycles[root] >= 30:
+                countdowns[root] = 3
             if countdowns[root] > 0:
                 is_joined = root in self.connected[cycle] or roots <= self.usable[cycle][root]
                 countdowns[root] = countdowns[root] - 1 if is_joined else 3

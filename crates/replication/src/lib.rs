@@ -45,5 +45,5 @@ pub use epoch::{EpochBranch, EpochPin, EpochState, MAX_EARLIER_COUNT};
 pub use job::{FinishedJob, JobKind, ReplicaJob};
 pub use lineage::Lineage;
 pub use log::*;
-pub use replica::{Replica, ReplicaConfig, ReplicaEvent};
+pub use replica::{EXCLUSION_TIMEOUT, Replica, ReplicaConfig, ReplicaEvent};
 pub use storage::*;

@@ -36,6 +36,15 @@ impl Incarnation {
         Self(u64::from(node.0) << Self::NONCE_BITS | 2)
     }
 
+    /// Like `placeholder`, and a comparison of logs does not need the member. See `recovery`.
+    pub(crate) fn excluded(node: NodeId) -> Self {
+        Self(u64::from(node.0) << Self::NONCE_BITS | 3)
+    }
+
+    pub(crate) fn is_excluded(self) -> bool {
+        self == Self::excluded(self.get_node())
+    }
+
     pub(crate) fn from_nonce(node: NodeId, nonce: u64) -> Self {
         let nonce = nonce >> (u64::BITS - Self::NONCE_BITS) | 1 << (Self::NONCE_BITS - 1);
         Self(u64::from(node.0) << Self::NONCE_BITS | nonce)

@@ -94,14 +94,43 @@ pub fn list_recovery_members(membership: &Membership) -> Vec<NodeId> {
     members
 }
 
+/// The members that a log has excluded.
+#[derive(Clone, Debug, Default)]
+pub struct Exclusions {
+    /// By its newest membership, committed or not. A recovery gives them no vote.
+    pub newest: Vec<NodeId>,
+    /// By its last committed membership and by each later one. A recovery does not wait for them.
+    pub committed: Vec<NodeId>,
+}
+
+impl Exclusions {
+    /// `later` are the memberships that follow `committed` in the log, oldest first.
+    pub fn from_log(committed: &Membership, later: impl Iterator<Item = Membership>) -> Self {
+        // A recovery undoes a joint membership.
+        let list_excluded = |Membership { voters, outgoing_voters }: &Membership| {
+            let settled = if outgoing_voters.is_empty() { voters } else { outgoing_voters };
+            Vec::from_iter(settled.iter().filter(|it| it.is_excluded()).map(|it| it.get_node()))
+        };
+        let mut committed = list_excluded(committed);
+        let mut newest = committed.clone();
+        for membership in later {
+            newest = list_excluded(&membership);
+            committed.retain(|node| newest.contains(node));
+        }
+        Self { newest, committed }
+    }
+}
+
 /// Returns the change that the leader `raft` should propose next, so that the `running`
 /// incarnations of the members vote. Until they have caught up, it makes them learners.
-/// `requested_members` become the members once all of them have caught up.
+/// `requested_members` become the members once all of them have caught up, and `absent_members` are
+/// excluded.
 ///
 /// Learners count towards nothing, so only the leader knows them and no entry records them.
 pub fn plan_membership(
     raft: &mut Raft<LogWindow>,
     requested_members: &[NodeId],
+    absent_members: &[NodeId],
     running: &[Standing],
     transfers: &Transfers,
 ) -> Option<Membership> {
@@ -137,6 +166,9 @@ pub fn plan_membership(
         })
     };
     let find_voter = |&node: &NodeId| {
+        if absent_members.contains(&node) {
+            return Some(Incarnation::excluded(node));
+        }
         let mut candidates = joining.iter().filter(has_caught_up).chain(&current.voters);
         candidates.find(|candidate| candidate.get_node() == node).copied()
     };

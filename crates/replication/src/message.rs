@@ -107,11 +107,18 @@ impl_wire_form!(struct RaftMessage => wire::RaftMessage {
 
 impl Envelope {
     pub fn encode(&self) -> Vec<u8> {
-        self.to_wire().encode(&Default::default())
+        match &self.body {
+            Body::Status(status) => self.to_wire().encode(&status.extension),
+            _ => self.to_wire().encode(&Default::default()),
+        }
     }
 
     pub fn decode(from: NodeId, bytes: &[u8]) -> Option<Self> {
-        let envelope = Self::from_wire(wire::Envelope::decode(bytes).ok()?.0);
+        let (envelope, extension) = wire::Envelope::decode(bytes).ok()?;
+        let mut envelope = Self::from_wire(envelope);
+        if let Body::Status(status) = &mut envelope.body {
+            status.extension = extension;
+        }
         (envelope.sender.get_node() == from && envelope.sender.0 != 0).then_some(envelope)
     }
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use trackmesh_types::{Cycle, EpochId, Instant, NodeId};
+use trackmesh_wire::messages::replicas::StatusExtension;
 
 use crate::{
     Incarnation, Membership,
@@ -63,6 +64,7 @@ pub struct Status {
     pub rival_epoch: Option<EpochId>,
     /// The earlier pins of the sender that its log has yet to record.
     pub earlier_epochs: Vec<EpochId>,
+    pub extension: StatusExtension,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

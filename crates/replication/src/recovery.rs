@@ -15,6 +15,12 @@
 //! A member that is known to have lost its log need not promise, as long as a majority does: its
 //! log conflicts (`relation`), or it pins an epoch that this one has superseded. Neither need the
 //! members of a new epoch, while its founder knows that no other log exists.
+//!
+//! Neither need a member that the best log has **excluded**: a committed membership has given its
+//! vote to `Incarnation::excluded`. Each commit since then is on a majority of all members that omits
+//! it, and so on an intact participant. That holds for the joint membership that readmits it too, so
+//! the best log shows whether the exclusion has ended. A round must therefore not end it: its own
+//! membership takes effect at once, and could commit without that participant.
 
 use trackmesh_types::{EpochId, NodeId};
 
@@ -89,7 +95,11 @@ impl Proposal {
 pub enum Obstacle {
     #[error("the leader to bring this replica up to date")]
     LeaderExists,
-    #[error("a majority of voting replicas, or else replicas {} to compare logs", join_nodes(.0))]
+    #[error(
+        "a majority of voting replicas, or else replicas {} to compare logs. They may hold the \
+         only copy of a saved cycle. If they cannot return, run `root recover`",
+        join_nodes(.0)
+    )]
     Unreachable(Vec<NodeId>),
     #[error("replicas {} to be able to write; their status has the cause", join_nodes(.0))]
     DiskFull(Vec<NodeId>),
@@ -120,6 +130,13 @@ pub enum Obstacle {
         join_nodes(.members)
     )]
     Configuration { absent: Vec<NodeId>, members: Vec<NodeId> },
+    #[error(
+        "`root join --epoch {0}`, because that epoch has superseded its own. To keep its own, \
+         `root retire` the other and restart this replica"
+    )]
+    Superseded(EpochId),
+    #[error("the other members, which have saved without this replica, to elect a leader")]
+    Excluded,
     #[error("a copy of the best log from replica {0}, which cannot lead")]
     LogCopy(NodeId),
     #[error("replica {0}, which has the best log, to coordinate the recovery")]
@@ -138,6 +155,8 @@ pub struct Round {
     pub proposal: Proposal,
     /// The standings of the other participants after their promises.
     promises: Vec<Standing>,
+    /// See `Exclusions::newest`.
+    excluded_members: Vec<NodeId>,
 }
 
 impl Round {
@@ -172,6 +191,9 @@ impl Round {
     /// Returns the voters of the new term. `own` is the incarnation of the coordinator's promise.
     pub fn create_membership(&self, own: Incarnation) -> Membership {
         let find_voter = |&node: &NodeId| {
+            if self.excluded_members.contains(&node) {
+                return Incarnation::excluded(node);
+            }
             let mut promised = self.promises.iter().map(|promise| promise.incarnation).chain([own]);
             promised
                 .find(|voter| voter.get_node() == node)

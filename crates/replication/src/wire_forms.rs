@@ -40,7 +40,7 @@ impl_wire_form!(struct Status => wire::Status {
     sent_at, echo, standing, history, measured_round_trip, distances, majority_age, is_backlogged,
     deletion_limit, has_degraded_link, promise, is_term_synced, disk_speed, settings, pending_limit,
     is_saving, rival_epoch, earlier_epochs,
-} without epoch);
+} without epoch, extension);
 impl_wire_form!(struct Echo => wire::Echo { incarnation, sent_at, held_for });
 impl_wire_form!(struct Standing => wire::Standing {
     incarnation, term, position, is_voter, knows_leader, can_write, is_blank,

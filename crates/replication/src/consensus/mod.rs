@@ -22,7 +22,7 @@ use crate::{
     Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StorageOrigin, StoredLog,
     applied::AppliedState,
     codec::CodecTask,
-    membership::{create_conf_state, list_recovery_members, set_membership},
+    membership::{Exclusions, create_conf_state, list_recovery_members, set_membership},
     window::{LogWindow, convert_from_raft_entry, convert_to_raft_entry},
     write_queue::WriteQueue,
 };
@@ -194,12 +194,21 @@ impl Consensus {
     /// Returns the members by the newest membership in the log, whether committed or not. See
     /// `list_recovery_members` for a joint one.
     pub fn list_members(&self) -> Vec<NodeId> {
-        let mut unapplied = self.node.store().iterate_unapplied();
-        let change = unapplied.rfind(|entry| entry.entry_type == EntryType::EntryConfChangeV2);
-        match change.map(|entry| convert_from_raft_entry(entry).payload) {
-            Some(Payload::Membership(membership)) => list_recovery_members(&membership),
-            _ => list_recovery_members(&self.applied.group.membership),
-        }
+        let newest = self.iterate_unapplied_memberships().next_back();
+        list_recovery_members(newest.as_ref().unwrap_or(&self.applied.group.membership))
+    }
+
+    pub fn get_exclusions(&self) -> Exclusions {
+        Exclusions::from_log(&self.applied.group.membership, self.iterate_unapplied_memberships())
+    }
+
+    fn iterate_unapplied_memberships(&self) -> impl DoubleEndedIterator<Item = Membership> {
+        let changes = (self.node.store().iterate_unapplied())
+            .filter(|entry| entry.entry_type == EntryType::EntryConfChangeV2);
+        changes.filter_map(|entry| match convert_from_raft_entry(entry).payload {
+            Payload::Membership(membership) => Some(membership),
+            _ => None,
+        })
     }
 
     /// Returns the limit of the newest `Payload::Retention` that is not applied yet.

@@ -213,6 +213,8 @@ impl EpochModel {
                 members: &members[index],
                 is_restored: false,
                 is_saving: false,
+                is_excluded: false,
+                supports_exclusion: true,
             }
         };
         let (others, foreign): (Vec<usize>, Vec<usize>) =
@@ -225,6 +227,7 @@ impl EpochModel {
             others: others.into_iter().map(create_candidate).collect(),
             foreign: foreign.into_iter().map(get_pin).collect(),
             configured: &list_nodes(station.configured),
+            exclusions: Default::default(),
             epoch: &EpochState {
                 superseded: iterate(log.superseded).map(|epoch| EpochId(epoch as u64)).collect(),
                 former_members: list_nodes(log.former_members),

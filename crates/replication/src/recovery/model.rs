@@ -1,4 +1,5 @@
 //! An exhaustive check of incarnations and recovery on three replicas, one of which loses disks.
+//! A leader may exclude any other member at any time.
 //!
 //! Recovery is the real `Round` and `Proposal`. Raft is abstract: a replica reads the state of the
 //! sender in place of a message, and the sender acts on the answer in a separate, arbitrarily late
@@ -10,7 +11,7 @@ use super::{
     plan::{Candidate, EpochPhase, Survey},
     *,
 };
-use crate::{EpochState, relation::Relation};
+use crate::{EpochState, membership::Exclusions, relation::Relation};
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 /// The replica whose disk can roll back. It also wins ties for the best log.
@@ -18,6 +19,11 @@ const FAULTY_INDEX: usize = 0;
 
 /// The number of each replica's incarnation.
 type Voters = [u8; 3];
+/// In `Voters`, for `Incarnation::excluded`.
+const EXCLUDED: u8 = 254;
+
+/// Sets the running incarnations apart from the reserved ones.
+const FIRST_NONCE: u64 = 1 << 8;
 
 /// The incoming and the outgoing voters. They are equal outside a change.
 type Configuration = [Voters; 2];
@@ -68,6 +74,24 @@ impl Node {
         committed.iter().rev().find_map(|entry| entry.configuration).unwrap_or_default()
     }
 
+    fn get_exclusions(&self) -> Exclusions {
+        let convert = |voters: Voters| {
+            let convert_voter = |(node, number)| match number {
+                EXCLUDED => Incarnation::excluded(node),
+                _ => Incarnation::placeholder(node),
+            };
+            NODES.into_iter().zip(voters).map(convert_voter).collect()
+        };
+        let create_membership = |[voters, outgoing]: Configuration| Membership {
+            voters: convert(voters),
+            outgoing_voters: convert(outgoing),
+        };
+        let (committed, later) = self.disk.log.split_at(self.disk.committed_count.into());
+        let last = committed.iter().rev().find_map(|entry| entry.configuration).unwrap_or_default();
+        let later = later.iter().filter_map(|entry| entry.configuration).map(create_membership);
+        Exclusions::from_log(&create_membership(last), later)
+    }
+
     fn has_quorum(&self, has_answered: impl Fn(usize, u8) -> bool) -> bool {
         let count_answers = |voters: Voters| (0..3).filter(|&i| has_answered(i, voters[i])).count();
         self.get_configuration().into_iter().all(|voters| count_answers(voters) >= 2)
@@ -76,7 +100,9 @@ impl Node {
     fn get_standing(&self, index: usize) -> Standing {
         let last_term = self.disk.log.last().map_or(0, |entry| entry.term);
         Standing {
-            incarnation: Incarnation((index as u64) << 48 | u64::from(self.incarnation)),
+            incarnation: Incarnation(
+                (index as u64) << 48 | FIRST_NONCE | u64::from(self.incarnation),
+            ),
             term: self.term.into(),
             position: LogPosition { term: last_term.into(), index: self.disk.log.len() as u64 },
             is_voter: self
@@ -121,7 +147,10 @@ enum Action {
     Replicate(usize, usize),
     Commit(usize),
     ChangeVoters(usize),
+    Exclude(usize, usize),
     Propose(usize),
+    /// The subject is unreachable.
+    ProposeWithout(usize, usize),
     Promise(usize, usize),
     CompleteRound(usize),
     Restart(usize),
@@ -136,10 +165,25 @@ enum Rule {
     KeepIncarnation,
     /// A majority of the replicas compare logs.
     CompareMajority,
+    /// A comparison of all logs gives an excluded member its vote at once.
+    ReadmitInRound,
+    /// A comparison does not wait for a member whose exclusion is not known to be committed.
+    TrustUncommittedExclusion,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ExclusionPhase {
+    /// No leader excludes a member.
+    Disabled,
+    /// The logs start empty.
+    Unstarted,
+    /// The logs of replicas 0 and 1 start with the exclusion of replica 2.
+    Committed,
 }
 
 struct RecoveryModel {
     rule: Rule,
+    exclusion_phase: ExclusionPhase,
     max_term: u8,
     max_restart_count: u8,
     max_log_length: usize,
@@ -166,7 +210,13 @@ impl RecoveryModel {
             }
             Action::Commit(index) => commit_entries(state, index),
             Action::ChangeVoters(index) => change_voters(&mut state.nodes[index], index),
-            Action::Propose(index) => self.propose_round(&mut state.nodes, index),
+            Action::Exclude(index, absent) => {
+                exclude_member(&mut state.nodes[index], index, absent)
+            }
+            Action::Propose(index) => self.propose_round(&mut state.nodes, index, None),
+            Action::ProposeWithout(index, absent) => {
+                self.propose_round(&mut state.nodes, index, Some(absent))
+            }
             Action::Promise(index, coordinator) => {
                 make_promise(&mut state.nodes, index, coordinator)
             }
@@ -200,7 +250,13 @@ impl RecoveryModel {
         Some(())
     }
 
-    fn propose_round(&self, nodes: &mut [Node; 3], index: usize) -> Option<()> {
+    fn propose_round(
+        &self,
+        nodes: &mut [Node; 3],
+        index: usize,
+        absent: Option<usize>,
+    ) -> Option<()> {
+        matches!(nodes[index].role, Role::Follower).then_some(())?;
         let member_count = if self.rule == Rule::CompareMajority { 2 } else { 3 };
         let members = &NODES[..member_count];
         let create_candidate = |index: usize| Candidate {
@@ -209,8 +265,15 @@ impl RecoveryModel {
             members,
             is_restored: false,
             is_saving: false,
+            is_excluded: nodes[index].get_exclusions().newest.contains(&NODES[index]),
+            supports_exclusion: true,
         };
-        let others = (0..3).filter(|&other| other != index).map(create_candidate).collect();
+        let is_reachable = |&other: &usize| other != index && Some(other) != absent;
+        let others = (0..3).filter(is_reachable).map(create_candidate).collect();
+        let mut exclusions = nodes[index].get_exclusions();
+        if self.rule == Rule::TrustUncommittedExclusion {
+            exclusions.committed.clone_from(&exclusions.newest);
+        }
         let survey = Survey {
             own: create_candidate(index),
             others,
@@ -218,10 +281,13 @@ impl RecoveryModel {
             foreign: Vec::new(),
             epoch: &EpochState::default(),
             phase: EpochPhase::Established,
+            exclusions,
         };
         let draw_term = |last_term| last_term + MAX_UNSYNCED_TERM_COUNT + 1;
-        let round = survey.plan_round(draw_term).ok()?;
-        matches!(nodes[index].role, Role::Follower).then_some(())?;
+        let mut round = survey.plan_round(draw_term).ok()?;
+        if self.rule == Rule::ReadmitInRound {
+            round.excluded_members.clear();
+        }
         (round.proposal.round.term <= self.get_term_limit().into()).then_some(())?;
         nodes[index].role = Role::Coordinator(round);
         Some(())
@@ -295,6 +361,17 @@ fn change_voters(node: &mut Node, index: usize) -> Option<()> {
     (is_settled && next != [voters, outgoing]).then(|| node.append_entry(index, Some(next)))
 }
 
+/// Enters a joint configuration without the vote of `absent`.
+fn exclude_member(node: &mut Node, index: usize, absent: usize) -> Option<()> {
+    let Role::Leader(..) = node.role else { return None };
+    let [voters, outgoing] = node.get_configuration();
+    let mut next = voters;
+    next[absent] = EXCLUDED;
+    let is_settled = usize::from(node.disk.committed_count) == node.disk.log.len();
+    (is_settled && voters == outgoing && !voters.contains(&EXCLUDED))
+        .then(|| node.append_entry(index, Some([next, voters])))
+}
+
 fn accept_proposal(node: &mut Node, proposal: &Proposal) {
     node.incarnation += 1;
     node.enter_term(proposal.round.term as u8);
@@ -315,7 +392,8 @@ fn complete_round(node: &mut Node, index: usize) -> Option<()> {
     round.is_complete(&node.get_standing(index)).then_some(())?;
     accept_proposal(node, &round.proposal);
     let membership = round.create_membership(node.get_standing(index).incarnation);
-    let voters = std::array::from_fn(|i| membership.voters.get(i).map_or(u8::MAX, |id| id.0 as u8));
+    let get_number = |id: &Incarnation| if id.is_excluded() { EXCLUDED } else { id.0 as u8 };
+    let voters = std::array::from_fn(|i| membership.voters.get(i).map_or(u8::MAX, get_number));
     (node.has_voted, node.role) = (true, Role::Leader([None; 3], Some(voters)));
     node.append_entry(index, Some([voters; 2]));
     Some(())
@@ -326,7 +404,27 @@ impl Model for RecoveryModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        if self.exclusion_phase != ExclusionPhase::Committed {
+            return vec![State::default()];
+        }
+        let remaining = [0, 0, EXCLUDED];
+        let log = [[remaining, [0; 3]], [remaining; 2]].map(|it| ModelEntry {
+            term: 1,
+            author: (0, 0),
+            configuration: Some(it),
+        });
+        // Only the leader of term 1 need know that the second entry is committed.
+        let create_state = |leader: usize| {
+            let mut state = State { saved: log.to_vec(), ..State::default() };
+            for (index, node) in state.nodes[..2].iter_mut().enumerate() {
+                let committed_count = 1 + u8::from(index == leader);
+                node.disk = Disk { term: 1, log: log.to_vec(), committed_count };
+                (node.term, node.has_voted) = (1, true);
+            }
+            state.nodes[leader].role = Role::Leader([None; 3], None);
+            state
+        };
+        vec![create_state(0), create_state(1)]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
@@ -342,6 +440,9 @@ impl Model for RecoveryModel {
                     Replicate(index, other),
                     Promise(index, other),
                 ]);
+                if self.exclusion_phase != ExclusionPhase::Disabled {
+                    actions.extend([Exclude(index, other), ProposeWithout(index, other)]);
+                }
             }
         }
     }
@@ -377,7 +478,17 @@ impl Model for RecoveryModel {
 }
 
 fn check_model(rule: Rule, max_term: u8, max_restart_count: u8) -> impl Checker<RecoveryModel> {
-    let model = RecoveryModel { rule, max_term, max_restart_count, max_log_length: 4 };
+    let exclusion_phase = ExclusionPhase::Disabled;
+    run_checker(RecoveryModel {
+        rule,
+        exclusion_phase,
+        max_term,
+        max_restart_count,
+        max_log_length: 4,
+    })
+}
+
+fn run_checker(model: RecoveryModel) -> impl Checker<RecoveryModel> {
     let finish_when = stateright::HasDiscoveries::AnyFailures;
     let checker = model.checker().finish_when(finish_when).threads(4).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
@@ -400,4 +511,38 @@ fn weaker_rules_replace_a_saved_entry() {
     for rule in [Rule::KeepIncarnation, Rule::CompareMajority] {
         check_model(rule, 2, 1).assert_any_discovery("no saved entry is replaced");
     }
+}
+
+/// `bounds` are `max_term`, `max_restart_count` and `max_log_length`.
+fn has_exclusion_conflict(rule: Rule, exclusion_phase: ExclusionPhase, bounds: [u8; 3]) -> bool {
+    let [max_term, max_restart_count, max_log_length] = bounds;
+    let max_log_length = max_log_length.into();
+    let model =
+        RecoveryModel { rule, exclusion_phase, max_term, max_restart_count, max_log_length };
+    run_checker(model).discovery("no saved entry is replaced").is_some()
+}
+
+#[test]
+fn an_exclusion_counts_only_once_it_is_committed() {
+    for rule in [Rule::Implemented, Rule::TrustUncommittedExclusion] {
+        let has_conflict = has_exclusion_conflict(rule, ExclusionPhase::Unstarted, [2, 1, 5]);
+        assert_eq!(has_conflict, rule != Rule::Implemented);
+    }
+}
+
+#[test]
+fn only_joint_consensus_ends_an_exclusion() {
+    for rule in [Rule::Implemented, Rule::ReadmitInRound] {
+        let has_conflict = has_exclusion_conflict(rule, ExclusionPhase::Committed, [4, 1, 4]);
+        assert_eq!(has_conflict, rule != Rule::Implemented);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_saved_entry_is_replaced_under_repeated_exclusions_and_restarts() {
+    for bounds in [[2, 1, 8], [2, 2, 6], [4, 2, 4], [4, 1, 5]] {
+        assert!(!has_exclusion_conflict(Rule::Implemented, ExclusionPhase::Committed, bounds));
+    }
+    assert!(!has_exclusion_conflict(Rule::Implemented, ExclusionPhase::Unstarted, [2, 2, 5]));
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use trackmesh_types::{EpochId, NodeId};
 
 use super::{Obstacle, Proposal, Round, RoundId, Standing};
-use crate::{EpochState, relation::Relation};
+use crate::{EpochState, membership::Exclusions, relation::Relation};
 
 #[derive(Clone, Copy)]
 pub struct Candidate<'a> {
@@ -16,6 +16,10 @@ pub struct Candidate<'a> {
     pub is_restored: bool,
     /// It is in a majority that can save.
     pub is_saving: bool,
+    /// By its own log. See `Exclusions::newest`.
+    pub is_excluded: bool,
+    /// False for a release that would end an exclusion in a round that it coordinates.
+    pub supports_exclusion: bool,
 }
 
 impl Candidate<'_> {
@@ -49,6 +53,8 @@ pub struct Survey<'a> {
     pub configured: &'a [NodeId],
     pub epoch: &'a EpochState,
     pub phase: EpochPhase,
+    /// By the log of `own`.
+    pub exclusions: Exclusions,
 }
 
 impl Survey<'_> {
@@ -77,8 +83,9 @@ impl Survey<'_> {
         self.check_leaders()?;
         self.check_relations()?;
         let (own, members) = (self.own.standing, self.own.members);
-        let is_participant =
-            |c: &&Candidate| members.contains(&c.get_node()) && !c.is_conflicting();
+        let is_participant = |c: &&Candidate| {
+            members.contains(&c.get_node()) && !c.is_conflicting() && !self.is_omitted(c.get_node())
+        };
         let mut participants: Vec<Candidate> =
             self.iterate_all().filter(is_participant).copied().collect();
         participants.sort_unstable_by_key(Candidate::get_node);
@@ -89,10 +96,15 @@ impl Survey<'_> {
             self.check_members(&participants)?;
         }
         self.check_configuration(members, &self.epoch.former_members)?;
-        let is_member = |c: &Candidate| c.members.contains(&c.get_node());
+        let is_member = |c: &Candidate| {
+            c.members.contains(&c.get_node()) && !c.is_excluded && self.keeps_exclusions(c)
+        };
         let is_eligible = |c: &Candidate| {
             nodes.contains(&c.get_node())
-                || (c.standing.can_write && is_member(c) && c.standing.position.index > 0)
+                || (c.standing.can_write
+                    && is_member(c)
+                    && c.standing.position.index > 0
+                    && !self.is_omitted(c.get_node()))
         };
         let source = self.find_log_source(is_eligible, is_member)?;
         let unwritable = list_nodes(&participants, |other| !other.standing.can_write);
@@ -101,6 +113,8 @@ impl Survey<'_> {
         }
         if let Some(node) = source {
             return Err(Obstacle::LogCopy(node));
+        } else if self.own.is_excluded {
+            return Err(Obstacle::Excluded);
         }
         let standings = participants.iter().map(|other| other.standing);
         let last_term = standings.clone().map(|other| other.term).fold(0, u64::max);
@@ -113,7 +127,11 @@ impl Survey<'_> {
             members: members.to_vec(),
             former_members: self.epoch.former_members.clone(),
         };
-        Ok(Round { proposal, promises: Vec::new() })
+        Ok(Round {
+            proposal,
+            promises: Vec::new(),
+            excluded_members: self.exclusions.newest.clone(),
+        })
     }
 
     /// Fails unless `own` has the best log that it reaches, and no leader can extend it.
@@ -134,12 +152,22 @@ impl Survey<'_> {
         let nodes: Vec<NodeId> = proposal.participants.iter().map(|id| id.get_node()).collect();
         let is_obstacle = |other: &Candidate| match nodes.contains(&other.get_node()) {
             true => {
-                other.is_conflicting() && other.standing.incarnation == proposal.round.coordinator
+                (other.is_conflicting() || !self.keeps_exclusions(other))
+                    && other.standing.incarnation == proposal.round.coordinator
             }
             false => other.standing.knows_leader && !other.is_conflicting(),
         };
         !self.others.iter().any(is_obstacle)
             && self.check_configuration(&proposal.members, &proposal.former_members).is_ok()
+    }
+
+    /// Returns whether a round takes place without the member `node`.
+    fn is_omitted(&self, node: NodeId) -> bool {
+        self.exclusions.committed.contains(&node)
+    }
+
+    fn keeps_exclusions(&self, coordinator: &Candidate) -> bool {
+        coordinator.supports_exclusion || self.exclusions.newest.is_empty()
     }
 
     fn iterate_all(&self) -> impl Iterator<Item = &Candidate<'_>> + Clone {
@@ -170,15 +198,18 @@ impl Survey<'_> {
         if unknown.is_empty() { Ok(()) } else { Err(Obstacle::Unreachable(unknown)) }
     }
 
-    /// Fails unless every member is among `participants` or is known to have lost its log, and only
-    /// a minority has.
+    /// Fails unless every member is among `participants`, is excluded or is known to have lost its
+    /// log, and only a minority has.
     fn check_members(&self, participants: &[Candidate]) -> Result<(), Obstacle> {
         let members = self.own.members;
         let absent = self.list_unreachable(members);
         let find_epoch = |&node: &NodeId| self.foreign.iter().find(|(id, _)| *id == node).copied();
         let foreign: Vec<(NodeId, EpochId)> = absent.iter().filter_map(find_epoch).collect();
-        let unreachable: Vec<NodeId> =
-            absent.iter().copied().filter(|node| find_epoch(node).is_none()).collect();
+        let unreachable: Vec<NodeId> = absent
+            .iter()
+            .copied()
+            .filter(|node| find_epoch(node).is_none() && !self.is_omitted(*node))
+            .collect();
         let conflicting =
             list_nodes(&self.others, |c| c.is_conflicting() && members.contains(&c.get_node()));
         // An initialized empty archive is a prefix of both sides of a conflict, so it supports neither.
@@ -188,8 +219,8 @@ impl Survey<'_> {
                 || *is_restored
                 || (standing.position.index == 0 && !conflicting.is_empty())
         });
-        let excluded_count = members.len() - participants.len();
-        let has_majority = 2 * (lost.len() + excluded_count) < members.len();
+        let missing_count = members.len() - participants.len();
+        let has_majority = 2 * (lost.len() + missing_count) < members.len();
         let is_waiting = |(_, epoch): &&(NodeId, EpochId)| {
             !(has_majority && unreachable.is_empty() && self.epoch.superseded.contains(epoch))
         };

@@ -1,15 +1,16 @@
 //! The part of a replica in the start and the end of epochs, and what it hears of other epochs.
 //!
-//! Of another epoch it takes only statuses, and they change neither its log nor its vote.
+//! Of another epoch it takes only statuses, and they do not change its log. They end only the vote of
+//! an only member, which no other replica could keep from saving on an old disk.
 
 use std::collections::BTreeSet;
 
-use trackmesh_types::{Cycle, EpochId, ForeignReplica, Instant};
+use trackmesh_types::{Cycle, EpochId, ForeignReplica, Instant, NodeId};
 
 use super::Replica;
 use crate::{
     EpochState, Incarnation, MAX_MEMBER_COUNT, Payload,
-    peers::{Peer, Status},
+    peers::{Peer, Peers, Status},
     recovery::Obstacle,
     relation::Relation,
 };
@@ -90,11 +91,32 @@ impl Replica {
         status: Status,
     ) {
         let own = self.consensus.get_incarnation();
-        if status.standing.incarnation == sender
-            && self.foreign_peers.record_status(now, own, status)
+        if status.standing.incarnation != sender {
+            return;
+        }
+        if status.extension.superseded_epochs.contains(&self.get_epoch().0)
+            && self.consensus.list_members() == [own.get_node()]
+            && !self.consensus.is_retired()
+            && self.recovery.successor_epoch.replace(status.epoch).is_none()
         {
+            tracing::error!(epoch = %status.epoch, "stopping: another epoch has superseded the own");
+            let term = self.get_term();
+            self.borrow_recovery().renew_incarnation(now, term);
+        }
+        if self.foreign_peers.record_status(now, own, status) {
             self.send_status(now, sender.get_node());
         }
+    }
+
+    /// Returns `StatusExtension::superseded_epochs` for the receiver `to`.
+    pub(super) fn list_superseded_epochs(&self, now: Instant, to: NodeId) -> Vec<u64> {
+        let state = &self.consensus.applied.group.epoch;
+        let get_receipt_time = |peers: &Peers| peers.get_peer(to).map(|peer| peer.received_at);
+        let is_needed = state.id == self.get_epoch()
+            && !state.is_retired
+            && (get_receipt_time(&self.foreign_peers) > get_receipt_time(&self.peers)
+                || self.peers.iterate_heard(now).all(|peer| peer.status.standing.get_node() != to));
+        state.superseded.iter().filter(|_| is_needed).map(|epoch| epoch.0).collect()
     }
 
     /// Returns the earlier pins of this station that its log has yet to record.

@@ -1,9 +1,11 @@
 //! One root replica as a state machine without network I/O or clock.
 
+mod absences;
 mod commands;
 mod confirmation_state;
 mod epochs;
 mod event;
+mod exclusion;
 mod health;
 mod history;
 mod history_state;
@@ -29,8 +31,8 @@ use bytes::Bytes;
 use raft::StateRole;
 use trackmesh_types::{Cycle, EpochId, Instant, NodeId, Picture, UnixTime};
 
-pub use self::event::ReplicaEvent;
 use self::{
+    absences::Absences,
     confirmation_state::LeaderConfirmation,
     health::StorageHealth,
     history_state::HistoryState,
@@ -40,6 +42,7 @@ use self::{
     submission::Submission,
     write_timer::WriteTimer,
 };
+pub use self::{absences::EXCLUSION_TIMEOUT, event::ReplicaEvent};
 use crate::{
     Command, Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
     chunks::Chunks,
@@ -105,6 +108,7 @@ pub struct Replica {
     refill: Refill,
     retention: RetentionState,
     recovery: RecoveryState,
+    absences: Absences,
     leader_confirmation: LeaderConfirmation,
     /// On a leader: the members that an operator has asked for, and when that request expires.
     requested_members: Option<(Vec<NodeId>, Instant)>,
@@ -158,7 +162,8 @@ impl Replica {
                 stored_pending: log.pending_retention,
                 ..Default::default()
             },
-            recovery: RecoveryState::new(HistoryState::new(&members, &log)),
+            recovery: RecoveryState::new(HistoryState::new(&members, &log), now),
+            absences: Absences::default(),
             leader_confirmation: LeaderConfirmation::default(),
             consensus: Consensus::new(incarnation, log, &members),
             nonce,

@@ -46,7 +46,9 @@ impl Replica {
         let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let partial_history = match obstacle {
-            Some(Obstacle::Conflict(_)) => Some(PartialHistory::Conflicting),
+            Some(Obstacle::Conflict(_) | Obstacle::Superseded(_)) => {
+                Some(PartialHistory::Conflicting)
+            }
             _ if is_partial && self.is_refill_exhausted() => Some(PartialHistory::Unrecoverable),
             _ => is_partial.then_some(PartialHistory::Temporary),
         };

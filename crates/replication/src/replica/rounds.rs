@@ -1,6 +1,8 @@
 //! The part of a replica in the rounds of a recovery.
 
-use trackmesh_types::{Instant, NodeId};
+use std::time::Duration;
+
+use trackmesh_types::{EpochId, Instant, NodeId};
 
 use super::{health::StorageHealth, history_state::HistoryState};
 use crate::{
@@ -9,7 +11,7 @@ use crate::{
     peers::{Peer, Peers},
     recovery::{
         Obstacle, Proposal, Round, RoundId, Standing, can_elect_leader,
-        plan::{Candidate, Survey},
+        plan::{Candidate, EpochPhase, Survey},
     },
     relation::Relation,
     term::draw_recovery_term,
@@ -18,6 +20,10 @@ use crate::{
 /// While a majority of the voters are left, elections get this many retry intervals first.
 const ELECTION_PRIORITY_RETRIES: u32 = 10;
 const ROUND_TIMEOUT_RETRIES: u32 = 5;
+/// Replicas send a status to each of their members within this time.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(400);
+/// Also leaves time for the routes of a radio, if the configuration names other replicas.
+const CONFIGURED_SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub(super) struct CopyRequest {
@@ -45,11 +51,14 @@ pub(super) struct RecoveryState {
     pub needs_history: bool,
     /// When this replica last became a new incarnation.
     renewed_at: Instant,
+    started_at: Instant,
+    /// An only member has heard that this epoch has superseded its own. Set until the process ends.
+    pub successor_epoch: Option<EpochId>,
 }
 
 impl RecoveryState {
-    pub fn new(history: HistoryState) -> Self {
-        Self { history, ..Self::default() }
+    pub fn new(history: HistoryState, started_at: Instant) -> Self {
+        Self { history, started_at, ..Self::default() }
     }
 
     pub fn is_coordinating(&self) -> bool {
@@ -71,6 +80,9 @@ pub(super) struct Recovery<'a> {
 
 impl Recovery<'_> {
     pub(super) fn plan_round(&self, now: Instant) -> Result<Round, Obstacle> {
+        if let Some(epoch) = self.state.successor_epoch {
+            return Err(Obstacle::Superseded(epoch));
+        }
         let (members, nonce) = (self.consensus.list_members(), advance_nonce(*self.nonce));
         self.create_survey(now, &members)
             .plan_round(|last_term| draw_recovery_term(last_term, nonce))
@@ -84,24 +96,30 @@ impl Recovery<'_> {
             members: &status.history.members,
             is_restored: status.history.is_restored,
             is_saving: status.is_saving,
+            is_excluded: status.extension.is_excluded,
+            supports_exclusion: status.extension.supports_exclusion,
         });
         let first_time = self.peers.last_arrival_at.max(self.state.renewed_at);
         let foreign = (self.foreign_peers.iterate_reachable(now))
             .filter(|peer| peer.confirmed_at >= Some(first_time))
             .map(|peer| (peer.status.standing.get_node(), peer.status.epoch));
+        let (standing, exclusions) = (self.get_standing(), self.consensus.get_exclusions());
         Survey {
             own: Candidate {
-                standing: self.get_standing(),
+                standing,
                 relation: Relation::Level,
                 members,
                 is_restored: history.is_restored(self.consensus),
                 is_saving: false,
+                is_excluded: exclusions.newest.contains(&standing.get_node()),
+                supports_exclusion: true,
             },
             others: others.collect(),
             foreign: foreign.collect(),
             configured: &history.configured,
             epoch: &self.consensus.applied.group.epoch,
             phase: history.compute_phase(self.consensus),
+            exclusions,
         }
     }
 
@@ -117,13 +135,30 @@ impl Recovery<'_> {
         self.state.obstacle = plan.as_ref().err().cloned();
         match plan {
             Ok(round) => {
-                if !self.is_election_preferred(now) {
+                if !self.is_election_preferred(now) && !self.is_listening(now) {
                     self.start_round(now, round);
                 }
             }
             Err(Obstacle::LogCopy(_)) => {}
             Err(_) => (self.state.possible_since, self.state.copy_request) = (None, None),
         }
+    }
+
+    /// Returns whether this is an only member that may have yet to hear a successor of its epoch.
+    fn is_listening(&self, now: Instant) -> bool {
+        let (history, own) = (&self.state.history, self.get_standing());
+        let is_unheard = |&node: &NodeId| {
+            node != own.get_node()
+                && self.peers.get_peer(node).or(self.foreign_peers.get_peer(node)).is_none()
+        };
+        let timeout = match history.configured.iter().any(is_unheard) {
+            true => CONFIGURED_SUCCESSOR_TIMEOUT,
+            false => SUCCESSOR_TIMEOUT,
+        };
+        now - self.state.started_at < timeout
+            && own.position.index > 0
+            && self.consensus.list_members().len() == 1
+            && history.compute_phase(self.consensus) != EpochPhase::Founding
     }
 
     pub(super) fn is_election_preferred(&mut self, now: Instant) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use trackmesh_types::{Instant, NodeId, SlowLink};
-use trackmesh_wire::messages::slow_links::encode_slow_links;
+use trackmesh_wire::messages::{replicas::StatusExtension, slow_links::encode_slow_links};
 
 use super::Replica;
 use crate::{
@@ -77,6 +77,7 @@ impl Replica {
     fn run_tick(&mut self, now: Instant) {
         self.peers.refresh(now);
         self.foreign_peers.refresh(now);
+        self.update_absences(now);
         self.write_timer.update_speed(now);
         if self.write_timer.is_probe_due(now) {
             self.consensus.writes.push_probe();
@@ -172,11 +173,14 @@ impl Replica {
         let is_same_history = |status: &Status| {
             status.standing == own.standing || self.compute_relation(status).is_same_history()
         };
+        // A recovery gives them no vote.
+        let excluded = self.consensus.get_exclusions().newest;
         let is_blocked_at = |slow_speed: DiskSpeed| {
             // A replica that has synced its term has measured its disk.
             let mut faster_standings: Vec<Standing> = (statuses.iter())
                 .filter(|status| status.disk_speed < slow_speed && status.is_term_synced)
                 .filter(|status| status.standing.can_write && is_same_history(status))
+                .filter(|status| !excluded.contains(&status.standing.get_node()))
                 .map(|status| Standing { is_voter: true, ..status.standing })
                 .collect();
             let has_faster_majority = faster_standings.len() > members.len() / 2;
@@ -324,7 +328,8 @@ impl Replica {
         let running: Vec<Standing> = statuses.filter(can_join).map(|it| it.standing).collect();
         let members = self.consensus.list_members();
         let members = self.requested_members.as_ref().map_or(&members, |(members, _)| members);
-        plan_membership(&mut self.consensus.node.raft, members, &running, &self.transfers)
+        let absent = self.plan_exclusions(now);
+        plan_membership(&mut self.consensus.node.raft, members, &absent, &running, &self.transfers)
     }
 
     /// A central leader halves the paths of reports and entries on a radio. And a new station
@@ -398,11 +403,12 @@ impl Replica {
     pub(super) fn create_status(&self, now: Instant, to: NodeId) -> Status {
         let get_receipt_time = |peers: &&Peers| peers.get_peer(to).map(|peer| peer.received_at);
         let peers = std::cmp::max_by_key(&self.foreign_peers, &self.peers, get_receipt_time);
+        let standing = self.get_standing();
         Status {
             epoch: self.get_epoch(),
             sent_at: now,
             echo: peers.create_echo(now, to),
-            standing: self.get_standing(),
+            standing,
             history: self.create_history_report(to).into(),
             measured_round_trip: self.peers.measured_round_trip,
             distances: self.peers.list_distances(now),
@@ -418,6 +424,12 @@ impl Replica {
             is_saving: self.has_majority(now),
             rival_epoch: self.find_rival_epoch(now).filter(|_| self.has_majority(now)),
             earlier_epochs: self.list_unrecorded_epochs(),
+            extension: StatusExtension {
+                supports_exclusion: !standing.knows_leader && standing.position.index > 0,
+                is_excluded: self.consensus.get_exclusions().newest.contains(&standing.get_node()),
+                absent_members: self.list_absent_members().iter().map(|id| id.0.into()).collect(),
+                superseded_epochs: self.list_superseded_epochs(now, to),
+            },
         }
     }
 

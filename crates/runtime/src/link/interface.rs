@@ -1,6 +1,6 @@
 //! The interface through which the daemon sends and receives frames.
 
-use trackmesh_types::{Frame, Instant, Interface, SendQueue};
+use trackmesh_types::{Frame, Instant, Interface, NodeId, SendQueue};
 
 use crate::socket::Descriptors;
 
@@ -27,6 +27,12 @@ pub trait Link {
 
     /// While `is_urgent` is set, deferrable frames end a sleep like all others.
     fn set_deferrable_urgent(&mut self, is_urgent: bool);
+
+    /// Probes the backbone ports of `nodes`, and returns those whose host has refused the probe.
+    /// Call it regularly, also with no node. A link without such refusals returns none.
+    fn list_closed_ports(&mut self, _now: Instant, _nodes: &[NodeId]) -> Vec<NodeId> {
+        Vec::new()
+    }
 
     /// Returns when to call [`Link::receive`] even if no descriptor is readable.
     fn next_deadline(&self) -> Instant;

@@ -1,6 +1,7 @@
 //! The network interfaces of a node.
 
 mod interface;
+mod port_probes;
 mod rate_limiter;
 mod udp;
 

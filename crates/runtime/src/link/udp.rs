@@ -14,6 +14,7 @@ use trackmesh_types::{Frame, Instant, Interface, NodeId, Now, SendQueue, UnixTim
 
 use super::{
     interface::{Link, ReceivedFrame},
+    port_probes::PortProbes,
     rate_limiter::RateLimiter,
 };
 use crate::{
@@ -57,6 +58,8 @@ struct Backbone {
     addresses: BackboneAddresses,
     address_updates: Option<mpsc::Receiver<BackboneAddresses>>,
     limiter: RateLimiter,
+    own_address: SocketAddr,
+    probes: PortProbes,
 }
 
 impl UdpLink {
@@ -144,7 +147,8 @@ impl Link for UdpLink {
         frames[first_index..].sort_by_key(|frame| frame.arrival);
         for (interface, socket) in Self::list_urgent_sockets(&self.radio, self.backbone.as_ref()) {
             self.receiver.receive(socket, |datagram| {
-                if datagram.source != own_source {
+                // An empty datagram is a probe of the port.
+                if datagram.source != own_source && !datagram.bytes.is_empty() {
                     let bytes = datagram.bytes.to_vec();
                     frames.push(ReceivedFrame { interface, bytes, arrival: None });
                 }
@@ -168,6 +172,14 @@ impl Link for UdpLink {
 
     fn set_deferrable_urgent(&mut self, is_urgent: bool) {
         self.is_deferrable_urgent = is_urgent;
+    }
+
+    fn list_closed_ports(&mut self, now: Instant, nodes: &[NodeId]) -> Vec<NodeId> {
+        let Some(Backbone { addresses, own_address, probes, .. }) = &mut self.backbone else {
+            return Vec::new();
+        };
+        let targets = nodes.iter().filter_map(|&node| Some((node, *addresses.get(&node)?)));
+        probes.list_closed_ports(now, own_address.ip(), &targets.collect())
     }
 
     fn next_deadline(&self) -> Instant {
@@ -239,10 +251,17 @@ impl Backbone {
     fn bind(id: NodeId, config: &BackboneConfig) -> anyhow::Result<Self> {
         let addresses = config.addresses.clone();
         let own_address = config.listen.or_else(|| addresses.get(&id).copied());
-        let socket = bind_socket(own_address.context("backbone.addresses lacks this node")?)
-            .context("cannot open the backbone")?;
+        let own_address = own_address.context("backbone.addresses lacks this node")?;
+        let socket = bind_socket(own_address).context("cannot open the backbone")?;
         let limiter = RateLimiter::new(config.to_link_config(), BACKBONE_QUEUE_FRAMES);
-        Ok(Self { socket, addresses, address_updates: None, limiter })
+        Ok(Self {
+            socket,
+            addresses,
+            address_updates: None,
+            limiter,
+            own_address,
+            probes: PortProbes::default(),
+        })
     }
 }
 

@@ -210,8 +210,10 @@ fn a_wiped_replica_does_not_elect_a_stale_one() {
     cluster.restart_station(wiped);
     cluster.cuts.clear();
     assert_eq!(cluster.run_until(seconds(10), |cluster| cluster.find_leader().is_some()), None);
-    let expected =
-        format!("a majority of voting replicas, or else replicas {leader} to compare logs");
+    let expected = format!(
+        "a majority of voting replicas, or else replicas {leader} to compare logs. They may hold the \
+         only copy of a saved cycle. If they cannot return, run `root recover`"
+    );
     assert_eq!(cluster.get_status(wiped).waiting_for, Some(expected));
     cluster.restart_station(leader);
     cluster.expect_convergence(&ALL[..3], seconds(3));

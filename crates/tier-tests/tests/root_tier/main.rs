@@ -5,6 +5,7 @@ mod cluster;
 mod conflicts;
 mod elections;
 mod epochs;
+mod exclusions;
 mod faults;
 mod history_gaps;
 mod old_configurations;

@@ -22,6 +22,8 @@ struct FaultInjector {
     /// The stations that have lost data and not refilled it. Always a minority.
     damaged: BTreeSet<usize>,
     has_sync_faults: bool,
+    /// After some faults, the tier runs until it has excluded its absent members.
+    has_exclusions: bool,
     /// The old and the new station of a `root replace` that is repeated during the faults.
     replacement: Option<(usize, usize)>,
 }
@@ -51,13 +53,23 @@ impl FaultInjector {
             old_disks,
             damaged: BTreeSet::new(),
             has_sync_faults: false,
+            has_exclusions: false,
             replacement: None,
         }
+    }
+
+    fn start_replacement(&mut self) {
+        let old = self.rng.random_range(0..self.cluster.stations.len());
+        self.old_disks.push(Vec::new());
+        self.replacement = Some((old, start_new_station(&mut self.cluster, old)));
     }
 
     fn inject_faults(&mut self) {
         for _ in 0..FAULT_COUNT {
             self.inject_fault();
+            if self.has_exclusions && self.rng.random_bool(0.3) {
+                self.exclude_station();
+            }
             self.update_sync_faults();
             if let Some((old, new)) = self.replacement
                 && let Some(&index) = self.cluster.list_running().choose(&mut self.rng)
@@ -75,6 +87,20 @@ impl FaultInjector {
                     self.cluster.request_read(index);
                 }
             }
+        }
+    }
+
+    /// Cuts a station off, and reports its port as closed. That is untrue, and must still be safe.
+    fn exclude_station(&mut self) {
+        if self.rng.random_bool(0.5) {
+            self.heal_faults();
+            self.cluster.run_for(millis(self.rng.random_range(0..1500)));
+        }
+        let index = self.rng.random_range(0..self.cluster.stations.len());
+        self.cluster.isolate_station(index);
+        self.cluster.run_for(millis(1500));
+        for replica in self.cluster.stations.iter_mut().filter_map(|it| it.replica.as_mut()) {
+            replica.list_absent_members().into_iter().for_each(|it| replica.record_closed_port(it));
         }
     }
 
@@ -208,12 +234,21 @@ fn no_saved_cycle_is_lost_under_failed_syncs() {
 }
 
 #[test]
+fn no_saved_cycle_is_lost_under_repeated_exclusions() {
+    run_seeds(0..30, |seed| {
+        let mut injector = FaultInjector { has_exclusions: true, ..FaultInjector::new(seed, 0.0) };
+        if seed % 4 == 0 {
+            injector.start_replacement();
+        }
+        injector.expect_recovery_from_faults();
+    });
+}
+
+#[test]
 fn no_saved_cycle_is_lost_while_a_station_is_replaced_under_random_faults() {
     run_seeds(0..60, |seed| {
         let mut injector = FaultInjector::new(seed, 0.0);
-        let old = injector.rng.random_range(0..injector.cluster.stations.len());
-        injector.old_disks.push(Vec::new());
-        injector.replacement = Some((old, start_new_station(&mut injector.cluster, old)));
+        injector.start_replacement();
         injector.expect_recovery_from_faults();
     });
 }

@@ -2,9 +2,9 @@
 
 use trackmesh_archive::MemoryFileSystem;
 use trackmesh_replication::EpochPin;
-use trackmesh_types::EpochId;
+use trackmesh_types::{EpochId, PartialHistory};
 
-use crate::cluster::{BACKBONE, Cluster, millis, seconds};
+use crate::cluster::{BACKBONE, Cluster, RADIO, millis, seconds};
 
 const ALL: [usize; 3] = [0, 1, 2];
 const FIVE: [usize; 5] = [0, 1, 2, 3, 4];
@@ -105,12 +105,11 @@ fn a_discarded_recovery_stops_no_tier_whose_replicas_have_restarted_in_turn_or_w
     }
 }
 
-/// The image holds the pin too, so station 0 resumes the discarded epoch, with or without a picture.
+/// The image holds the pin too, so station 0 resumes the discarded epoch until it hears the others.
 #[test]
-fn a_machine_image_of_a_discarded_recovery_raises_an_alarm_and_stops_no_replica() {
+fn a_machine_image_of_a_discarded_recovery_waits_for_a_join_and_stops_no_replica() {
     for (duration_ms, isolation_s) in [(300, 0), (300, 2), (300, 20), (10_000, 20)] {
         let (mut cluster, image, pin) = create_rejoined_tier(&ALL, &[], duration_ms);
-        let discarded_epoch = pin.epoch;
         cluster.load_image(0, &image);
         cluster.stations[0].pin = pin;
         cluster.isolate_station(0);
@@ -119,10 +118,11 @@ fn a_machine_image_of_a_discarded_recovery_raises_an_alarm_and_stops_no_replica(
         cluster.cuts.clear();
         for restarted in [&[][..], &[0], &[1], &ALL] {
             cluster.power_cycle(restarted);
-            cluster.expect_saving(&ALL);
+            cluster.expect_saving(&[1, 2]);
             cluster.expect_one_history(&[1, 2]);
-            assert_eq!(cluster.get_status(0).epoch.conflicts_with, Some(EpochId::RELEASED));
-            assert_eq!(cluster.get_status(1).epoch.conflicts_with, Some(discarded_epoch));
+            cluster.expect_wait(0, &format!("`root join --epoch {}`", EpochId::RELEASED));
+            assert_eq!(cluster.run_until(seconds(5), |c| c.get_replica(0).is_leader()), None);
+            assert_eq!(cluster.get_status(1).epoch.conflicts_with, None);
         }
         let backup = cluster.create_backup(0);
         cluster.join_epoch(0, EpochId::RELEASED);
@@ -223,5 +223,35 @@ fn a_member_with_an_empty_or_old_disk_does_not_join_the_omitted_replicas() {
         assert_eq!(cluster.get_status(1).leader.is_some(), restarted.is_empty());
         cluster.power_cycle(&[3, 4]);
         cluster.expect_one_history(&members);
+    }
+}
+
+#[test]
+fn a_machine_image_of_a_former_only_member_saves_and_answers_nothing_beside_its_successor() {
+    for (network, configured) in [(BACKBONE, &[0][..]), (BACKBONE, &ALL), (RADIO, &ALL)] {
+        for (is_recovered, stopped) in [(false, &[][..]), (true, &[]), (true, &[2])] {
+            let mut cluster =
+                Cluster::initialize_tier(if is_recovered { &ALL } else { &[0] }, network, 1);
+            if is_recovered {
+                (1..3).for_each(|index| cluster.erase_disk(index));
+                cluster.run_for(seconds(4));
+                cluster.recover_tier(0, &[0]);
+            } else if configured == ALL {
+                continue;
+            }
+            cluster.expect_one_history(&[0]);
+            let (image, pin) = (cluster.copy_disk(0), cluster.stations[0].pin.clone());
+            cluster.resize_tier(0, &ALL);
+            stopped.iter().for_each(|&index| cluster.kill_station(index));
+            cluster.load_image(0, &image);
+            cluster.stations[0].pin = pin;
+            cluster.start_with_configuration(0, configured);
+            assert_eq!(cluster.run_until(seconds(15), |c| c.get_replica(0).is_leader()), None);
+            cluster.expect_wait(0, &format!("`root join --epoch {}`", cluster.epoch));
+            assert_eq!(cluster.get_status(0).partial_history, Some(PartialHistory::Conflicting));
+            cluster.join_epoch(0, cluster.epoch);
+            cluster.power_cycle(stopped);
+            cluster.expect_one_history(&ALL);
+        }
     }
 }

@@ -19,6 +19,8 @@ use crate::{
 
 /// A replica whose syncs take longer does not count as able to write.
 const MAX_SYNC_DELAY_MS: f64 = 500.0;
+/// A majority excludes a replica that it has not reached for this long.
+const EXCLUSION_CYCLES: Step = 30;
 
 /// Names a set of nodes by the index of one member.
 type Component = u16;
@@ -280,16 +282,60 @@ fn compute_links(history: &History, network: &Network) -> StepLinks {
 }
 
 /// Applies the rule that a restarted replica counts only 3 cycles after it is joined to a root
-/// majority, or to all other replicas.
+/// majority, or to all other replicas that are not excluded. So does one that may have been excluded.
 struct MajorityTracker<'a> {
     history: &'a History,
     /// By root: its number of starts, and for how many successive cycles it has been so joined.
     recoveries: Vec<(usize, Step)>,
+    /// By root: for how many successive cycles a majority can have run without it.
+    absence_cycles: Vec<Step>,
+    /// The roots that the root majority cannot reach, and for how many cycles those have been all
+    /// that it lacks.
+    unreachable: (Vec<bool>, Step),
+    /// By root: whether it must be excluded.
+    is_excluded: Vec<bool>,
 }
 
 impl<'a> MajorityTracker<'a> {
     fn new(history: &'a History) -> Self {
-        Self { history, recoveries: vec![(1, GRACE_CYCLES); history.scenario.roots.len()] }
+        let root_count = history.scenario.roots.len();
+        Self {
+            history,
+            recoveries: vec![(1, GRACE_CYCLES); root_count],
+            absence_cycles: vec![0; root_count],
+            unreachable: (Vec::new(), 0),
+            is_excluded: vec![false; root_count],
+        }
+    }
+
+    /// `voters` tells by root whether it counts in the root majority.
+    fn update_exclusions(&mut self, roots: &[NodeLinks], voters: &[bool]) {
+        let can_exchange = |a: &NodeLinks, b: &NodeLinks| {
+            a.usable.is_some() && b.usable.is_some() && a.reachable == b.reachable
+        };
+        for (index, root) in roots.iter().enumerate() {
+            let is_majority_without = |other: &NodeLinks| {
+                let group = roots.iter().filter(|it| can_exchange(it, other));
+                group.filter(|it| it.usable != root.usable).count()
+                    >= self.history.get_majority_size()
+            };
+            let cycle_count = &mut self.absence_cycles[index];
+            *cycle_count = if roots.iter().any(is_majority_without) { *cycle_count + 1 } else { 0 };
+            if *cycle_count >= EXCLUSION_CYCLES {
+                self.recoveries[index].1 = 0;
+            }
+            self.is_excluded[index] &=
+                roots.iter().filter(|it| can_exchange(it, root)).count() <= 1;
+        }
+        let voter = roots.iter().zip(voters).find_map(|(root, &is_voter)| is_voter.then_some(root));
+        let is_unreachable = |root| voter.is_some_and(|voter| !can_exchange(root, voter));
+        let unreachable: Vec<bool> = roots.iter().map(is_unreachable).collect();
+        let is_unchanged = unreachable == self.unreachable.0
+            && unreachable.iter().zip(voters).all(|(a, b)| a != b);
+        self.unreachable = (unreachable, if is_unchanged { self.unreachable.1 + 1 } else { 0 });
+        if self.unreachable.1 >= EXCLUSION_CYCLES + 2 * GRACE_CYCLES {
+            self.is_excluded.clone_from(&self.unreachable.0);
+        }
     }
 
     fn find_majority(&mut self, step: Step, nodes: &[NodeLinks]) -> Option<Component> {
@@ -313,9 +359,17 @@ impl<'a> MajorityTracker<'a> {
         let majority_size = history.get_majority_size();
         let majority =
             components.iter().flatten().copied().find(|c| count_members(c) >= majority_size);
+        let roots: Vec<NodeLinks> = history.list_roots().map(|it| nodes[to_index(it)]).collect();
+        let is_voter = |(component, recovery): (&Option<Component>, &(usize, Step))| {
+            majority.is_some() && *component == majority && recovery.1 >= GRACE_CYCLES
+        };
+        let voters: Vec<bool> = components.iter().zip(&self.recoveries).map(is_voter).collect();
+        self.update_exclusions(&roots, &voters);
         for (component, (_, joined_cycles)) in components.iter().zip(&mut self.recoveries) {
+            let mut others = components.iter().zip(&self.is_excluded);
             let is_joined = component.is_some()
-                && (*component == majority || components.iter().all(|other| other == component));
+                && (*component == majority
+                    || others.all(|(other, &is_excluded)| is_excluded || other == component));
             if *joined_cycles < GRACE_CYCLES {
                 *joined_cycles = if is_joined { *joined_cycles + 1 } else { 0 };
             }

@@ -243,6 +243,19 @@ fn nothing_is_due_until_restarted_replicas_count_again() {
 }
 
 #[test]
+fn a_restarted_replica_counts_without_a_dead_one_only_after_its_exclusion() {
+    for (death_s, is_excluded) in [(5.0, true), (20.0, false)] {
+        let mut run = Run::new(BUSY_SECTOR);
+        run.events.extend([
+            (death_s, Entry::NodeDied { node: ROOTS[2], is_crash: false }),
+            (44.0, Entry::NodeDied { node: ROOTS[1], is_crash: false }),
+            (45.0, Entry::NodeStarted { node: ROOTS[1], boot: 2 }),
+        ]);
+        assert_eq!(run.verify().cycles[53].due_targets > 0, is_excluded);
+    }
+}
+
+#[test]
 fn a_minority_replica_does_not_deliver_the_data_of_its_partition() {
     let partition = Partition { nodes: (3..34).map(NodeId).collect(), steps: 20..50 };
     let mut run = Run::with_partition(BUSY_SECTOR, &partition);

@@ -18,7 +18,26 @@ pub struct Envelope {
 
 impl PositionalMessage for Envelope {
     const PREFIX: &[u8] = &[4];
-    type Extension = ();
+    type Extension = StatusExtension;
+}
+
+/// The later fields of `Status`. Every other body has the default.
+#[derive(Clone, prost::Message)]
+pub struct StatusExtension {
+    /// The sender keeps the exclusions of its log when it coordinates a comparison of logs. Stated
+    /// only while it could: it has a log, and no leader.
+    #[prost(bool, tag = "1")]
+    pub supports_exclusion: bool,
+    /// The newest membership in the sender's log excludes the sender.
+    #[prost(bool, tag = "2")]
+    pub is_excluded: bool,
+    /// The epochs that the sender's has superseded. Empty if that is retired, and for a receiver
+    /// that is known to pin it.
+    #[prost(fixed64, repeated, tag = "3")]
+    pub superseded_epochs: Vec<u64>,
+    /// The members that the sender does not reach, and that are not excluded yet.
+    #[prost(uint32, repeated, tag = "4")]
+    pub absent_members: Vec<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

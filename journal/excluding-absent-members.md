@@ -1,0 +1,70 @@
+# Excluding absent members
+
+## Problem
+
+With one of three stations dead, a restart of a second stopped all saving until an operator accepted data loss. The comparison of logs [needed every member](root-recovery.md). The manual conceded it, and the independent operator test at c7adeaa showed it on real processes: no global picture for 40 s, beside two intact disks.
+
+## Two worlds
+
+A is running, B has just restarted, and C is silent.
+
+1. C is dead, and B's disk is intact.
+2. A was cut off for a moment. B and C saved a cycle, and then B's disk was rolled back to that moment.
+
+A and B have the same input in both, and in the second a restart loses a saved cycle within the fault budget. So **either B can save with C behind the back of A, or A can go on with a restarted B**. No rule has both, and the tier must commit its choice before the second fault. If all three lose power and one never returns, no choice was committed, so they wait, and `status` names `root recover`.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A lease: A admits B if it heard B's old process recently enough | Safety would rest on clocks, which a pause of a virtual machine stops |
+| Trust B if its log has all that A saw it acknowledge | An image from the moment of the cut passes, and taking an image can cause that cut |
+| One station is in every quorum, and admits anybody | Survives a restart of B and a return of C, but no restart of A, and no loss of power |
+| B states its last entry when it is stopped | Costs nothing, but covers no crash and no loss of power |
+| **The leader commits that C has no vote** | Chosen. It covers a restart of either survivor or of both, with one lost disk |
+
+The exclusion is a reserved incarnation in an ordinary membership. To c7adeaa that is a voter that never answers, so no format changes. The rule "only a voter that has run since may admit its partner" was not needed: the survivors always compare logs.
+
+## What waits
+
+| sequence | before | after |
+|---|---|---|
+| C is excluded; A, B or both restart, one perhaps on an old or empty disk | waits for C | saves |
+| The same with two of five excluded, or one of five and a restart of all | waits | saves |
+| C is excluded; a survivor restarts during `root replace` of C | waits for C | saves |
+| All lose power and one does not return, or the second fault precedes the exclusion | waits | waits |
+| C is paused or cut off for under 30 s, and returns as B fails | saves | saves |
+| C is paused or cut off for longer, and returns after B has failed | saves | **waits for B** |
+| C is killed, and returns after B has failed | waits for B | waits for B |
+| C is killed, and returns after B's disk has filled up, or B has got a conflicting log or an old pin | saves | **waits for B** |
+
+The bold rows are the price, and they decide the timeout. With 2 s, a cut that moves from one root to the next would stop the tier, which plain Raft survives. A dead station stays dead for hours, so 30 s lose little. If the host of C answers a probe with ICMP port unreachable, its vote has ended anyway, and the exclusion follows in about 1 s. A false refusal only makes an exclusion early.
+
+## Evidence
+
+`recovery/model.rs` now lets a leader exclude anybody at any time. One disk rolls back to any earlier state, or is empty.
+
+| start | terms, restarts, entries | states | replaced entries |
+|---|---|---|---|
+| empty logs | 2, 1, 5 | 1,399,736 | none |
+| empty logs | 2, 2, 5 | 9,648,631 | none |
+| empty logs | 2, 1, 7 | 5,235,635 | none |
+| C is excluded | 4, 1, 4 (two comparisons) | 1,155,004 | none |
+| C is excluded | 4, 1, 6 | 29,902,775 | none |
+| C is excluded | 4, 2, 4 | 5,430,978 | none |
+| C is excluded | 2, 2, 6 | 1,987,473 | none |
+| C is excluded | 2, 1, 8 (a second exclusion) | 936,464 | none |
+
+Two simpler rules fail in it:
+
+- *A comparison of all three gives C its vote.* A and C then commit before B has stored anything, and an image of A revives the exclusion. So a comparison keeps exclusions, and only joint consensus ends one.
+- *The newest membership counts, committed or not*, as it does for the list of members. The library applies a membership at its commit, so C can still win a term under the old one.
+
+Five members are not in the model. The real code runs them, with false reports of closed ports, in `no_saved_cycle_is_lost_under_repeated_exclusions`.
+
+A replica of c7adeaa would coordinate by the first of those rules. So a member is excluded only if all others state that they lack it too, which c7adeaa never does, and a replica with an exclusion in its log promises nothing to such a coordinator. That was argued, not run.
+
+## Wrong guesses
+
+- Every status first stated its support for exclusions. Those two bytes made `a_slow_radio_keeps_its_leader` save 25 of 30 cycles, because that radio is at its capacity. A healthy tier now sends no further byte.
+- The comparison that lets fast disks take over from a slow one would have been repeated for ever, because it gives an excluded member no vote. It now ignores those.
