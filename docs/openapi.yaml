@@ -1130,6 +1130,9 @@ components:
                 type: [object, "null"]
                 required: [heading_deg, offset_m]
                 description: A further gross error that it may have. It is not corrected, and `accuracy_m` includes it.
+              clutter_count:
+                type: integer
+                description: The young tracks that it withholds as a flood of clutter.
               contradicted:
                 type: boolean
                 description: Its tracks disagree with the other radars', and no correction resolves that.

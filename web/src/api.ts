@@ -157,6 +157,7 @@ export interface RadarStatus {
   bias: { mean: Bias; sigma: Bias };
   residual_m: number;
   unconfirmed_share: number;
+  clutter_count?: number;
   duplicate_id: boolean;
   misalignment: { heading_deg: number; offset_m: [number, number] } | null;
   contradicted: boolean;

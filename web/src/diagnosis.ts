@@ -27,6 +27,7 @@ export function findProblem(radar: RadarState, status?: RadarStatus): Problem | 
   const outage = describeOutage(radar);
   if (!isOnDuty(radar)) return { severity: "note", text: `off duty, ${outage ?? "watching"}` };
   if (outage) return { severity: "alarm", text: outage };
+  if (status?.clutter_count) return { severity: "alarm", text: "withholds new tracks as clutter" };
   if (status?.contradicted) return { severity: "alarm", text: "contradicted by other radars" };
   if (status?.misalignment) {
     const { heading_deg, offset_m } = status.misalignment;

@@ -1,7 +1,11 @@
 //! Gross errors of heading and position are corrected, and a healthy radar is never moved.
 
+#[path = "alignment/absent_witnesses.rs"]
+mod absent_witnesses;
 #[path = "alignment/attribution.rs"]
 mod attribution;
+#[path = "alignment/displacement.rs"]
+mod displacement;
 #[path = "alignment/doubt.rs"]
 mod doubt;
 #[path = "alignment/persistence.rs"]
@@ -41,6 +45,11 @@ fn create_grid([columns, rows]: [u32; 2], corner_m: [f64; 2], step_m: [f64; 2]) 
 /// A feed starts new sources for tracks that jump by kilometres.
 fn offset_numbers(offset: u16) -> ListFilter {
     Box::new(move |list| list.tracks.iter_mut().for_each(|track| track.number += offset))
+}
+
+/// Undoes `offset_numbers`.
+fn remove_offset(source: Source) -> Source {
+    Source { number: source.number % 1000, ..source }
 }
 
 /// A new boot reports no track before its first reply.
@@ -86,8 +95,7 @@ fn assert_only_first_radar_corrected(sector: &Sector) {
 fn compute_false_share(sector: &Sector, picture: &Picture) -> f64 {
     let tracks = picture.tracks.iter().filter(|track| !track.is_stale());
     let outliers = tracks.clone().filter(|&track| {
-        // Undoes `offset_numbers`.
-        let source = Source { number: track.sources[0].number % 1000, ..track.sources[0] };
+        let source = remove_offset(track.sources[0]);
         let error_m = sector.compute_error_m(&Track { sources: [source].into(), ..track.clone() });
         error_m > 3.0 * f64::from(track.accuracy_m)
     });
@@ -114,7 +122,7 @@ fn assert_stated_doubt(
             .iter()
             .filter(|it| !it.is_stale())
             .flat_map(|track| track.sources.iter())
-            .filter_map(|source| sector.target_by_source.get(source).copied()),
+            .filter_map(|&source| sector.target_by_source.get(&remove_offset(source)).copied()),
     );
     let is_held = |index: &usize| {
         sector.radars.iter().any(|it| !it.is_silent && !it.hidden_targets.contains(index))

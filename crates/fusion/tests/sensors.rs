@@ -107,6 +107,19 @@ fn an_aircraft_keeps_its_altitude_and_ground_position_while_its_3d_source_coasts
 }
 
 #[test]
+fn a_fresh_aircraft_loses_the_altitude_of_a_dead_radar() {
+    let aircraft = create_aircraft([-2000.0, 9000.0], [100.0, 0.0], 5000.0);
+    let mut sector = Sector::new(1, 2, vec![aircraft]);
+    sector.radars[1].filter = plot_slant_range(true);
+    sector.run_cycles(9);
+    sector.radars[0].is_silent = true;
+    assert!(get_only_track(&sector.run_cycles(8)).altitude_m.is_some());
+    let picture = sector.run_cycles(4);
+    let track = get_only_track(&picture);
+    assert_eq!((track.is_stale(), track.sources.len(), track.altitude_m), (false, 2, None));
+}
+
+#[test]
 fn a_wandering_compass_and_its_false_speed_make_no_duplicate_track() {
     for seed in SEEDS {
         let mut sector = Sector::new(seed, 3, create_ring(24, 11e3));

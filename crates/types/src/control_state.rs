@@ -45,7 +45,7 @@ pub struct SavedCorrection {
     pub codes: Option<[i32; 3]>,
     /// The same for a gross error that the bias estimate of the radar corrects.
     pub bias_codes: Option<[i32; 3]>,
-    /// The position from which the radar has jumped and its cycle, while that is unresolved.
+    /// While a jump is unresolved: the position of the radar without it, and the cycle before it.
     pub displaced_from: Option<(FixedPoint, Cycle)>,
 }
 

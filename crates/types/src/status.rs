@@ -192,6 +192,9 @@ pub struct RadarStatus {
     pub residual_m: f32,
     /// The share of its tracks that no other radar holds.
     pub unconfirmed_share: f32,
+    /// The young tracks that it withholds as a flood of clutter, besides `track_count`.
+    #[serde(default)]
+    pub clutter_count: u32,
     /// Two running nodes use this ID.
     pub duplicate_id: bool,
     /// The gross errors that are being corrected, if there are any.

@@ -17,6 +17,7 @@ use super::{
     },
     common_bias::update_common_biases,
     corrections::{command_correction, get_gross_bias, to_alignment, undoes_correction},
+    current_sources::CurrentSources,
     frame_errors::{compute_displacement_m, restore_frame_errors},
     pair_errors::update_pair_errors,
     radar::{MIN_RADAR_COUNT, RadarState},
@@ -79,14 +80,11 @@ pub fn mark_remote_radars(store: &mut Store, root_position: Option<Ecef>) {
 /// that shares its navigation.
 pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) -> bool) {
     let is_corroborated = |&(&id, radar): &(&NodeId, &RadarState)| {
-        let is_independent = |source: &Source| {
-            let other = store.radars.get(&source.radar).filter(|_| source.radar != id);
-            other.is_some_and(|other| {
-                other.alignment.applied.is_none() && !are_on_one_platform(radar, other)
-            })
+        let is_independent = |(_, other): (_, &RadarState)| {
+            other.alignment.applied.is_none() && !are_on_one_platform(radar, other)
         };
         let tracks = radar.bindings.values().map(|binding| &store.tracks[binding.track]);
-        let count = tracks.filter(|track| track.sources.iter().any(is_independent)).count();
+        let count = tracks.filter(|it| store.list_other_radars(it, id).any(is_independent)).count();
         let min_count = match radar.alignment.agreement {
             // After a failover, only the bindings are known.
             Agreement { shared_count: 0, .. } => radar.bindings.len() / 4,
@@ -116,6 +114,7 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
     restore_frame_errors(store, saved);
     let positions: BTreeMap<_, _> =
         store.radars.iter().filter_map(|(&id, radar)| Some((id, radar.get_position()?))).collect();
+    let current_sources = CurrentSources::from_picture(saved);
     for radar in store.radars.values_mut() {
         let is_working = radar.sensor.is_some_and(|sensor| sensor.health.feed_ok)
             && !radar.alignment.is_suspended();
@@ -124,9 +123,10 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
         let min_count = MIN_TRACK_COUNT.max(sample.len() / 4);
         let is_independent = |source: &Source| {
             let correction = saved.control_state.corrections.find_record(source.radar.0.into());
-            positions
-                .get(&source.radar)
-                .is_none_or(|p| p.distance_m(position) >= MAX_PLATFORM_LENGTH_M)
+            current_sources.contains(*source)
+                && positions
+                    .get(&source.radar)
+                    .is_none_or(|p| p.distance_m(position) >= MAX_PLATFORM_LENGTH_M)
                 && correction.is_none_or(|correction| correction.codes.is_none())
         };
         let shared = sample.filter(|b| store.tracks[b.track].sources.iter().any(is_independent));
@@ -199,16 +199,17 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
 
 /// Clears each suspected error that would move tracks away from a radar of another platform.
 fn clear_refuted_suspicions(store: &mut Store, cycle: Cycle) {
-    let is_refuted = |&(_, radar): &(&NodeId, &RadarState)| {
+    let is_refuted = |&(&id, radar): &(&NodeId, &RadarState)| {
         let state = &radar.alignment;
         let Some((error, position_m)) = state.suspected_error.zip(radar.position_m) else {
             return false;
         };
-        let is_independent = |source: &Source| {
-            store.radars.get(&source.radar).is_some_and(|other| !are_on_one_platform(radar, other))
-        };
-        let tracks = radar.bindings.values().map(|binding| &store.tracks[binding.track]);
-        let refuting = (tracks.filter(|track| track.sources.iter().any(is_independent)))
+        let is_independent = |(_, other): (_, &RadarState)| !are_on_one_platform(radar, other);
+        let current = radar.bindings.iter().filter(|&(&number, _)| {
+            store.find_current_radar(Source { radar: id, boot: radar.boot, number }).is_some()
+        });
+        let tracks = current.map(|(_, binding)| &store.tracks[binding.track]);
+        let refuting = (tracks.filter(|it| store.list_other_radars(it, id).any(is_independent)))
             .filter_map(|track| to_point(track, cycle))
             .filter(|point| {
                 let offset_m = subtract(point.estimate.position_m, position_m);

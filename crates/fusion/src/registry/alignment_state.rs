@@ -41,6 +41,8 @@ const MAX_RADAR_SPEED_MPS: f64 = 300.0;
 const MIN_UNDER_WAY_SPEED_MPS: f64 = 2.5;
 /// An uncorrected position is right if it is within this share of the offset from the corrected one.
 const MAX_REPAIR_ERROR_SHARE: f64 = 0.1;
+/// A further jump is a return only if it leaves less than this share of the displacement.
+const MAX_RETURN_SHARE: f64 = 0.5;
 const MAX_EARLIER_TRACK_COUNT: usize = 4096;
 
 pub fn is_gross(transform: &RigidTransform, radar_position_m: [f64; 2]) -> bool {
@@ -83,6 +85,33 @@ impl StatedPosition {
         let plane = LocalPlane::new(self.position.to_geo_point());
         let position = plane.unproject(bias.offset_m.map(|value| -f64::from(value)));
         Self { position, applied: Some(add_alignment(self.applied, bias)), ..self }
+    }
+
+    fn is_reachable_from(self, start: Ecef, start_cycle: Cycle) -> bool {
+        let travel_m = MAX_RADAR_SPEED_MPS * self.cycle.cycles_since(start_cycle) as f64;
+        self.position.distance_m(start) < MIN_POSITION_JUMP_M + travel_m
+    }
+
+    /// Returns `AlignmentState::displaced_from` after the step from `last`.
+    fn update_displacement(
+        self,
+        last: Self,
+        displaced_from: Option<(Ecef, Cycle)>,
+    ) -> Option<(Ecef, Cycle)> {
+        let is_jump = !self.is_reachable_from(last.position, last.cycle);
+        let Some((origin, jump_cycle)) = displaced_from else {
+            return (is_jump && last.is_corroborated).then_some((last.position, last.cycle));
+        };
+        let remaining_share = origin.distance_m(self.position) / origin.distance_m(last.position);
+        if is_jump {
+            let is_return =
+                self.is_reachable_from(origin, last.cycle) && remaining_share < MAX_RETURN_SHARE;
+            return (!is_return).then_some((origin, last.cycle));
+        }
+        // A gap in the statements can hide a return. Any other step is travel, and keeps the error.
+        let moved = [0, 1, 2].map(|i| origin.0[i] + self.position.0[i] - last.position.0[i]);
+        (remaining_share >= MAX_REPAIR_ERROR_SHARE)
+            .then(|| (Ecef(moved).to_geo_point().to_ecef(), jump_cycle))
     }
 
     /// Returns whether `last` was corrected in position only, and is now stated without a correction.
@@ -187,7 +216,8 @@ pub struct AlignmentState {
     under_way_cycle: Option<Cycle>,
     /// Its position has stopped at once, and has not changed since.
     is_frozen: bool,
-    /// The last corroborated position and its cycle, while nothing has resolved a jump from there.
+    /// While nothing has resolved a jump from a corroborated position: where the radar would be without
+    /// its jumps, which follows its travel, and the cycle before the last one.
     pub displaced_from: Option<(Ecef, Cycle)>,
 }
 
@@ -394,10 +424,9 @@ impl AlignmentState {
             cycle,
             is_corroborated: self.is_corroborated,
         };
-        let Some(last) = self.last_position.replace(stated) else { return };
-        let is_reachable = |(start, start_cycle): (Ecef, Cycle)| {
-            let travel_m = MAX_RADAR_SPEED_MPS * cycle.cycles_since(start_cycle) as f64;
-            position.distance_m(start) < MIN_POSITION_JUMP_M + travel_m
+        let Some(last) = self.last_position.replace(stated) else {
+            self.displaced_from.take_if(|(origin, _)| stated.is_reachable_from(*origin, cycle));
+            return;
         };
         let stationary_bias = self.gross_bias.filter(|_| self.under_way_cycle.is_none());
         if self.declared.is_none()
@@ -405,11 +434,8 @@ impl AlignmentState {
                 || stationary_bias.is_some_and(|bias| stated.is_repair_of(last.include_bias(bias))))
         {
             self.remove_correction();
-        } else if last.applied == self.applied && !is_reachable((last.position, last.cycle)) {
-            self.displaced_from = match self.displaced_from {
-                Some(start) => (!is_reachable(start)).then_some(start),
-                None => last.is_corroborated.then_some((last.position, last.cycle)),
-            };
+        } else if last.applied == self.applied {
+            self.displaced_from = stated.update_displacement(last, self.displaced_from);
         }
         if position != last.position {
             if std::mem::take(&mut self.is_frozen) {
@@ -418,7 +444,7 @@ impl AlignmentState {
             let min_step_m = MIN_UNDER_WAY_SPEED_MPS * cycle.cycles_since(last.cycle) as f64;
             let is_under_way = last.applied == self.applied
                 && position.distance_m(last.position) > min_step_m
-                && is_reachable((last.position, last.cycle));
+                && stated.is_reachable_from(last.position, last.cycle);
             self.under_way_cycle = is_under_way.then_some(cycle);
         }
         // No vehicle stops at once. If its receiver has frozen, the next jump is a repair.

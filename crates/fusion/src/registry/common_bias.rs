@@ -42,15 +42,16 @@ pub fn update_common_biases(store: &mut Store, solver: &BiasSolver, cycle: Cycle
     }
 }
 
-/// Returns the connected components of the radars that share tracks.
+/// Returns the connected components of the radars that supply data to the same tracks.
 pub fn list_groups(store: &Store) -> Vec<BTreeSet<NodeId>> {
     let mut neighbours = FxHashMap::<_, Vec<_>>::default();
     let list_neighbours = |(&id, radar): (&NodeId, &RadarState)| {
         let sample = radar.bindings.values().step_by(radar.bindings.len() / SAMPLE_COUNT + 1);
-        let sources = sample.flat_map(|binding| store.tracks[binding.track].sources.iter());
-        (id, BTreeSet::from_iter(sources.map(|s| s.radar).filter(|&other| other != id)))
+        let others = sample.flat_map(|it| store.list_other_radars(&store.tracks[it.track], id));
+        (id, BTreeSet::from_iter(others.map(|(other, _)| other)))
     };
-    let radars = Vec::from_iter(&store.radars).into_par_iter().with_min_len(MIN_RADAR_COUNT);
+    let radars = store.radars.iter().filter(|(_, radar)| radar.is_working(store.open_cycle));
+    let radars = Vec::from_iter(radars).into_par_iter().with_min_len(MIN_RADAR_COUNT);
     for (id, others) in radars.map(list_neighbours).collect::<Vec<_>>() {
         for other in others {
             neighbours.entry(id).or_default().push(other);

@@ -1,6 +1,6 @@
 //! Counts which of the radars that cover a track hold it.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{Estimate, NodeId, Source};
 
 use super::{alignment_state::Agreement, radar::RadarState};
@@ -35,16 +35,20 @@ struct RadarCounts {
 pub struct DetectionCounts(FxHashMap<NodeId, RadarCounts>);
 
 impl DetectionCounts {
+    /// The sources of `idle_radars`, which are not working, confirm no other source.
     pub fn count_track(
         &mut self,
         radars: &FxHashMap<NodeId, RadarState>,
         coverage: &CoverageMap,
         sources: &[Source],
+        idle_radars: &FxHashSet<NodeId>,
         estimate: &Estimate,
     ) -> Verdict {
         let model_domain = get_model_domain(estimate);
         let domain = get_domain_index(model_domain);
         let (mut support, mut missing_support, mut missing_count) = (0.0, 0.0, 0);
+        let mut working = sources.iter().filter(|source| !idle_radars.contains(&source.radar));
+        let (first_working, is_shared) = (working.next(), working.next().is_some());
         for coverage in coverage.list_radars(estimate.position_m, model_domain) {
             let counts = self.get_counts(radars, coverage.radar);
             let is_missed =
@@ -53,8 +57,8 @@ impl DetectionCounts {
                 counts.detection[domain].count_shared_track(is_missed);
             }
             counts.agreement.missed_count += usize::from(is_missed);
-            counts.agreement.missed_shared_count += usize::from(is_missed && sources.len() > 1);
-            counts.agreement.shared_count += usize::from(!is_missed && sources.len() > 1);
+            counts.agreement.missed_shared_count += usize::from(is_missed && is_shared);
+            counts.agreement.shared_count += usize::from(!is_missed && is_shared);
             if is_missed {
                 missing_support += coverage.weights[domain];
                 missing_count += 1;
@@ -66,10 +70,13 @@ impl DetectionCounts {
                 }
             }
         }
-        let is_clutter = if let [source] = sources {
+        if let Some(source) = first_working.or(sources.first()).filter(|_| !is_shared) {
             let counts = self.get_counts(radars, source.radar);
             counts.unconfirmed_count += 1;
             counts.agreement.disputed_count += usize::from(missing_count > 0);
+        }
+        let is_clutter = if let [source] = sources {
+            let counts = self.get_counts(radars, source.radar);
             if missing_count >= 2 {
                 counts.detection[domain].count_covered_track(true);
             }

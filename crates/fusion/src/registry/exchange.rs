@@ -20,8 +20,6 @@ use crate::sync::{
 const MAX_TENTATIVE_COUNT: usize = 4000;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
 const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
-/// More sources that no other radar confirms are about the load of a head.
-const MAX_UNCONFIRMED_COUNT: usize = 1500;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
 
@@ -279,7 +277,7 @@ pub fn create_update(
         assignment: None,
         rejected_numbers: None,
         are_claims_redundant: request.sheds_spare_sources(),
-        is_uncorroborated: state.unconfirmed_count > MAX_UNCONFIRMED_COUNT,
+        is_uncorroborated: state.is_uncorroborated(),
         page_receipt: None,
         continuation: None,
         digest: None,

@@ -7,9 +7,12 @@ use std::borrow::Cow;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Alignment, GeoPoint, LocalPlane, NodeId, Picture, StateTableId, Track};
+use trackmesh_types::{
+    Alignment, GeoPoint, LocalPlane, NodeId, Picture, Source, StateTableId, Track,
+};
 
 use super::{
+    current_sources::CurrentSources,
     store::Store,
     suspected_duplicates::{link_suspected_duplicates, move_position_m},
     track_table::MIN_PARALLEL_COUNT,
@@ -29,7 +32,11 @@ struct FrameError {
 }
 
 /// By radar, as saved in one picture.
-pub struct FrameErrors(FxHashMap<NodeId, FrameError>);
+#[derive(Default)]
+pub struct FrameErrors {
+    errors: FxHashMap<NodeId, FrameError>,
+    current_sources: CurrentSources,
+}
 
 /// Returns how far `correction` moves a track at `offset_m` from its radar.
 pub(super) fn compute_displacement_m(correction: Alignment, offset_m: [f64; 2]) -> f64 {
@@ -62,15 +69,21 @@ pub(super) fn add_frame_errors(store: &Store, picture: &mut Picture) {
     });
     picture.root_state.set_table(StateTableId::FrameErrors, records.collect());
     let errors = FrameErrors::from_picture(picture);
-    if errors.0.is_empty() {
+    if errors.errors.is_empty() {
         return;
     }
     let mut suspects = Vec::from_iter(
-        errors.0.iter().filter(|(_, it)| it.suspected_error != Alignment::default()),
+        errors.errors.iter().filter(|(_, it)| it.suspected_error != Alignment::default()),
     );
     suspects.sort_unstable_by_key(|&(id, _)| id);
     for (&id, error) in suspects {
-        link_suspected_duplicates(picture, id, &error.plane, error.suspected_error);
+        link_suspected_duplicates(
+            picture,
+            &errors.current_sources,
+            id,
+            &error.plane,
+            error.suspected_error,
+        );
     }
     picture.tracks.par_iter_mut().with_min_len(MIN_PARALLEL_COUNT).for_each(|track| {
         let (common_m, suspected_m) = errors.compute_errors_m(track);
@@ -82,7 +95,7 @@ pub(super) fn add_frame_errors(store: &Store, picture: &mut Picture) {
 /// Returns `saved` as it was before `add_frame_errors`.
 pub(super) fn remove_frame_errors(saved: &Picture) -> Cow<'_, Picture> {
     let (errors, mut picture) = (FrameErrors::from_picture(saved), Cow::Borrowed(saved));
-    if !errors.0.is_empty() {
+    if !errors.errors.is_empty() {
         for track in &mut picture.to_mut().tracks {
             track.accuracy_m = errors.compute_relative_accuracy_m(track);
         }
@@ -122,7 +135,11 @@ impl FrameErrors {
                 let plane = LocalPlane::new(picture.radars[index].position?.into());
                 Some((id, FrameError { plane, common_bias, suspected_error, distance_m }))
             });
-        Self(errors.collect())
+        let errors = FxHashMap::from_iter(errors);
+        if errors.is_empty() {
+            return Self::default();
+        }
+        Self { errors, current_sources: CurrentSources::from_picture(picture) }
     }
 
     /// Returns the `accuracy_m` of `track` without these errors.
@@ -132,19 +149,27 @@ impl FrameErrors {
         (accuracy_m.powi(2) - common_m.powi(2)).max(1.0).sqrt().round() as u32
     }
 
-    /// Returns the common and the suspected error of `track`: the smallest among its radars. The
-    /// second is an integer and is added linearly, so that its removal is exact at any size.
+    /// Returns the common and the suspected error of `track`: the smallest among the radars that supply
+    /// its data. Without such a radar, any of its sources can have been the last, so the largest.
+    /// The second is an integer and is added linearly, so that its removal is exact at any size.
     fn compute_errors_m(&self, track: &Track) -> (f64, u32) {
-        let mut minima: Option<(f64, u32)> = None;
-        for source in track.sources.iter() {
-            let Some(error) = self.0.get(&source.radar) else { return (0.0, 0) };
-            let offset_m = error.plane.project(GeoPoint::from(track.position).to_ecef());
+        if !track.sources.iter().any(|source| self.errors.contains_key(&source.radar)) {
+            return (0.0, 0);
+        }
+        let position = GeoPoint::from(track.position).to_ecef();
+        let compute_source_errors_m = |source: &Source| {
+            let Some(error) = self.errors.get(&source.radar) else { return (0.0, 0) };
+            let offset_m = error.plane.project(position);
             let common_m = error.common_bias.compute_error_m(split_vector(offset_m).0);
             let displacement_m = compute_displacement_m(error.suspected_error, offset_m);
-            let suspected_m = (SUSPECTED_SHARE * displacement_m.max(error.distance_m)) as u32;
-            let (min_common_m, min_suspected_m) = minima.unwrap_or((common_m, suspected_m));
-            minima = Some((min_common_m.min(common_m), min_suspected_m.min(suspected_m)));
-        }
-        minima.unwrap_or_default()
+            (common_m, (SUSPECTED_SHARE * displacement_m.max(error.distance_m)) as u32)
+        };
+        let current = track.sources.iter().filter(|&&it| self.current_sources.contains(it));
+        let minima =
+            current.map(compute_source_errors_m).reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)));
+        minima.unwrap_or_else(|| {
+            let errors = track.sources.iter().map(compute_source_errors_m);
+            errors.fold((0.0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)))
+        })
     }
 }

@@ -14,12 +14,14 @@ mod common_bias;
 mod constraint_queries;
 mod constraints;
 mod corrections;
+mod current_sources;
 mod decisions;
 mod detections;
 mod early;
 mod ended_state;
 mod exchange;
 mod expiry;
+mod flood;
 pub(crate) mod frame_errors;
 mod hints;
 mod identity;
@@ -298,6 +300,7 @@ impl Registry {
         if self.has_backlog(cycle) {
             self.forming_cycle = self.forming_cycle.max(cycle);
         }
+        flood::assess_samples(&mut self.store, cycle);
         self.request_tentative_sources(cycle);
         self.responsibility.assign_sources(&mut self.store, cycle);
         self.update_sources_per_track();
@@ -389,6 +392,7 @@ impl Registry {
                 residual_m: 0.0,
                 unconfirmed_share: radar.unconfirmed_count as f32
                     / radar.count_tracks().max(1) as f32,
+                clutter_count: radar.count_withheld_tracks(),
                 duplicate_id: cycle < radar.duplicate_alarm_until,
                 misalignment: radar.alignment.get_misalignment(),
                 contradicted: radar.alignment.is_contradicted(),
@@ -428,7 +432,7 @@ impl Registry {
         backlog::request_tentative_sources(&mut self.store, &self.survey.coverage, count, cycle);
     }
 
-    /// Forgets a radar that has been silent for the stale limit, except its correction, and except as a
+    /// Forgets a radar that has been silent for the stale limit, except its known errors, and except as a
     /// track's last source.
     fn remove_obsolete_state(&mut self) {
         let Some(expiry_cycle) = self.expiry_clock.get_expiry_cycle() else { return };
@@ -462,7 +466,6 @@ impl Registry {
                 alignment: std::mem::take(&mut state.alignment),
                 ..RadarState::default()
             };
-            state.alignment.displaced_from = None;
             state.alignment.to_saved_correction(id).is_some()
         });
     }

@@ -308,13 +308,13 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
     })
 }
 
-/// Returns the newest measured altitude, for as long as a source of `track` can still hold it.
+/// Returns the newest measured altitude, for as long as a working radar of `track` can still hold it.
 fn find_altitude_m(store: &Store, track: &TrackState) -> Option<f64> {
     let (altitude, data) = (track.find_altitude()?, track.data?);
     let oldest_cycle = altitude.cycle + ALTITUDE_HOLD_CYCLES;
     let can_hold = |radar: &RadarState| {
         let max_age_s = radar.sensor.map_or(0, |sensor| sensor.max_observation_age_s);
-        radar.sync_cycle <= oldest_cycle + max_age_s.into()
+        radar.is_working(store.open_cycle) && radar.sync_cycle <= oldest_cycle + max_age_s.into()
     };
     let mut radars = track.sources.iter().filter_map(|source| store.radars.get(&source.radar));
     (data.cycle <= oldest_cycle || radars.any(can_hold)).then_some(altitude.metres)

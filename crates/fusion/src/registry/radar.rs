@@ -135,6 +135,8 @@ pub struct RadarState {
     pub stale_numbers: Vec<TrackNumber>,
     /// Its sources that no other radar confirms.
     pub unconfirmed_count: usize,
+    /// Other radars confirm most of the sample that it reports of its withheld tracks.
+    pub is_sample_confirmed: bool,
     pub duplicate_alarm_until: Cycle,
     pub alignment: AlignmentState,
 }
@@ -269,8 +271,7 @@ impl RadarState {
     ) -> Option<RadarCoverage> {
         let SensorState { position, range_m, domains, health, track_count, is_starting, .. } =
             self.sensor?;
-        let withheld_count = self.get_reporting().map_or(0, |state| state.withheld_count);
-        let track_count = track_count.saturating_add(withheld_count);
+        let track_count = track_count.saturating_add(self.count_withheld_tracks());
         let counted_count = self.bindings.len() - self.uncounted_numbers.len();
         let unbound_count = (track_count as usize).saturating_sub(counted_count);
         let expired =

@@ -4,6 +4,7 @@
 use std::f64::consts::PI;
 
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
 
 use super::{
@@ -142,7 +143,9 @@ impl Survey {
         }
         let handles: Vec<_> = store.tracks.states.keys().collect();
         let chunk_length = MIN_CHUNK_LENGTH.max(handles.len().div_ceil(MAX_CHUNK_COUNT));
-        let examine_chunk = |handles| self.examine_chunk(store, handles, cycle);
+        let idle_radars = store.radars.iter().filter(|(_, radar)| !radar.is_working(cycle));
+        let idle_radars = FxHashSet::from_iter(idle_radars.map(|(&id, _)| id));
+        let examine_chunk = |handles| self.examine_chunk(store, handles, &idle_radars, cycle);
         let mut chunks: Vec<_> = handles.par_chunks(chunk_length).map(examine_chunk).collect();
         self.gater.rebuild(&Vec::from_iter(chunks.iter().map(|findings| &findings.gates)));
         self.reach_gater.rebuild(&Vec::from_iter(chunks.iter().map(|f| &f.reach_gates)));
@@ -183,7 +186,13 @@ impl Survey {
         self.recent_tracks = select_turn(&self.recent_tracks, MAX_RECENT_COUNT, cycle).collect();
     }
 
-    fn examine_chunk(&self, store: &Store, handles: &[Handle], cycle: Cycle) -> Findings {
+    fn examine_chunk(
+        &self,
+        store: &Store,
+        handles: &[Handle],
+        idle_radars: &FxHashSet<NodeId>,
+        cycle: Cycle,
+    ) -> Findings {
         let mut findings = Findings::default();
         let prefetch = |batch: &[Handle]| prefetch_tracks(store, batch.iter().copied());
         for &handle in iterate_in_batches(handles, prefetch) {
@@ -230,6 +239,7 @@ impl Survey {
                 &store.radars,
                 &self.coverage,
                 &track.sources,
+                idle_radars,
                 &measurement.estimate,
             );
             let (estimate, age_cycles) =

@@ -2,6 +2,7 @@
 
 use trackmesh_types::{Alignment, FixedPoint, GeoPoint, LocalPlane, NodeId, Picture, Track};
 
+use super::current_sources::CurrentSources;
 use crate::estimate::{split_vector, subtract};
 
 /// In units of the combined accuracy of two tracks.
@@ -23,6 +24,7 @@ pub fn move_position_m(correction: Alignment, [x, y]: [f64; 2]) -> [f64; 2] {
 /// `picture` do not include `error` yet.
 pub fn link_suspected_duplicates(
     picture: &mut Picture,
+    current_sources: &CurrentSources,
     radar: NodeId,
     plane: &LocalPlane,
     error: Alignment,
@@ -31,7 +33,8 @@ pub fn link_suspected_duplicates(
     let is_own = |track: &Track| track.sources.iter().any(|source| source.radar == radar);
     let mut corrected = Vec::new();
     for (index, track) in picture.tracks.iter().enumerate() {
-        if is_own(track) && track.sources.len() == 1 && !track.is_stale() {
+        let mut others = track.sources.iter().filter(|source| source.radar != radar);
+        if is_own(track) && !track.is_stale() && !others.any(|&it| current_sources.contains(it)) {
             let position_m = move_position_m(error, project(track));
             let lat_e5 = FixedPoint::from(plane.unproject(position_m).to_geo_point()).lat_e5;
             corrected.push((lat_e5, index, position_m));

@@ -59,9 +59,10 @@ pub fn sample_points(points: Vec<Point>, max_count: usize) -> impl Iterator<Item
     points.into_iter().step_by(stride)
 }
 
-fn is_witness(store: &Store, radar: NodeId, excluded: &[NodeId]) -> bool {
-    !excluded.contains(&radar)
-        && store.radars.get(&radar).is_some_and(|radar| !radar.alignment.is_suspended())
+/// Returns whether `source` is evidence for or against the radar `id`.
+fn is_witness(store: &Store, source: Source, id: NodeId) -> bool {
+    source.radar != id
+        && store.find_current_radar(source).is_some_and(|radar| !radar.alignment.is_suspended())
 }
 
 /// Returns whether two radars may share a compass and a position receiver.
@@ -84,7 +85,7 @@ pub fn count_witness_tracks<'a>(
     tracks: impl Iterator<Item = &'a [Source]>,
 ) -> BTreeMap<NodeId, usize> {
     let mut counts = BTreeMap::new();
-    for source in tracks.flatten().filter(|source| is_witness(store, source.radar, &[id])) {
+    for source in tracks.flatten().filter(|&&source| is_witness(store, source, id)) {
         *counts.entry(source.radar).or_default() += 1;
     }
     counts
@@ -107,14 +108,14 @@ impl<'a> Comparison<'a> {
         let radius_m = f64::from(radar.sensor?.range_m) + MAX_OFFSET_M;
         let (covered, uncovered): (Vec<_>, Vec<_>) = (radar.bindings.values())
             .map(|binding| &store.tracks[binding.track])
-            .filter(|track| track.sources.len() == 1)
+            .filter(|track| !store.is_shared(track, id))
             .filter_map(|track| to_point(track, cycle))
             .partition(|point| is_covered(survey, &point.estimate, &[id]));
         let stride = covered.len().div_ceil(MAX_POINT_COUNTS[0]).max(1);
         let is_near = |position_m| measure_squared_m2(position_m, centre_m) < radius_m * radius_m;
         let (references, sources): (Vec<_>, _) = (store.tracks.states.par_values())
             .filter(|track| track.data.iter().any(|data| is_near(data.fused.estimate.position_m)))
-            .filter(|track| track.sources.iter().any(|s| is_witness(store, s.radar, &[id])))
+            .filter(|track| track.sources.iter().any(|&source| is_witness(store, source, id)))
             .filter_map(|track| Some((to_point(track, cycle)?, &track.sources[..])))
             .unzip();
         Some(Self {
@@ -200,18 +201,15 @@ impl<'a> Comparison<'a> {
         let velocity_variance =
             CHANCE_VARIANCE_FACTOR * find_median(|point| point.estimate.velocity_variance);
         let mut counts = [0; 2];
-        for (mut point, _) in self.list_tracks(self.radar).filter(|track| track.1.len() > 1) {
+        let tracks = self.radar.bindings.values().map(|binding| &self.store.tracks[binding.track]);
+        let shared = tracks.filter(|track| self.store.is_shared(track, self.id));
+        for mut point in shared.filter_map(|track| to_point(track, self.cycle)) {
             point.variance_m2 += position_variance;
             point.estimate.velocity_variance += velocity_variance;
             let reference = self.references.find_match(&transform.transform_point(&point));
             counts[usize::from(reference.is_none())] += 1;
         }
         counts
-    }
-
-    fn list_tracks(&self, radar: &RadarState) -> impl Iterator<Item = (Point, &[Source])> {
-        let tracks = radar.bindings.values().map(|binding| &self.store.tracks[binding.track]);
-        tracks.filter_map(|track| Some((to_point(track, self.cycle)?, &track.sources[..])))
     }
 
     /// Returns the witnesses that hold clearly more of the tracks after `hypothesis` than by chance.

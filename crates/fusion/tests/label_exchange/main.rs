@@ -4,6 +4,7 @@ mod busy_channel;
 mod claims;
 mod expiry;
 mod fast_path;
+mod floods;
 mod network;
 mod observation_ages;
 mod outages;

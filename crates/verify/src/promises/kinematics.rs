@@ -2,13 +2,17 @@
 
 use rayon::prelude::*;
 use trackmesh_scenario::Observation;
-use trackmesh_types::Track;
+use trackmesh_types::{NodeId, Source, Track};
 
 use super::{Case, Example, Tally, ViolationKind};
 use crate::{
-    history::History,
-    view::{Candidates, MatchedPicture},
+    history::{History, Step},
+    truth::{GRACE_CYCLES, SourceRecord, Vantage},
+    view::{Candidates, MatchedPicture, Scene},
 };
+
+/// The altitude of a source is outdated once its radar has been unreachable for this many steps.
+const ALTITUDE_OUTAGE_STEPS: Step = 8;
 
 const MIN_SAMPLE_COUNT: u64 = 1000;
 const MAX_ERROR_RATIO: f64 = 1.2;
@@ -134,18 +138,38 @@ impl KinematicsChecker {
     }
 }
 
+/// Returns whether `radar` has reported the source of `record`, and has since had a long outage that
+/// lasts, or has only just ended.
+fn is_outdated(scene: &Scene, radar: NodeId, record: SourceRecord) -> bool {
+    let is_reachable = |step| {
+        let is_connected = |vantage| scene.connectivity.is_connected(vantage, radar, step);
+        is_connected(scene.vantage) || is_connected(Vantage::Global)
+    };
+    let ends_outage = |end: Step| {
+        let start = (end + 1).saturating_sub(ALTITUDE_OUTAGE_STEPS);
+        !(start..=end).any(is_reachable) && (record.first_step..start).any(is_reachable)
+    };
+    (scene.step.saturating_sub(GRACE_CYCLES)..=scene.step).any(ends_outage)
+}
+
 fn check_altitudes(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     let lacks_altitude = |(index, track): &(usize, &Track)| {
         let resolved = &matched.matching.tracks[*index];
         let is_air =
             |&id| scene.truth.get_frame().find(id).is_some_and(|t| t.state.altitude_m.is_some());
-        let mut observations = resolved.list_observations(track, scene.truth);
+        let has_altitude = |(source, record): (&Source, &Option<SourceRecord>)| {
+            record.filter(|record| record.last_step == scene.step).is_some_and(|record| {
+                let observation =
+                    scene.truth.get_observation(source.radar, record.observation_index);
+                observation.altitude_m.is_some() && !is_outdated(scene, source.radar, record)
+            })
+        };
         !track.is_stale()
             && !track.is_self_reported()
             && track.altitude_m.is_none()
             && resolved.targets.iter().any(is_air)
-            && observations.any(|o| o.altitude_m.is_some())
+            && track.sources.iter().zip(&resolved.sources).any(has_altitude)
     };
     let tracks = matched.picture.tracks.par_iter().enumerate().with_min_len(1024);
     for (_, track) in tracks.filter(lacks_altitude).collect::<Vec<_>>() {
