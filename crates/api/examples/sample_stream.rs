@@ -33,6 +33,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             let other = Some(track).filter(|_| cycle.0.is_multiple_of(2));
             let cause = AlarmCause::Alert { zone: 1 << 41, kind, other };
             picture.annotations.alarms.insert_record(Alarm { id: (1 << 40) + 2, cause, ..alarm });
+            let cause = AlarmCause::create_overload(1 << 41, kind);
+            picture.annotations.alarms.insert_record(Alarm { id: (1 << 40) + 3, cause, ..alarm });
             let addresses = [TransponderId::Mmsi(2_570_001), TransponderId::Icao(0xA2D6)];
             let addresses =
                 addresses.into_iter().filter(|_| kind == AlertKind::WatchList).collect();

@@ -256,11 +256,7 @@ impl AlarmJson {
             id,
             cause: alarm.cause.get_name(),
             zone: alarm.cause.get_zone(),
-            other: if let AlarmCause::Alert { other, .. } = alarm.cause {
-                other.map(IdText)
-            } else {
-                None
-            },
+            other: alarm.cause.get_other_track().map(IdText),
             signal,
             beacon,
             track,

@@ -209,7 +209,8 @@ impl<'a> TrackConverter<'a> {
     pub fn new(picture: &'a Picture) -> Self {
         let alarms =
             picture.annotations.alarms.iter().filter(|it| it.acknowledgement_time.is_none());
-        let open_alarms = alarms.map(|alarm| (alarm.track, alarm.cause.get_name())).collect();
+        let open_alarms =
+            alarms.flat_map(|it| it.list_tracks().map(|id| (id, it.cause.get_name()))).collect();
         Self { picture, suppressed_ids: picture.annotations.list_suppressed_ids(), open_alarms }
     }
 

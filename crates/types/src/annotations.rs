@@ -43,7 +43,7 @@ impl Annotations {
         self.revision = self.revision.max(first_unsaved);
     }
 
-    /// Returns those of `area`, whose tracks are `tracks`. Distress alarms concern every area, and an
+    /// Returns those of `area`, whose tracks are `tracks`. Distress and overload concern every area, and an
     /// alarm keeps its zone.
     pub fn crop_to(&self, area: &BoundingBox, tracks: &[Track]) -> Self {
         let has_track = |id| tracks.binary_search_by_key(&id, |track| track.id).is_ok();
@@ -51,7 +51,8 @@ impl Annotations {
         let mut cropped = self.clone();
         cropped.alarms.retain_records(|alarm| match alarm.cause {
             AlarmCause::Distress { .. } | AlarmCause::UnlocatedDistress { .. } => true,
-            _ => has_track(alarm.track) || is_inside(alarm.sighting),
+            cause if cause.is_overload() => true,
+            _ => alarm.list_tracks().any(has_track) || is_inside(alarm.sighting),
         });
         let alarms = &cropped.alarms;
         cropped.marks.retain_records(|mark| {
@@ -70,8 +71,9 @@ impl Annotations {
     /// Returns the mark, the open alarms and the drop of track `id`, or `None` if it has none of them.
     pub fn select_track(&self, id: TrackId) -> Option<Self> {
         let mut own = Self { revision: self.revision, ..Self::default() };
-        let alarms =
-            self.alarms.iter().filter(|it| it.track == id && it.acknowledgement_time.is_none());
+        let alarms = self.alarms.iter().filter(|it| {
+            it.acknowledgement_time.is_none() && it.list_tracks().any(|track| track == id)
+        });
         let drops = self.corrections.iter().filter(|it| it.find_dropped_track() == Some(id));
         self.marks.find_record(id.0).into_iter().for_each(|it| own.marks.insert_record(it.clone()));
         alarms.for_each(|&alarm| own.alarms.insert_record(alarm));
@@ -215,7 +217,7 @@ pub enum AlarmCause {
         beacon: UnlocatedBeacon,
         is_ongoing: bool,
     },
-    /// `other` is the second track of a pair, under the ID that it had then.
+    /// `other` is the second track of a pair, under the ID that it had then. See also `create_overload`.
     Alert {
         zone: u64,
         kind: AlertKind,
@@ -224,6 +226,24 @@ pub enum AlarmCause {
 }
 
 impl AlarmCause {
+    /// A limit has left tracks of `zone` untested, and the alarm names one of them. It is an `Alert`
+    /// whose `other` is no track, because a released replica refuses a further variant.
+    pub fn create_overload(zone: u64, kind: AlertKind) -> Self {
+        Self::Alert { zone, kind, other: Some(TrackId(0)) }
+    }
+
+    pub fn is_overload(self) -> bool {
+        matches!(self, Self::Alert { other: Some(TrackId(0)), .. })
+    }
+
+    /// Returns the second track of a pair.
+    pub fn get_other_track(self) -> Option<TrackId> {
+        match self {
+            Self::Alert { other, .. } if !self.is_overload() => other,
+            _ => None,
+        }
+    }
+
     pub fn get_zone(self) -> Option<u64> {
         match self {
             Self::Entry { zone } | Self::Alert { zone, .. } => Some(zone),
@@ -239,6 +259,7 @@ impl AlarmCause {
             Self::Ended => "ended",
             Self::Distress { .. } => "distress",
             Self::UnlocatedDistress { .. } => "unlocated_distress",
+            Self::Alert { .. } if self.is_overload() => "overload",
             Self::Alert { kind, .. } => kind.get_name(),
         }
     }
@@ -262,6 +283,11 @@ pub struct Alarm {
 }
 
 impl Alarm {
+    /// Returns its track, and the second one of a pair.
+    pub fn list_tracks(&self) -> impl Iterator<Item = TrackId> + use<> {
+        std::iter::once(self.track).chain(self.cause.get_other_track())
+    }
+
     pub fn is_ongoing(&self) -> bool {
         matches!(
             self.cause,

@@ -2,6 +2,9 @@
 
 use std::f64::consts::{PI, TAU};
 
+mod raster;
+
+use self::raster::Raster;
 use crate::{FixedPoint, GeoPoint};
 
 /// The chart ends there.
@@ -9,6 +12,8 @@ const MAX_LATITUDE_DEG: f64 = 89.0;
 /// Far below the resolution of a vertex, and far above the rounding error of the projection.
 const CONTACT_DISTANCE_M: f64 = 1e-3;
 const MEAN_EARTH_RADIUS_M: f64 = 6_371_008.8;
+/// With fewer edges times points, testing each edge is faster than building a `Raster`.
+const MIN_RASTER_TEST_COUNT: usize = 100_000;
 
 /// Mercator coordinates in radians, east and north.
 pub type ChartPoint = [f64; 2];
@@ -31,6 +36,7 @@ pub struct Polygon {
     ring: Vec<ChartPoint>,
     min: ChartPoint,
     max: ChartPoint,
+    raster: Option<Raster>,
 }
 
 impl Polygon {
@@ -44,7 +50,14 @@ impl Polygon {
             [0, 1].map(|axis| ring.iter().map(|point| point[axis]).fold(initial, select))
         };
         let min = find_extremes(f64::INFINITY, f64::min);
-        Self { min, max: find_extremes(f64::NEG_INFINITY, f64::max), ring }
+        Self { min, max: find_extremes(f64::NEG_INFINITY, f64::max), ring, raster: None }
+    }
+
+    /// Equals `new`, but answers `point_count` tests faster.
+    pub fn new_for_points(vertices: &[FixedPoint], point_count: usize) -> Self {
+        let polygon = Self::new(vertices);
+        let is_worthwhile = vertices.len() * point_count >= MIN_RASTER_TEST_COUNT;
+        Self { raster: is_worthwhile.then(|| Raster::new(&polygon)), ..polygon }
     }
 
     /// Checks that the polygon has one inside. It takes time quadratic in the number of vertices.
@@ -88,6 +101,9 @@ impl Polygon {
         if is_apart(0) || is_apart(1) {
             return false;
         }
+        if let Some(is_inside) = self.raster.as_ref().and_then(|it| it.classify_line(start, end)) {
+            return is_inside;
+        }
         let (south, north) = (start[1].min(end[1]), start[1].max(end[1]));
         let mut is_inside = false;
         for edge @ [from, to] in self.iterate_edges() {
@@ -107,7 +123,16 @@ impl Polygon {
     /// Returns whether an edge is within `distance` of `point`, on the chart.
     pub fn is_near_border(&self, point: ChartPoint, distance: f64) -> bool {
         let point = self.shift_to_polygon(point);
-        self.iterate_edges().any(|edge| is_near_segment(edge, point, distance))
+        let is_near_box = |[from, to]: Segment| {
+            (0..2).all(|axis| {
+                from[axis].min(to[axis]) - distance <= point[axis]
+                    && point[axis] <= from[axis].max(to[axis]) + distance
+            })
+        };
+        is_near_box([self.min, self.max])
+            && self
+                .iterate_edges()
+                .any(|edge| is_near_box(edge) && is_near_segment(edge, point, distance))
     }
 
     fn iterate_edges(&self) -> impl Iterator<Item = Segment> {
@@ -181,6 +206,34 @@ mod tests {
                 assert!(!contains_point(&polygon, 60.5, lon_deg));
             }
             vertices.reverse();
+        }
+    }
+
+    #[test]
+    fn a_raster_changes_no_answer() {
+        for (vertex_count, spike_deg) in [(3, 0.0), (4, 0.0), (100, 0.02), (100, 0.9)] {
+            let vertices = Vec::from_iter((0..vertex_count).map(|index| {
+                let angle = TAU * (f64::from(index) + 0.5) / f64::from(vertex_count);
+                let radius_deg = 1.0 - spike_deg * f64::from(index % 2);
+                let lon_deg = (radius_deg * libm::cos(angle) + 360.0) % 360.0 - 180.0;
+                FixedPoint::from(GeoPoint {
+                    lat_deg: 60.0 + radius_deg * libm::sin(angle),
+                    lon_deg,
+                })
+            }));
+            let [plain, fast] = [0, 100_000].map(|count| Polygon::new_for_points(&vertices, count));
+            assert!(plain.raster.is_none() && fast.raster.is_some());
+            let lattice = (0..40_000).map(|index| {
+                let [north, east] =
+                    [index / 200, index % 200].map(|it| f64::from(it) * 0.011 - 1.1);
+                project_to_chart(GeoPoint { lat_deg: 60.0 + north, lon_deg: 180.0 + east })
+            });
+            for start in lattice.chain(plain.ring.iter().copied()) {
+                for length in [0.0, 1e-4, 1e-2] {
+                    let end = [start[0] + length, start[1] - length];
+                    assert_eq!(fast.is_touched(start, end), plain.is_touched(start, end));
+                }
+            }
         }
     }
 

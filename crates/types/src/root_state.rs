@@ -19,7 +19,15 @@ pub enum StateTableId {
     PendingRetests = 13,
     FleetState = 30,
     UnitReports = 31,
+    /// Only read, from the pictures of a released leader.
     AlertEpisodes = 40,
+    AlertZones = 41,
+    AlertMerges = 42,
+}
+
+impl StateTableId {
+    /// Each zone with a trigger has one of these further codes for the table of its episodes.
+    pub const ZONE_EPISODE_CODES: std::ops::Range<u8> = 200..220;
 }
 
 /// Empty in a picture that a client has decoded, and in one of picture encoding 1 or 2.

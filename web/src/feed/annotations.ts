@@ -121,6 +121,8 @@ function readZoneKind(reader: BitReader): Pick<Zone, "kind"> & AlertRule {
 function readAlert(reader: BitReader) {
   const [zone, cause] = [readUnsigned(reader), ALERT_KINDS[readUnsigned(reader)]];
   const other = readOption(reader, readTrackId);
+  // See `AlarmCause::create_overload`.
+  if (other === "0") return { zone, cause: "overload" as const };
   return { zone, cause, ...(other !== null && { other }) };
 }
 

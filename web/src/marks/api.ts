@@ -55,7 +55,7 @@ export interface Zone extends AlertRule {
 
 export interface Alarm {
   id: number;
-  cause: "entry" | "stale" | "ended" | "distress" | "unlocated_distress" | AlertKind;
+  cause: "entry" | "stale" | "ended" | "distress" | "unlocated_distress" | "overload" | AlertKind;
   zone: number | null;
   signal?: (typeof DISTRESS_SIGNALS)[number];
   /** An `unlocated_distress` names the beacon and a node that hears it, and has no track or sighting. */

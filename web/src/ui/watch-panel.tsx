@@ -214,6 +214,7 @@ function AlarmRow({
     ended: "ended",
     distress,
     unlocated_distress: distress,
+    overload: `and others are not tested: ${zoneName} is overloaded`,
   };
   const otherName = alarm.other ? ` ${marks.getTrackName(alarm.other)}` : "";
   const event = isAlertKind(cause)

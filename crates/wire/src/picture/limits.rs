@@ -18,12 +18,8 @@ pub(super) const MAX_READ_VALUE_COUNT: usize = 4 * MAX_WRITTEN_VALUE_COUNT;
 pub(super) const MAX_READ_SOURCE_COUNT: usize = 4 * MAX_WRITTEN_SOURCE_COUNT;
 
 /// Their records end in a list of any length, and any prefix of a record is valid.
-const LIST_TABLES: [StateTableId; 4] = [
-    StateTableId::CrewChanges,
-    StateTableId::Vacancies,
-    StateTableId::Transmitters,
-    StateTableId::AlertEpisodes,
-];
+const LIST_TABLES: [StateTableId; 3] =
+    [StateTableId::CrewChanges, StateTableId::Vacancies, StateTableId::Transmitters];
 /// A new root merge can start without them.
 const OPTIONAL_TABLES: [StateTableId; 3] =
     [StateTableId::RecentTracks, StateTableId::StaleTracks, StateTableId::PendingRetests];

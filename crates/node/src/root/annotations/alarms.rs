@@ -14,6 +14,7 @@ pub const MAX_ACKNOWLEDGED_COUNT: usize = 100;
 enum Group {
     Zone(u64),
     WatchList,
+    Overload,
     Distress,
 }
 
@@ -59,6 +60,8 @@ pub fn limit_alarms(annotations: &mut Annotations) {
     let mut acknowledged = Vec::new();
     for &alarm in annotations.alarms.iter().filter(|alarm| !alarm.is_ongoing()) {
         let group = match alarm.cause {
+            // The flood of the same zone must not displace it.
+            cause if cause.is_overload() => Group::Overload,
             AlarmCause::Entry { zone } | AlarmCause::Alert { zone, .. } => Group::Zone(zone),
             AlarmCause::Stale | AlarmCause::Ended => Group::WatchList,
             AlarmCause::Distress { .. } | AlarmCause::UnlocatedDistress { .. } => Group::Distress,
@@ -74,7 +77,7 @@ pub fn limit_alarms(annotations: &mut Annotations) {
     for (group, alarms) in open_groups {
         let max_count = match group {
             Group::Zone(_) => MAX_OPEN_COUNT_PER_ZONE,
-            Group::WatchList | Group::Distress => MAX_OPEN_COUNT,
+            Group::WatchList | Group::Overload | Group::Distress => MAX_OPEN_COUNT,
         };
         let (overflow, kept) = alarms.split_at(alarms.len().saturating_sub(max_count));
         if !overflow.is_empty() {

@@ -24,8 +24,9 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope, StateTable, StateTableId};
+use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope};
 
+use self::alerts::AlertState;
 pub use self::edit::{apply_annotation_edit, find_survivor, mark_absent_track};
 use crate::panic_guard::{PanicGuard, run_unguarded};
 
@@ -37,7 +38,7 @@ const EVALUATION_DELAY: Duration = Duration::from_millis(100);
 pub struct Evaluation {
     picture: Arc<Picture>,
     /// With the episodes of the alerts.
-    result: OnceLock<(Annotations, StateTable)>,
+    result: OnceLock<(Annotations, AlertState)>,
 }
 
 impl fmt::Debug for Evaluation {
@@ -64,7 +65,7 @@ impl Evaluation {
         self.compute_result(guard);
     }
 
-    fn compute_result(&self, guard: PanicGuard) -> &(Annotations, StateTable) {
+    fn compute_result(&self, guard: PanicGuard) -> &(Annotations, AlertState) {
         self.result.get_or_init(|| {
             let (picture, mut annotations) = (&*self.picture, self.picture.annotations.clone());
             let mut run_step = |step: &mut dyn FnMut(&mut Annotations, &Picture)| {
@@ -73,7 +74,7 @@ impl Evaluation {
                     annotations = changed;
                 }
             };
-            let mut episodes = StateTable::new();
+            let mut episodes = AlertState::default();
             run_step(&mut returns::move_returned_marks);
             run_step(&mut alarms::follow_merges);
             run_step(&mut distress::detect_distress_signals);
@@ -101,7 +102,10 @@ impl Evaluation {
     /// Follows `prepare_successor`, once `picture` has its time.
     pub(super) fn complete_successor(&self, picture: &mut Picture) {
         let (mut annotations, episodes) = self.compute_result(&run_unguarded).clone();
-        picture.root_state.set_table(StateTableId::AlertEpisodes, episodes);
+        // Until `link_picture`, `previous_cycle` is past the cycles of a clock step.
+        let skipped_count =
+            picture.previous_cycle.map_or(0, |it| it.cycles_since(self.picture.cycle));
+        episodes.write(&mut picture.root_state, skipped_count);
         if annotations.corrections != picture.annotations.corrections {
             annotations.corrections = picture.annotations.corrections.clone();
             annotations.advance_revision(picture.cycle);

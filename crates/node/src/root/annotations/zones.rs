@@ -1,6 +1,6 @@
 //! Detects the tracks that enter alarm zones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use trackmesh_fusion::FrameErrors;
 use trackmesh_types::{
@@ -42,7 +42,7 @@ impl AlarmZone {
 /// Tests the line between the last two fresh positions of each track against the alarm zones of
 /// `annotations`. The evaluation of `picture` raises the alarms, and cannot see `previous`.
 pub fn record_crossings(annotations: &Annotations, previous: &Picture, picture: &mut Picture) {
-    let zones = list_alarm_zones(annotations);
+    let zones = list_alarm_zones(annotations, picture);
     if zones.is_empty() {
         return;
     }
@@ -98,7 +98,7 @@ fn list_fresh_positions(previous: &Picture, picture: &Picture) -> Vec<TrackEvent
 
 pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
     let new_zone_bits = assign_zone_bits(annotations);
-    let zones = list_alarm_zones(annotations);
+    let zones = list_alarm_zones(annotations, picture);
     if zones.is_empty() {
         annotations.occupants = Table::default();
         return;
@@ -121,6 +121,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
         ]
         .map(|bits| bits.unwrap_or(0) & !new_zone_bits);
         let (mut zone_bits, is_unit) = (0, picture.find_unit(track).is_some());
+        let exit_distance_m = LazyCell::new(|| compute_exit_distance_m(&frame_errors, track));
         for zone in &zones {
             let [was_occupied, is_crossed, is_edited] =
                 [old_bits, crossed_bits, edited_zone_bits].map(|bits| bits & zone.bit != 0);
@@ -138,9 +139,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
                     (AlarmCause::Entry { zone: zone.id }, Sighting::from_track(picture, track, 0));
                 raise_alarm(annotations, picture, cause, track.id, sighting);
             }
-            if (was_occupied || is_entering)
-                && zone.is_within_distance(point, compute_exit_distance_m(&frame_errors, track))
-            {
+            if (was_occupied || is_entering) && zone.is_within_distance(point, *exit_distance_m) {
                 zone_bits |= zone.bit;
             }
         }
@@ -179,12 +178,12 @@ fn assign_zone_bits(annotations: &mut Annotations) -> u64 {
     new_bits
 }
 
-fn list_alarm_zones(annotations: &Annotations) -> Vec<AlarmZone> {
+fn list_alarm_zones(annotations: &Annotations, picture: &Picture) -> Vec<AlarmZone> {
     let prepare_zone = |zone: &Arc<Zone>| {
         Some(AlarmZone {
             id: zone.id,
             bit: 1 << zone.bit_index?,
-            polygon: Polygon::new(&zone.fields.vertices),
+            polygon: Polygon::new_for_points(&zone.fields.vertices, picture.tracks.len()),
             filter: zone.fields.filter,
         })
     };

@@ -124,8 +124,8 @@ fn list_zone_fields(ZoneFields { name, kind, vertices, filter }: &ZoneFields) ->
 fn describe_alarm(Alarm { cause, track, .. }: &Alarm) -> String {
     match cause {
         AlarmCause::Entry { zone } => format!("entry of track {track} into zone {zone}"),
-        AlarmCause::Alert { zone, kind, .. } => {
-            format!("{} of track {track} in zone {zone}", kind.get_name())
+        AlarmCause::Alert { zone, .. } => {
+            format!("{} of track {track} in zone {zone}", cause.get_name())
         }
         AlarmCause::UnlocatedDistress { beacon, .. } => format!("distress of MMSI {}", beacon.mmsi),
         AlarmCause::Distress { .. } => format!("distress of track {track}"),

@@ -80,7 +80,8 @@ fn a_closest_approach_raises_one_alarm_unless_it_is_wide_slow_or_in_the_air() {
         ]
         .concat()
     });
-    assert_alarms(alarms, &[(142, &[1, 2])]);
+    // They are within 100 m from 197.3 s on, and the next picture saves the alarm.
+    assert_eq!(alarms, [(139, vec![1, 2])]);
 }
 
 #[test]
@@ -219,5 +220,159 @@ fn a_rule_has_only_the_limits_of_its_kind() {
             AnnotationEdit::Zone { id: 1, fields, expected_revision: None }.validate()
         );
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+fn list_overloads(log: &Log) -> Vec<u64> {
+    let alarms = log.picture.annotations.alarms.iter();
+    let overloads = alarms.filter(|alarm| alarm.cause.get_name() == "overload");
+    overloads.filter_map(|alarm| alarm.cause.get_zone()).collect()
+}
+
+#[test]
+fn a_closest_approach_with_a_short_duration_raises_its_alarm_at_any_phase() {
+    let rule = AlertRule { duration_s: Some(3), ..AlertRule::new(ClosestApproach) };
+    let alarms = list_alarms(&mut create_log(rule), 40, |time_s| {
+        let build_track = |id: u64| {
+            let (index, sign) =
+                (((id - 1) / 2) as f64, if id.is_multiple_of(2) { 1.0 } else { -1.0 });
+            let position_m = [sign * 10.0 * (20.0 + index - time_s), 3000.0 * index + 5.0 * sign];
+            build_vessel(id, position_m, [-10.0 * sign, 0.0])
+        };
+        (1..=10).map(build_track).collect()
+    });
+    let expected = (0..5).map(|index| (17 + index as u32, vec![2 * index + 1, 2 * index + 2]));
+    assert_eq!(alarms, Vec::from_iter(expected));
+}
+
+#[test]
+fn a_course_loiters_if_it_is_within_the_distance_of_any_point() {
+    let rule = AlertRule { duration_s: Some(1500), ..AlertRule::new(Loitering) };
+    let alarms = list_alarms(&mut create_log(rule), 2000, |time_s| {
+        let (sin, cos) = (time_s / 100.0).sin_cos();
+        // The corners of a triangle are over half of its side from any point.
+        let follow_triangle = |radius_m: f64, north_m: f64| {
+            let (index, share) = ((time_s / 200.0).floor(), (time_s / 200.0).fract());
+            let [from, to] =
+                [index, index + 1.0].map(|it| (it * std::f64::consts::TAU / 3.0).sin_cos());
+            let mix = |from: f64, to: f64| radius_m * (from + share * (to - from));
+            [mix(from.0, to.0), north_m + mix(from.1, to.1)]
+        };
+        let positions_m = [
+            [950.0 * sin, 950.0 * cos],
+            [1050.0 * sin, 3000.0 + 1050.0 * cos],
+            [950.0 * sin, 6000.0],
+            follow_triangle(950.0, 9000.0),
+            follow_triangle(1120.0, 12_000.0),
+        ];
+        (1..).zip(positions_m).map(|(id, it)| build_vessel(id, it, [9.0, 0.0])).collect()
+    });
+    assert_eq!(
+        BTreeSet::from_iter(alarms.iter().map(|it| it.1[0])),
+        [1, 3, 4].into(),
+        "{alarms:?}"
+    );
+    assert!(
+        alarms.len() == 3 && alarms.iter().all(|it| (1500..1550).contains(&it.0)),
+        "{alarms:?}"
+    );
+}
+
+#[test]
+fn travel_outside_the_zone_or_its_filter_counts_for_a_rendezvous() {
+    let filter = ZoneFilter { max_speed_cm_s: Some(100), ..ZoneFilter::default() };
+    for (half_side_m, filter) in [(100.0, ZoneFilter::default()), (20_000.0, filter)] {
+        let kind =
+            ZoneKind::Alert(AlertRule { duration_s: Some(60), ..AlertRule::new(Rendezvous) });
+        let zone = ZoneFields { kind, ..build_zone(half_side_m, filter) };
+        let alarms = list_alarms(&mut Log::create_with_zone(Vec::new(), zone), 400, |time_s| {
+            let distance_m = 15.0 * (200.0 - time_s).max(0.0);
+            let speed_mps = distance_m.min(15.0);
+            vec![
+                build_vessel(1, [-distance_m, 0.0], [speed_mps, 0.0]),
+                build_vessel(2, [distance_m, 20.0], [-speed_mps, 0.0]),
+                build_vessel(3, [-distance_m, 20_500.0], [speed_mps, 0.0]),
+                build_vessel(4, [distance_m, 20_520.0], [-speed_mps, 0.0]),
+            ]
+        });
+        assert_alarms(alarms, &[(260, &[1, 2])]);
+    }
+}
+
+#[test]
+fn a_duration_omits_a_clock_step_and_includes_an_outage() {
+    for (is_step, expected_s) in [(true, 85), (false, 0)] {
+        let log = &mut create_log(AlertRule { duration_s: Some(100), ..AlertRule::new(Dwell) });
+        assert_alarms(list_alarms(log, 15, |_| vec![build_track(1, 0.0)]), &[]);
+        let cycle = log.picture.cycle + 3601;
+        let mut picture = Picture {
+            tracks: log.picture.tracks.clone(),
+            previous_cycle: Some(if is_step { cycle - 1 } else { log.picture.cycle }),
+            ..Picture::create_empty(cycle, Scope::Global)
+        };
+        Evaluation::new(log.picture.clone().into()).continue_annotations(&mut picture);
+        log.picture = picture;
+        assert_alarms(list_alarms(log, 200, |_| vec![build_track(1, 0.0)]), &[(expected_s, &[1])]);
+    }
+}
+
+#[test]
+fn a_zone_with_too_many_pairs_raises_one_overload_alarm_that_its_flood_does_not_displace() {
+    // 150 vessels meet as many others, and 5,000 sail side by side.
+    for (track_count, west_mps) in [(300, 5.0), (5000, -5.0)] {
+        let rule = AlertRule { distance_m: Some(20_000), ..AlertRule::new(ClosestApproach) };
+        let log = &mut create_log(rule);
+        let tracks = Vec::from_iter((1..=track_count).map(|id| {
+            let velocity_mps = [if id <= 150 { 5.0 } else { -west_mps }, 0.0];
+            build_vessel(id, [id as f64, 0.0], velocity_mps)
+        }));
+        (0..8).for_each(|_| log.append_ends(tracks.clone(), &[]));
+        assert_eq!(list_overloads(log), [1], "{track_count} tracks");
+        let expected_count = if west_mps > 0.0 { MAX_OPEN_COUNT_PER_ZONE } else { 0 };
+        assert_eq!(log.list_open_alarms().len(), expected_count + 1);
+    }
+}
+
+#[test]
+fn all_zones_over_300_000_tracks_fit_a_log_entry_and_each_states_its_overload() {
+    let tracks = Vec::from_iter((1..=300_000).map(|id| build_track(id, (id % 1000) as f64)));
+    let mut log = Log::new(tracks.clone());
+    // Loitering has the longest records.
+    let kind = ZoneKind::Alert(AlertRule::new(Loitering));
+    let zone = ZoneFields { kind, ..build_zone(20_000.0, ZoneFilter::default()) };
+    let ids =
+        Vec::from_iter((1..=21).filter(|&id| log.put_zone(id, Some(zone.clone()), None).is_ok()));
+    (0..5).for_each(|_| log.append_ends(tracks.clone(), &[]));
+    assert_eq!((ids.len(), list_overloads(&log)), (20, ids));
+    let base = log.picture.clone();
+    log.append_ends(tracks, &[]);
+    log.picture.root_state.cycle = log.picture.cycle;
+    let tables = log.picture.root_state.tables.values();
+    assert_eq!(tables.map(|table| table.get_keys().len()).sum::<usize>(), 600_000 + 20);
+    assert_eq!(trackmesh_wire::limit_log_entry(&mut log.picture, Some(&base)), Ok(false));
+    let entry = trackmesh_wire::encode_log_entry(&log.picture, Some(&base));
+    assert!(trackmesh_wire::decode_picture(&entry, Some(&base)) == Ok(log.picture));
+}
+
+#[test]
+fn the_episodes_of_a_released_leader_continue() {
+    let log = &mut create_log(AlertRule { duration_s: Some(100), ..AlertRule::new(Dwell) });
+    let tracks = Vec::from_iter((1..=3).map(|id| build_track(id, 0.0)));
+    log.picture.tracks = tracks.clone();
+    let list_fields =
+        |start, is_confirmed| [0, 1, Dwell as i64, start, 0, is_confirmed, 1, 2, 1, 2, start];
+    let table = [(1, list_fields(500, 1)), (2, list_fields(950, 0))].into_iter().collect();
+    log.picture.root_state.set_table(StateTableId::AlertEpisodes, table);
+    assert_alarms(list_alarms(log, 150, |_| tracks.clone()), &[(50, &[2]), (100, &[3])]);
+}
+
+#[test]
+fn an_alarm_of_a_pair_belongs_to_both_tracks() {
+    let log = &mut create_log(AlertRule::new(ClosestApproach));
+    let tracks =
+        vec![build_vessel(1, [-90.0, 0.0], [5.0, 0.0]), build_vessel(2, [90.0, 0.0], [-5.0, 0.0])];
+    assert_eq!(list_alarms(log, 10, |_| tracks.clone()).len(), 1);
+    for id in [1, 2].map(TrackId) {
+        assert_eq!(log.picture.annotations.select_track(id).map(|it| it.alarms.len()), Some(1));
     }
 }
