@@ -79,3 +79,17 @@ fn a_limited_authority_verifies_only_the_permitted_names() {
     let error = issue_certificates(path, &["1.toml", "--permit", "bank.example"]).unwrap_err();
     assert!(error.contains("only a new ca.crt"), "{error}");
 }
+
+#[test]
+fn an_authority_is_limited_to_the_names_and_subnets_of_its_nodes_by_default() {
+    let directory = tempfile::tempdir().unwrap();
+    write_config(directory.path(), 1, "node.key");
+    let issue = |name| {
+        let arguments = ["1.toml", "--overwrite", "--name", "192.0.2.1", "--name", name];
+        issue_certificates(directory.path(), &arguments)
+    };
+    assert_eq!(["coast.example", "192.0.2.7", "127.77.3.4"].map(issue), [Ok(()), Ok(()), Ok(())]);
+    for name in ["bank.example", "192.0.3.1"] {
+        assert!(issue(name).unwrap_err().contains("does not permit"), "{name}");
+    }
+}

@@ -1,8 +1,8 @@
 //! `trackmesh certificate`.
 
 use std::{
-    collections::BTreeMap,
-    net::IpAddr,
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     path::{Path, PathBuf},
 };
 
@@ -32,6 +32,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIRECTORY")]
     ca_directory: Option<PathBuf>,
     /// Limits a new ca.crt to a domain, an address or a range such as 10.0.0.0/8. Can be repeated
+    /// [default: the host names of the nodes, their radio subnet, and the /24 or /64 of each address]
     #[arg(long = "permit", value_name = "NAME", value_parser = parse_permitted_name)]
     permitted_names: Vec<PermittedName>,
     /// Replace existing certificates and their keys
@@ -50,6 +51,23 @@ fn parse_permitted_name(text: &str) -> Result<PermittedName, &'static str> {
         Ok(network) => Ok(PermittedName::Network(network)),
         Err(_) => Ok(PermittedName::Domain(parse_host(text.trim_start_matches(['*', '.']))?)),
     }
+}
+
+/// Leaves room for later nodes in the same subnets.
+fn list_default_permits<'a>(
+    configs: &[Config],
+    names: impl Iterator<Item = &'a String>,
+) -> Vec<PermittedName> {
+    let mut texts =
+        BTreeSet::from_iter(configs.iter().map(|it| it.radio.subnet.trunc().to_string()));
+    let is_in_radio_subnet = |address| configs.iter().any(|it| it.radio.subnet.contains(&address));
+    texts.extend(names.filter_map(|name| match name.parse() {
+        Ok(IpAddr::V4(address)) if is_in_radio_subnet(address) => None,
+        Ok(IpAddr::V4(address)) => Some(format!("{}/24", address & Ipv4Addr::from_bits(!0 << 8))),
+        Ok(IpAddr::V6(address)) => Some(format!("{}/64", address & Ipv6Addr::from_bits(!0 << 64))),
+        Err(_) => Some(name.clone()),
+    }));
+    texts.iter().flat_map(|text| parse_permitted_name(text)).collect()
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
@@ -91,12 +109,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         arguments.permitted_names.is_empty() || !directory.join("ca.crt").exists(),
         "--permit limits only a new ca.crt; delete the present one, and give the clients the new one"
     );
-    if !arguments.permitted_names.is_empty() {
+    if !directory.join("ca.crt").exists()
+        && (!requests.is_empty() || !arguments.permitted_names.is_empty())
+    {
+        let mut permitted_names = arguments.permitted_names;
+        if permitted_names.is_empty() {
+            let names = requests.values().flat_map(|(_, names)| names);
+            permitted_names = list_default_permits(&configs, names);
+        }
         // A node that listens on all addresses is also reached by these.
-        let local_names =
-            ["localhost", "127.0.0.1", "::1"].into_iter().flat_map(parse_permitted_name);
-        let permitted_names =
-            Vec::from_iter(arguments.permitted_names.into_iter().chain(local_names));
+        let local_names = ["localhost", "127.0.0.1", "::1"];
+        permitted_names.extend(local_names.into_iter().flat_map(parse_permitted_name));
         let trial = CertificateAuthority::create_ephemeral(&permitted_names)?;
         for name in requests.values().flat_map(|(_, names)| names) {
             trial
@@ -115,7 +138,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         names.sort();
         names.dedup();
         let description = format!("wrote {} for {}", path.display(), names.join(", "));
-        open_authority(&directory, &[])?.issue_certificate(names, &files)?;
+        open_authority(&directory, &[])?.issue_certificate(names, &files).context(
+            "to permit more, delete ca.crt, name all with --permit, and give the clients the new one",
+        )?;
         print_line(description)?;
     }
     Ok(Outcome::Success)
