@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import threading
 import tomllib
 import unittest
@@ -60,3 +61,15 @@ class InstallationTest(unittest.TestCase):
         pages = [ROOT_DIRECTORY / "README.md", *ROOT_DIRECTORY.glob("docs/*.md")]
         text = "".join(page.read_text() for page in pages)
         self.assertEqual(set(re.findall(r"(\S*) ?cargo install -", text)), {f"RUSTFLAGS={flags}"})
+
+    def test_the_build_script_refuses_an_optimized_build_without_those_flags(self) -> None:
+        config = tomllib.loads((ROOT_DIRECTORY / ".cargo/config.toml").read_text())
+        clone_flags = "\x1f".join(config["target"]["cfg(all())"]["rustflags"])
+        with tempfile.TemporaryDirectory() as directory:
+            script = Path(directory) / "build"
+            source = ROOT_DIRECTORY / "crates/trackmesh/build.rs"
+            subprocess.run(["rustc", "--edition=2024", source, "-o", script], check=True)
+            for flags, is_refused in [("", True), ("-Ctarget-cpu=native", True), (clone_flags, False)]:
+                environment = {"OPT_LEVEL": "3", "CARGO_ENCODED_RUSTFLAGS": flags}
+                output = subprocess.check_output([script], env=environment, text=True)
+                self.assertEqual("cargo::error=" in output, is_refused, flags)
