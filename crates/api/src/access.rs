@@ -4,7 +4,7 @@
 //! refuses other host names and origins, so that no web page from elsewhere can read the picture.
 //! Every request that changes something needs credentials, also on loopback.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension,
@@ -13,19 +13,20 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use trackmesh_types::{BoundingBox, Scope, UserRole};
+use trackmesh_types::{Credential, UserRole};
 
 use crate::{
-    accounts::{Account, Credential, SavedAccess},
+    accounts::{Account, SavedAccess},
     connection::Connection,
     credentials::{PERSONAL_TOKEN_PREFIX, SESSION_TOKEN_PREFIX},
     error::ApiError,
     hub::Hub,
     message::CHECKSUM_HEADER,
+    user_lease::{CONFIRMATION_TIMEOUT, check_user_lag, confirm_users},
 };
 
-/// The users of a root are outdated if its global picture is this much newer than they are.
-const MAX_USER_LAG_CYCLES: u64 = 3;
+/// The status of a root that cannot confirm its users within this time is brief.
+const STATUS_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn check_access(
     State(hub): State<Arc<Hub>>,
@@ -76,11 +77,8 @@ async fn run_authorized(
     let Some(role) = find_required_role(is_read, path) else { return Ok(next.run(request).await) };
     // These show an operator why the users are missing or outdated.
     let is_diagnostic = ["/v1/status", "/metrics"].contains(&path);
-    let account = authorize_request(hub, &request, role, is_diagnostic)?;
-    let needs_current_users = !is_diagnostic && account.credential.is_managed(&hub.config);
-    if needs_current_users {
-        confirm_user_lag(hub).await?;
-    }
+    let account = authorize_request(hub, request.headers(), is_read, role, is_diagnostic).await?;
+    let needs_current_users = !is_diagnostic && hub.config.is_managed(&account.credential);
     // A change gets its answer even if it revokes its own credential.
     if is_read && hub.history.is_some() && !is_diagnostic {
         hub.accounts.set_reader(&connection.closing, Some(account.credential.clone()));
@@ -97,33 +95,10 @@ async fn run_authorized(
 
 /// Returns false if this root cannot tell whether `account` is revoked, or has learned that it is
 /// since the start of the request.
-pub fn is_account_current(hub: &Hub, account: &Account) -> bool {
+pub async fn is_account_current(hub: &Hub, account: &Account) -> bool {
     let is_valid = |saved: SavedAccess| saved.find_account(&account.credential).is_some();
-    !account.credential.is_managed(&hub.config)
-        || get_current_access(hub).is_ok_and(is_valid) && check_user_lag(hub).is_ok()
-}
-
-/// Like `check_user_lag`, on the present picture. A refused client makes the node fetch none, so its
-/// newest can be a global one from before the loss of the majority.
-pub async fn confirm_user_lag(hub: &Arc<Hub>) -> Result<(), ApiError> {
-    if check_user_lag(hub).is_err() {
-        hub.read_newest(Some(BoundingBox::EMPTY)).await?;
-    }
-    check_user_lag(hub)
-}
-
-/// Fails if this root fetches its pictures instead of saving them, as with a full disk. Fetched
-/// pictures hold no users, so it would miss a revocation.
-pub fn check_user_lag(hub: &Hub) -> Result<(), ApiError> {
-    let newest = hub.get_newest().filter(|newest| newest.picture.scope == Scope::Global);
-    match newest.zip(hub.accounts.get_saved().cycle) {
-        Some((newest, cycle)) if newest.picture.cycle > cycle + MAX_USER_LAG_CYCLES => {
-            Err(ApiError::from_unavailable(
-                "this root is not saving, so its users are outdated; try another",
-            ))
-        }
-        _ => Ok(()),
-    }
+    !hub.config.is_managed(&account.credential)
+        || confirm_users(hub, STATUS_CONFIRMATION_TIMEOUT).await.is_ok_and(is_valid)
 }
 
 fn takes_change(hub: &Hub, path: &str) -> bool {
@@ -145,24 +120,32 @@ fn find_required_role(is_read: bool, path: &str) -> Option<UserRole> {
     })
 }
 
-fn authorize_request(
+async fn authorize_request(
     hub: &Hub,
-    request: &Request,
+    headers: &HeaderMap,
+    is_read: bool,
     role: UserRole,
     is_diagnostic: bool,
 ) -> Result<Account, ApiError> {
-    let (config, token) = (&hub.config, find_bearer_token(request.headers()));
+    let (config, token) = (&hub.config, find_bearer_token(headers));
     let is_personal = token.is_some_and(|token| {
         token.starts_with(PERSONAL_TOKEN_PREFIX) || token.starts_with(SESSION_TOKEN_PREFIX)
     });
     let is_personal = is_personal && hub.history.is_some();
-    // With a user key, the account of a token file can be revoked too.
-    let needs_users = is_personal || token.is_some() && config.user_key.is_some() && !is_diagnostic;
-    let saved = if needs_users { get_current_access(hub)? } else { hub.accounts.get_saved() };
-    let credential = token.and_then(|token| saved.find_credential(config, token));
+    let mut saved = hub.accounts.get_saved();
+    let find_credential = |saved: &SavedAccess| saved.find_credential(config, token?);
+    // Also a refusal needs the present users, because they may have a token that `saved` lacks.
+    let needs_users = match find_credential(&saved) {
+        Some(known) if is_diagnostic => is_personal && saved.find_account(&known).is_none(),
+        Some(known) => config.is_managed(&known),
+        None => is_personal,
+    };
+    if needs_users {
+        saved = confirm_users(hub, CONFIRMATION_TIMEOUT).await?;
+    }
+    let credential = find_credential(&saved);
     let is_open = !config.requires_credentials() && !is_personal;
     let credential = credential.or(is_open.then_some(Credential::Anonymous));
-    let is_read = request.method().is_safe();
     let (status, message) = match credential.as_ref().map(|it| saved.find_account(it)) {
         Some(Some(account)) if account.role >= role => return Ok(account),
         // Whoever can read an open node can read its audit log.
@@ -197,16 +180,6 @@ pub fn refuse_role(Account { author, role, .. }: &Account, required_role: UserRo
     let message =
         format!("this request needs the role {required_role}, and {} has {role}", author.name);
     ApiError::new(StatusCode::FORBIDDEN, message)
-}
-
-/// Fails while the disk of this root may lack a user or a revocation that it is about to learn.
-pub fn get_current_access(hub: &Hub) -> Result<SavedAccess, ApiError> {
-    let has_global_picture =
-        || hub.get_newest().is_some_and(|it| it.picture.scope == Scope::Global);
-    let is_ready = !hub.accounts.is_starting() || has_global_picture();
-    Some(hub.accounts.get_saved()).filter(|saved| is_ready && saved.cycle.is_some()).ok_or_else(
-        || ApiError::from_unavailable("this root does not have the users yet; try another"),
-    )
 }
 
 fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -3,46 +3,24 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, Weak},
-    time::{Duration, Instant},
 };
 
 use subtle::ConstantTimeEq;
 use tokio::sync::Notify;
 use trackmesh_types::{
-    AccessState, Author, AuthorKind, Cycle, READ_TOKEN_ACCOUNT, User, UserRole,
-    WRITE_TOKEN_ACCOUNT, find_token_file_role,
+    AccessState, Author, Credential, Cycle, READ_TOKEN_ACCOUNT, UserRole, WRITE_TOKEN_ACCOUNT,
 };
 
-use crate::{
-    ApiConfig,
-    backlog::lock_mutex,
-    credentials::{Session, compute_token_digest},
-};
+use crate::{ApiConfig, backlog::lock_mutex, credentials::compute_token_digest};
 
-/// A root that has just started waits this long for the present users, before it uses those of its disk.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Credential {
-    /// The node is on loopback, and requires none for reading.
-    Anonymous,
-    TokenFile {
-        account: String,
-    },
-    PersonalToken {
-        user_id: u64,
-        digest: [u8; 32],
-    },
-    Session(Session),
-}
-
-impl Credential {
-    /// Returns whether it needs the present users. Without `user_key`, no token file is revocable.
-    pub fn is_managed(&self, config: &ApiConfig) -> bool {
-        match self {
-            Self::Anonymous => false,
-            Self::TokenFile { .. } => config.user_key.is_some(),
-            Self::PersonalToken { .. } | Self::Session(_) => true,
+impl ApiConfig {
+    /// Returns whether `credential` needs the present users. Without `user_key`, no token file is
+    /// revocable.
+    pub(crate) fn is_managed(&self, credential: &Credential) -> bool {
+        match credential {
+            Credential::Anonymous => false,
+            Credential::TokenFile { .. } => self.user_key.is_some(),
+            Credential::PersonalToken { .. } | Credential::Session(_) => true,
         }
     }
 }
@@ -65,7 +43,11 @@ impl Account {
 #[derive(Clone, Default)]
 pub struct SavedAccess {
     pub cycle: Option<Cycle>,
+    /// The newest cycle of any scope, by which sessions expire.
+    pub current_cycle: Cycle,
     pub state: AccessState,
+    /// A restore or a recovery may have undone a revocation, and no operator has confirmed `state`.
+    pub is_suspended: bool,
 }
 
 impl SavedAccess {
@@ -84,67 +66,42 @@ impl SavedAccess {
         }
         // The time of a comparison of digests reveals nothing about a token.
         let digest = compute_token_digest(token);
-        let user = self.state.users.iter().find(|user| has_token(user, digest))?;
+        let user = self.state.users.iter().find(|user| user.has_token(digest))?;
         Some(Credential::PersonalToken { user_id: user.id, digest })
     }
 
     /// Returns `None` if `credential` is revoked or has expired.
     pub fn find_account(&self, credential: &Credential) -> Option<Account> {
-        let users = &self.state.users;
-        let find_user = |id, is_valid: &dyn Fn(&User) -> bool| {
-            let user = users.find_record(id).filter(|user| !user.is_revoked && is_valid(user))?;
-            Some((Author::new(AuthorKind::User, &user.name), user.role))
-        };
-        let (author, role) = match *credential {
-            Credential::Anonymous => {
-                (Author::new(AuthorKind::Anonymous, "anonymous"), UserRole::Viewer)
-            }
-            Credential::TokenFile { ref account } => {
-                users.find_user(account).is_none_or(|user| !user.is_revoked).then_some(())?;
-                let role = find_token_file_role(account).unwrap_or(UserRole::Officer);
-                (Author::new(AuthorKind::User, account), role)
-            }
-            Credential::PersonalToken { user_id, digest } => {
-                find_user(user_id, &|user| has_token(user, digest))?
-            }
-            Credential::Session(Session { user_id, generation, id }) => {
-                find_user(user_id, &|user| {
-                    user.session_generation == generation
-                        && self.cycle < Some(id.expiry_cycle)
-                        && !user.closed_sessions.contains(&id)
-                })?
-            }
-        };
+        let (author, role) = self.state.users.find_account(credential, self.current_cycle)?;
         Some(Account { author, role, credential: credential.clone() })
     }
 }
 
-fn has_token(user: &User, digest: [u8; 32]) -> bool {
-    user.tokens.iter().any(|token| token.digest == digest)
-}
-
+#[derive(Default)]
 pub struct Accounts {
-    start_time: Instant,
     saved: Mutex<SavedAccess>,
     /// By the address of its closing signal: the credential with which a connection reads.
     readers: Mutex<HashMap<usize, (Weak<Notify>, Credential)>>,
 }
 
 impl Accounts {
-    pub fn new() -> Self {
-        Self { start_time: Instant::now(), saved: Mutex::default(), readers: Mutex::default() }
+    pub fn set_saved(&self, cycle: Cycle, state: AccessState, is_suspended: bool) {
+        *lock_mutex(&self.saved) =
+            SavedAccess { cycle: Some(cycle), current_cycle: cycle, state, is_suspended };
     }
 
-    pub fn set_saved(&self, cycle: Cycle, state: AccessState) {
-        *lock_mutex(&self.saved) = SavedAccess { cycle: Some(cycle), state };
+    /// Call it for each published picture, so that sessions also expire while none is saved.
+    pub fn advance_cycle(&self, cycle: Cycle) {
+        let mut saved = lock_mutex(&self.saved);
+        saved.current_cycle = saved.current_cycle.max(cycle);
     }
 
     pub fn get_saved(&self) -> SavedAccess {
         lock_mutex(&self.saved).clone()
     }
 
-    pub fn is_starting(&self) -> bool {
-        self.start_time.elapsed() < CATCH_UP_TIMEOUT
+    pub fn has_managed_reader(&self, config: &ApiConfig) -> bool {
+        lock_mutex(&self.readers).values().any(|(_, credential)| config.is_managed(credential))
     }
 
     /// Call it for each request, since a proxy sends those of several users on one connection.
@@ -161,7 +118,7 @@ impl Accounts {
         lock_mutex(&self.readers).retain(|_, (closing, credential)| {
             let Some(closing) = closing.upgrade() else { return false };
             let is_valid = saved.find_account(credential).is_some()
-                && !(are_users_outdated && credential.is_managed(config));
+                && !(are_users_outdated && config.is_managed(credential));
             if !is_valid {
                 closing.notify_one();
             }

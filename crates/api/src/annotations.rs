@@ -19,11 +19,12 @@ use trackmesh_formats::{
     correction_json::RequestJson,
 };
 use trackmesh_types::{
-    AnnotationEdit, Author, BoundingBox, ChangeId, Classification, Cycle, Edit, EditError,
-    MarkPatch, TrackId,
+    AnnotationEdit, BoundingBox, ChangeId, Classification, Cycle, Edit, EditError, MarkPatch,
+    TrackId,
 };
 
 use crate::{
+    accounts::Account,
     connection::Connection,
     edits::{self, convert_error},
     encodings::Format,
@@ -87,7 +88,7 @@ struct MarkRequest {
 
 async fn patch_mark(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     track: Result<Path<String>, PathRejection>,
     _: NoParameters,
@@ -98,7 +99,7 @@ async fn patch_mark(
         [MarkPatch { name, classification, note, watched }, expected].map(trim_text_fields);
     submit_edit(
         &hub,
-        author,
+        account,
         &headers,
         AnnotationEdit::Mark { track: parse_track(track)?, changes, expected },
     )
@@ -118,7 +119,7 @@ struct MarkCondition {
 
 async fn delete_mark(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     track: Result<Path<String>, PathRejection>,
     _: NoParameters,
@@ -127,7 +128,7 @@ async fn delete_mark(
     let expected = trim_text_fields(parse_optional_body::<MarkCondition>(body)?.expected);
     submit_edit(
         &hub,
-        author,
+        account,
         &headers,
         AnnotationEdit::RemoveMark { track: parse_track(track)?, expected },
     )
@@ -147,7 +148,7 @@ fn parse_track(path: Result<Path<String>, PathRejection>) -> Result<TrackId, Api
 
 async fn put_zone(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     query: Parameters<ZoneCondition>,
@@ -159,7 +160,7 @@ async fn put_zone(
     }
     let fields = Some(zone.to_fields().map_err(|text| convert_error(EditError::Invalid(text)))?);
     let expected_revision = combine_revisions(query, zone.revision)?;
-    submit_edit(&hub, author, &headers, AnnotationEdit::Zone { id, fields, expected_revision })
+    submit_edit(&hub, account, &headers, AnnotationEdit::Zone { id, fields, expected_revision })
         .await
 }
 
@@ -184,7 +185,7 @@ fn combine_revisions(
 
 async fn delete_zone(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     query: Parameters<ZoneCondition>,
@@ -194,7 +195,7 @@ async fn delete_zone(
     let (id, expected_revision) = (id?.0, combine_revisions(query, body_revision)?);
     submit_edit(
         &hub,
-        author,
+        account,
         &headers,
         AnnotationEdit::Zone { id, fields: None, expected_revision },
     )
@@ -203,24 +204,24 @@ async fn delete_zone(
 
 async fn put_correction(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     _: NoParameters,
     body: Body<RequestJson>,
 ) -> ChangeResult {
     let request = body?.0.to_request().map_err(|text| convert_error(EditError::Invalid(text)))?;
-    submit_edit(&hub, author, &headers, AnnotationEdit::Correct { id: id?.0, request }).await
+    submit_edit(&hub, account, &headers, AnnotationEdit::Correct { id: id?.0, request }).await
 }
 
 async fn delete_correction(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     _: NoParameters,
 ) -> ChangeResult {
-    submit_edit(&hub, author, &headers, AnnotationEdit::UndoCorrection { id: id?.0 }).await
+    submit_edit(&hub, account, &headers, AnnotationEdit::UndoCorrection { id: id?.0 }).await
 }
 
 #[derive(Deserialize)]
@@ -231,12 +232,12 @@ struct AcknowledgementRequest {
 
 async fn post_acknowledgement(
     State(hub): State<Arc<Hub>>,
-    Extension(author): Extension<Author>,
+    Extension(account): Extension<Account>,
     headers: HeaderMap,
     _: NoParameters,
     body: Body<AcknowledgementRequest>,
 ) -> ChangeResult {
-    submit_edit(&hub, author, &headers, AnnotationEdit::Acknowledge { alarms: body?.0.alarms })
+    submit_edit(&hub, account, &headers, AnnotationEdit::Acknowledge { alarms: body?.0.alarms })
         .await
 }
 
@@ -252,7 +253,7 @@ fn parse_change_id(value: &HeaderValue) -> Result<ChangeId, ApiError> {
 
 async fn submit_edit(
     hub: &Arc<Hub>,
-    author: Author,
+    account: Account,
     headers: &HeaderMap,
     edit: AnnotationEdit,
 ) -> ChangeResult {
@@ -260,11 +261,17 @@ async fn submit_edit(
     let nonce = change_id.map(|id| id.nonce);
     match edit {
         AnnotationEdit::Mark { track, changes, expected } if hub.outbox.is_some() => {
-            return outbox::submit_change(hub, author, nonce, (track, Some(changes), expected))
-                .await;
+            return outbox::submit_change(
+                hub,
+                account.author,
+                nonce,
+                (track, Some(changes), expected),
+            )
+            .await;
         }
         AnnotationEdit::RemoveMark { track, expected } if hub.outbox.is_some() => {
-            return outbox::submit_change(hub, author, nonce, (track, None, expected)).await;
+            return outbox::submit_change(hub, account.author, nonce, (track, None, expected))
+                .await;
         }
         AnnotationEdit::Mark { track, .. } if track.is_partial() && !has_mark(hub, track) => {
             let text = format!("track {track} has the ID of a partition, which only a radar marks");
@@ -276,7 +283,7 @@ async fn submit_edit(
         Some(id) => Edit::IdentifiedAnnotation(id, edit),
         None => Edit::Annotation(edit),
     };
-    edits::submit_edit(hub, author, edit).await
+    edits::submit_edit(hub, account, edit).await
 }
 
 fn has_mark(hub: &Hub, track: TrackId) -> bool {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -12,9 +13,17 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use tokio::time::{Instant, sleep_until};
 use trackmesh_types::{AuditEvent, Author, Cycle};
 
-use crate::{audit::record_event, backlog::lock_mutex, hub::Hub};
+use crate::{
+    audit::record_event,
+    backlog::lock_mutex,
+    error::ApiError,
+    hub::Hub,
+    job::run_job,
+    pending_events::{PendingEvent, close_summary_file},
+};
 
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(60);
 /// A live client fetches a picture of up to this age if its own node is late.
@@ -22,7 +31,13 @@ const MAX_LIVE_CYCLES: u64 = 2;
 const MAX_LISTED_COUNT: usize = 10;
 const MAX_REQUEST_LENGTH: usize = 200;
 
-#[derive(Default)]
+struct Read {
+    request: String,
+    /// That of a saved picture.
+    cycle: Option<Cycle>,
+}
+
+#[derive(Clone, Default)]
 struct Summary {
     request_count: u64,
     /// The lowest and the highest cycle of the pictures.
@@ -32,18 +47,19 @@ struct Summary {
 }
 
 impl Summary {
-    fn add_request(&mut self, request: String, cycle: Option<Cycle>) {
+    fn add_read(mut self, &Read { ref request, cycle }: &Read) -> Self {
         if self.request_count == 0 || cycle.is_none() && self.requests.len() < MAX_LISTED_COUNT {
-            self.requests.push(request);
+            self.requests.push(request.clone());
         }
         self.request_count += 1;
         if let Some(cycle) = cycle {
             let (first, last) = self.cycles.unwrap_or((cycle, cycle));
             self.cycles = Some((first.min(cycle), last.max(cycle)));
         }
+        self
     }
 
-    fn into_event(self) -> AuditEvent {
+    fn to_event(&self) -> AuditEvent {
         AuditEvent::new("archive.read", "archive")
             .with_field("request_count", "", self.request_count)
             .with_parameter("cycles", self.cycles.map(|(first, last)| format!("{first} to {last}")))
@@ -51,33 +67,66 @@ impl Summary {
     }
 }
 
-type Summaries = Arc<Mutex<HashMap<Author, Summary>>>;
+#[derive(Default)]
+struct AccountReads {
+    /// Until this time, reads go into `open_summary`.
+    interval_end: Option<Instant>,
+    /// With its file, which outlasts the process.
+    open_summary: Option<(Summary, PathBuf)>,
+}
+
+type SharedReads = Arc<tokio::sync::Mutex<AccountReads>>;
 
 #[derive(Clone)]
 pub struct ArchiveReads {
     hub: Arc<Hub>,
-    /// The reads since the last record, for each account that has had one within the interval.
-    summaries: Summaries,
+    accounts: Arc<Mutex<HashMap<Author, SharedReads>>>,
 }
 
 impl ArchiveReads {
     pub fn new(hub: Arc<Hub>) -> Self {
-        Self { hub, summaries: Summaries::default() }
+        Self { hub, accounts: Arc::default() }
     }
 
-    /// Runs until `author` has read nothing for an interval.
-    async fn record_summaries(self, author: Author) {
-        loop {
-            let summary = {
-                let mut summaries = lock_mutex(&self.summaries);
-                let summary = summaries.remove(&author).filter(|it| it.request_count > 0);
-                let Some(summary) = summary else { return };
-                summaries.insert(author.clone(), Summary::default());
-                summary
+    /// Returns once the read is on the disk, or saved by a majority.
+    async fn store_read(
+        self,
+        directory: PathBuf,
+        author: Author,
+        read: Read,
+    ) -> Result<(), ApiError> {
+        let shared = lock_mutex(&self.accounts).entry(author.clone()).or_default().clone();
+        let mut reads = shared.lock().await;
+        let open_interval_end =
+            reads.interval_end.filter(|&end| end > Instant::now() || reads.open_summary.is_some());
+        if let Some(end) = open_interval_end {
+            let (summary, path) = reads.open_summary.clone().unzip();
+            let (summary, is_new) = (summary.unwrap_or_default().add_read(&read), path.is_none());
+            let event = PendingEvent::new(author.clone(), summary.to_event());
+            let write_summary = move || match path {
+                Some(path) => event.overwrite_summary_file(&path).map(|()| path),
+                None => event.create_summary_file(&directory),
             };
-            record_event(self.hub.clone(), author.clone(), summary.into_event()).await;
-            tokio::time::sleep(SUMMARY_INTERVAL).await;
+            if let Ok(path) = run_job(write_summary).await {
+                reads.open_summary = Some((summary, path));
+                if is_new {
+                    tokio::spawn(close_summary(shared.clone(), end));
+                }
+                return Ok(());
+            }
         }
+        record_event(&self.hub, author, Summary::default().add_read(&read).to_event()).await?;
+        reads.interval_end = open_interval_end.or(Some(Instant::now() + SUMMARY_INTERVAL));
+        Ok(())
+    }
+}
+
+async fn close_summary(shared: SharedReads, time: Instant) {
+    sleep_until(time).await;
+    let mut reads = shared.lock().await;
+    reads.interval_end = Some(Instant::now() + SUMMARY_INTERVAL);
+    if let Some((_, path)) = reads.open_summary.take() {
+        tokio::task::spawn_blocking(move || close_summary_file(&path));
     }
 }
 
@@ -86,19 +135,18 @@ pub async fn record_read(
     Extension(author): Extension<Author>,
     request: Request,
     next: Next,
-) -> Response {
+) -> Result<Response, ApiError> {
     let (uri, hub) = (request.uri().clone(), &reads.hub);
     let response = next.run(request).await;
     let cycle = uri.path().strip_prefix("/v1/pictures/").and_then(|it| it.parse().ok()).map(Cycle);
     let is_live = (cycle.zip(hub.accounts.get_saved().cycle))
         .is_some_and(|(cycle, newest)| newest.cycles_since(cycle) <= MAX_LIVE_CYCLES);
-    if response.status().is_success() && !is_live && hub.config.audit_directory.is_some() {
-        let mut summaries = lock_mutex(&reads.summaries);
-        let summary = summaries.entry(author.clone()).or_insert_with(|| {
-            tokio::spawn(reads.clone().record_summaries(author));
-            Summary::default()
-        });
-        summary.add_request(uri.to_string().chars().take(MAX_REQUEST_LENGTH).collect(), cycle);
+    let is_recorded = response.status().is_success() && !is_live;
+    if let Some(directory) = hub.config.audit_directory.clone().filter(|_| is_recorded) {
+        let request = uri.to_string().chars().take(MAX_REQUEST_LENGTH).collect();
+        // A client that disconnects must not cancel the update of the summary.
+        let task = tokio::spawn(reads.store_read(directory, author, Read { request, cycle }));
+        task.await.map_err(std::io::Error::other)??;
     }
-    response
+    Ok(response)
 }

@@ -13,18 +13,17 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
 use trackmesh_formats::audit_json::AuditPageJson;
-use trackmesh_types::{AuditEvent, AuditPage, Author, BoundingBox, Cycle, Scope};
+use trackmesh_types::{AuditEvent, AuditPage, Author, BoundingBox, Cycle, EditResult, Scope};
 
 use crate::{
     accounts::SavedAccess,
-    backlog::lock_mutex,
     connection::Connection,
     edits::{limit_changes, send_edit},
     error::ApiError,
     hub::Hub,
     job::run_job,
     message::{NoParameters, Parameters},
-    pending_events::{MAX_PENDING_COUNT, PendingEvent, create_spare_files, read_event_files},
+    pending_events::{PendingEvent, create_spare_files, read_event_files},
     saved_epoch::{SavedEpoch, create_refill_error},
 };
 
@@ -127,27 +126,34 @@ async fn post_export(
 
 /// Returns the cycle that holds `event`, or `None` if it waits on the disk for a majority.
 async fn store_event(hub: Arc<Hub>, event: PendingEvent) -> Result<Option<Cycle>, ApiError> {
-    if let Ok(cycle) = send_edit(&hub, event.author.clone(), event.to_edit()).await {
-        return Ok(Some(cycle));
+    match save_event(&hub, &event).await {
+        Ok(cycle) => Ok(Some(cycle)),
+        Err(_) => write_event(&hub, event).await.map(|()| None),
     }
-    let directory = hub.config.audit_directory.clone();
-    let write_file = move || event.write_file(&directory.ok_or(std::io::ErrorKind::NotFound)?);
-    run_job(write_file).await.map(|_| None).map_err(|error| {
-        tracing::debug!(?error, "cannot write an event for the audit log");
-        ApiError::from_unavailable("this root has no majority, and its disk takes no audit event")
-    })
 }
 
-/// For an event that has already happened. If the disk does not take it, it waits in memory.
-pub async fn record_event(hub: Arc<Hub>, author: Author, event: AuditEvent) {
-    let pending = PendingEvent::new(author.clone(), event.clone());
-    if store_event(hub.clone(), pending.clone()).await.is_err() {
-        tracing::error!(?author, ?event, "an event for the audit log is only in memory");
-        let mut events = lock_mutex(&hub.unwritten_events);
-        if events.len() < MAX_PENDING_COUNT {
-            events.push_back(pending);
-        }
+/// Returns once `event` is on the disk, or else saved by a majority. Its answer must wait for that.
+pub async fn record_event(hub: &Hub, author: Author, event: AuditEvent) -> Result<(), ApiError> {
+    let event = PendingEvent::new(author, event);
+    match write_event(hub, event.clone()).await {
+        Err(error) => save_event(hub, &event).await.map(drop).map_err(|_| error),
+        written => written,
     }
+}
+
+async fn save_event(hub: &Hub, event: &PendingEvent) -> EditResult {
+    send_edit(hub, event.author.clone(), None, event.to_edit()).await
+}
+
+async fn write_event(hub: &Hub, event: PendingEvent) -> Result<(), ApiError> {
+    let directory = hub.config.audit_directory.clone();
+    let write_file = move || event.write_file(&directory.ok_or(std::io::ErrorKind::NotFound)?);
+    run_job(write_file).await.map_err(|error| {
+        tracing::debug!(?error, "cannot write an event for the audit log");
+        ApiError::from_unavailable("this root has no majority, and its disk takes no audit event")
+    })?;
+    hub.event_written.notify_one();
+    Ok(())
 }
 
 /// Runs on a root for as long as the server.
@@ -160,24 +166,12 @@ pub async fn submit_pending_events(hub: Arc<Hub>) {
         };
         let events = run_job(read_files).await;
         let submit_event = async |(path, event): (_, PendingEvent)| {
-            let edit = event.to_edit();
-            if send_edit(&hub, event.author, edit).await.is_ok() {
+            if save_event(&hub, &event).await.is_ok() {
                 // After a failure the event is submitted again, and the leader ignores it.
                 let _ = run_job(move || fs::remove_file::<std::path::PathBuf>(path)).await;
             }
         };
         join_all(events.unwrap_or_default().into_iter().map(submit_event)).await;
-        retry_unwritten_events(&hub).await;
-        tokio::time::sleep(SUBMISSION_INTERVAL).await;
-    }
-}
-
-async fn retry_unwritten_events(hub: &Arc<Hub>) {
-    for _ in 0..MAX_SUBMISSION_COUNT {
-        let Some(event) = lock_mutex(&hub.unwritten_events).front().cloned() else { return };
-        if store_event(hub.clone(), event).await.is_err() {
-            return;
-        }
-        lock_mutex(&hub.unwritten_events).pop_front();
+        let _ = tokio::time::timeout(SUBMISSION_INTERVAL, hub.event_written.notified()).await;
     }
 }

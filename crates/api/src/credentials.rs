@@ -6,7 +6,7 @@ use ring::{
     hmac,
     rand::{SystemRandom, generate},
 };
-use trackmesh_types::{ApiToken, Cycle, PasswordHash, SessionId};
+use trackmesh_types::{ApiToken, Cycle, PasswordHash, Session, SessionId};
 
 pub const PERSONAL_TOKEN_PREFIX: &str = "tmu_";
 pub const SESSION_TOKEN_PREFIX: &str = "tms_";
@@ -18,14 +18,6 @@ pub struct UserKey {
     password_secret: hmac::Tag,
     session_key: hmac::Key,
     fingerprint: u32,
-}
-
-/// What a session token states.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Session {
-    pub user_id: u64,
-    pub generation: u64,
-    pub id: SessionId,
 }
 
 impl UserKey {

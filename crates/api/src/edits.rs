@@ -13,9 +13,11 @@ use tokio::{
     sync::{Semaphore, oneshot},
     time::timeout,
 };
-use trackmesh_types::{Author, Edit, EditError, EditResult};
+use trackmesh_types::{Author, Authorization, Cycle, Edit, EditError, EditResult};
 
-use crate::{EditReply, NodeRequest, connection::Connection, error::ApiError, hub::Hub};
+use crate::{
+    EditReply, NodeRequest, accounts::Account, connection::Connection, error::ApiError, hub::Hub,
+};
 
 const MAX_BODY_BYTES: usize = 32 << 10;
 /// For the body of a request and the answer of the node, which gives up sooner.
@@ -43,20 +45,36 @@ async fn run_limited(
     response.map_err(|_| convert_error(EditError::Unconfirmed))
 }
 
-pub async fn send_edit(hub: &Hub, author: Author, edit: Edit) -> EditResult {
+pub async fn send_edit(
+    hub: &Hub,
+    author: Author,
+    authorization: Option<Authorization>,
+    edit: Edit,
+) -> EditResult {
     let (sender, receiver) = oneshot::channel();
-    hub.send_request(NodeRequest::Edit(author, edit, EditReply(sender)));
+    hub.send_request(NodeRequest::Edit(author, authorization, edit, EditReply(sender)));
     receiver.await.unwrap_or(Err(EditError::Unconfirmed))
 }
 
+/// Returns the cycle in which a majority has saved `edit`. The leader checks `account` again.
+pub async fn save_edit(hub: &Hub, account: Account, edit: Edit) -> Result<Cycle, ApiError> {
+    let Account { author, role, credential } = account;
+    let authorization =
+        hub.config.is_managed(&credential).then_some(Authorization { credential, role });
+    send_edit(hub, author, authorization, edit).await.map_err(convert_error)
+}
+
 /// Answers `{"cycle": N}` once a majority has saved `edit`.
-pub async fn submit_edit(hub: &Hub, author: Author, edit: Edit) -> Result<Response, ApiError> {
-    let cycle = send_edit(hub, author, edit).await.map_err(convert_error)?;
+pub async fn submit_edit(hub: &Hub, account: Account, edit: Edit) -> Result<Response, ApiError> {
+    let cycle = save_edit(hub, account, edit).await?;
     Ok(Json(serde_json::json!({ "cycle": cycle })).into_response())
 }
 
 pub fn convert_error(error: EditError) -> ApiError {
     match error {
+        _ if error == EditError::create_unauthorized() => {
+            ApiError::new(StatusCode::FORBIDDEN, error)
+        }
         EditError::Invalid(_) => ApiError::from_bad_request(error),
         EditError::Conflict(_) => ApiError::new(StatusCode::CONFLICT, error),
         EditError::NoMajority => ApiError::from_unavailable(

@@ -11,7 +11,7 @@ use std::{
 };
 
 use tokio::{
-    sync::{Semaphore, oneshot, watch},
+    sync::{Notify, Semaphore, oneshot, watch},
     time::{Instant, timeout},
 };
 use trackmesh_types::{
@@ -28,9 +28,9 @@ use crate::{
     job::run_job,
     outbox_store::Outbox,
     passwords::Passwords,
-    pending_events::PendingEvent,
     position::ServedNumbers,
     snapshot::Snapshot,
+    user_lease::UserLease,
 };
 
 /// The number of global pictures that can be the base for a client that comes from another node.
@@ -63,8 +63,9 @@ pub struct Hub {
     pub config: ApiConfig,
     pub accounts: Accounts,
     pub passwords: Passwords,
-    /// The audit events that neither a majority nor the disk has taken.
-    pub unwritten_events: Mutex<VecDeque<PendingEvent>>,
+    pub user_lease: UserLease,
+    /// Wakes the task that submits the pending audit events.
+    pub event_written: Notify,
     pub history: Option<Arc<dyn History>>,
     pub outbox: Option<Arc<Outbox>>,
     pub served_numbers: Mutex<ServedNumbers>,
@@ -98,8 +99,9 @@ impl Hub {
     ) -> Self {
         Self {
             outbox: config.outbox_file.clone().map(|path| Arc::new(Outbox::open(path))),
-            accounts: Accounts::new(),
-            unwritten_events: Mutex::default(),
+            accounts: Accounts::default(),
+            user_lease: UserLease::new(),
+            event_written: Notify::new(),
             passwords: Passwords::new(&config),
             config,
             history,
@@ -119,6 +121,7 @@ impl Hub {
 
     pub fn publish_snapshot(&self, snapshot: Snapshot) {
         let (picture, area) = (&snapshot.picture, snapshot.area);
+        self.accounts.advance_cycle(picture.cycle);
         let mut recent = lock_mutex(&self.recent_pictures);
         if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
             recent.retain(|tiled| tiled.picture.epoch == picture.epoch);

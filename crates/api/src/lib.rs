@@ -42,6 +42,7 @@ mod stream;
 mod tiles;
 mod timeline;
 mod tls;
+mod user_lease;
 mod users;
 mod visits;
 

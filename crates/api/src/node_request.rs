@@ -2,7 +2,7 @@
 
 use tokio::sync::oneshot;
 use trackmesh_types::{
-    Author, BoundingBox, ChangeLog, CrewChange, Cycle, Edit, EditResult, NodeStatus,
+    Author, Authorization, BoundingBox, ChangeLog, CrewChange, Cycle, Edit, EditResult, NodeStatus,
 };
 
 /// What the server needs from its node.
@@ -21,7 +21,7 @@ pub enum NodeRequest {
     },
     Status(StatusReply),
     /// An officer's change, which is valid as far as that can be told without a picture.
-    Edit(Author, Edit, EditReply),
+    Edit(Author, Option<Authorization>, Edit, EditReply),
     /// The changes of the outbox that the node is to send. Answer with [`ApiServer::record_crew_answer`].
     CrewChanges(Vec<CrewChange>),
     /// Answers [`ApiServer::read_archived_changes`] with what the archive has.

@@ -15,7 +15,8 @@ use trackmesh_types::{AuditEvent, Author, Edit};
 use crate::credentials::generate_random_bytes;
 
 const FILE_PREFIX: &str = "audit-";
-pub const MAX_PENDING_COUNT: usize = 10_000;
+const SUMMARY_EXTENSION: &str = "summary";
+const MAX_PENDING_COUNT: usize = 10_000;
 /// Holds the spare files, whose blocks an event can overwrite when the disk is full.
 const SPARE_DIRECTORY: &str = "audit_reserve";
 const SPARE_FILE_COUNT: usize = 64;
@@ -41,12 +42,33 @@ impl PendingEvent {
 
     /// Returns the path of the file once it is synced.
     pub fn write_file(&self, directory: &Path) -> io::Result<PathBuf> {
-        if list_event_files(directory)?.len() >= MAX_PENDING_COUNT {
+        self.create_file(directory, "json")
+    }
+
+    /// Like `write_file`, for an event that is not submitted until `close_summary_file`.
+    pub(crate) fn create_summary_file(&self, directory: &Path) -> io::Result<PathBuf> {
+        self.create_file(directory, SUMMARY_EXTENSION)
+    }
+
+    /// Overwrites the result of `create_summary_file` in place, which allocates no block. It does not
+    /// sync, so a power loss can leave an earlier summary.
+    pub(crate) fn overwrite_summary_file(&self, path: &Path) -> io::Result<()> {
+        File::options().write(true).open(path)?.write_all(&self.encode_block()?)
+    }
+
+    fn encode_block(&self) -> io::Result<Vec<u8>> {
+        let mut content = serde_json::to_vec(self)?;
+        content.resize(content.len().next_multiple_of(SPARE_FILE_BYTES), b' ');
+        Ok(content)
+    }
+
+    fn create_file(&self, directory: &Path, extension: &str) -> io::Result<PathBuf> {
+        if list_event_files(directory, "json")?.len() >= MAX_PENDING_COUNT {
             return Err(io::Error::other(format!("{MAX_PENDING_COUNT} events are pending")));
         }
         let nonce = hex::encode(generate_random_bytes::<8>());
-        let path = directory.join(format!("{FILE_PREFIX}{}-{nonce}.json", self.time_ms));
-        let content = serde_json::to_vec(self)?;
+        let path = directory.join(format!("{FILE_PREFIX}{}-{nonce}.{extension}", self.time_ms));
+        let content = self.encode_block()?;
         replace_file(&path, &content)
             .or_else(|error| overwrite_spare_file(directory, &path, content).map_err(|_| error))?;
         // The root must be able to read the file of a command that ran under `sudo`.
@@ -56,6 +78,19 @@ impl PendingEvent {
             _ => Ok(path),
         }
     }
+}
+
+/// Makes the summary in `path` a pending event. After a failure, the next start does that.
+pub fn close_summary_file(path: &Path) {
+    if let Err(error) = fs::rename(path, path.with_extension("json")) {
+        tracing::warn!(%error, path = %path.display(), "cannot close a summary of archive reads");
+    }
+}
+
+/// Closes the summaries that an earlier process has left.
+pub fn close_summary_files(directory: &Path) {
+    let paths = list_event_files(directory, SUMMARY_EXTENSION).unwrap_or_default();
+    paths.iter().for_each(|path| close_summary_file(path));
 }
 
 /// Creates the missing spare files, as far as the disk has room.
@@ -93,11 +128,11 @@ fn overwrite_spare_file(directory: &Path, path: &Path, mut content: Vec<u8>) -> 
 }
 
 /// Returns the oldest first.
-fn list_event_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+fn list_event_files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name();
-        if name.to_str().is_some_and(|it| it.starts_with(FILE_PREFIX) && it.ends_with(".json")) {
+        if name.to_str().is_some_and(|it| it.starts_with(FILE_PREFIX) && it.ends_with(extension)) {
             paths.push(directory.join(name));
         }
     }
@@ -117,7 +152,11 @@ pub fn read_event_files(
         });
         Some((path, event.ok()?))
     };
-    Ok(list_event_files(directory)?.into_iter().filter_map(read_file).take(max_count).collect())
+    Ok(list_event_files(directory, "json")?
+        .into_iter()
+        .filter_map(read_file)
+        .take(max_count)
+        .collect())
 }
 
 #[cfg(test)]

@@ -223,7 +223,7 @@ async fn get_status(
     query: Parameters<StatusQuery>,
 ) -> Result<Json<NodeStatus>, ApiError> {
     let (is_brief, mut status) = (query?.brief, hub.fetch_status().await?);
-    if is_brief || !access::is_account_current(&hub, &account) {
+    if is_brief || !access::is_account_current(&hub, &account).await {
         (status.neighbours, status.heads, status.radars) = Default::default();
     }
     Ok(Json(status))

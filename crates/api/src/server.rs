@@ -11,9 +11,12 @@ use crate::{
     ApiConfig, History, StartError, audit, changes, connection,
     hub::{Hub, Priority},
     node_request::NodeRequest,
-    outbox, routes,
+    outbox,
+    pending_events::close_summary_files,
+    routes,
     snapshot::Snapshot,
     tls::load_tls_acceptor,
+    user_lease::{CONFIRMATION_TIMEOUT, confirm_users},
 };
 
 const LISTEN_BACKLOG: i32 = 1024;
@@ -72,6 +75,7 @@ impl ApiServer {
             tokio::net::TcpListener::from_std(listener)?
         };
         let tls_proxy = config.tls_proxy;
+        config.audit_directory.iter().for_each(|directory| close_summary_files(directory));
         let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
         if let Some(outbox) = hub.outbox.clone() {
             outbox.send_window(|request| hub.send_request(request));
@@ -134,8 +138,9 @@ impl ApiServer {
     }
 
     /// On a root, call it for each saved picture, before its publication.
-    pub fn set_access_state(&self, cycle: Cycle, state: AccessState) {
-        self.hub.accounts.set_saved(cycle, state);
+    /// While `is_suspended`, the users of `state` admit nobody.
+    pub fn set_access_state(&self, cycle: Cycle, state: AccessState, is_suspended: bool) {
+        self.hub.accounts.set_saved(cycle, state, is_suspended);
     }
 
     /// Answers [`NodeRequest::Read`] with the last published picture.
@@ -159,8 +164,9 @@ async fn close_invalid_readers(hub: Arc<Hub>) {
     loop {
         let _ = tokio::time::timeout(2 * READER_CHECK_DELAY, pictures.changed()).await;
         tokio::time::sleep(READER_CHECK_DELAY).await;
-        hub.accounts
-            .close_invalid_readers(&hub.config, crate::access::check_user_lag(&hub).is_err());
+        let are_users_outdated = hub.accounts.has_managed_reader(&hub.config)
+            && confirm_users(&hub, CONFIRMATION_TIMEOUT).await.is_err();
+        hub.accounts.close_invalid_readers(&hub.config, are_users_outdated);
     }
 }
 

@@ -16,19 +16,20 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use trackmesh_formats::users_json::list_users;
 use trackmesh_types::{
-    AuditEvent, Author, AuthorKind, Edit, EditError, SessionId, UserEdit, UserRole,
-    check_revocable, parse_account_name,
+    AuditEvent, Author, AuthorKind, Credential, Edit, EditError, Session, SessionId, UserEdit,
+    UserRole, check_revocable, parse_account_name,
 };
 
 use crate::{
-    access::{confirm_user_lag, get_current_access, refuse_role},
-    accounts::{Account, Credential},
+    access::refuse_role,
+    accounts::Account,
     audit::{read_saved_access, record_event},
-    credentials::{Session, generate_personal_token, generate_random_bytes},
-    edits::{convert_error, limit_changes, send_edit, submit_edit},
+    credentials::{generate_personal_token, generate_random_bytes},
+    edits::{convert_error, limit_changes, save_edit, submit_edit},
     error::ApiError,
     hub::Hub,
     message::NoParameters,
+    user_lease::{CONFIRMATION_TIMEOUT, confirm_users},
 };
 
 /// Longer than any watch.
@@ -80,19 +81,18 @@ async fn post_login(
 ) -> Result<Json<Value>, ApiError> {
     let LoginRequest { name, password } = body?.0;
     let name = parse_account_name(&name).map_err(ApiError::from_bad_request)?;
-    confirm_user_lag(&hub).await?;
-    let (key, saved) = (hub.passwords.get_key()?, get_current_access(&hub)?);
+    let (key, saved) = (hub.passwords.get_key()?, confirm_users(&hub, CONFIRMATION_TIMEOUT).await?);
     let user = saved.state.users.find_user(&name).map(Arc::as_ref);
     let is_valid = hub.passwords.verify_password(&name, user, password).await?;
     let user = user.filter(|_| is_valid).ok_or_else(|| {
         ApiError::new(StatusCode::UNAUTHORIZED, "the name or the password is wrong")
     })?;
-    let expiry_cycle = saved.cycle.unwrap_or_default() + SESSION_CYCLES;
+    let expiry_cycle = saved.current_cycle + SESSION_CYCLES;
     let id = SessionId { expiry_cycle, nonce: u64::from_le_bytes(generate_random_bytes()) };
     let token =
         key.sign_session(Session { user_id: user.id, generation: user.session_generation, id });
     let event = AuditEvent::new("user.login", format!("user {name}"));
-    tokio::spawn(record_event(hub.clone(), Author::new(AuthorKind::User, &name), event));
+    record_event(&hub, Author::new(AuthorKind::User, &name), event).await?;
     Ok(Json(
         json!({ "token": token, "name": name, "role": user.role, "expiry_cycle": expiry_cycle }),
     ))
@@ -100,14 +100,15 @@ async fn post_login(
 
 async fn post_logout(
     State(hub): State<Arc<Hub>>,
-    Extension(Account { author, credential, .. }): Extension<Account>,
+    Extension(account): Extension<Account>,
     _: NoParameters,
 ) -> ChangeResult {
-    let Credential::Session(session) = credential else {
+    let Credential::Session(session) = account.credential else {
         return Err(ApiError::from_bad_request("nothing was changed: the token is not a session"));
     };
-    let edit = Edit::User { name: author.name.clone(), edit: UserEdit::CloseSession(session.id) };
-    submit_edit(&hub, author, edit).await
+    let edit =
+        Edit::User { name: account.author.name.clone(), edit: UserEdit::CloseSession(session.id) };
+    submit_edit(&hub, account, edit).await
 }
 
 async fn get_users(State(hub): State<Arc<Hub>>, _: NoParameters) -> Result<Json<Value>, ApiError> {
@@ -140,7 +141,7 @@ impl UserChange {
     }
 
     async fn submit_edit(self, hub: &Hub, edit: UserEdit) -> ChangeResult {
-        submit_edit(hub, self.account.author, Edit::User { name: self.name, edit }).await
+        submit_edit(hub, self.account, Edit::User { name: self.name, edit }).await
     }
 }
 
@@ -250,7 +251,7 @@ async fn put_token(
     };
     let (token, record) = generate_personal_token(parse_name(&label)?);
     let edit = Edit::User { name, edit: UserEdit::AddToken(record) };
-    let cycle = send_edit(&hub, account.author, edit).await.map_err(convert_error)?;
+    let cycle = save_edit(&hub, account, edit).await?;
     Ok(Json(json!({ "cycle": cycle, "token": token })))
 }
 

@@ -63,6 +63,22 @@ impl NodeClient {
         Ok(serde_json::from_slice(&self.send_change(method, path, body)?)?)
     }
 
+    /// Records an export on the first node that has an audit log. It succeeds without a record only
+    /// if every node answers that it has none, as a radar does.
+    pub fn record_export(&self, selection: &str) -> Result<(), ClientError> {
+        let (body, mut result) = (serde_json::json!({ "selection": selection }), Ok(()));
+        for endpoint in &self.endpoints {
+            let request = endpoint.send_with_body(Method::POST, "/v1/exports", &[], Some(&body));
+            match self.runtime.block_on(request) {
+                Ok(_) => return Ok(()),
+                Err(ClientError::Refused { status, .. })
+                    if matches!(status.as_u16(), 404 | 405) => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
     pub(crate) fn send_change(
         &self,
         method: Method,

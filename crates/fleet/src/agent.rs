@@ -14,7 +14,7 @@ use trackmesh_types::{
 };
 use trackmesh_wire::messages::{
     WireMessage,
-    fleet::{Announcement, FleetFrame, FrameBody, Grant, StateRequest},
+    fleet::{Announcement, FleetFrame, FrameBody, Grant, StateRequest, UnmergedState},
 };
 
 use crate::{
@@ -23,7 +23,8 @@ use crate::{
     handshake::write_response,
     key_schedule::KeySchedule,
     responder::{Responder, compute_response_timeout},
-    signed_state::SignedState,
+    signed_state::{Rank, SignedState},
+    unmerged_states::UnmergedStates,
 };
 
 const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(8);
@@ -62,6 +63,7 @@ pub struct Agent {
     fleet_key: Option<FleetKey>,
     rng: ChaCha20Rng,
     signed: SignedState,
+    unmerged: UnmergedStates,
     schedule: KeySchedule,
     /// A stored state has only the newest key. Until this time, a neighbour may have others in use.
     incomplete_keys_until: Instant,
@@ -91,6 +93,7 @@ impl Agent {
             fleet_key,
             rng: ChaCha20Rng::from_seed(seed.into()),
             signed: SignedState::default(),
+            unmerged: UnmergedStates::default(),
             schedule: KeySchedule::new(None),
             incomplete_keys_until: now,
             key_deadline: Instant::NEVER,
@@ -114,17 +117,19 @@ impl Agent {
 
     fn restore_state(&mut self, now: Instant) {
         let bytes = std::mem::take(&mut self.config.stored_state);
-        let restore = |grant: Grant| match self.has_unit_key() {
+        let grant = Grant::from_bytes(&bytes).unwrap_or_default();
+        let signed = match self.has_unit_key() {
             true => SignedState::verify(&self.unit_key, &grant),
             // The network key may have been changed since.
             false => self.sign_state(&grant.state),
         };
-        match Grant::from_bytes(&bytes).ok().and_then(restore) {
+        match signed.filter(|signed| signed.state.revision > 0) {
             _ if bytes.is_empty() => {}
             Some(signed) => {
                 self.schedule = KeySchedule::new(signed.group_key.clone());
                 self.incomplete_keys_until = now + signed.get_key_change_duration();
                 self.signed = signed;
+                grant.unmerged_states.into_iter().for_each(|it| self.keep_unmerged_state(it));
             }
             None => {
                 tracing::warn!("ignoring a stored fleet state that is damaged or of another key")
@@ -155,6 +160,31 @@ impl Agent {
         &self.signed.state
     }
 
+    /// Returns the present state, and those of other histories with changes that it lacks.
+    pub fn list_known_states(&self) -> Vec<FleetState> {
+        [&self.signed.state].into_iter().chain(self.unmerged.iterate_states()).cloned().collect()
+    }
+
+    /// Returns what the roots have yet to merge. Their agents take it with `accept_unmerged_state`.
+    pub fn iterate_unmerged_states(&self) -> impl Iterator<Item = &UnmergedState> {
+        self.unmerged.iterate_messages()
+    }
+
+    /// On a root: keeps `message` if a root of this fleet has signed it.
+    pub fn accept_unmerged_state(&mut self, message: UnmergedState) {
+        if self.sign_state(&message.state).is_some_and(|it| it.to_unmerged_state() == message) {
+            self.keep_unmerged_state(message);
+        }
+    }
+
+    fn keep_unmerged_state(&mut self, message: UnmergedState) {
+        self.is_state_stored &= !self.unmerged.insert_state(&self.signed.state, message);
+    }
+
+    fn is_revoked(&self, id: NodeId) -> bool {
+        self.signed.state.revoked.contains(&id) || self.unmerged.is_revoked(id)
+    }
+
     /// Returns the protocol that the fleet sends, which this build may lack.
     pub fn get_protocol(&self) -> u16 {
         self.signed.state.protocol.unwrap_or(self.config.build.protocols.min)
@@ -177,10 +207,15 @@ impl Agent {
     /// It changes only with the sealing. The first group key shows that all roots have the fleet key,
     /// and its lockout that all have learned of it.
     pub fn create_root_authenticator(&self) -> RootAuthenticator {
-        let Credentials::Root(key) = &self.config.credentials else { return Default::default() };
         let has_group_key = self.signed.group_key.is_some();
-        let requires_mac = has_group_key && !self.schedule.has_configured_keys();
-        RootAuthenticator::new(key.derive_key("root message key", &[]), has_group_key, requires_mac)
+        let (key, adds_mac, requires_mac) = match &self.config.credentials {
+            Credentials::AuthenticatedRoot(key) => (key, true, true),
+            Credentials::Root(key) => {
+                (key, has_group_key, has_group_key && !self.schedule.has_configured_keys())
+            }
+            Credentials::NetworkKeyOnly | Credentials::Radar(_) => return Default::default(),
+        };
+        RootAuthenticator::new(key.derive_key("root message key", &[]), adds_mac, requires_mac)
     }
 
     /// Names the nodes that get the announcements of this one over the backbone.
@@ -188,7 +223,8 @@ impl Agent {
         self.backbone_peers = peers;
     }
 
-    /// On a root: signs and distributes the state in the saved picture of `cycle`, if it is newer.
+    /// On a root: signs and distributes the saved state, if it is newer. `cycle` is the present one,
+    /// since the picture can be that of an old backup.
     pub fn publish_saved_state(&mut self, now: Instant, bytes: &[u8], cycle: Cycle) {
         if bytes == self.signed.bytes {
             return;
@@ -214,7 +250,10 @@ impl Agent {
     fn adopt_state(&mut self, now: Instant, signed: SignedState) {
         let FleetState { revision, protocol, .. } = signed.state;
         tracing::info!(revision, protocol, "adopted a fleet state");
-        (self.signed, self.is_state_stored) = (signed, false);
+        let previous = std::mem::replace(&mut self.signed, signed);
+        self.unmerged.remove_merged_states(&self.signed.state);
+        self.keep_unmerged_state(previous.to_unmerged_state());
+        self.is_state_stored = false;
         self.fetcher = Fetcher::default();
         self.responder.clear_responses();
         self.update_sealing(now);
@@ -231,7 +270,7 @@ impl Agent {
 
     /// Call it when `sender` begins to send frames that no key of this node opens.
     pub fn handle_key_mismatch(&mut self, now: Instant, sender: Neighbour) {
-        if !self.signed.state.revoked.contains(&sender.1) {
+        if !self.is_revoked(sender.1) {
             self.record_contact(sender);
             self.restart_announcements(now);
         }
@@ -283,11 +322,13 @@ impl Agent {
     }
 
     fn send_announcement(&mut self, now: Instant) {
-        let (revision, digest) = self.signed.rank;
+        let Rank { revoked_count, key_generation, revision, digest } = self.signed.rank;
         let body = FrameBody::Announcement(Announcement {
             authority_id: self.unit_key.get_authority_id(),
             revision,
             digest,
+            revoked_count,
+            key_generation,
             has_earlier_keys: self.has_earlier_keys(now),
             incompatible_build: (!self.is_compatible()).then(|| self.config.build.into()),
         });
@@ -319,8 +360,7 @@ impl Agent {
         let Ok(FleetFrame { sender, body: Some(body) }) = FleetFrame::from_bytes(bytes) else {
             return;
         };
-        let is_member =
-            |id: &NodeId| *id != self.config.id && !self.signed.state.revoked.contains(id);
+        let is_member = |id: &NodeId| *id != self.config.id && !self.is_revoked(*id);
         let Some(sender) = sender.try_into().ok().map(NodeId).filter(is_member) else { return };
         let sender = (interface, sender);
         match body {
@@ -345,7 +385,11 @@ impl Agent {
         if let Some(Ok(build)) = announcement.incompatible_build.map(Build::try_from) {
             self.incompatible_neighbour = Some((sender.1, build));
         }
-        let rank = (announcement.revision, announcement.digest);
+        let Announcement { revoked_count, key_generation, revision, digest, .. } = announcement;
+        let rank = match key_generation {
+            0 => Rank { revision, digest, ..self.signed.rank },
+            _ => Rank { revoked_count, key_generation, revision, digest },
+        };
         let own_rank = (self.signed.rank, self.has_earlier_keys(now));
         let timeout = compute_response_timeout(self.config.radio);
         let jitter = timeout.mul_f64(self.rng.random());
@@ -381,9 +425,10 @@ impl Agent {
     ) -> Option<()> {
         let signed = SignedState::verify(&self.unit_key, grant)?;
         let completes_keys = now < self.incomplete_keys_until && !grant.may_lack_keys;
-        if (signed.rank, completes_keys) <= (self.signed.rank, false)
-            || signed.state.revoked.contains(&sender)
-        {
+        if signed.state.revoked.contains(&sender) {
+            return None;
+        } else if (signed.rank, completes_keys) <= (self.signed.rank, false) {
+            self.keep_unmerged_state(signed.to_unmerged_state());
             return None;
         }
         // A revision without a new key must not bring back the keys that this node has dropped.
@@ -409,7 +454,8 @@ impl Agent {
     pub fn take_stored_state(&mut self) -> Option<Vec<u8>> {
         (!std::mem::replace(&mut self.is_state_stored, true)).then(|| {
             let keys = KeySchedule::new(self.signed.group_key.clone()).encode(Instant(0));
-            self.signed.to_grant(keys).to_bytes()
+            let unmerged_states = self.unmerged.iterate_messages().cloned().collect();
+            Grant { unmerged_states, ..self.signed.to_grant(keys) }.to_bytes()
         })
     }
 

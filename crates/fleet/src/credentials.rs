@@ -101,7 +101,10 @@ pub enum Credentials {
     #[default]
     NetworkKeyOnly,
     Radar(UnitKey),
+    /// Authenticates its messages to other roots from the first group key on.
     Root(FleetKey),
+    /// Does so from its start, so all roots must have the fleet key.
+    AuthenticatedRoot(FleetKey),
 }
 
 impl fmt::Debug for Credentials {
@@ -115,7 +118,7 @@ impl Credentials {
     pub(crate) fn resolve_keys(&self, id: NodeId, key: &NetworkKey) -> (UnitKey, Option<FleetKey>) {
         let fleet_key = match self {
             Self::Radar(unit_key) => return (unit_key.clone(), None),
-            Self::Root(fleet_key) => fleet_key.clone(),
+            Self::Root(fleet_key) | Self::AuthenticatedRoot(fleet_key) => fleet_key.clone(),
             Self::NetworkKeyOnly => FleetKey::from_network_key(key),
         };
         (fleet_key.issue_unit_key(id), Some(fleet_key))

@@ -5,8 +5,12 @@ use std::{
     ops::RangeInclusive,
 };
 
-use trackmesh_types::{Cycle, FleetEdit, FleetState, KeyChange, NodeId, Setting, UnitReport};
-use trackmesh_wire::messages::WireMessage;
+use trackmesh_types::{
+    Cycle, FleetEdit, FleetState, KeyChange, NodeId, Setting, SettingsOutcome, UnitReport,
+    find_unit_report,
+};
+
+use crate::settings::{apply_change, is_removed, limit_settings};
 
 /// Leaves 20 s for a state to cross the network, and 20 s of slack within a minute.
 pub const DEFAULT_KEY_CHANGE_S: u16 = 40;
@@ -14,10 +18,8 @@ pub const KEY_CHANGE_RANGE_S: RangeInclusive<u16> = 2..=600;
 pub const REVERT_TIMEOUT_RANGE_S: RangeInclusive<u16> = 5..=3600;
 /// After its first change, the group key changes by itself at this age.
 const KEY_LIFETIME_CYCLES: u64 = 86_400;
-/// These two limits keep a grant within 64 fragments at the smallest MTU. They are separate so that
-/// settings cannot crowd out a revocation.
+/// With the limit of the settings, it keeps a grant within 64 fragments at the smallest MTU.
 const MAX_REVOKED_COUNT: usize = 1500;
-const MAX_SETTINGS_BYTES: usize = 8192;
 const MAX_NAMED_COUNT: usize = 12;
 
 /// What the saved picture of `cycle` knows of the nodes.
@@ -31,17 +33,16 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    fn find_host(&self, id: NodeId) -> Option<&UnitReport> {
-        self.reports.values().find(|report| report.hosted_radars.contains(&id))
-    }
-
     fn check_radar(&self, id: NodeId, accepts_unknown_id: bool) -> Result<(), String> {
         let is_known = self.radars.contains(&id) || self.retired_radars.contains(&id);
-        match self.find_host(id) {
+        match find_unit_report(self.reports.values(), id) {
             _ if self.roots.contains(&id) => Err(format!("node {id} is a root, not a radar")),
-            Some(host) => Err(format!("radar {id} runs on node {}; name that node", host.id)),
-            None if is_known || accepts_unknown_id => Ok(()),
-            None => Err(format!("radar {id} is not in the roster")),
+            _ if accepts_unknown_id => Ok(()),
+            Some(host) if host.id != id => {
+                Err(format!("radar {id} runs on node {}; name that node", host.id))
+            }
+            _ if is_known => Ok(()),
+            _ => Err(format!("radar {id} is not in the roster")),
         }
     }
 
@@ -54,7 +55,7 @@ impl Inventory {
         is_ready: impl Fn(&UnitReport) -> bool,
     ) -> Result<(), String> {
         let list_unready = |ids: &BTreeSet<NodeId>| {
-            let reports = ids.iter().map(|&id| (id, self.reports.get(&id).or(self.find_host(id))));
+            let reports = ids.iter().map(|&id| (id, find_unit_report(self.reports.values(), id)));
             let unready = reports.filter(|&(id, report)| {
                 !state.revoked.contains(&report.map_or(id, |report| report.id))
                     && !report.is_some_and(&is_ready)
@@ -89,6 +90,8 @@ pub fn apply_fleet_edit(
     edit: &FleetEdit,
 ) -> Result<FleetState, String> {
     let mut state = previous.clone();
+    start_revision(&mut state, inventory.cycle);
+    let unchanged = state.clone();
     match *edit {
         FleetEdit::ChangeKey { ref revoked_units, duration_s, is_forced } => {
             check_range("duration of the key change", duration_s, KEY_CHANGE_RANGE_S)?;
@@ -116,11 +119,11 @@ pub fn apply_fleet_edit(
         FleetEdit::Configure { ref units, ref values, revert_timeout_s } => {
             check_range("revert timeout", revert_timeout_s, REVERT_TIMEOUT_RANGE_S)?;
             units.iter().try_for_each(|&id| inventory.check_radar(id, false))?;
-            change_settings(&mut state, units, values, revert_timeout_s)?;
+            change_settings(&mut state, inventory, units, values, revert_timeout_s)?;
+            check_equal_keys(&state, inventory)?;
         }
     }
-    state.revision += u32::from(state != *previous);
-    Ok(state)
+    Ok(if state == unchanged { previous.clone() } else { state })
 }
 
 fn check_range(name: &str, value_s: u16, range: RangeInclusive<u16>) -> Result<(), String> {
@@ -147,77 +150,62 @@ fn check_unit_keys(
     })
 }
 
-fn change_key(state: &mut FleetState, cycle: Cycle, duration_s: u16) {
+pub(crate) fn change_key(state: &mut FleetState, cycle: Cycle, duration_s: u16) {
     let generation = state.key_change.map_or(0, |change| change.generation) + 1;
     state.key_change = Some(KeyChange { generation, cycle, duration_s });
 }
 
+/// Call it once for each new state. It also starts the record of setting changes, which a released
+/// leader does not keep.
+pub(crate) fn start_revision(state: &mut FleetState, cycle: Cycle) {
+    state.settings_horizon.get_or_insert(if state.revision == 0 { Cycle(0) } else { cycle });
+    state.revision += 1;
+}
+
 fn change_settings(
     state: &mut FleetState,
+    inventory: &Inventory,
     units: &[NodeId],
     values: &[(String, Option<String>)],
     revert_timeout_s: u16,
 ) -> Result<(), String> {
-    let (settings, revision) = (&mut state.settings, state.revision + 1);
+    let (revision, cycle) = (state.revision, inventory.cycle);
+    // A radar that has reverted a removal tries a later revision of it.
+    let has_reversion =
+        inventory.reports.values().any(|it| it.settings.outcome == SettingsOutcome::Reverted);
     for unit in units.iter().copied().map(Some).chain(units.is_empty().then_some(None)) {
         for (key, value) in values {
-            settings.retain(|setting| (setting.unit, &setting.key) != (unit, key));
-            let create_setting =
-                |value| Setting { unit, key: key.clone(), value, revision, revert_timeout_s };
-            settings.extend(value.clone().map(create_setting));
+            let (key, value) = (key.clone(), value.clone().unwrap_or_default());
+            let change = Setting { unit, key, value, revision, revert_timeout_s, cycle };
+            if !change.value.is_empty() || has_reversion || !is_removed(state, &change) {
+                apply_change(state, change);
+            }
         }
     }
-    settings.sort_by(|left, right| (left.unit, &left.key).cmp(&(right.unit, &right.key)));
-    let byte_count =
-        FleetState { settings: settings.clone(), ..Default::default() }.to_bytes().len();
-    match byte_count <= MAX_SETTINGS_BYTES {
-        true => Ok(()),
-        false => {
-            Err(format!("the settings take {byte_count} bytes; the limit is {MAX_SETTINGS_BYTES}"))
-        }
+    limit_settings(state)
+}
+
+/// A node takes and relays only the states that its own keys verify. After the first key change, one
+/// with other keys is cut off anyway.
+fn check_equal_keys(state: &FleetState, inventory: &Inventory) -> Result<(), String> {
+    let find_authority = |id| inventory.reports.get(id).map(|report| report.authority_id);
+    let expected = inventory.roots.iter().filter_map(find_authority).max();
+    let differing_ids = (inventory.roots.iter().chain(&inventory.radars))
+        .filter(|id| find_authority(id).is_some_and(|it| Some(it) != expected));
+    match join_node_ids(differing_ids).filter(|_| state.key_change.is_none()) {
+        Some(ids) => Err(format!(
+            "settings cannot reach or pass the nodes {ids}, whose keys differ from those of the \
+             roots. Install their keys, or retire them from the roster"
+        )),
+        None => Ok(()),
     }
 }
 
 /// Returns `state` with a new group key, if its key is due for a change in `cycle`.
 pub fn renew_group_key(state: &FleetState, cycle: Cycle) -> Option<FleetState> {
     state.key_change.filter(|change| cycle.cycles_since(change.cycle) >= KEY_LIFETIME_CYCLES)?;
-    let mut renewed = FleetState { revision: state.revision + 1, ..state.clone() };
+    let mut renewed = state.clone();
+    start_revision(&mut renewed, cycle);
     change_key(&mut renewed, cycle, DEFAULT_KEY_CHANGE_S);
     Some(renewed)
-}
-
-/// After a restore or a second epoch, the fleet can have a state that `saved` does not continue.
-/// Returns a state that succeeds both and reverts no revocation, key change or protocol of either,
-/// or `None` if `saved` is such a state.
-pub fn merge_states(
-    saved: &FleetState,
-    distributed: &FleetState,
-    cycle: Cycle,
-) -> Option<FleetState> {
-    let get_generation = |state: &FleetState| state.key_change.map(|change| change.generation);
-    let is_successor = |later: &FleetState, earlier: &FleetState| {
-        later.revision > earlier.revision
-            && later.protocol >= earlier.protocol
-            && later.revoked.is_superset(&earlier.revoked)
-            && get_generation(later) >= get_generation(earlier)
-    };
-    if saved == distributed || is_successor(saved, distributed) {
-        return None;
-    }
-    if is_successor(distributed, saved) {
-        return Some(distributed.clone());
-    }
-    let newer = if saved.revision >= distributed.revision { saved } else { distributed };
-    let changes = saved.key_change.into_iter().chain(distributed.key_change);
-    let mut merged = FleetState {
-        revision: newer.revision + 1,
-        protocol: saved.protocol.max(distributed.protocol),
-        key_change: changes.max_by_key(|change| change.generation),
-        revoked: &saved.revoked | &distributed.revoked,
-        settings: newer.settings.clone(),
-    };
-    if merged.key_change.is_some() {
-        change_key(&mut merged, cycle, DEFAULT_KEY_CHANGE_S);
-    }
-    Some(merged)
 }

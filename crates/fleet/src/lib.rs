@@ -9,13 +9,17 @@ mod edits;
 mod fetcher;
 mod handshake;
 mod key_schedule;
+mod merge;
 mod responder;
 mod root_authenticator;
+mod settings;
 mod signed_state;
 #[cfg(test)]
 mod tests;
+mod unmerged_states;
 
 pub use agent::{Agent, AgentConfig, Sealing};
 pub use credentials::{Credentials, FleetKey, UnitKey};
 pub use edits::*;
+pub use merge::merge_states;
 pub use root_authenticator::RootAuthenticator;

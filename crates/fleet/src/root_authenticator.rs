@@ -7,7 +7,7 @@ use trackmesh_wire::messages::payload::AUTHENTICATED_TAG;
 
 const MAC_BYTES: usize = 12;
 
-/// The default neither adds nor requires a MAC, as in a fleet without a group key.
+/// The default neither adds nor requires a MAC, as in a fleet without unit keys.
 ///
 /// A replay gains nothing: consensus and edits already tolerate late duplicates.
 #[derive(Clone, Default)]

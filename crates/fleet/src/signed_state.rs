@@ -5,13 +5,20 @@ use std::time::Duration;
 use trackmesh_types::{FleetState, NetworkKey};
 use trackmesh_wire::messages::{
     WireMessage,
-    fleet::{Grant, ScheduledKey},
+    fleet::{Grant, ScheduledKey, UnmergedState},
 };
 
 use crate::{FleetKey, UnitKey, credentials::compute_digest};
 
-/// The revision and the digest. Of two states, nodes keep the one with the greater rank.
-pub type Rank = (u32, u32);
+/// Of two states, nodes use the one with the greater rank. No field but `digest` falls within one
+/// history, and no count of revisions after a restore outranks a revocation or a key change.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    pub revoked_count: u32,
+    pub key_generation: u32,
+    pub revision: u32,
+    pub digest: u32,
+}
 
 /// The default, revision 0, has no signature and is never sent.
 #[derive(Default)]
@@ -42,7 +49,12 @@ impl SignedState {
 
     fn decode(bytes: &[u8], group_key: Option<NetworkKey>, signature: &[u8]) -> Option<Self> {
         let state = FleetState::from_bytes(bytes).ok()?;
-        let rank = (state.revision, compute_digest(bytes));
+        let rank = Rank {
+            revoked_count: state.revoked.len() as u32,
+            key_generation: state.key_change.map_or(0, |change| change.generation),
+            revision: state.revision,
+            digest: compute_digest(bytes),
+        };
         Some(Self { state, bytes: bytes.into(), group_key, rank, signature: signature.into() })
     }
 
@@ -53,7 +65,11 @@ impl SignedState {
 
     pub fn to_grant(&self, keys: Vec<ScheduledKey>) -> Grant {
         let (state, signature) = (self.bytes.clone(), self.signature.clone());
-        Grant { certificate: Vec::new(), state, signature, keys, may_lack_keys: false }
+        Grant { certificate: Vec::new(), state, signature, keys, ..Default::default() }
+    }
+
+    pub fn to_unmerged_state(&self) -> UnmergedState {
+        UnmergedState { state: self.bytes.clone(), signature: self.signature.clone() }
     }
 }
 

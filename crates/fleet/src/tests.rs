@@ -164,6 +164,109 @@ fn create_settings(units: &[u16], value: &str) -> FleetEdit {
     }
 }
 
+/// Returns the state after `edits`, of which the first is in `cycle`.
+fn apply_edits(cycle: Cycle, edits: impl IntoIterator<Item = FleetEdit>) -> FleetState {
+    (0..).zip(edits).fold(FleetState::default(), |state, (index, edit)| {
+        let inventory = Inventory { cycle: cycle + index, ..create_inventory() };
+        apply_fleet_edit(&state, &inventory, &edit).unwrap()
+    })
+}
+
+fn create_removal(units: &[u16]) -> FleetEdit {
+    let (units, values) = (units.iter().copied().map(NodeId), vec![("unit.name".to_owned(), None)]);
+    FleetEdit::Configure { units: units.collect(), values, revert_timeout_s: 60 }
+}
+
+/// Returns a line in which stations 1 and 2 have the revocation of 9, and the root has lost it.
+fn restore_root_with_edits(edits: Vec<FleetEdit>) -> Network {
+    let mut network = Network::new(3, 1, 0.0, 1200);
+    network.commit_edit(create_revocation(&[9]));
+    network.run_for(50);
+    network.stations[0] = network.create_station(0, issue_credentials(0), Vec::new());
+    edits.into_iter().for_each(|edit| network.commit_edit(edit));
+    network.run_for(20);
+    network
+}
+
+#[test]
+fn no_count_of_edits_after_a_restore_outranks_a_revocation() {
+    let edits = vec![create_settings(&[], "'a'"), create_revocation(&[]), create_revocation(&[])];
+    for Station { agent, .. } in restore_root_with_edits(edits).stations {
+        assert_eq!(agent.get_state().revoked, [NodeId(9)].into());
+    }
+}
+
+#[test]
+fn a_radar_keeps_a_revocation_that_an_outranking_state_lacks_until_the_roots_merge_it() {
+    let mut network = restore_root_with_edits(vec![create_revocation(&[7, 8])]);
+    network.restart_station(2);
+    let message = network.stations[2].agent.iterate_unmerged_states().next().unwrap().clone();
+    let (root, mut forged) = (&mut network.stations[0].agent, message.clone());
+    forged.state = apply_edits(CYCLE, [create_revocation(&[6])]).to_bytes();
+    [forged, message].into_iter().for_each(|message| root.accept_unmerged_state(message));
+    let merge = |state, other| merge_states(&state, &other, CYCLE).unwrap_or(state);
+    let merged = root.list_known_states().into_iter().reduce(merge).unwrap();
+    assert_eq!(merged.revoked, [7, 8, 9].map(NodeId).into());
+    root.publish_saved_state(network.now, &merged.to_bytes(), CYCLE);
+    network.run_for(20);
+    assert!(network.stations.iter().all(|it| it.agent.list_known_states() == [merged.clone()]));
+}
+
+#[test]
+fn a_merge_takes_the_latest_change_of_each_setting_whatever_the_revisions() {
+    let distributed = apply_edits(CYCLE, [1, 2, 3, 4].map(|id| create_settings(&[id], "'old'")));
+    let saved = apply_edits(CYCLE + 100, [create_settings(&[1, 5], "'new'"), create_removal(&[2])]);
+    for (left, right) in [(&saved, &distributed), (&distributed, &saved)] {
+        let merged = merge_states(left, right, CYCLE + 200).unwrap();
+        let values =
+            Vec::from_iter(merged.settings.iter().map(|it| (it.unit.unwrap().0, &*it.value)));
+        assert_eq!(values, [(1, "'new'"), (3, "'old'"), (4, "'old'"), (5, "'new'")]);
+        assert!([left, right].iter().all(|it| merge_states(&merged, it, CYCLE + 201).is_none()));
+    }
+}
+
+#[test]
+fn a_setting_whose_removal_is_forgotten_does_not_return() {
+    let edits = [
+        create_settings(&[1], "'a'"),
+        create_removal(&[1]),
+        create_settings(&[], &"x".repeat(8160)),
+    ];
+    let (early, late) = (apply_edits(CYCLE, edits[..1].to_vec()), apply_edits(CYCLE, edits));
+    assert_eq!(
+        (&late.removed_settings[..], merge_states(&late, &early, CYCLE + 9)),
+        (&[][..], None)
+    );
+}
+
+#[test]
+fn a_removal_is_repeated_only_after_a_radar_has_reverted() {
+    let state = apply_edits(CYCLE, [create_settings(&[1], "'a'"), create_removal(&[1])]);
+    let mut inventory = create_inventory();
+    assert_eq!(apply_fleet_edit(&state, &inventory, &create_removal(&[1])).as_ref(), Ok(&state));
+    inventory.reports.get_mut(&NodeId(1)).unwrap().settings.outcome = SettingsOutcome::Reverted;
+    let repeated = apply_fleet_edit(&state, &inventory, &create_removal(&[1])).unwrap();
+    assert_eq!([1, 2].map(|id| repeated.find_removal_revision(NodeId(id))), [3, 0]);
+}
+
+#[test]
+fn a_radar_with_a_report_of_its_own_is_revocable_whatever_a_host_has_reported() {
+    let mut inventory = create_inventory();
+    inventory.reports.get_mut(&NodeId(3)).unwrap().hosted_radars = vec![NodeId(4)];
+    let state = apply_fleet_edit(&FleetState::default(), &inventory, &create_revocation(&[4]));
+    assert_eq!(state.unwrap().revoked, [NodeId(4)].into());
+}
+
+#[test]
+fn an_authenticated_root_requires_a_mac_before_any_group_key() {
+    let mut network = Network::new(1, 1, 0.0, 1200);
+    let station = network.create_station(0, Credentials::AuthenticatedRoot(FLEET_KEY), Vec::new());
+    let authenticator = station.agent.create_root_authenticator();
+    let message = authenticator.wrap_payload(NodeId(0), NodeId(1), vec![7]);
+    assert_eq!(authenticator.unwrap_payload(NodeId(0), NodeId(1), &message), Some(&[7][..]));
+    assert!(authenticator.requires_mac());
+}
+
 #[test]
 fn two_revocations_lock_their_units_out_and_never_separate_the_others() {
     let mut network = Network::new(60, 2, 0.3, 1200);
@@ -344,7 +447,9 @@ fn repeated_requests_take_a_bounded_share_of_the_airtime() {
 #[test]
 fn the_derived_keys_and_a_handshake_have_the_digests_of_their_fixtures() {
     let mut network = Network::new(1, 1, 0.0, 1200);
-    network.commit_edit(create_revocation(&[9]));
+    let state = apply_edits(CYCLE, [create_revocation(&[9])]);
+    let released_bytes = FleetState { settings_horizon: None, ..state }.to_bytes();
+    network.stations[0].agent.publish_saved_state(network.now, &released_bytes, CYCLE);
     network.run_for(1);
     let Station { agent, stored_state, .. } = &network.stations[0];
     let [root_key, radar_key] = [0, 1].map(|id| FLEET_KEY.issue_unit_key(NodeId(id)));
@@ -379,6 +484,7 @@ fn an_invalid_edit_is_refused_with_its_cause() {
         (finalize(3, true), "roots have not reported a build with protocol 3: 0"),
         (create_settings(&[100], "'a'"), "radar 100 is not in the roster"),
         (create_settings(&[], &"x".repeat(9000)), "the limit is 8192"),
+        (create_settings(&[], "'a'"), "settings cannot reach or pass the nodes 6,"),
     ] {
         let error = apply(&initial, edit).unwrap_err();
         assert!(error.contains(expected), "{error}");

@@ -16,6 +16,8 @@ use crate::{
 
 /// A radar repeats an unsaved report at this period, at a phase that its ID gives.
 const RETRY_CYCLES: u64 = 3;
+/// A longer unmerged state is repeated less often.
+const BYTES_PER_RETRY: usize = 512;
 /// A saved report is repeated too, in case a delayed older one has replaced it.
 const REFRESH_CYCLES: u64 = 600;
 
@@ -79,10 +81,12 @@ impl FleetLink {
         let (now, cycle) = (context.now.monotonic, context.get_cycle());
         let saved = sink.get_replica().and_then(|replica| replica.get_newest_saved());
         if let Some(saved) = &saved {
-            self.agent.publish_saved_state(now, &read_state_bytes(saved), saved.cycle);
+            self.agent.publish_saved_state(now, &read_state_bytes(saved), saved.cycle.max(cycle));
         }
         if sink.get_replica().is_some() {
-            sink.fleet_ledger.advance(context, saved.as_deref(), self.agent.get_state());
+            let states = sink.fleet_ledger.unverified_states.drain(..);
+            states.for_each(|state| self.agent.accept_unmerged_state(state));
+            sink.fleet_ledger.advance(context, saved.as_deref(), self.agent.list_known_states());
         }
         self.agent.set_backbone_peers(sink.list_backbone_peers(context.id));
         let scope = context.mesh.get_sink().map(|sink| sink.scope);
@@ -95,7 +99,8 @@ impl FleetLink {
         if scope != Some(Scope::Global) {
             return;
         }
-        let is_turn = |period| (cycle + context.id.0.into()).0.is_multiple_of(period);
+        let phase = (cycle + context.id.0.into()).0;
+        let is_turn = |period| phase.is_multiple_of(period);
         let is_due = match self.is_report_saved(context.id, context.mesh) {
             true => is_turn(REFRESH_CYCLES),
             false => is_turn(RETRY_CYCLES) || sink.get_replica().is_some(),
@@ -103,7 +108,10 @@ impl FleetLink {
         let report = is_due.then(|| ReportMessage::Report(self.create_report(context.id)));
         let notice =
             incompatible_neighbour.map(|(id, build)| ReportMessage::Incompatible(id, build));
-        for message in report.into_iter().chain(notice) {
+        let unmerged_states = (self.agent.iterate_unmerged_states())
+            .filter(|it| is_turn(RETRY_CYCLES * it.state.len().div_ceil(BYTES_PER_RETRY) as u64))
+            .map(|state| ReportMessage::Unmerged(state.clone()));
+        for message in report.into_iter().chain(notice).chain(unmerged_states) {
             context.send_payload(Destination::Sink, Priority::Background, message.to_bytes());
         }
     }

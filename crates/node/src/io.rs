@@ -78,6 +78,8 @@ pub enum Input<'a> {
     Edit {
         request_id: u64,
         author: trackmesh_types::Author,
+        /// The leader checks it against the users of the picture that saves `edit`.
+        authorization: Option<trackmesh_types::Authorization>,
         edit: Edit,
     },
     /// Answers `Output::ReadArchivedChanges` with what the archive has.

@@ -31,4 +31,6 @@ pub use node::Node;
 pub use panic_guard::PanicGuard;
 pub use root::annotations::Evaluation;
 pub use root::edits::EDIT_TIMEOUT;
+pub use root::fleet_tables::{read_reports as read_unit_reports, read_state as read_fleet_state};
 pub use root::merge::{Job, RecordedTask, Replay, ReplayOutput, Work, WorkUnit};
+pub use root::users::are_users_suspended;

@@ -68,7 +68,7 @@ impl Message {
             Self::ClusterReceipt(receipt) => (Kind::ClusterReceipt, receipt.to_bytes()),
             Self::RedirectRadarReport(notice) => (Kind::RedirectRadarReport, notice.to_bytes()),
             Self::DetourReceipt(receipt) => (Kind::DetourReceipt, receipt.to_bytes()),
-            Self::Edit(message) => return message.to_wire().encode(&Default::default()),
+            Self::Edit(message) => return message.encode(),
             Self::TransponderReport(report) => {
                 (Kind::TransponderReport, encode_transponder_report(report))
             }
@@ -85,8 +85,8 @@ impl Message {
 impl DecodeMessage for Message {
     fn decode(payload: &[u8]) -> Option<Self> {
         use MessageKind as Kind;
-        if let Ok((message, _)) = edits::EditMessage::decode(payload) {
-            return Some(Self::Edit(EditMessage::from_wire(message)));
+        if let Some(message) = EditMessage::decode(payload) {
+            return Some(Self::Edit(message));
         }
         let (kind, body) = unwrap_message(payload)?;
         let message = match kind {
@@ -117,19 +117,42 @@ pub enum EditMessage {
     Answer { request_id: u64, result: EditResult },
 }
 
+impl EditMessage {
+    fn encode(&self) -> Vec<u8> {
+        let authorization = match self {
+            Self::Request(request) => request.authorization.as_deref(),
+            Self::Answer { .. } => None,
+        };
+        self.to_wire().encode(&edits::EditExtension::from_authorization(authorization))
+    }
+
+    fn decode(payload: &[u8]) -> Option<Self> {
+        let (message, extension) = edits::EditMessage::decode(payload).ok()?;
+        let mut message = Self::from_wire(message);
+        if let Self::Request(request) = &mut message {
+            request.authorization = extension.decode_authorization().ok()?.map(Box::new);
+        }
+        Some(message)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct EditRequest {
     pub request_id: u64,
     /// The newest saved cycle of the requester when it took the request. Its outcome is in a later one.
     pub saved_cycle: Option<Cycle>,
     pub author: trackmesh_types::Author,
+    /// `None` for an operator, a record, and a token file that cannot be revoked.
+    pub authorization: Option<Box<trackmesh_types::Authorization>>,
     pub edit: Edit,
 }
 
 impl_wire_form!(enum EditMessage => edits::EditMessage {
     Request(value), Answer { request_id, result },
 });
-impl_wire_form!(struct EditRequest => edits::EditRequest { request_id, saved_cycle, author, edit });
+impl_wire_form!(struct EditRequest => edits::EditRequest {
+    request_id, saved_cycle, author, edit,
+} without authorization);
 
 #[cfg(test)]
 mod tests {

@@ -195,8 +195,8 @@ impl Node {
             Input::Read { request_id, area } => {
                 roles.pictures.begin_read(&context, request_id, area)
             }
-            Input::Edit { request_id, author, edit } => {
-                roles.sink.submit_edit(&mut context, request_id, author, edit)
+            Input::Edit { request_id, author, authorization, edit } => {
+                roles.sink.submit_edit(&mut context, request_id, author, authorization, edit)
             }
             Input::SpoolPackets(packets) => spool_link::send_packets(&mut context, packets),
             Input::CrewChanges(changes) => roles.crew_link.set_changes(now.monotonic, changes),

@@ -5,6 +5,7 @@
 
 mod backup;
 mod branch;
+mod credentials;
 mod pin;
 mod recover;
 mod requests;

@@ -12,6 +12,7 @@ use crate::{
         create_branch, find_time_ahead_of_clock, is_epoch_starting, list_unjoined,
         print_instructions, start_epoch, wait_for_first_cycle,
     },
+    credentials::print_credentials,
     pin::{check_pin_access, enter_pinned_epoch, format_cycle, open_epochs, read_newest_cycles},
     requests::{
         DISCOVERY_TIMEOUT, fetch_status, is_heard, join_ids, repeat_request, request_status,
@@ -143,6 +144,7 @@ fn plan_recovery(
         None => present.iter().copied().chain([id]).collect(),
     };
     let mut branch = create_branch(station, &replica.epoch.foreign_replicas, members)?;
+    branch.id = branch.id.into_recovered();
     branch.min_cycle = branch.min_cycle.max(options.min_cycle.unwrap_or_default());
     station.print_line(&format!(
         "Recovery begins a new epoch from the log of replica {id}, with the members {}.\n\
@@ -171,6 +173,7 @@ fn plan_recovery(
             "- Replica {id} {verb} epoch {epoch}. To follow that, run `root join` instead."
         ))?;
     }
+    print_credentials(station, open_epochs(station).open_epoch(replica.epoch.id).ok().flatten())?;
     Ok(branch)
 }
 

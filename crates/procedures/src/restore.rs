@@ -9,6 +9,7 @@ use crate::{
     Completion, Directory, Station,
     backup::{copy_spool, describe_failure, print_summary},
     branch::{create_branch, find_time_ahead_of_clock},
+    credentials::print_credentials,
     pin::{check_pin_access, move_pin, open_epochs, print_epochs, read_newest_cycles},
 };
 
@@ -31,6 +32,7 @@ pub fn restore_station(
              and run the command again, or run it again unchanged to accept the loss",
         );
     } else {
+        print_credentials(station, restore.open_reader().ok())?;
         restore.finish_restore().context("cannot finish the restore")?;
     }
     print_epochs(station)?;
@@ -91,6 +93,7 @@ fn begin_restored_epoch(station: &dyn Station, restore: &Restore) -> anyhow::Res
             .print_line(&format!("Start the replica and run `root recover`: {obstacle}"));
     }
     let mut branch = create_branch(station, &[], [id])?;
+    branch.id = branch.id.into_recovered();
     branch.min_cycle = branch.min_cycle.max(restore.summary.newest_cycle.unwrap_or_default());
     stored.begin_epoch(epoch, &branch, None)?;
     move_pin(station, epoch)?;

@@ -152,6 +152,7 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         daemon.keep_radar_state(&config.data_directory);
     }
     daemon.set_credentials(credentials);
+    daemon.watch_credentials(config.clone());
     daemon.keep_settings(settings);
     let is_in_feed =
         |receiver| config.feed.as_ref().is_some_and(|feed| feed.carries_receiver(receiver));

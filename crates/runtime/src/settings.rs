@@ -33,6 +33,9 @@ struct Trial {
     settings: Vec<Setting>,
     timeout_s: u16,
     is_started: bool,
+    /// `FleetState::find_removal_revision` at its start. The digest omits removals.
+    #[serde(default)]
+    removal_revision: u32,
 }
 
 pub struct SettingsKeeper {
@@ -100,10 +103,17 @@ impl SettingsKeeper {
 
     /// Returns false if `advance` has nothing to do.
     pub fn has_work(&self, state: &FleetState) -> bool {
-        let settings = Vec::from_iter(state.list_settings(self.config.id).cloned());
         self.report.outcome == SettingsOutcome::OnTrial
             || self.write_retry_time.is_some()
-            || (state.revision > 0 && compute_settings_digest(&settings) != self.report.digest)
+            || (state.revision > 0 && self.has_untried_change(state))
+    }
+
+    fn has_untried_change(&self, state: &FleetState) -> bool {
+        let is_removal_repeated =
+            |trial: &Trial| trial.removal_revision < state.find_removal_revision(self.config.id);
+        compute_settings_digest(state.list_settings(self.config.id)) != self.report.digest
+            || self.report.outcome == SettingsOutcome::Reverted
+                && self.stored.trial.as_ref().is_some_and(is_removal_repeated)
     }
 
     /// It can block on the disk. Call it about once a second. `has_contact` means that the roots have saved `get_report`, and
@@ -123,14 +133,20 @@ impl SettingsKeeper {
         let digest = compute_settings_digest(&settings);
         let is_retry_due = self.write_retry_time.is_some_and(|time| now >= time);
         // Revision 0 is a lost state, and says nothing about the settings.
-        if state.revision == 0 || (digest == self.report.digest && !is_retry_due) {
+        if state.revision == 0 || !(self.has_untried_change(state) || is_retry_due) {
             return false;
         }
         let newest = settings.iter().chain(&self.stored.confirmed).max_by_key(|it| it.revision);
         let timeout_s = newest.map_or(0, |setting| setting.revert_timeout_s);
         match self.planned_restart.filter(|&(planned_digest, _)| planned_digest == digest) {
             Some((_, time)) if has_contact && now >= time => {
-                let trial = Trial { settings: settings.clone(), timeout_s, is_started: false };
+                let removal_revision = state.find_removal_revision(self.config.id);
+                let trial = Trial {
+                    settings: settings.clone(),
+                    timeout_s,
+                    is_started: false,
+                    removal_revision,
+                };
                 match self.store(self.stored.confirmed.clone(), Some(trial)) {
                     Ok(()) => return true,
                     Err(error) => {

@@ -61,5 +61,8 @@ pub fn load_credentials(config: &Config) -> anyhow::Result<Credentials> {
         read_key_file(&config.key_file)?.into_iter().all(|key| key.0 != fleet_key.0),
         "fleet_key_file holds a key of key_file, which every radar has"
     );
-    Ok(Credentials::Root(fleet_key))
+    Ok(match config.authenticate_roots {
+        true => Credentials::AuthenticatedRoot(fleet_key),
+        false => Credentials::Root(fleet_key),
+    })
 }

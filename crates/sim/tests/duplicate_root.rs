@@ -89,10 +89,10 @@ fn the_status_of_a_root_names_a_member_whose_id_two_nodes_use() {
     assert!(list_member_faults(&[1, 2, 3, 3]).contains(&expected));
 }
 
-#[test]
-fn a_node_with_the_group_key_but_without_the_fleet_key_cannot_act_as_a_root() {
-    const FLEET_KEY: FleetKey = FleetKey([3; 32]);
-    let create_config = |id, credentials| AgentConfig {
+const FLEET_KEY: FleetKey = FleetKey([3; 32]);
+
+fn create_config(id: u16, credentials: Credentials) -> AgentConfig {
+    AgentConfig {
         id: NodeId(id),
         seed: [id as u8; 32],
         build: Build::get_current(),
@@ -100,7 +100,38 @@ fn a_node_with_the_group_key_but_without_the_fleet_key_cannot_act_as_a_root() {
         configured_keys: KeyRing { primary: NetworkKey([2; 32]), secondary: None },
         radio: LinkConfig::new(1e7, 1200),
         stored_state: Vec::new(),
-    };
+    }
+}
+
+#[test]
+fn a_root_does_not_repeat_the_lockout_time_of_an_old_picture() {
+    run_roots(&[1, 2, 3], 26_000, |time_ms, nodes| match time_ms {
+        0 => nodes.iter_mut().zip(1..).for_each(|(node, id)| {
+            node.start_fleet_agent(create_config(id, Credentials::Root(FLEET_KEY)))
+        }),
+        8000 => {
+            let edit = FleetEdit::ChangeKey {
+                revoked_units: Vec::new(),
+                duration_s: 10,
+                is_forced: false,
+            };
+            let (author, edit) = (Author::new(AuthorKind::Operator, "test"), Edit::Fleet(edit));
+            let input = Input::Edit { request_id: 1, author, authorization: None, edit };
+            nodes[0].handle_input(create_now(time_ms), input);
+        }
+        // Saving ends during the key change, as in a backup.
+        11_000 => (2..=3).for_each(|id| nodes[usize::from(id) - 1] = create_root(NodeId(id), 9)),
+        24_000 => nodes[0].start_fleet_agent(create_config(1, Credentials::Root(FLEET_KEY))),
+        25_999 => {
+            assert!(nodes[0].get_fleet_state().unwrap().key_change.is_some());
+            assert!(!nodes[0].get_status(create_now(time_ms)).has_secondary_key);
+        }
+        _ => {}
+    });
+}
+
+#[test]
+fn a_node_with_the_group_key_but_without_the_fleet_key_cannot_act_as_a_root() {
     let unreachable = MemberFault { id: NodeId(3), kind: MemberFaultKind::Unreachable };
     let radar_credentials = Credentials::Radar(FLEET_KEY.issue_unit_key(NodeId(3)));
     for (credentials, expected) in
@@ -117,8 +148,10 @@ fn a_node_with_the_group_key_but_without_the_fleet_key_cannot_act_as_a_root() {
                     is_forced: false,
                 };
                 let (author, edit) = (Author::new(AuthorKind::Operator, "test"), Edit::Fleet(edit));
-                nodes[0]
-                    .handle_input(create_now(time_ms), Input::Edit { request_id: 1, author, edit });
+                nodes[0].handle_input(
+                    create_now(time_ms),
+                    Input::Edit { request_id: 1, author, authorization: None, edit },
+                );
             }
             13_000 => {
                 nodes[2].start_fleet_agent(create_config(3, credentials.clone()));

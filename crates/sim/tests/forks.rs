@@ -548,6 +548,7 @@ fn a_follower_cut_only_from_the_leader_serves_pictures_and_accepts_changes() {
         Input::Edit {
             request_id: 1,
             author: trackmesh_types::Author::new(trackmesh_types::AuthorKind::User, "officer"),
+            authorization: None,
             edit,
         },
     );

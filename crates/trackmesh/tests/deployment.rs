@@ -134,7 +134,10 @@ fn two_radars_give_one_track_through_a_change_of_key() {
 
     let status_arguments = format!("status http://{}:7480", get_address(ROOT_ID));
     let read_report = || run_command(path, &status_arguments).unwrap_or_else(|(_, report)| report);
-    assert!(!read_report().contains("unfinished key change"));
+    wait_until("status names all nodes, since they still accept the old key", || {
+        read_report().contains("nodes with two keys: 1, 2, 3; with one key: none").then_some(())
+    });
+    assert!(!read_report().contains("different keys"));
     // Radar 3 returns to step 1, as if it had missed step 2, and then repeats step 2.
     for (text, expects_alarm) in [(format!("{old}{new}"), true), (format!("{new}{old}"), false)] {
         fs::write(path.join("network.key"), text).unwrap();

@@ -24,6 +24,8 @@ pub enum Edit {
     /// An edit that a client may send to several replicas. All copies have one outcome.
     IdentifiedAnnotation(ChangeId, AnnotationEdit),
     Fleet(FleetEdit),
+    /// Ends the suspension of the credentials that a restore or a recovery has reinstated.
+    ConfirmUsers,
 }
 
 /// Chosen by a client, and equal in all copies of one change.
@@ -59,4 +61,11 @@ pub enum EditError {
         "the root tier did not confirm the change, which may yet be saved; it is safe to repeat"
     )]
     Unconfirmed,
+}
+
+impl EditError {
+    /// The leader's refusal of an `Authorization`. Released archives have no variant for it.
+    pub fn create_unauthorized() -> Self {
+        Self::Conflict("the credential has ended, or has lost its role".to_owned())
+    }
 }

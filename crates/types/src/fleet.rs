@@ -70,12 +70,26 @@ pub struct FleetState {
     pub revoked: BTreeSet<NodeId>,
     /// Sorted by unit and key, so that a setting of one unit follows that of all.
     pub settings: Vec<Setting>,
+    /// The last removal of each key that is not in `settings`, with an empty value.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_settings: Vec<Setting>,
+    /// The two lists have the last change of each key after this cycle. `None` if the leader that has
+    /// written the state records no cycles.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings_horizon: Option<Cycle>,
 }
 
 impl FleetState {
     /// Returns the settings of `unit`. Of two with one key, the later applies.
     pub fn list_settings(&self, unit: NodeId) -> impl Iterator<Item = &Setting> {
         self.settings.iter().filter(move |setting| setting.unit.is_none_or(|id| id == unit))
+    }
+
+    /// Returns the last revision that has removed a setting of `unit`, or 0.
+    pub fn find_removal_revision(&self, unit: NodeId) -> u32 {
+        let removals =
+            self.removed_settings.iter().filter(|it| it.unit.is_none_or(|id| id == unit));
+        removals.map(|removal| removal.revision).max().unwrap_or(0)
     }
 }
 
@@ -102,6 +116,9 @@ pub struct Setting {
     pub revision: u32,
     /// A radar reverts unless it regains contact with the roots within this time.
     pub revert_timeout_s: u16,
+    /// When it was set, or 0 if unknown. Unlike revisions, cycles also increase across a restore.
+    #[serde(default)]
+    pub cycle: Cycle,
 }
 
 impl Setting {
@@ -184,4 +201,14 @@ pub fn compute_settings_digest<'a>(settings: impl IntoIterator<Item = &'a Settin
     let texts = settings.into_iter().map(|it| format!("{} {}={}\n", it.revision, it.key, it.value));
     let add_byte = |hash: u32, byte: u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
     texts.collect::<String>().bytes().fold(0, add_byte)
+}
+
+/// Returns the report of the node that runs radar `id`. A host's report can be years old or forged, so
+/// the radar's own outranks it.
+pub fn find_unit_report<'a>(
+    mut reports: impl Iterator<Item = &'a UnitReport> + Clone,
+    id: NodeId,
+) -> Option<&'a UnitReport> {
+    (reports.clone().find(|report| report.id == id))
+        .or_else(|| reports.find(|report| report.hosted_radars.contains(&id)))
 }

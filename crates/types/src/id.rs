@@ -27,6 +27,18 @@ pub struct EpochId(pub u64);
 impl EpochId {
     /// The first epoch of every root tier, and that of all history from releases without epochs.
     pub const RELEASED: Self = Self(0);
+    const RECOVERY_MASK: u64 = 0xffff << 32;
+    const RECOVERY_BITS: u64 = 0x7ec0 << 32;
+
+    /// Marks a random ID as that of an epoch which may lack saved cycles of its parent. Every member
+    /// and every picture has the ID, so each knows that fact.
+    pub fn into_recovered(self) -> Self {
+        Self(self.0 & !Self::RECOVERY_MASK | Self::RECOVERY_BITS)
+    }
+
+    pub fn is_recovered(self) -> bool {
+        self == self.into_recovered()
+    }
 }
 
 impl fmt::Display for EpochId {

@@ -6,7 +6,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, Record, Table};
+use crate::{Author, AuthorKind, Cycle, Record, Table};
 
 const MAX_NAME_LENGTH: usize = 64;
 /// The accounts of `api.token_file` and `api.write_token_file`. They exist without being added.
@@ -62,6 +62,10 @@ impl User {
             closed_sessions: Vec::new(),
         }
     }
+
+    pub fn has_token(&self, digest: [u8; 32]) -> bool {
+        self.tokens.iter().any(|token| token.digest == digest)
+    }
 }
 
 impl Record for User {
@@ -74,6 +78,69 @@ impl Users {
     pub fn find_user(&self, name: &str) -> Option<&Arc<User>> {
         self.iter().find(|user| user.name == name)
     }
+
+    /// Returns the author and the role of `credential`, or `None` if it is revoked, or has expired
+    /// by `cycle`.
+    pub fn find_account(
+        &self,
+        credential: &Credential,
+        cycle: Cycle,
+    ) -> Option<(Author, UserRole)> {
+        let find_user = |id, is_valid: &dyn Fn(&User) -> bool| {
+            let user = self.find_record(id).filter(|user| !user.is_revoked && is_valid(user))?;
+            Some((Author::new(AuthorKind::User, &user.name), user.role))
+        };
+        match *credential {
+            Credential::Anonymous => {
+                Some((Author::new(AuthorKind::Anonymous, "anonymous"), UserRole::Viewer))
+            }
+            Credential::TokenFile { ref account } => {
+                self.find_user(account).is_none_or(|user| !user.is_revoked).then_some(())?;
+                let role = find_token_file_role(account).unwrap_or(UserRole::Officer);
+                Some((Author::new(AuthorKind::User, account), role))
+            }
+            Credential::PersonalToken { user_id, digest } => {
+                find_user(user_id, &|user| user.has_token(digest))
+            }
+            Credential::Session(Session { user_id, generation, id }) => {
+                find_user(user_id, &|user| {
+                    user.session_generation == generation
+                        && cycle < id.expiry_cycle
+                        && !user.closed_sessions.contains(&id)
+                })
+            }
+        }
+    }
+}
+
+/// What a client has presented. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Credential {
+    /// The node is on loopback, and requires none for reading.
+    Anonymous,
+    TokenFile {
+        account: String,
+    },
+    PersonalToken {
+        user_id: u64,
+        digest: [u8; 32],
+    },
+    Session(Session),
+}
+
+/// What a session token states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session {
+    pub user_id: u64,
+    pub generation: u64,
+    pub id: SessionId,
+}
+
+/// Why a root has admitted a change. The leader saves the change only if this still holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Authorization {
+    pub credential: Credential,
+    pub role: UserRole,
 }
 
 /// Returns the role of `name` if it is the account of a token file.

@@ -1,7 +1,8 @@
-use std::fs;
+use std::{fs, path::Path, sync::Arc};
 
-use trackmesh_api::{ApiConfig, StartError, TlsConfig};
+use trackmesh_api::{ApiConfig, NodeRequest, StartError, TlsConfig, UserKey};
 use trackmesh_client::{ClientConfig, NodeClient};
+use trackmesh_types::{AccessState, Edit, Picture, User, UserRole};
 
 use crate::support::*;
 
@@ -74,12 +75,12 @@ fn the_client_reads_over_tls_only_with_the_right_certificate() {
 fn a_root_that_fetches_its_pictures_refuses_the_accounts_that_it_cannot_check() {
     let pictures = generate_pictures(8, 1);
     for (has_user_key, expected) in [(true, 503), (false, 200)] {
-        let user_key = has_user_key.then(|| trackmesh_api::UserKey::new(b"user key"));
+        let user_key = has_user_key.then(|| UserKey::new(b"user key"));
         let config = ApiConfig { token: Some(TOKEN.into()), user_key, ..ApiConfig::default() };
         let node = TestNode::start(config, Some(&[]));
         node.start_confirming_reads();
         let send_request = |path| node.build_request(path).bearer_auth(TOKEN).send().unwrap();
-        node.server.set_access_state(pictures[0].cycle, Default::default());
+        node.server.set_access_state(pictures[0].cycle, Default::default(), false);
         node.publish_picture(&pictures[0]);
         let mut stream = send_request("/v1/stream");
         assert_eq!(stream.status(), 200);
@@ -92,7 +93,7 @@ fn a_root_that_fetches_its_pictures_refuses_the_accounts_that_it_cannot_check() 
                 assert!(std::time::Instant::now() < deadline, "the stream is still open");
             }
         }
-        node.server.set_access_state(pictures[7].cycle, Default::default());
+        node.server.set_access_state(pictures[7].cycle, Default::default(), false);
         node.publish_picture(&pictures[7]);
         assert_eq!(send_request("/v1/picture").status(), 200);
     }
@@ -101,13 +102,108 @@ fn a_root_that_fetches_its_pictures_refuses_the_accounts_that_it_cannot_check() 
 #[test]
 fn a_root_without_users_serves_a_revocable_token_file_only_its_diagnostics() {
     let pictures = generate_pictures(1, 1);
-    let user_key = Some(trackmesh_api::UserKey::new(b"user key"));
+    let user_key = Some(UserKey::new(b"user key"));
     let config = ApiConfig { token: Some(TOKEN.into()), user_key, ..ApiConfig::default() };
     let node = TestNode::start(config, Some(&[]));
     node.start_confirming_reads();
     let send_request = |path| node.build_request(path).bearer_auth(TOKEN).send().unwrap().status();
     node.publish_picture(&pictures[0]);
     assert_eq!(["/v1/picture", "/v1/stream", "/v1/status"].map(send_request), [503, 503, 200]);
-    node.server.set_access_state(pictures[0].cycle, Default::default());
+    node.server.set_access_state(pictures[0].cycle, Default::default(), false);
     assert_eq!(send_request("/v1/picture"), 200);
+}
+
+/// Returns a root whose saved cycle is the first of `pictures`, with the user anna.
+fn start_root_with_user(pictures: &[Arc<Picture>], audit_directory: &Path) -> TestNode {
+    let key = UserKey::new(b"user key");
+    let password = Some(key.hash_password(TOKEN).unwrap());
+    let config = ApiConfig {
+        token: Some(TOKEN.into()),
+        user_key: Some(key),
+        audit_directory: Some(audit_directory.into()),
+        ..ApiConfig::default()
+    };
+    let (node, mut state) = (TestNode::start(config, Some(pictures)), AccessState::default());
+    state.users.insert_record(User { password, ..User::new(1, "anna", UserRole::Viewer) }.into());
+    node.server.set_access_state(pictures[0].cycle, state, false);
+    node.publish_picture(&pictures[0]);
+    node
+}
+
+fn send_login(node: &TestNode) -> reqwest::blocking::Response {
+    let (client, request) = node.build_request("/v1/login").build_split();
+    let body = serde_json::json!({ "name": "anna", "password": TOKEN }).to_string();
+    let request = client.post(request.unwrap().url().clone());
+    request.header("content-type", "application/json").body(body).send().unwrap()
+}
+
+fn fetch_status_code(node: &TestNode, path: &str, token: &str) -> u16 {
+    node.build_request(path).bearer_auth(token).send().unwrap().status().as_u16()
+}
+
+#[test]
+fn a_root_asks_for_the_newest_cycle_before_it_admits_or_refuses_a_user() {
+    let (pictures, directory) = (generate_pictures(8, 1), tempfile::tempdir().unwrap());
+    for token in [Some(TOKEN), Some("tmu_new"), None] {
+        let node = start_root_with_user(&pictures, directory.path());
+        let status_code = std::thread::scope(|scope| {
+            let request = scope.spawn(|| match token {
+                Some(token) => fetch_status_code(&node, "/v1/console", token),
+                None => send_login(&node).status().as_u16(),
+            });
+            let request_id = node.wait_for_request(|request| match request {
+                NodeRequest::Read { request_id, .. } => Some(request_id),
+                _ => None,
+            });
+            node.publish_picture(&pictures[7]);
+            node.server.confirm_read(request_id);
+            request.join().unwrap()
+        });
+        assert_eq!(status_code, 503, "{token:?}");
+    }
+}
+
+#[test]
+fn a_partial_picture_admits_users_only_in_a_partition_where_sessions_expire() {
+    let (pictures, directory) = (generate_pictures(2, 1), tempfile::tempdir().unwrap());
+    let node = start_root_with_user(&pictures, directory.path());
+    node.start_confirming_reads();
+    let partial_picture = convert_to_partial(&pictures[1]);
+    node.publish_picture(&partial_picture);
+    assert_eq!(send_login(&node).status(), 503);
+    node.status.lock().unwrap().scope = Some(partial_picture.scope);
+    let log_in = || {
+        let answer: serde_json::Value = serde_json::from_reader(send_login(&node)).unwrap();
+        answer["token"].as_str().unwrap().to_owned()
+    };
+    let session = log_in();
+    assert_eq!(fetch_status_code(&node, "/v1/console", &session), 200);
+    let cycle = partial_picture.cycle + 24 * 3600;
+    node.publish_picture(&Picture { cycle, ..Picture::clone(&partial_picture) }.into());
+    assert_eq!(fetch_status_code(&node, "/v1/console", &session), 401);
+    assert_eq!(fetch_status_code(&node, "/v1/console", &log_in()), 200);
+}
+
+#[test]
+fn a_login_and_each_read_of_the_archive_are_on_the_disk_before_their_answers() {
+    let (pictures, directory) = (generate_pictures(1, 5), tempfile::tempdir().unwrap());
+    let node = start_root_with_user(&pictures, directory.path());
+    node.start_confirming_reads();
+    assert_eq!(send_login(&node).status(), 200);
+    for path in ["/v1/tracks/1", "/v1/tracks/2", "/v1/tracks/3"] {
+        assert_eq!(fetch_status_code(&node, path, TOKEN), 200);
+    }
+    drop(node);
+    let node = start_root_with_user(&pictures, directory.path());
+    let receive_event = || {
+        node.wait_for_request(|request| match request {
+            NodeRequest::Edit(_, _, Edit::Record { event, .. }, _) => {
+                Some(event.fields.last().map_or(event.action, |field| field.new.clone()))
+            }
+            _ => None,
+        })
+    };
+    let mut events = [(); 3].map(|()| receive_event());
+    events.sort();
+    assert_eq!(events, ["/v1/tracks/1", "/v1/tracks/2 /v1/tracks/3", "user.login"]);
 }

@@ -31,7 +31,7 @@ fn send_change(node: &TestNode, token: &str, request_line: &str, body: &Value) -
 
 fn wait_for_edit(node: &TestNode) -> (AnnotationEdit, EditReply) {
     node.wait_for_request(|request| match request {
-        NodeRequest::Edit(_, Edit::Annotation(edit), reply) => Some((edit, reply)),
+        NodeRequest::Edit(_, _, Edit::Annotation(edit), reply) => Some((edit, reply)),
         _ => None,
     })
 }
@@ -199,7 +199,7 @@ fn a_change_id_reaches_the_node_unless_it_is_malformed() {
     thread::scope(|scope| {
         scope.spawn(|| send_deletion("12-34"));
         let id = node.wait_for_request(|request| match request {
-            NodeRequest::Edit(_, Edit::IdentifiedAnnotation(id, _), _) => Some(id),
+            NodeRequest::Edit(_, _, Edit::IdentifiedAnnotation(id, _), _) => Some(id),
             _ => None,
         });
         assert_eq!((id.saved_cycle, id.nonce), (Cycle(12), 34));

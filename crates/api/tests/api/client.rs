@@ -122,3 +122,20 @@ fn saved_cycles_read_back_exactly_from_the_first_replica_that_answers() {
     let tracks: Vec<_> = points.iter().map(|picture| &picture.tracks[0]).collect();
     assert_eq!(tracks, [&pictures[1].tracks[0], &pictures[2].tracks[0]]);
 }
+
+#[test]
+fn an_export_is_recorded_on_the_first_node_that_has_an_audit_log() {
+    let (radar, root) = (TestNode::start_radar(), TestNode::start_root(&[]));
+    let record_export = |nodes: &[&TestNode]| {
+        NodeClient::new(&build_config(nodes), TIMEOUT).unwrap().record_export("csv")
+    };
+    record_export(&[&radar]).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| record_export(&[&radar, &root]).unwrap());
+        root.wait_for_request(|request| match request {
+            trackmesh_api::NodeRequest::Edit(.., reply) => Some(reply),
+            _ => None,
+        })
+        .send_result(Ok(Cycle(1)));
+    });
+}

@@ -11,8 +11,8 @@ use trackmesh_fleet::RootAuthenticator;
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    AnnotationEdit, AuditEvent, Author, ControlState, Cycle, Edit, EditError, EditOutcome,
-    EditResult, Instant, NodeId, Picture,
+    AnnotationEdit, AuditEvent, Author, Authorization, ControlState, Cycle, Edit, EditError,
+    EditOutcome, EditResult, Instant, NodeId, Picture,
 };
 
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
             list_duties,
         },
         roster::apply_action,
-        users::{apply_user_edit, check_author},
+        users::{apply_user_edit, check_author, confirm_users},
     },
 };
 
@@ -76,12 +76,14 @@ impl Edits {
         replica: Option<&Replica>,
         request_id: u64,
         author: Author,
+        authorization: Option<Authorization>,
         edit: Edit,
     ) {
         let now = context.now.monotonic;
         if let Some(replica) = replica.filter(|replica| replica.has_majority(now)) {
-            let request =
-                EditRequest { request_id, saved_cycle: get_saved_cycle(replica), author, edit };
+            let (saved_cycle, authorization) =
+                (get_saved_cycle(replica), authorization.map(Box::new));
+            let request = EditRequest { request_id, saved_cycle, author, authorization, edit };
             let expiry = now + EDIT_TIMEOUT;
             self.submitted
                 .insert(request_id, Submitted { request, answer: None, retry_time: now, expiry });
@@ -183,10 +185,10 @@ impl Edits {
 impl Received {
     /// Applies the edit, and records its effects in the audit log.
     fn apply_to(&self, picture: &mut Picture) -> Result<(), EditError> {
-        let EditRequest { author, edit, .. } = &self.request;
+        let EditRequest { author, authorization, edit, .. } = &self.request;
         let event_time_ms = match *edit {
             Edit::Record { event_time_ms, .. } => Some(event_time_ms),
-            _ => check_author(picture, author).map(|()| None)?,
+            _ => check_author(picture, author, authorization.as_deref()).map(|()| None)?,
         };
         let old_annotations = picture.annotations.clone();
         let mut events = apply_edit(picture, edit)?;
@@ -224,6 +226,7 @@ fn find_answer(state: &ControlState, origin: NodeId, request: &EditRequest) -> O
 fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<Vec<AuditEvent>, EditError> {
     match edit {
         Edit::User { name, edit } => apply_user_edit(picture, name, edit),
+        Edit::ConfirmUsers => Ok(confirm_users(picture)),
         Edit::Record { event, .. } => Ok(vec![event.clone()]),
         Edit::Roster { action, radars } => {
             let old_duties = list_duties(picture);
@@ -283,7 +286,13 @@ mod tests {
 
     fn create_request(request_id: u64, saved_cycle: Cycle, edit: Edit) -> EditRequest {
         let author = Author::new(AuthorKind::User, "anna");
-        EditRequest { request_id, saved_cycle: Some(saved_cycle), author, edit }
+        EditRequest {
+            request_id,
+            saved_cycle: Some(saved_cycle),
+            author,
+            authorization: None,
+            edit,
+        }
     }
 
     /// Returns the picture that a new leader builds after `base`, with one request.

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use trackmesh_fleet::{merge_states, renew_group_key};
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{Build, FleetState, Instant, NodeId, Picture, UnitReport};
-use trackmesh_wire::messages::{WireMessage, fleet::ReportMessage};
+use trackmesh_wire::messages::{
+    WireMessage,
+    fleet::{ReportMessage, UnmergedState},
+};
 
 use super::fleet_tables::*;
 use crate::context::Context;
@@ -16,6 +19,10 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(2500);
 const NOTICE_LIFETIME: Duration = Duration::from_secs(30);
 /// Bounds the root state.
 const MAX_MESSAGE_BYTES: usize = 512;
+/// Exceeds the largest fleet state.
+const MAX_UNMERGED_STATE_BYTES: usize = 16 << 10;
+/// In one cycle. Their senders repeat the others.
+const MAX_UNVERIFIED_COUNT: usize = 8;
 
 struct PendingReport {
     report: UnitReport,
@@ -29,8 +36,10 @@ pub struct FleetLedger {
     reports: BTreeMap<NodeId, PendingReport>,
     /// No picture holds these, because their source is an unsealed frame.
     incompatible_units: BTreeMap<NodeId, (Build, Instant)>,
-    /// The state that the agent of this root has. `None` without an agent.
-    distributed_state: Option<FleetState>,
+    /// The states that the agent of this root knows. Empty without an agent.
+    distributed_states: Vec<FleetState>,
+    /// For the agent of this root.
+    pub unverified_states: Vec<UnmergedState>,
 }
 
 impl FleetLedger {
@@ -44,8 +53,15 @@ impl FleetLedger {
     ) {
         let (now, bytes) = (context.now.monotonic, message.to_bytes());
         match message {
+            ReportMessage::Unmerged(state) if bytes.len() <= MAX_UNMERGED_STATE_BYTES => {
+                let states = &mut self.unverified_states;
+                if states.len() == MAX_UNVERIFIED_COUNT || states.contains(&state) {
+                    return;
+                }
+                states.push(state);
+            }
             _ if bytes.len() > MAX_MESSAGE_BYTES => return,
-            ReportMessage::Saved(_) => return,
+            ReportMessage::Saved(_) | ReportMessage::Unmerged(_) => return,
             ReportMessage::Report(report) => {
                 let (is_forwarded, expiry) = (origin != report.id, now + REPORT_LIFETIME);
                 self.reports.insert(report.id, PendingReport { report, is_forwarded, expiry });
@@ -64,10 +80,10 @@ impl FleetLedger {
         &mut self,
         context: &mut Context,
         saved: Option<&Picture>,
-        distributed: &FleetState,
+        distributed_states: Vec<FleetState>,
     ) {
         let now = context.now.monotonic;
-        self.distributed_state = Some(distributed.clone());
+        self.distributed_states = distributed_states;
         self.incompatible_units.retain(|_, (_, expiry)| *expiry > now);
         self.reports.retain(|&id, pending| {
             let is_saved = saved.is_some_and(|saved| has_report(saved, &pending.report));
@@ -87,11 +103,18 @@ impl FleetLedger {
         roots: &[NodeId],
     ) {
         base.into_iter().for_each(|base| copy_tables(picture, base));
-        let Some(distributed) = &self.distributed_state else { return };
+        if picture.epoch.is_recovered() && base.is_none_or(|base| base.epoch != picture.epoch) {
+            write_user_suspension(picture, true);
+        }
+        if self.distributed_states.is_empty() {
+            return;
+        }
         write_roots(picture, roots);
         write_reports(picture, self.reports.values().map(|pending| &pending.report));
         let (state, cycle) = (read_state(picture), picture.cycle);
-        let merged = merge_states(&state, distributed, cycle);
+        let merged = self.distributed_states.iter().fold(None, |merged, other| {
+            merge_states(merged.as_ref().unwrap_or(&state), other, cycle).or(merged)
+        });
         if let Some(next) = merged.or_else(|| renew_group_key(&state, cycle)) {
             write_state(picture, &next);
         }
@@ -104,9 +127,25 @@ impl FleetLedger {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{Cycle, KeyChange, RadarCoverage, Scope};
+    use trackmesh_types::{Cycle, EpochId, KeyChange, RadarCoverage, Scope};
 
     use super::*;
+
+    #[test]
+    fn only_the_first_picture_of_a_recovered_epoch_suspends_the_users() {
+        let (resized, recovered) = (EpochId(5), EpochId(5).into_recovered());
+        let create_picture =
+            |epoch| Picture { epoch, ..Picture::create_empty(Cycle(9), Scope::Global) };
+        for (base_epoch, epoch, expected) in
+            [(resized, recovered, true), (recovered, recovered, false), (recovered, resized, false)]
+        {
+            let (mut picture, base) = (create_picture(epoch), create_picture(base_epoch));
+            FleetLedger::default().complete_picture(&mut picture, Some(&base), &[]);
+            let mut next = create_picture(epoch);
+            FleetLedger::default().complete_picture(&mut next, Some(&picture), &[]);
+            assert_eq!([&picture, &next].map(has_user_suspension), [expected; 2]);
+        }
+    }
 
     #[test]
     fn a_restored_leader_takes_a_revocation_back_from_the_fleet_and_renews_the_key() {
@@ -117,7 +156,7 @@ mod tests {
             revoked: [NodeId(17)].into(),
             ..Default::default()
         };
-        let ledger = FleetLedger { distributed_state: Some(state.clone()), ..Default::default() };
+        let ledger = FleetLedger { distributed_states: vec![state.clone()], ..Default::default() };
         let build_picture = |cycle, base: &Picture| {
             let mut picture = Picture::create_empty(Cycle(cycle), Scope::Global);
             picture.radars.push(RadarCoverage::create_unheard(NodeId(17)));

@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use trackmesh_fleet::{Inventory, apply_fleet_edit};
 use trackmesh_types::{
     AuditEvent, Duty, EditError, FleetEdit, FleetState, NodeId, Picture, StateTableId, UnitReport,
+    find_unit_report,
 };
 use trackmesh_wire::messages::WireMessage;
 
 /// The keys of `StateTableId::FleetState`. Those of `StateTableId::UnitReports` are node IDs.
 const STATE_KEY: u64 = 0;
 const ROOTS_KEY: u64 = 1;
+const USER_SUSPENSION_KEY: u64 = 2;
 
 fn read_fields(picture: &Picture, table: StateTableId, key: u64) -> &[i64] {
     picture.root_state.get_table(table).find_record(key).map_or(&[], |record| record.fields)
@@ -53,12 +55,12 @@ pub fn read_state(picture: &Picture) -> FleetState {
 /// Also marks the revoked radars as off duty, so that their silence raises no alarm.
 pub fn write_state(picture: &mut Picture, state: &FleetState) {
     replace_records(picture, StateTableId::FleetState, vec![(STATE_KEY, to_fields(state))]);
-    let mut revoked = state.revoked.clone();
-    let reports = read_reports(picture).into_values();
-    revoked.extend(
-        reports.filter(|it| state.revoked.contains(&it.id)).flat_map(|it| it.hosted_radars),
-    );
-    for radar in picture.radars.iter_mut().filter(|radar| revoked.contains(&radar.id)) {
+    let reports = read_reports(picture);
+    let is_revoked = |id| {
+        let host = find_unit_report(reports.values(), id).map_or(id, |report| report.id);
+        state.revoked.contains(&id) || state.revoked.contains(&host)
+    };
+    for radar in picture.radars.iter_mut().filter(|radar| is_revoked(radar.id)) {
         radar.duty = Duty::OffDuty;
     }
 }
@@ -66,6 +68,16 @@ pub fn write_state(picture: &mut Picture, state: &FleetState) {
 pub fn write_roots(picture: &mut Picture, roots: &[NodeId]) {
     let fields = roots.iter().map(|id| id.0.into()).collect();
     replace_records(picture, StateTableId::FleetState, vec![(ROOTS_KEY, fields)]);
+}
+
+/// Returns whether the users of `picture` await an operator's confirmation.
+pub fn has_user_suspension(picture: &Picture) -> bool {
+    read_fields(picture, StateTableId::FleetState, USER_SUSPENSION_KEY) == [1]
+}
+
+pub fn write_user_suspension(picture: &mut Picture, is_suspended: bool) {
+    let record = (USER_SUSPENSION_KEY, vec![is_suspended.into()]);
+    replace_records(picture, StateTableId::FleetState, vec![record]);
 }
 
 pub fn read_reports(picture: &Picture) -> BTreeMap<NodeId, UnitReport> {

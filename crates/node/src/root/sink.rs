@@ -6,7 +6,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use trackmesh_fleet::RootAuthenticator;
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
-use trackmesh_types::{Author, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{
+    Author, Authorization, CrewRequest, Cycle, Edit, Instant, NodeId, Picture, Scope,
+};
 use trackmesh_wire::{
     CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, ReportDecoder, limit_log_entry,
     messages::fleet::ReportMessage, read_message_id,
@@ -127,9 +129,17 @@ impl Sink {
         context: &mut Context,
         request_id: u64,
         author: Author,
+        authorization: Option<Authorization>,
         edit: Edit,
     ) {
-        self.edits.submit_edit(context, self.replica.as_ref(), request_id, author, edit);
+        self.edits.submit_edit(
+            context,
+            self.replica.as_ref(),
+            request_id,
+            author,
+            authorization,
+            edit,
+        );
     }
 
     pub fn handle_crew_request(

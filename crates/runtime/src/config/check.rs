@@ -26,6 +26,10 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
     config.feed.as_ref().map_or(Ok(()), |feed| feed.check_rules(config.id))?;
     check_transponders(config)?;
     check_alignment(config)?;
+    ensure!(
+        !config.authenticate_roots || config.fleet_key_file.is_some(),
+        "authenticate_roots needs fleet_key_file, on a root"
+    );
     if config.get_role() == Role::Root {
         ensure!(config.unit.is_none(), "a root, which has no [feed], takes no [unit]");
         ensure!(config.unit_key_file.is_none(), "a root takes fleet_key_file, not unit_key_file");

@@ -42,6 +42,10 @@ pub struct Config {
     pub unit_key_file: Option<PathBuf>,
     /// Only on a root.
     pub fleet_key_file: Option<PathBuf>,
+    /// Only on a root: takes no edit or log entry without a MAC of the fleet key, also before the
+    /// first group key. It is off for released configurations, whose other roots may send none.
+    #[serde(default)]
+    pub authenticate_roots: bool,
     pub data_directory: PathBuf,
     #[serde(default)]
     pub clustering: ClusteringPolicy,

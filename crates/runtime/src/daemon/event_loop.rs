@@ -17,9 +17,9 @@ use nix::{
 };
 use smallvec::SmallVec;
 use trackmesh_api::{ApiServer, NodeRequest};
-use trackmesh_node::{Input, Node, Output};
+use trackmesh_node::{Input, Node, Output, are_users_suspended};
 use trackmesh_replication::JobKind;
-use trackmesh_types::{Author, Edit, EditResult, Frame, Instant, Now, UnixTime};
+use trackmesh_types::{Author, Authorization, Edit, EditResult, Frame, Instant, Now, UnixTime};
 
 use super::{
     activity::{Activity, ActivityMeter},
@@ -88,8 +88,8 @@ pub(super) struct EventLoop<P> {
     status_log: StatusLog,
     edit_replies: BTreeMap<u64, Box<dyn FnOnce(EditResult)>>,
     last_edit_id: u64,
-    /// Of the saved picture whose users the API has.
-    access_cycle: Option<trackmesh_types::Cycle>,
+    /// The cycle of the saved picture whose users the API has, and whether they are suspended.
+    access_version: Option<(trackmesh_types::Cycle, bool)>,
     wake_count: u64,
     timeout_count: u64,
 }
@@ -135,7 +135,7 @@ impl<P: Platform> EventLoop<P> {
             status_log: StatusLog::default(),
             edit_replies: BTreeMap::new(),
             last_edit_id: 0,
-            access_cycle: None,
+            access_version: None,
             wake_count: 0,
             timeout_count: 0,
         }
@@ -147,9 +147,11 @@ impl<P: Platform> EventLoop<P> {
         let (meter, mut frames) = (self.services.activity_meter.clone(), Vec::new());
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
-            if self.services.fleet.is_restart_requested {
+            if self.services.fleet.needs_restart() {
                 self.workers.wait_until_idle(Worker::Disk, EXIT_TIMEOUT);
-                tracing::info!("restarting to apply or revert the settings from shore");
+                tracing::info!(
+                    "restarting for new keys, or to apply or revert settings from shore"
+                );
                 return Ok(Exit::Restart);
             }
             let readiness = self.wait_for_input()?;
@@ -205,6 +207,9 @@ impl<P: Platform> EventLoop<P> {
         self.status_log.log_stall(now, now.monotonic - wake_time);
         self.status_log.log_changes(now, &self.node);
         self.store_radar_state();
+        if let Some(write_state) = self.services.fleet.prepare_retry(now.monotonic) {
+            self.workers.start_task(Worker::Disk, write_state);
+        }
         if let Some(input) =
             self.services.fleet.poll_settings(now.monotonic, &self.node, &mut self.workers)
         {
@@ -336,10 +341,15 @@ impl<P: Platform> EventLoop<P> {
     }
 
     fn update_access_state(&mut self) {
-        if let Some(saved) = self.node.replica_mut().and_then(|replica| replica.get_newest_saved())
-            && self.access_cycle.replace(saved.cycle) != Some(saved.cycle)
-        {
-            self.services.api.set_access_state(saved.cycle, saved.root_state.access.clone());
+        let Some(replica) = self.node.replica_mut() else { return };
+        let Some(saved) = replica.get_newest_saved() else { return };
+        let version @ (cycle, is_suspended) = (saved.cycle, are_users_suspended(replica));
+        if self.access_version.replace(version) != Some(version) {
+            self.services.api.set_access_state(
+                cycle,
+                saved.root_state.access.clone(),
+                is_suspended,
+            );
         }
     }
 
@@ -440,12 +450,12 @@ impl<P: Platform> EventLoop<P> {
                     let _ = reply.send(RosterReport::from_replica(replica, now.monotonic));
                 }
             }
-            Request::Api(NodeRequest::Edit(author, edit, reply)) => {
-                self.submit_edit(author, edit, Box::new(|result| reply.send_result(result)));
+            Request::Api(NodeRequest::Edit(author, authorization, edit, reply)) => {
+                self.submit_edit(author, authorization, edit, |result| reply.send_result(result));
             }
             Request::Edit(author, edit, reply) => {
                 // The operator may have disconnected.
-                self.submit_edit(author, edit, Box::new(move |result| drop(reply.send(result))));
+                self.submit_edit(author, None, edit, move |result| drop(reply.send(result)));
             }
             Request::Admin(request, deadline, reply) => {
                 if clock::read_monotonic_clock() < deadline
@@ -459,10 +469,17 @@ impl<P: Platform> EventLoop<P> {
         }
     }
 
-    fn submit_edit(&mut self, author: Author, edit: Edit, reply: Box<dyn FnOnce(EditResult)>) {
+    fn submit_edit(
+        &mut self,
+        author: Author,
+        authorization: Option<Authorization>,
+        edit: Edit,
+        reply: impl FnOnce(EditResult) + 'static,
+    ) {
         self.last_edit_id = self.last_edit_id.wrapping_add(1);
-        self.edit_replies.insert(self.last_edit_id, reply);
-        self.handle_input(Input::Edit { request_id: self.last_edit_id, author, edit });
+        self.edit_replies.insert(self.last_edit_id, Box::new(reply));
+        let request_id = self.last_edit_id;
+        self.handle_input(Input::Edit { request_id, author, authorization, edit });
     }
 
     fn store_radar_state(&mut self) {
@@ -477,8 +494,10 @@ impl<P: Platform> EventLoop<P> {
 
     fn reload_keys(&mut self) {
         let key_file = self.services.key_file.clone();
+        let check_credentials = self.services.fleet.prepare_credential_check();
         self.workers.start_task(Worker::Disk, move || {
             let keys = keys::read_key_file(&key_file)
+                .and_then(|keys| check_credentials().map(|()| keys))
                 .inspect_err(|error| tracing::error!("keeping the previous keys: {error:#}"))
                 .ok()?;
             tracing::info!(has_secondary_key = keys.secondary.is_some(), "reloaded the keys");

@@ -26,6 +26,7 @@ fn create_state(revision: u32, settings: &[(Option<u16>, &str, &str)]) -> FleetS
         value: value.into(),
         revision,
         revert_timeout_s: 60,
+        cycle: Default::default(),
     };
     FleetState {
         revision,
@@ -141,4 +142,25 @@ fn assignments_are_read_like_the_cells_of_a_fleet_file() {
     ] {
         assert!(parse(text).unwrap_err().contains(expected), "{:?}", parse(text));
     }
+}
+
+#[test]
+fn a_reverted_removal_is_tried_again_when_it_is_repeated() {
+    let directory = create_directory();
+    let (mut keeper, state) =
+        (start_radar(&directory), create_state(1, &[(None, "spool_limit_mb", "7")]));
+    run_radar(&directory, &mut keeper, &state);
+    let create_removal = |revision| FleetState {
+        removed_settings: create_state(revision, &[(None, "spool_limit_mb", "")]).settings,
+        ..create_state(revision, &[])
+    };
+    assert!((0..60).any(|time_s| keeper.advance(
+        Instant(time_s * 1_000_000),
+        &create_removal(2),
+        true
+    )));
+    [_, keeper] = [(); 2].map(|()| start_radar(&directory));
+    let restart_counts =
+        [2, 3].map(|revision| run_radar(&directory, &mut keeper, &create_removal(revision)));
+    assert_eq!((restart_counts, &keeper.get_report().outcome), ([0, 1], &SettingsOutcome::Applied));
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context;
 use clap::ValueEnum;
-use trackmesh_client::{ClientError, Method, NodeClient};
+use trackmesh_client::NodeClient;
 use trackmesh_formats::{
     audit_json::format_unix_second,
     geojson::CollectionWriter,
@@ -147,14 +147,8 @@ fn record_export(
     ];
     let tracks = ids.iter().take(MAX_RECORDED_ID_COUNT).map(|id| format!("track {id}"));
     let selection = Vec::from_iter(parts.into_iter().flatten().chain(tracks)).join("; ");
-    let body = serde_json::json!({ "selection": selection });
-    match client.send_json(Method::POST, "/v1/exports", Some(body)) {
-        // A radar, or a root of version 0.1.0, has no audit log.
-        Err(ClientError::Refused { status, .. }) if matches!(status.as_u16(), 404 | 405) => Ok(()),
-        result => {
-            result.map(drop).context("nothing was exported: cannot record it in the audit log")
-        }
-    }
+    (client.record_export(&selection))
+        .context("nothing was exported: cannot record it in the audit log")
 }
 
 fn write_export(

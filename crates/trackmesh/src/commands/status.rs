@@ -164,7 +164,8 @@ fn compare_key_counts<'a>(
     });
     Some(format!(
         "unfinished key change, nodes with two keys: {}; with one key: {}",
-        two_key_ids?, one_key_ids?
+        two_key_ids?,
+        one_key_ids.as_deref().unwrap_or("none")
     ))
 }
 

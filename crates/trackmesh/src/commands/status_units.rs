@@ -8,6 +8,7 @@ use std::{
 use trackmesh_fleet::join_node_ids;
 use trackmesh_types::{
     Build, FleetStatus, NodeId, NodeStatus, SettingsOutcome, UnitReport, compute_settings_digest,
+    find_unit_report,
 };
 
 /// The fleet state of the best informed node, and the newest report of each member.
@@ -65,7 +66,7 @@ impl<'a> UnitOverview<'a> {
 
     /// Returns whether an alarm of this overview, or a revocation, explains the silence of `id`.
     pub fn explains_silence(&self, id: NodeId) -> bool {
-        let host = self.fleet.units.iter().find(|report| report.hosted_radars.contains(&id));
+        let host = find_unit_report(self.fleet.units.iter(), id);
         let id = host.map_or(id, |host| host.id);
         self.incompatible_builds.contains_key(&id) || self.fleet.state.revoked.contains(&id)
     }
@@ -169,6 +170,7 @@ mod tests {
             value: "1".into(),
             revision: 2,
             revert_timeout_s: 9,
+            cycle: Default::default(),
         };
         let create_report = |id, minor, revision| UnitReport {
             id: NodeId(id),

@@ -1,11 +1,15 @@
 //! `trackmesh units`. `docs/fleet.md` describes it.
 
-use std::path::PathBuf;
+use std::{
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use trackmesh_fleet::DEFAULT_KEY_CHANGE_S;
 use trackmesh_runtime::{
-    admin::send_edit,
+    admin::{fetch_roster, send_edit},
     config::{
         Config,
         overrides::{parse_setting_key, parse_settings},
@@ -17,6 +21,9 @@ use super::{outcome::Outcome, output::print_line};
 
 /// Outlasts a restart, the first scan of a slow sensor and a failover of the roots.
 const DEFAULT_REVERT_TIMEOUT_S: u16 = 120;
+/// A neighbour of a root fetches a state and has its report saved within this time.
+const DISTRIBUTION_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Keeps a request within the limit of the admin socket.
 const MAX_REQUEST_BYTES: usize = 3800;
 
@@ -89,6 +96,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     // clap cannot require an argument that subcommands share.
     let path = arguments.config.context("the argument --config <FILE> is required")?;
     let data_directory = Config::load(&path, Role::Root)?.data_directory;
+    let is_revocation = matches!(arguments.command, Command::Revoke { .. });
     let edit = Edit::Fleet(create_edit(arguments.command)?);
     ensure!(
         serde_json::to_vec(&edit)?.len() <= MAX_REQUEST_BYTES,
@@ -98,7 +106,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     print_line(format_args!(
         "Saved on a majority in cycle {cycle}. `trackmesh status` names the nodes that are behind."
     ))?;
-    Ok(Outcome::Success)
+    if is_revocation { wait_for_distribution(&data_directory) } else { Ok(Outcome::Success) }
+}
+
+/// A revocation outlasts a restore of the roots only once another radar has it.
+fn wait_for_distribution(data_directory: &Path) -> anyhow::Result<Outcome> {
+    let (start_time, state) = (Instant::now(), fetch_roster(data_directory)?.fleet_state);
+    while start_time.elapsed() < DISTRIBUTION_TIMEOUT {
+        let roster = fetch_roster(data_directory)?;
+        let is_radar = |id| roster.listed.iter().any(|radar| radar.id == id);
+        let mut reports = roster.unit_reports.iter().filter(|it| is_radar(it.id));
+        if reports.any(|it| !state.revoked.contains(&it.id) && it.revision >= state.revision) {
+            return Ok(Outcome::Success);
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+    print_diagnostic!(
+        "error: the roots enforce the revocation, but no other radar has reported it within \
+         {DISTRIBUTION_TIMEOUT:?}, so a restore of an earlier backup would undo it. Run `trackmesh \
+         root backup`, or repeat the command when a radar is in reach"
+    );
+    Ok(Outcome::CheckFailed)
 }
 
 fn create_edit(command: Command) -> anyhow::Result<FleetEdit> {

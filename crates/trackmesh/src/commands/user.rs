@@ -94,6 +94,9 @@ enum Command {
     },
     /// Delete a personal API token, and close its streams
     DeleteToken(TokenName),
+    /// Admit the users again after `root restore` or `root recover`, and end their sessions. First
+    /// repeat the revocations that `list` lacks. Needs --config
+    Confirm,
 }
 
 #[derive(clap::Args)]
@@ -214,6 +217,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let delete = |name, path| Change { name, method: Method::DELETE, path, body: None };
     let answer = match &command.unwrap_or(Command::List) {
         Command::List => return print_users(backend.fetch_users()?),
+        Command::Confirm => {
+            let Backend::AdminSocket(config) = &backend else {
+                anyhow::bail!("`user confirm` needs --config <FILE>, on the host of a root");
+            };
+            json!({ "cycle": send_edit(&config.data_directory, Edit::ConfirmUsers)?? })
+        }
         Command::Add { user, role, password, no_password } => {
             let password = (!no_password).then(|| password.read_password(true)).transpose()?;
             let body = json!({ "role": role, "password": password });

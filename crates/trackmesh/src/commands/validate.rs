@@ -9,6 +9,9 @@ use anyhow::{Context, bail};
 use trackmesh_runtime::{config::Config, deployment};
 use trackmesh_scenario::Scenario;
 
+use trackmesh_runtime::keys::read_text_file;
+use trackmesh_types::Role;
+
 use super::{outcome::Outcome, output::print_line};
 
 #[derive(clap::Args)]
@@ -22,6 +25,26 @@ pub struct Arguments {
     /// A scenario file, or the name of a shipped scenario
     #[arg(long)]
     scenario: Vec<PathBuf>,
+}
+
+/// Fails if one node is a root, and the other a radar that holds its write token.
+fn check_write_token(left: &Config, right: &Config) -> anyhow::Result<()> {
+    let (root, radar) = match (left.get_role(), right.get_role()) {
+        (Role::Root, Role::Radar) => (&left.api, &right.api),
+        (Role::Radar, Role::Root) => (&right.api, &left.api),
+        _ => return Ok(()),
+    };
+    let Some(root_path) = &root.write_token_file else { return Ok(()) };
+    let shared_paths = radar.token_file.iter().chain(&radar.write_token_file);
+    for path in shared_paths.chain(radar.crew_token_files.values()) {
+        anyhow::ensure!(
+            read_text_file(path)?.trim() != read_text_file(root_path)?.trim(),
+            "{} of the radar holds the write token of the root, so whoever takes the radar can make \
+             changes there. Give the radar another token",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
@@ -47,6 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
                 let describe = || format!("{} against {other_path}", path.display());
                 config.check_compatibility(other).with_context(describe)?;
                 config.check_host_resources(other).with_context(describe)?;
+                check_write_token(&config, other).with_context(describe)?;
             }
             let warnings = config.list_warnings().into_iter().map(String::from).collect();
             fleet.insert(path.display().to_string(), config);

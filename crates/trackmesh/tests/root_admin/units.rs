@@ -14,6 +14,8 @@ const ROOT_IDS: [u16; 3] = [1, 2, 3];
 /// Radar 13 is among the first to restart for a setting.
 const RADAR_IDS: [u16; 4] = [13, 17, 18, 19];
 
+const AUTHENTICATION_LINE: &str = "authenticate_roots = true\n";
+
 fn create_fleet(directory: &Path, prefix: &str) {
     let roots = ROOT_IDS.map(|id| {
         format!("{id},root,63,4,{prefix}.{id}:7700,,,data{id},{prefix}.{id}:7701,7702\n")
@@ -26,7 +28,7 @@ fn create_fleet(directory: &Path, prefix: &str) {
         .unwrap();
     let group = prefix.replacen("127", "239", 1);
     let arguments = format!(
-        "fleet fleet.csv --subnet {prefix}.0/24 --multicast-group {group}.1 --rate-mbit-s 10 --unit-keys --out ."
+        "fleet fleet.csv --subnet {prefix}.0/24 --multicast-group {group}.1 --rate-mbit-s 10 --out ."
     );
     run_command(directory, &arguments).unwrap();
     run_command(directory, "keygen network.key").unwrap();
@@ -146,7 +148,10 @@ fn a_fleet_changes_its_network_key_and_gets_unit_keys_whose_revocation_outlasts_
     let get_config_path = |id: u16| {
         path.join(format!("{}-{id}.toml", if ROOT_IDS.contains(&id) { "root" } else { "radar" }))
     };
-    let read_config = |&id: &u16| (id, fs::read_to_string(get_config_path(id)).unwrap());
+    // A running fleet cannot set this key on all roots at once.
+    let read_config = |&id: &u16| {
+        (id, fs::read_to_string(get_config_path(id)).unwrap().replace(AUTHENTICATION_LINE, ""))
+    };
     let configs = BTreeMap::from_iter(ids.iter().map(read_config));
     for (&id, text) in &configs {
         let lines = Vec::from_iter(text.lines().filter(|line| !line.contains("_key_file")));
@@ -207,10 +212,6 @@ fn a_fleet_changes_its_network_key_and_gets_unit_keys_whose_revocation_outlasts_
     run_command(path, &format!("root backup --to backup --config root-{root}.toml")).unwrap();
     commit(root, "revoke 19 --within-s 4");
     wait_for_report(root, &["group key 2", "revoked: 19\n"], &["key change", "silent radar"]);
-    // The roots can take back only a revocation that has reached the radars.
-    for id in [13, 17, 18] {
-        wait_for_report(id, &["revoked: 19\n"], &[]);
-    }
 
     for id in ROOT_IDS {
         nodes.remove(&id);
@@ -221,4 +222,37 @@ fn a_fleet_changes_its_network_key_and_gets_unit_keys_whose_revocation_outlasts_
     let recovery = "root recover --accept-data-loss --replicas 1 --config root-1.toml";
     wait_until(recovery, || run_command(path, recovery).ok());
     wait_for_report(1, &["group key 2", "revoked: 19\n"], &["silent radar"]);
+}
+
+#[test]
+fn a_new_fleet_gives_no_radar_the_means_of_a_root() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_fleet(path, &get_subnet_prefix(2));
+    let read_file = |name: &str| fs::read_to_string(path.join(name)).unwrap();
+    assert!(read_file("root-1.toml").contains(AUTHENTICATION_LINE));
+    assert!(read_file("radar-17.toml").contains("unit_key_file"));
+    for name in ["root-1.toml", "radar-17.toml"] {
+        let text = read_file(name).replace("[api]", "[api]\nwrite_token_file = 'write.token'");
+        fs::write(path.join(name), text).unwrap();
+    }
+    run_command(path, "keygen write.token").unwrap();
+    expect_error(path, "validate root-1.toml radar-17.toml", "holds the write token of the root");
+}
+
+#[test]
+fn a_node_uses_a_replaced_fleet_key_after_sighup() {
+    let (directory, prefix) = (tempfile::tempdir().unwrap(), get_subnet_prefix(1));
+    let path = directory.path();
+    create_fleet(path, &prefix);
+    let root = start_node(path, 1);
+    let fetch_authority = || {
+        let status = fetch_json(&format!("http://{prefix}.1:7701"), "/v1/status").ok()?;
+        status["fleet"]["own_report"]["authority_id"].as_u64()
+    };
+    let old_authority = wait_until("the root runs", fetch_authority);
+    fs::remove_file(path.join("fleet.key")).unwrap();
+    run_command(path, "keygen fleet.key").unwrap();
+    root.send_signal(Signal::SIGHUP);
+    wait_until("the root has the new key", || fetch_authority().filter(|&it| it != old_authority));
 }

@@ -393,9 +393,18 @@ fn the_audit_log_and_the_users_survive_a_lost_majority_and_a_restore() {
     for id in ROOT_IDS {
         fs::remove_dir_all(sector.get_path().join(format!("data-{id}"))).unwrap();
     }
-    sector.run_command("root restore --from backup --config root-1.toml");
+    let output = sector.run_command("root restore --from backup --config root-1.toml");
+    assert!(output.contains("user anna: officer, password\n"), "{output}");
     roots.extend([sector.start_node(1)]);
     sector.run_command("root recover --accept-data-loss --replicas 1 --config root-1.toml");
+    let login = format!("login {} --user anna --password-file password --out x", sector.get_url(1));
+    assert!(run_command(sector.get_path(), &login).unwrap_err().1.contains("user confirm"));
+    for file in ["anna.session", "write.token"] {
+        let audit = format!("audit {} --token-file {file}", sector.get_url(1));
+        assert!(run_command(sector.get_path(), &audit).unwrap_err().1.contains("user confirm"));
+    }
+    sector.run_command("user confirm --config root-1.toml");
+    assert_eq!(sector.fetch_status_code(1, "anna.session", "GET /v1/picture"), 401);
     sector.log_in(1, "anna").unwrap();
     let restored_log = sector.read_log(1, "anna.session");
     assert_eq!(restored_log[..log.len()], log);

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use trackmesh_types::{Boot, Cycle, FixedPoint, NodeId, TrackId, TrackNumber};
 
 use super::payload::{MESSAGE_TAG, MessageKind};
-use super::positional::PositionalMessage;
+use super::{positional::PositionalMessage, wire_form::WireForm};
+use crate::DecodeError;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EditMessage {
@@ -20,7 +21,51 @@ pub enum EditMessage {
 
 impl PositionalMessage for EditMessage {
     const PREFIX: &[u8] = &[MESSAGE_TAG, MessageKind::Edit as u8];
-    type Extension = ();
+    type Extension = EditExtension;
+}
+
+#[derive(prost::Message)]
+pub struct EditExtension {
+    /// Of a request: an `Authorization` in postcard. A leader without this field checks only that
+    /// the author is not revoked. The tests of `positional` use the tags 1 and 2.
+    #[prost(bytes, optional, tag = "3")]
+    authorization: Option<Vec<u8>>,
+}
+
+impl EditExtension {
+    pub fn from_authorization(authorization: Option<&trackmesh_types::Authorization>) -> Self {
+        let encode = |it| postcard::to_extend(&WireForm::to_wire(it), Vec::new());
+        Self { authorization: authorization.map(|it| encode(it).expect("a Vec can always grow")) }
+    }
+
+    pub fn decode_authorization(
+        &self,
+    ) -> Result<Option<trackmesh_types::Authorization>, DecodeError> {
+        let decode = |bytes| postcard::from_bytes(bytes).map(WireForm::from_wire);
+        (self.authorization.as_deref().map(decode).transpose())
+            .map_err(|_| DecodeError::InvalidField("authorization"))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Authorization {
+    pub credential: Credential,
+    pub role: UserRole,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Credential {
+    Anonymous,
+    TokenFile { account: String },
+    PersonalToken { user_id: u64, digest: [u8; 32] },
+    Session(Session),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub user_id: u64,
+    pub generation: u64,
+    pub id: SessionId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,12 +92,23 @@ pub enum AuthorKind {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Edit {
-    User { name: String, edit: UserEdit },
-    Record { event: AuditEvent, event_time_ms: i64 },
-    Roster { action: RosterAction, radars: Vec<NodeId> },
+    User {
+        name: String,
+        edit: UserEdit,
+    },
+    Record {
+        event: AuditEvent,
+        event_time_ms: i64,
+    },
+    Roster {
+        action: RosterAction,
+        radars: Vec<NodeId>,
+    },
     Annotation(AnnotationEdit),
     IdentifiedAnnotation(ChangeId, AnnotationEdit),
     Fleet(FleetEdit),
+    /// A leader that drops it, because it lacks this variant, suspends no users either.
+    ConfirmUsers,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

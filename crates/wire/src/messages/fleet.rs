@@ -57,6 +57,12 @@ pub struct Announcement {
     /// Set if the build of the sender lacks the protocol of its state.
     #[prost(message, optional, tag = "5")]
     pub incompatible_build: Option<BuildMessage>,
+    /// This and `key_generation` outrank `revision`, which a restore of the roots lowers.
+    #[prost(uint32, tag = "6")]
+    pub revoked_count: u32,
+    /// 0 without a group key, and from a build that ranks only by `revision`.
+    #[prost(uint32, tag = "7")]
+    pub key_generation: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -105,6 +111,19 @@ pub struct Grant {
     /// The sender, or the node that it has `keys` from, has restarted or has skipped a key.
     #[prost(bool, tag = "5")]
     pub may_lack_keys: bool,
+    /// Only stored.
+    #[prost(message, repeated, tag = "6")]
+    pub unmerged_states: Vec<UnmergedState>,
+}
+
+/// A signed state of another history, with changes that the present state lacks.
+#[derive(Clone, PartialEq, Message)]
+pub struct UnmergedState {
+    #[prost(bytes, tag = "1")]
+    pub state: Vec<u8>,
+    /// As in `Grant`. The roots derive the group key that it covers.
+    #[prost(bytes, tag = "2")]
+    pub signature: Vec<u8>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -196,6 +215,10 @@ struct StateMessage {
     revoked: Vec<u32>,
     #[prost(message, repeated, tag = "5")]
     settings: Vec<SettingMessage>,
+    #[prost(message, repeated, tag = "6")]
+    removed_settings: Vec<SettingMessage>,
+    #[prost(uint64, optional, tag = "7")]
+    settings_horizon: Option<u64>,
 }
 
 #[derive(Message)]
@@ -220,6 +243,8 @@ struct SettingMessage {
     revision: u32,
     #[prost(uint32, tag = "5")]
     revert_timeout_s: u32,
+    #[prost(uint64, tag = "6")]
+    cycle: u64,
 }
 
 impl WireMessage for FleetState {
@@ -230,6 +255,7 @@ impl WireMessage for FleetState {
             value: setting.value.clone(),
             revision: setting.revision,
             revert_timeout_s: setting.revert_timeout_s.into(),
+            cycle: setting.cycle.0,
         };
         let message = StateMessage {
             revision: self.revision,
@@ -241,6 +267,8 @@ impl WireMessage for FleetState {
             }),
             revoked: self.revoked.iter().map(|id| id.0.into()).collect(),
             settings: self.settings.iter().map(encode_setting).collect(),
+            removed_settings: self.removed_settings.iter().map(encode_setting).collect(),
+            settings_horizon: self.settings_horizon.map(|cycle| cycle.0),
         };
         message.encode_to_vec()
     }
@@ -251,17 +279,23 @@ impl WireMessage for FleetState {
             let duration_s = narrow_integer(duration_s, "key change duration")?;
             Ok(KeyChange { generation, cycle: Cycle(cycle), duration_s })
         };
-        let decode_setting = |SettingMessage { unit, key, value, revision, revert_timeout_s }| {
-            let unit = unit.map(decode_node_id).transpose()?;
-            let revert_timeout_s = narrow_integer(revert_timeout_s, "revert timeout")?;
-            Ok(Setting { unit, key, value, revision, revert_timeout_s })
+        let decode_setting =
+            |SettingMessage { unit, key, value, revision, revert_timeout_s, cycle }| {
+                let unit = unit.map(decode_node_id).transpose()?;
+                let revert_timeout_s = narrow_integer(revert_timeout_s, "revert timeout")?;
+                Ok(Setting { unit, key, value, revision, revert_timeout_s, cycle: Cycle(cycle) })
+            };
+        let decode_settings = |messages: Vec<_>| {
+            messages.into_iter().map(decode_setting).collect::<Result<_, DecodeError>>()
         };
         Ok(Self {
             revision: message.revision,
             protocol: message.protocol.map(|it| narrow_integer(it, "protocol")).transpose()?,
             key_change: message.key_change.map(decode_change).transpose()?,
             revoked: message.revoked.into_iter().map(decode_node_id).collect::<Result<_, _>>()?,
-            settings: message.settings.into_iter().map(decode_setting).collect::<Result<_, _>>()?,
+            settings: decode_settings(message.settings)?,
+            removed_settings: decode_settings(message.removed_settings)?,
+            settings_horizon: message.settings_horizon.map(Cycle),
         })
     }
 }
@@ -349,11 +383,13 @@ pub enum ReportMessage {
     Saved(UnitReport),
     /// To a replica, from a neighbour of a node whose build lacks the protocol of the fleet.
     Incompatible(NodeId, Build),
+    /// To a replica, until the node gets a state that has the changes of this one.
+    Unmerged(UnmergedState),
 }
 
 #[derive(Message)]
 struct ReportEnvelope {
-    #[prost(oneof = "ReportBody", tags = "1, 2, 3")]
+    #[prost(oneof = "ReportBody", tags = "1, 2, 3, 4")]
     body: Option<ReportBody>,
 }
 
@@ -365,12 +401,15 @@ enum ReportBody {
     Saved(UnitMessage),
     #[prost(message, tag = "3")]
     Incompatible(UnitMessage),
+    #[prost(message, tag = "4")]
+    Unmerged(UnmergedState),
 }
 
 impl WireMessage for ReportMessage {
     fn to_bytes(&self) -> Vec<u8> {
         let body = match *self {
             Self::Report(ref report) => ReportBody::Report(report.into()),
+            Self::Unmerged(ref state) => ReportBody::Unmerged(state.clone()),
             Self::Saved(ref report) => ReportBody::Saved(report.into()),
             Self::Incompatible(id, build) => {
                 ReportBody::Incompatible((&UnitReport { id, build, ..Default::default() }).into())
@@ -387,6 +426,7 @@ impl WireMessage for ReportMessage {
             Some(ReportBody::Incompatible(unit)) => {
                 Ok(Self::Incompatible(decode_node_id(unit.id)?, unit.build.try_into()?))
             }
+            Some(ReportBody::Unmerged(state)) => Ok(Self::Unmerged(state)),
             None => Err(DecodeError::InvalidField("fleet message")),
         }
     }

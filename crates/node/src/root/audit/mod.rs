@@ -33,6 +33,7 @@ pub fn append_records(picture: &mut Picture, issuer: Issuer, events: Vec<AuditEv
         let is_repeated = event_time_ms.is_some()
             && page.records.iter().any(|known| {
                 (known.event_time_ms, known.node, &known.event) == (event_time_ms, node, &event)
+                    && known.author == *author
             });
         if !is_repeated {
             let sequence = page.records.last().map_or(1, |last| last.sequence + 1);

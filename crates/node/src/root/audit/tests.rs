@@ -61,3 +61,15 @@ fn a_correction_and_its_undo_are_described_with_the_sources_of_their_track() {
         );
     }
 }
+
+#[test]
+fn equal_events_of_two_authors_have_two_records() {
+    let mut picture = Picture::create_empty(Cycle(100), Scope::Global);
+    for name in ["anna", "bjorn", "anna"] {
+        let author = &Author::new(AuthorKind::User, name);
+        let issuer = Issuer { author, node: NodeId(1), event_time_ms: Some(5) };
+        append_records(&mut picture, issuer, vec![AuditEvent::new("archive.export", "archive")]);
+    }
+    let records = &picture.root_state.access.audit.records;
+    assert_eq!(Vec::from_iter(records.iter().map(|it| &*it.author.name)), ["anna", "bjorn"]);
+}

@@ -24,6 +24,8 @@ pub struct FleetSettings {
     pub multicast_group: Option<String>,
     pub backbone_rate_mbit_s: f64,
     pub has_unit_keys: bool,
+    /// Applies only with `has_unit_keys`.
+    pub authenticates_roots: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -197,6 +199,9 @@ fn build_node(
     set_shared_defaults(&mut table, settings);
     if settings.has_unit_keys && is_root {
         set_default(&mut table, "fleet_key_file", FLEET_KEY_FILE);
+        if settings.authenticates_roots {
+            set_default(&mut table, "authenticate_roots", true);
+        }
     } else if settings.has_unit_keys {
         set_default(&mut table, "unit_key_file", format!("unit-{id}.key"));
     }

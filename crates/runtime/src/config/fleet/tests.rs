@@ -15,6 +15,7 @@ fn parse_fleet(text: &str) -> anyhow::Result<Fleet> {
         rate_mbit_s: Some(10.0),
         multicast_group: None,
         has_unit_keys: false,
+        authenticates_roots: false,
         backbone_rate_mbit_s: 1000.0,
     };
     Fleet::parse(text, &settings)

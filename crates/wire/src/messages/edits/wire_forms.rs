@@ -8,8 +8,13 @@ impl_wire_form!(struct types::Author => super::Author { kind, name });
 impl_wire_form!(enum types::AuthorKind => super::AuthorKind { User, Operator, Crew, Anonymous });
 impl_wire_form!(enum types::Edit => super::Edit {
     User { name, edit }, Record { event, event_time_ms }, Roster { action, radars },
-    Annotation(value), IdentifiedAnnotation(first, second), Fleet(value),
+    Annotation(value), IdentifiedAnnotation(first, second), Fleet(value), ConfirmUsers,
 });
+impl_wire_form!(struct types::Authorization => super::Authorization { credential, role });
+impl_wire_form!(enum types::Credential => super::Credential {
+    Anonymous, TokenFile { account }, PersonalToken { user_id, digest }, Session(value),
+});
+impl_wire_form!(struct types::Session => super::Session { user_id, generation, id });
 impl_wire_form!(enum types::UserEdit => super::UserEdit {
     Add { role, password }, SetRole(value), SetPassword(value), Revoke, Reinstate, AddToken(value),
     DeleteToken { label }, CloseSession(value),

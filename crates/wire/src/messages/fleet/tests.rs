@@ -28,7 +28,9 @@ fn a_state_has_the_bytes_of_its_fixture() {
             value,
             revision: 2,
             revert_timeout_s: 60,
+            cycle: Cycle(0),
         }],
+        ..Default::default()
     };
     let bytes = [
         8, 3, 16, 2, 26, 7, 8, 1, 16, 172, 2, 24, 40, 34, 3, 17, 200, 1, 42, 12, 8, 9, 18, 1, 107,
@@ -47,6 +49,7 @@ fn frames_have_the_bytes_of_their_fixtures() {
         digest: 2,
         has_earlier_keys: true,
         incompatible_build: Some(BUILD.into()),
+        ..Default::default()
     };
     assert_fixture(
         create_frame(FrameBody::Announcement(announcement)),
@@ -74,6 +77,7 @@ fn frames_have_the_bytes_of_their_fixtures() {
             signature: vec![3],
             keys,
             may_lack_keys: true,
+            ..Default::default()
         },
         &[10, 1, 1, 18, 1, 2, 26, 1, 3, 34, 7, 10, 1, 4, 16, 5, 24, 6, 40, 1],
     );
