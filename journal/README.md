@@ -77,6 +77,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Restarts without a trusted disk](root-recovery.md)
 - [Excluding absent members](excluding-absent-members.md)
 - [The identity of a history](history-identity.md)
+- [Procedures that can be interrupted](operator-procedures.md)
 - [A failover within its cycle](failover.md)
 - [Failover, and replication over the radio](root-timers-and-radio.md)
 - [The disk beside the event loop](asynchronous-disk.md)

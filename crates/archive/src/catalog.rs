@@ -24,6 +24,8 @@ pub const LOG_DIRECTORY: &str = "log";
 pub const HISTORY_DIRECTORY: &str = "history";
 const SEGMENT_SUFFIX: &str = ".seg";
 pub const DAMAGED_SUFFIX: &str = ".damaged";
+/// Ends the name of a log whose entries are all in the history.
+pub const LOG_COPY_SUFFIX: &str = ".copy.seg";
 const UNREADABLE_SUFFIX: &str = ".unreadable";
 /// One subdirectory of the history holds about 18 hours.
 const INDEXES_PER_SHARD: u64 = 1 << 16;
@@ -32,6 +34,10 @@ const READ_ATTEMPT_COUNT: usize = 3;
 
 pub fn format_log_path(first_index: u64) -> String {
     format!("{LOG_DIRECTORY}/{first_index:012}{SEGMENT_SUFFIX}")
+}
+
+pub fn format_log_copy_path(first_index: u64) -> String {
+    format!("{LOG_DIRECTORY}/{first_index:012}{LOG_COPY_SUFFIX}")
 }
 
 pub fn format_history_path(span: &Span) -> String {

@@ -5,8 +5,8 @@ use std::io::ErrorKind;
 use crate::{
     ArchiveError,
     catalog::{
-        SegmentFile, Store, UnreadableLog, format_log_path, list_log_paths, list_unreadable_logs,
-        read_unreadable_logs,
+        LOG_COPY_SUFFIX, SegmentFile, Store, UnreadableLog, format_log_path, list_log_paths,
+        list_unreadable_logs, read_unreadable_logs,
     },
     history::History,
     segment::Segment,
@@ -24,7 +24,11 @@ pub fn recover_log(
             Err(ArchiveError::Io(error))
                 if has_peers && error.kind() != ErrorKind::PermissionDenied =>
             {
-                unreadable_paths.push(path);
+                // A copy has not extended the archive, so it supersedes no kept log.
+                match path.ends_with(LOG_COPY_SUFFIX) {
+                    true => history.quarantine_file(&path),
+                    false => unreadable_paths.push(path),
+                }
             }
             result => logs.extend(result?.map(|segment| (path, segment))),
         }

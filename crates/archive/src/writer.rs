@@ -10,7 +10,10 @@ use trackmesh_types::{Cycle, EpochId, UnixTime};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem, StoredEpochs,
-    catalog::{MARKER_PATH, SegmentFile, Store, format_log_path},
+    catalog::{
+        HISTORY_DIRECTORY, LOG_COPY_SUFFIX, MARKER_PATH, SegmentFile, Store, format_history_path,
+        format_log_copy_path, format_log_path,
+    },
     history::History,
     inheritance::{InheritedSegment, find_inherited_segments, share_segments},
     layout::{
@@ -57,6 +60,8 @@ pub struct Archive {
     append_offset: Option<u64>,
     /// The first index of the previous log segment, until it has moved into the history.
     unsealed_index: Option<u64>,
+    /// The last index, while an unreadable log continues the archive and `log` only repeats the history.
+    copied_index: Option<u64>,
     found_log: StoredLog,
     sync_observer: Option<SyncObserver>,
 }
@@ -121,7 +126,14 @@ impl Archive {
             committed_index: log.span.last_index,
             pending_retention: read_pending_retention(store.file_system.as_ref())?,
         };
+        let is_copy = log.length == 0
+            || log.path.starts_with(HISTORY_DIRECTORY)
+            || log.path.ends_with(LOG_COPY_SUFFIX);
         Ok(Self {
+            copied_index: (is_copy
+                && found_log.origin == StorageOrigin::Truncated
+                && segment.get_uncommitted_entries().is_empty())
+            .then_some(log.span.last_index),
             epoch,
             epochs: StoredEpochs::new(root),
             inherited_segments: None,
@@ -178,8 +190,13 @@ impl Archive {
     fn rewrite_log(&mut self, records: &[u8]) -> io::Result<()> {
         let log = self.write_log_file(&self.segment, records)?;
         let previous = self.replace_log(log);
-        if previous.path != self.log.path {
-            self.history.remove_redundant_file(&previous.path);
+        if previous.path == self.log.path || self.copied_index.is_some() {
+            return Ok(());
+        }
+        self.history.remove_redundant_file(&previous.path);
+        let span = previous.span;
+        if previous.path.ends_with(LOG_COPY_SUFFIX) && span.first_index < span.last_index {
+            self.history.remove_redundant_file(&format_history_path(&span));
         }
         Ok(())
     }
@@ -187,7 +204,11 @@ impl Archive {
     fn write_log_file(&self, segment: &Segment, records: &[u8]) -> io::Result<SegmentFile> {
         let mut bytes = segment.encode_file();
         bytes.extend_from_slice(records);
-        let path = format_log_path(segment.checkpoint.position.index);
+        let first_index = segment.checkpoint.position.index;
+        let path = match self.copied_index == Some(segment.get_last_position().index) {
+            true => format_log_copy_path(first_index),
+            false => format_log_path(first_index),
+        };
         self.store.file_system.write_file_atomically(&path, &bytes)?;
         Ok(SegmentFile { length: bytes.len() as u64, ..SegmentFile::describe(path, segment) })
     }
@@ -242,6 +263,7 @@ impl Archive {
         let segment = Segment { checkpoint, entries, term, ..Segment::default() };
         // The new file can exist after an error. `recover_log` then prefers the old one.
         let log = self.write_log_file(&segment, &[])?;
+        self.copied_index.take_if(|index| *index != segment.get_last_position().index);
         self.segment = segment;
         let previous = self.replace_log(log);
         self.unsealed_index = Some(previous.span.first_index);
@@ -276,6 +298,9 @@ impl Storage for Archive {
             Record::Term(term).append_to(&mut bytes);
         }
         append_entry_records(&mut bytes, entries);
+        if !entries.is_empty() && self.copied_index.take().is_some() {
+            self.append_offset = None;
+        }
         self.append_durably(&bytes)?;
         self.segment.term = term;
         for entry in entries {

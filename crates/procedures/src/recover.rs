@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use trackmesh_replication::{AdminRequest, EpochBranch, GroupStatus};
 use trackmesh_types::{Cycle, ForeignReplica, NodeId};
 
@@ -70,14 +70,36 @@ pub fn recover_tier(station: &dyn Station, options: &RecoverOptions) -> anyhow::
     let branch = plan_recovery(station, &status, options)?;
     ensure!(options.accept_data_loss, "nothing was changed; pass --accept-data-loss to recover");
     check_pin_access(station)?;
-    let is_left_out = |id: &NodeId| status.reachable.contains(id) && !branch.members.contains(id);
-    if status.history_sources.iter().flatten().any(is_left_out) {
-        request_status(station, &AdminRequest::FetchHistory)?;
-    }
+    fetch_history(station, &status, &branch)?;
     let status =
         repeat_request(station, &AdminRequest::PrepareBranch, |status| status.is_command_complete)?;
     start_epoch(station, &status, &branch)?;
     finish_recovery(station, &status, &branch)
+}
+
+/// Fetches the history that reachable replicas may hold, and will not bring to the epoch of `branch`.
+fn fetch_history(
+    station: &dyn Station,
+    status: &GroupStatus,
+    branch: &EpochBranch,
+) -> anyhow::Result<()> {
+    let list_sources = |status: &GroupStatus| -> Vec<NodeId> {
+        let is_left_out =
+            |id: &NodeId| status.reachable.contains(id) && !branch.members.contains(id);
+        status.history_sources.iter().flatten().copied().filter(is_left_out).collect()
+    };
+    let sources = list_sources(status);
+    if !sources.is_empty() {
+        repeat_request(station, &AdminRequest::FetchHistory, |it| list_sources(it).is_empty())
+            .with_context(|| {
+                format!(
+                    "nothing was changed: this replica is fetching history from replicas {}. Repeat \
+                     the command, or stop those replicas to give that history up",
+                    join_ids(&sources)
+                )
+            })?;
+    }
+    Ok(())
 }
 
 /// Returns whether the epoch that an interrupted command has pinned is the one that `options` ask for.

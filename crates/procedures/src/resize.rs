@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use trackmesh_replication::{AdminRequest, Command, EpochBranch, GroupStatus};
-use trackmesh_types::{EpochId, ForeignReplica, NodeId};
+use trackmesh_types::{EpochId, ForeignReplica, MemberFaultKind, NodeId};
 
 use crate::{
     Station,
@@ -33,7 +33,8 @@ pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<
     let (status, has_restarted) = enter_pinned_epoch(station)?;
     let epoch = &status.replica.epoch;
     let branch = create_branch(station, &epoch.foreign_replicas, members.iter().copied())?;
-    let is_begun = is_epoch_starting(&status) || (has_restarted && status.has_saved_in_epoch);
+    let is_begun = is_epoch_starting(&status)
+        || (status.has_saved_in_epoch && (has_restarted || lacks_only_joins(&status)));
     if is_begun && status.replica.members == branch.members {
         print_instructions(station, &status, &EpochBranch { id: epoch.id, ..branch })?;
         return wait_for_first_cycle(station);
@@ -53,6 +54,17 @@ pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<
         unrelated_epochs.extend(epoch.foreign_replicas.iter().filter(has_log).map(|it| it.epoch));
     }
     Resize { station, branch, unrelated_epochs }.run_steps(status)
+}
+
+/// Returns whether a resize to the present members has left only `root join` to do. A conflicting log
+/// needs a further epoch.
+fn lacks_only_joins(status: &GroupStatus) -> bool {
+    let replica = &status.replica;
+    let has_fault = |kind| replica.member_faults.iter().flatten().any(|fault| fault.kind == kind);
+    replica.leader.is_some()
+        && !replica.epoch.is_retired
+        && has_fault(MemberFaultKind::OtherEpoch)
+        && !has_fault(MemberFaultKind::ConflictingLog)
 }
 
 fn has_log(other: &&ForeignReplica) -> bool {

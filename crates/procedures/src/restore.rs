@@ -84,13 +84,15 @@ fn begin_restored_epoch(station: &dyn Station, restore: &Restore) -> anyhow::Res
     {
         return Ok(());
     }
-    let obstacle = match find_time_ahead_of_clock(station, restore.open_reader().ok()) {
-        Some(time) => Some(format!("the clock is behind the newest picture, of Unix time {time}")),
-        None => check_pin_access(station).err().map(|error| format!("{error:#}")),
-    };
-    if let Some(obstacle) = obstacle {
-        return station
-            .print_line(&format!("Start the replica and run `root recover`: {obstacle}"));
+    if let Err(error) = check_pin_access(station) {
+        return station.print_line(&format!("Start the replica and run `root recover`: {error:#}"));
+    }
+    // An archive that was saved on a wrong clock looks the same, and must start without a further step.
+    if let Some(time) = find_time_ahead_of_clock(station, restore.open_reader().ok()) {
+        station.print_diagnostic(&format!(
+            "warning: the clock is behind the newest picture, of Unix time {time}. If the clock is \
+             wrong, correct it before the start, or cycles and track IDs of the lost history can repeat"
+        ));
     }
     let mut branch = create_branch(station, &[], [id])?;
     branch.id = branch.id.into_recovered();

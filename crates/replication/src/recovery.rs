@@ -106,7 +106,7 @@ pub enum Obstacle {
     #[error(
         "`root init` (first start) or `root recover` (lost disks), because the archives of \
          replicas {} are empty or restored. If their logs are only unreadable, repair the disks \
-         and restart them",
+         and restart them. A station that is to take over from another needs `root replace` instead",
         join_nodes(.0)
     )]
     Blank(Vec<NodeId>),

@@ -90,8 +90,13 @@ impl DiskFileSystem {
                 result => result.map(|directory| drop(pinned_root.set(directory))),
             };
         };
-        let (expected, actual) = (directory.metadata()?, fs::metadata(&self.root)?);
-        if (expected.dev(), expected.ino()) != (actual.dev(), actual.ino()) {
+        // `NotFound` would tell the caller that its file has been deleted.
+        let actual = match fs::metadata(&self.root) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        if actual.map(get_identity) != Some(get_identity(directory.metadata()?)) {
             let root = self.root.display();
             return Err(io::Error::other(format!("{root} was unmounted or replaced")));
         }

@@ -330,6 +330,34 @@ fn a_superseded_log_does_not_continue_while_its_successor_is_unreadable() {
     assert!(read_all_pictures(&archive.create_reader()) == pictures[..20]);
 }
 
+#[test]
+fn an_unreadable_log_that_has_added_no_entry_hides_no_earlier_one() {
+    let pictures = generate_pictures(25, 2);
+    for has_checkpoint in [false, true] {
+        let disk = write_disk(&pictures, 10);
+        let open_archive =
+            || Archive::open_replica(disk.clone(), Default::default(), true).unwrap();
+        disk.set_unreadable_prefix(Some("log"));
+        let mut archive = open_archive();
+        archive.append_entries(5, &[]).unwrap();
+        if has_checkpoint {
+            archive.save_checkpoint(&create_checkpoint(&pictures, 20)).unwrap();
+            archive.seal_previous_log();
+        }
+        drop(archive);
+        // Only the log of that start stays unreadable, under any later name.
+        let names = disk.list_directory("log").unwrap().into_iter().map(|entry| entry.name);
+        let name = names.into_iter().find(|name| name.ends_with(".seg")).unwrap();
+        open_archive().sync_log().unwrap();
+        let mut kept_names =
+            disk.list_directory("log").unwrap().into_iter().map(|entry| entry.name);
+        let kept_name =
+            kept_names.find(|it| it.starts_with(&format!("{name}.")) && !it.contains(".seg.1."));
+        disk.set_unreadable_prefix(Some(&format!("log/{}", kept_name.unwrap())));
+        assert!(read_all_pictures(&open_archive().create_reader()) == pictures);
+    }
+}
+
 /// Each start continues the last sealed segment as its log, so the next one has a shorter archive.
 #[test]
 fn logs_that_were_renamed_at_different_indexes_return_in_one_start() {

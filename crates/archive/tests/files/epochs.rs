@@ -154,3 +154,15 @@ fn a_damaged_log_of_an_earlier_epoch_costs_only_its_cycles_and_denies_none() {
         assert!(matches!(reader.read_picture(get_cycle(25)), Err(ArchiveError::Damaged { .. })));
     }
 }
+
+#[test]
+fn a_file_of_a_detached_directory_does_not_count_as_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let [archive, volume] = ["archive", "volume"].map(|name| directory.path().join(name));
+    let files = open_disk(&archive);
+    files.write_file_atomically("file", b"data").unwrap();
+    fs::rename(&archive, &volume).unwrap();
+    assert_ne!(files.read_file("file").unwrap_err().kind(), std::io::ErrorKind::NotFound);
+    fs::rename(&volume, &archive).unwrap();
+    assert_eq!(files.read_file("file").unwrap(), b"data");
+}

@@ -18,6 +18,9 @@ const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const NEW_MEMBER_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An equal command after this time is a new one, and no repetition.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The log of an absent member exceeds the longest of a majority by at most this many entries: a
+/// leader has at most 4 pictures in flight, and steps down without a majority.
+const MAX_UNSEEN_ENTRY_COUNT: u64 = 16;
 
 pub(super) struct LeaderView {
     leader: NodeId,
@@ -227,9 +230,16 @@ impl Replica {
             let is_earlier = !is_repeated || limit.retention_cycles != retention_cycles;
             limit.applied_index.saturating_add(is_earlier.into())
         };
-        let index = (statuses.iter().map(|status| status.standing.position.index))
-            .chain(iterate_limits().map(get_index))
+        let last_index = (statuses.iter().map(|status| status.standing.position.index))
             .fold(self.consensus.node.raft.raft_log.last_index(), u64::max);
+        // An absent member can hold an unconfirmed limit at the end of a longer log. A request that
+        // deletes no more than the saved limit must supersede that.
+        let saved_cycles = self.consensus.applied.group.retention_cycles;
+        let is_lenient = retention_cycles.unwrap_or(u64::MAX) >= saved_cycles.unwrap_or(u64::MAX);
+        let margin =
+            if is_lenient && statuses.len() < members.len() { MAX_UNSEEN_ENTRY_COUNT } else { 0 };
+        let index =
+            iterate_limits().map(get_index).fold(last_index.saturating_add(margin), u64::max);
         let limits: Vec<PendingLimit> = iterate_limits()
             .filter(|limit| {
                 (limit.retention_cycles, limit.applied_index) == (retention_cycles, index)

@@ -321,6 +321,23 @@ fn the_pending_limit_of_an_unconfirmed_command_does_not_undo_its_opposite() {
 }
 
 #[test]
+fn the_pending_limit_of_an_absent_replica_with_the_longest_log_does_not_undo_its_opposite() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    // The leader goes on appending entries that the followers cannot write.
+    fill_disks(&mut cluster, &followers);
+    cluster.isolate_station(leader);
+    assert!(set_retention(&mut cluster, leader, Some(5000)).is_retention_pending);
+    followers.iter().for_each(|&index| cluster.power_cycle(&[index]));
+    cluster.run_for(seconds(3));
+    assert!(run_retention_command(&mut cluster, followers[0], None));
+    cluster.run_for(seconds(2));
+    cluster.cuts.clear();
+    cluster.run_for(seconds(2));
+    expect_logged_retention(&mut cluster, None);
+}
+
+#[test]
 fn a_limit_frees_a_full_disk_while_another_is_stalled() {
     for (stalled, index) in [0, 1].into_iter().flat_map(|i| [(i, 0), (i, 1), (i, 2)]) {
         let mut cluster = Cluster::new(3, BACKBONE, 1);

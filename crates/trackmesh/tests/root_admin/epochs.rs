@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     io::{BufRead, BufReader},
+    os::unix::fs::{MetadataExt, chown},
     path::Path,
     process::{Command, Stdio},
 };
@@ -259,4 +260,63 @@ fn a_resize_to_six_members_is_refused() {
     let (_, text) = run_command(tier.get_path(), command).unwrap_err();
     assert!(text.contains("the limit is 5"), "{text}");
     tier.wait_for_cycles(&[90]);
+}
+
+#[test]
+fn a_resize_is_refused_unless_the_replica_runs_with_its_configuration() {
+    let mut tier = Tier::start_tier(100, 1);
+    let path = tier.get_path().join("100.toml");
+    fs::copy(&path, tier.get_path().join("copy.toml")).unwrap();
+    let command = "root resize --replicas 100 --config copy.toml";
+    let (_, text) = run_command(tier.get_path(), command).unwrap_err();
+    assert!(text.contains("reads its pin from") && text.contains("100.epoch"), "{text}");
+    tier.wait_for_cycles(&[100]);
+
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(&path, config.split_once("[backbone]").unwrap().0).unwrap();
+    tier.start_root(100);
+    tier.wait_for_cycles(&[100]);
+    fs::write(&path, config).unwrap();
+    let command = "root resize --replicas 100,101,102 --config 100.toml";
+    let (_, text) = run_command(tier.get_path(), command).unwrap_err();
+    assert!(text.contains("was started without [backbone]"), "{text}");
+}
+
+#[test]
+fn a_replica_saves_nothing_while_its_archive_is_detached() {
+    let mut tier = Tier::start_tier(110, 1);
+    let [archive, volume] =
+        ["archive", "volume"].map(|it| tier.get_path().join("data110").join(it));
+    fs::rename(&archive, &volume).unwrap();
+    let last_cycle = wait_for_status(tier.get_path(), 110, |_| true).replica.newest_saved_cycle;
+    let status = wait_for_status(tier.get_path(), 110, |status| {
+        status.replica.newest_saved_cycle > last_cycle.map(|cycle| cycle + 3)
+            || status.replica.waiting_for.as_ref().is_some_and(|it| it.contains("accept writes"))
+    });
+    // The replica retries a failed write several times a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!archive.exists(), "{status:?}");
+    fs::rename(&volume, &archive).unwrap();
+    let cycle = tier.wait_for_cycles(&[110]);
+    tier.start_root(110);
+    tier.wait_for_cycles(&[110]);
+    read_picture(tier.get_path(), 110, cycle);
+}
+
+#[test]
+fn a_restore_leaves_its_files_to_the_owner_of_the_data_directory() {
+    let mut tier = Tier::start_tier(120, 1);
+    tier.run_root_command(120, "backup --to backup");
+    tier.erase_disk(120);
+    let directory = tier.get_path().join("data120");
+    fs::create_dir(&directory).unwrap();
+    // Only the superuser can give the directory away. Any other user stays its owner.
+    let _ = chown(&directory, Some(65534), Some(65534));
+    tier.run_root_command(120, "restore --from backup");
+    let epoch =
+        parse_epoch(&fs::read_to_string(tier.get_path().join("120.epoch")).unwrap(), "epoch = \"");
+    let get_owner = |path: &str| fs::metadata(directory.join(path)).unwrap().uid();
+    for path in ["archive", "archive/initialized", &format!("archive/epochs/{epoch}/log")] {
+        assert_eq!(get_owner(path), get_owner(""), "{path}");
+    }
 }
