@@ -933,10 +933,10 @@ components:
       required: [id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time]
       properties:
         id: { type: integer, description: A later alarm has a larger ID. }
-        cause: { type: string, enum: [entry, stale, ended, distress, unlocated_distress, closest_approach, loitering, rendezvous, going_dark, false_position, dwell, watch_list] }
+        cause: { type: string, enum: [entry, stale, ended, distress, unlocated_distress, overload, closest_approach, loitering, rendezvous, going_dark, false_position, dwell, watch_list] }
         other: { $ref: "#/components/schemas/TrackId" }
         signal: { enum: [sart, man_overboard, epirb, unlawful_interference, radio_failure, emergency] }
-        zone: { type: [integer, "null"], description: The zone of an entry or a trigger. }
+        zone: { type: [integer, "null"], description: The zone of an entry or a trigger or an overload. }
         mmsi: { type: string, description: The beacon of an unlocated_distress. That alone has no track and no sighting. }
         receiver: { type: integer, description: A node that heard that beacon. }
         track: { oneOf: [{ $ref: "#/components/schemas/TrackId" }, { type: "null" }] }

@@ -109,6 +109,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Pictures afloat after a fault](afloat-faults.md)
 - [Named users and the audit log](users-and-audit.md)
 - [Alerts as triggers of zones](alerts.md)
+- [Bounding the evaluation and the root state](bounded-evaluation.md)
 - [Marks, emergencies and NMEA on other displays](displays.md)
 - [Times of the sensors, alerts and displays](feature-timings.md)
 
