@@ -57,6 +57,10 @@ pub struct SourceLog {
     receipt: Option<LogReceipt>,
     /// The `saved_sequence` of the last receipt from the global scope.
     global_sequence: LogSequence,
+    /// The newest list that a saved picture is known to hold.
+    saved_time: LogTime,
+    /// `saved_time`, while the receipts of the global scope are for a shorter prefix.
+    lost_cycle: Option<Cycle>,
     /// The longest prefix that any root merge has applied.
     acknowledged_sequence: LogSequence,
 }
@@ -123,6 +127,7 @@ impl SourceLog {
     /// Makes the next page a snapshot.
     pub fn forget_receipts(&mut self) {
         (self.receipt, self.global_sequence) = (None, 0);
+        (self.saved_time, self.lost_cycle) = Default::default();
     }
 
     pub fn record_receipt(&mut self, receipt: LogReceipt, scope: Scope) {
@@ -130,7 +135,19 @@ impl SourceLog {
         self.acknowledged_sequence = self.acknowledged_sequence.max(receipt.sequence);
         if scope == Scope::Global {
             self.global_sequence = receipt.saved_sequence;
+            let LogTime { sequence, cycle } = self.saved_time;
+            self.lost_cycle = (receipt.sequence < sequence).then_some(cycle);
+            if (sequence + 1..=self.time.sequence).contains(&receipt.saved_sequence) {
+                let age = u64::from(self.time.sequence - receipt.saved_sequence);
+                self.saved_time =
+                    LogTime { sequence: receipt.saved_sequence, cycle: self.time.cycle - age };
+            }
         }
+    }
+
+    /// Returns the cycle of a list that was saved, if the global root merge no longer has it.
+    pub fn get_lost_cycle(&self) -> Option<Cycle> {
+        self.lost_cycle
     }
 
     /// Returns whether a root merge has had a request of the list with `sequence`, or of a later one.

@@ -289,6 +289,8 @@ pub struct SyncRequest {
     pub claims: Vec<LabelClaim>,
     /// Some accepted claims may be in no saved picture, so another root merge needs all labels.
     pub has_unsaved_claims: bool,
+    /// A picture of this cycle or a later one was saved, and the root merge lacks what it held.
+    pub lost_cycle: Option<Cycle>,
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
     pub last_states: Vec<(Cycle, Track)>,

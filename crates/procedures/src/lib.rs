@@ -6,6 +6,7 @@
 mod backup;
 mod branch;
 mod credentials;
+mod lost_changes;
 mod pin;
 mod recover;
 mod requests;

@@ -9,6 +9,7 @@ use trackmesh_types::{Cycle, EpochId};
 
 use crate::{
     Station,
+    lost_changes::print_lost_changes,
     requests::{COMMAND_TIMEOUT, POLL_INTERVAL, count_spare_voters, fetch_status, list_voters},
 };
 
@@ -120,6 +121,7 @@ pub fn join_epoch(station: &dyn Station, epoch: EpochId) -> anyhow::Result<()> {
         let status = fetch_status(station)?;
         check_departure(station, &status, epoch)?;
         station.check_restart()?;
+        print_lost_changes(station, &status, Some(epoch))?;
         move_pin(station, epoch)?;
         if status.replica.epoch.id != epoch {
             restart_in_epoch(station, epoch)?;

@@ -8,6 +8,7 @@ use trackmesh_types::{EpochId, NodeId};
 
 use crate::{
     Completion, Station,
+    lost_changes::print_lost_changes,
     requests::{fetch_status, join_ids, repeat_request, submit_command},
 };
 
@@ -45,7 +46,8 @@ pub fn retire_epoch(station: &dyn Station, epoch: EpochId) -> anyhow::Result<()>
         "replica {} pins epoch {pinned}; run the command on a member of epoch {epoch}",
         station.get_id()
     );
-    submit_command(station, Command::Retire, |_| true)?;
+    let status = submit_command(station, Command::Retire, |it| it.replica.epoch.is_retired)?;
+    print_lost_changes(station, &status, None)?;
     station.print_line(&format!(
         "Epoch {epoch} saves no further cycle, and its cycles stay readable. Run `trackmesh root \
          join` on each of its stations that is to serve another."

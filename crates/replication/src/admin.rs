@@ -1,7 +1,7 @@
 //! The requests of an operator to a running replica.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Cycle, NodeId, ReplicaStatus};
+use trackmesh_types::{Cycle, EpochId, NodeId, ReplicaStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -56,6 +56,9 @@ pub struct GroupStatus {
     /// The epoch saves no lower cycle.
     #[serde(default)]
     pub min_cycle: Cycle,
+    /// For other epochs that this replica hears: the last cycle that both have, if it is known.
+    #[serde(default)]
+    pub common_cycles: Vec<(EpochId, Cycle)>,
     /// Full disks prevent commits, and the reachable members can take a pending retention limit.
     #[serde(default)]
     pub is_blocked_by_full_disks: bool,

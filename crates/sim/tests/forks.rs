@@ -556,3 +556,42 @@ fn a_follower_cut_only_from_the_leader_serves_pictures_and_accepts_changes() {
     assert!(matches!(tier.stations[follower].edit_results[..], [Ok(_)]));
     assert_eq!(tier.wait_for_publication(follower).picture.annotations.zones.len(), 1);
 }
+
+#[test]
+fn radars_show_an_only_member_which_cycles_its_old_disk_lacks() {
+    // The radar starts before or after the copy, and does or does not notice the outage.
+    for (radar_start_s, outage_ms, is_old) in
+        [(0, 0, true), (0, 9000, true), (6, 2000, true), (0, 0, false), (0, 9000, false)]
+    {
+        let mut tier = Tier { is_alone: true, ..Tier::default() };
+        tier.start_node(0, Archive::create(tier.stations[0].disk.clone()).unwrap());
+        let mut image = None;
+        for second in 0..20 {
+            if second == radar_start_s {
+                let config = tier.create_config(STATION_COUNT);
+                tier.stations[STATION_COUNT].node = Some(Node::new_radar(config, tier.get_now()));
+            }
+            tier.run_for_ms(1000);
+            if second == 5 {
+                image = Some((tier.stations[0].disk.copy_disk(), tier.get_last_picture(0).cycle));
+            }
+        }
+        let ((disk, image_cycle), last_cycle) = (image.unwrap(), tier.get_last_picture(0).cycle);
+        tier.stations[0].node = None;
+        tier.run_for_ms(outage_ms);
+        if is_old {
+            tier.stations[0].disk = Arc::new(disk);
+        }
+        tier.restart_station(0);
+        tier.run_for_ms(10_000);
+        let status = tier.stations[0].node.as_mut().unwrap().replica_mut().unwrap().get_status();
+        // The receipt that shows a list as saved arrives in the next cycle.
+        let expected = format!("cycles after {image_cycle}, up to at least {},", last_cycle - 1);
+        let has_alarm = status.waiting_for.as_ref().is_some_and(|text| text.contains(&expected));
+        assert_eq!(
+            (has_alarm, status.history_complete),
+            (is_old, !is_old),
+            "{expected} {status:?}"
+        );
+    }
+}

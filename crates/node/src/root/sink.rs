@@ -251,7 +251,15 @@ impl Sink {
             (Some(Payload::Message(Message::ZoneRelayRequest(request))), Some(_)) => {
                 self.zone_relay.handle_request(context, entry, origin, &request)
             }
-            (Some(payload), Some(merge)) => merge_payload(context, merge, entry, origin, payload),
+            (Some(payload), Some(merge)) => {
+                if let Payload::Message(Message::SyncRequest(request)) = &payload
+                    && let Some((replica, cycle)) = self.replica.as_mut().zip(request.lost_cycle)
+                    && merge.get_scope() == Scope::Global
+                {
+                    replica.report_lost_cycle(cycle);
+                }
+                merge_payload(context, merge, entry, origin, payload)
+            }
             _ => {}
         }
     }

@@ -12,7 +12,7 @@ use crate::{
     EpochState, Incarnation, MAX_MEMBER_COUNT, Payload,
     peers::{Peer, Peers, Status},
     recovery::Obstacle,
-    relation::Relation,
+    relation::{CycleSample, Relation},
 };
 
 impl Replica {
@@ -103,18 +103,43 @@ impl Replica {
             let term = self.get_term();
             self.borrow_recovery().renew_incarnation(now, term);
         }
+        if let (index @ 1.., None) = self.find_common_sample(&status) {
+            self.read_sample(sender.get_node(), index);
+        }
         if self.foreign_peers.record_status(now, own, status) {
             self.send_status(now, sender.get_node());
         }
     }
 
+    /// Returns the table with the newest status of `node`.
+    pub(super) fn select_peers(&self, node: NodeId) -> &Peers {
+        let get_receipt_time = |peers: &&Peers| peers.get_peer(node).map(|peer| peer.received_at);
+        std::cmp::max_by_key(&self.foreign_peers, &self.peers, get_receipt_time)
+    }
+
+    /// Returns the last applied entry that the log of the foreign `peer` has too, and its sample.
+    fn find_common_sample(&self, peer: &Status) -> (u64, Option<CycleSample>) {
+        let common_index =
+            self.consensus.compute_lineage().find_common_index(&peer.history.lineage);
+        let index = common_index.min(self.consensus.applied.position.index);
+        let sample = self.recovery.history.samples.get(&peer.standing.get_node());
+        (index, sample.copied().filter(|sample| sample.index == index))
+    }
+
+    /// Returns `GroupStatus::common_cycles`.
+    pub(super) fn list_common_cycles(&self, now: Instant) -> Vec<(EpochId, Cycle)> {
+        let find_cycle = |Peer { status, .. }: &Peer| {
+            Some((status.epoch, self.find_common_sample(status).1?.cycle?))
+        };
+        self.foreign_peers.iterate_heard(now).filter_map(find_cycle).collect()
+    }
+
     /// Returns `StatusExtension::superseded_epochs` for the receiver `to`.
     pub(super) fn list_superseded_epochs(&self, now: Instant, to: NodeId) -> Vec<u64> {
         let state = &self.consensus.applied.group.epoch;
-        let get_receipt_time = |peers: &Peers| peers.get_peer(to).map(|peer| peer.received_at);
         let is_needed = state.id == self.get_epoch()
             && !state.is_retired
-            && (get_receipt_time(&self.foreign_peers) > get_receipt_time(&self.peers)
+            && (std::ptr::eq(self.select_peers(to), &self.foreign_peers)
                 || self.peers.iterate_heard(now).all(|peer| peer.status.standing.get_node() != to));
         state.superseded.iter().filter(|_| is_needed).map(|epoch| epoch.0).collect()
     }

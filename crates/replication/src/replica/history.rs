@@ -15,7 +15,8 @@ impl Replica {
     pub(super) fn create_history_report(&self, to: NodeId) -> HistoryReport {
         let peer = self.peers.get_peer(to).map(|peer| &peer.status);
         let report = self.recovery.history.create_report(&self.consensus, peer);
-        report.truncate_for(peer.map(|status| &*status.history))
+        let newest = self.select_peers(to).get_peer(to);
+        report.truncate_for(newest.map(|peer| &*peer.status.history))
     }
 
     pub(super) fn compute_relation(&self, peer: &Status) -> Relation {
@@ -32,14 +33,19 @@ impl Replica {
     /// entry that was missing.
     pub(super) fn request_sample(&mut self, peer: &Status) {
         let (history, requester) = (&mut self.recovery.history, peer.standing.get_node());
-        history.samples.retain(|&node, _| self.peers.get_peer(node).is_some());
+        let is_known = |node| self.peers.get_peer(node).or(self.foreign_peers.get_peer(node));
+        history.samples.retain(|&node, _| is_known(node).is_some());
         let report = history.create_report(&self.consensus, Some(peer));
         if let Some(index) = report.find_sample_index(&peer.history)
             && report.sample.is_none_or(|sample| sample.index != index || sample.cycle.is_none())
         {
-            let expired_before = self.consensus.applied.group.expired_before;
-            self.disk.push_task(Task::ReadSample { requester, index, expired_before });
+            self.read_sample(requester, index);
         }
+    }
+
+    pub(super) fn read_sample(&mut self, requester: NodeId, index: u64) {
+        let expired_before = self.consensus.applied.group.expired_before;
+        self.disk.push_task(Task::ReadSample { requester, index, expired_before });
     }
 
     /// Returns whether Raft may see a message of `kind` and `term` from `sender`. Raft takes every

@@ -16,6 +16,7 @@ mod log_copy;
 mod operation;
 mod outgoing;
 mod retention;
+mod rollback;
 mod rounds;
 mod submission;
 mod timers;
@@ -38,13 +39,14 @@ use self::{
     history_state::HistoryState,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
+    rollback::Rollback,
     rounds::{Recovery, RecoveryState, advance_nonce},
     submission::Submission,
     write_timer::WriteTimer,
 };
 pub use self::{absences::EXCLUSION_TIMEOUT, event::ReplicaEvent};
 use crate::{
-    Command, Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
+    Command, Entry, Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
     chunks::Chunks,
     consensus::Consensus,
     disk::Disk,
@@ -109,6 +111,7 @@ pub struct Replica {
     retention: RetentionState,
     recovery: RecoveryState,
     absences: Absences,
+    rollback: Rollback,
     leader_confirmation: LeaderConfirmation,
     /// On a leader: the members that an operator has asked for, and when that request expires.
     requested_members: Option<(Vec<NodeId>, Instant)>,
@@ -148,6 +151,9 @@ impl Replica {
         let members = if config.members.is_empty() { vec![config.id] } else { config.members };
         let link_rate_bit_s = config.link_rate_bit_s.max(1000.0);
         let never = Instant::NEVER;
+        let last_picture = log.entries.iter().rev().find_map(Entry::get_picture);
+        let start_cycle =
+            last_picture.or(log.checkpoint.picture.as_ref()).map_or(Cycle(0), |it| it.cycle);
         let mut replica = Self {
             disk: Disk::new(storage),
             is_initialized: log.origin != StorageOrigin::Unmarked,
@@ -164,6 +170,7 @@ impl Replica {
             },
             recovery: RecoveryState::new(HistoryState::new(&members, &log), now),
             absences: Absences::default(),
+            rollback: Rollback::new(start_cycle),
             leader_confirmation: LeaderConfirmation::default(),
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
@@ -210,7 +217,9 @@ impl Replica {
     /// Proposes the picture of a cycle, as one of the pinned epoch. `ReplicaEvent::Saved` reports
     /// success. Nothing reports failure, except that `is_leader` turns false.
     pub fn propose(&mut self, now: Instant, picture: Arc<Picture>) -> Result<(), NotReady> {
+        let cycle = picture.cycle;
         self.consensus.propose_picture(picture)?;
+        self.rollback.record_proposal(cycle);
         self.waiting_since = self.waiting_since.min(now);
         self.process_output(now);
         Ok(())
@@ -220,6 +229,13 @@ impl Replica {
     pub fn request_read(&mut self, now: Instant, request_id: u64) {
         self.reads.add_read(now, request_id);
         self.process_output(now);
+    }
+
+    /// Reports that a radar knows `cycle` to have been saved, although the root merge has no trace of it.
+    pub fn report_lost_cycle(&mut self, cycle: Cycle) {
+        if self.consensus.list_members().len() == 1 {
+            self.rollback.record_saved_cycle(cycle);
+        }
     }
 
     /// A replica that loses most messages does not lead while a majority of others could.

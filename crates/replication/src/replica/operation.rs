@@ -43,13 +43,17 @@ impl Replica {
                 Some(Obstacle::NotMember | Obstacle::OtherEpoch { .. })
             );
         let obstacle = self.recovery.obstacle.as_ref();
-        let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
+        let has_lost_cycles = self.rollback.has_lost_cycles();
+        let history_complete =
+            knows_log && is_member && is_synced && self.refill.is_complete() && !has_lost_cycles;
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let partial_history = match obstacle {
             Some(Obstacle::Conflict(_) | Obstacle::Superseded(_)) => {
                 Some(PartialHistory::Conflicting)
             }
-            _ if is_partial && self.is_refill_exhausted() => Some(PartialHistory::Unrecoverable),
+            _ if is_partial && (has_lost_cycles || self.is_refill_exhausted()) => {
+                Some(PartialHistory::Unrecoverable)
+            }
             _ => is_partial.then_some(PartialHistory::Temporary),
         };
         let waiting_for = self.describe_wait(obstacle);
@@ -165,6 +169,8 @@ impl Replica {
                 Some(obstacle) => obstacle.to_string(),
                 None => "an election, or the comparison of all logs".to_owned(),
             })
+        } else if let Some(description) = self.rollback.describe_loss() {
+            Some(description)
         } else if !progress.gaps.is_empty() {
             let count: u64 = progress.gaps.iter().map(|gap| gap.last_index - gap.after_index).sum();
             let source = match self.is_refill_exhausted() {
@@ -211,6 +217,7 @@ impl Replica {
             min_cycle: self.get_min_cycle(),
             is_blocked_by_full_disks: self.list_blocked_members(now).is_some(),
             retention_cycles,
+            common_cycles: self.list_common_cycles(now),
             is_retention_pending: self.retention.pending.is_some(),
             is_command_complete,
             is_leader_reachable,

@@ -13,7 +13,7 @@ use crate::{
     disk::Task,
     membership::{get_membership, plan_membership},
     message::Body,
-    peers::{DiskSpeed, MIN_RADIO_TICK, Peer, Peers, Status},
+    peers::{DiskSpeed, MIN_RADIO_TICK, Peer, Status},
     recovery::{Standing, can_elect_leader},
     relation::Relation,
 };
@@ -401,13 +401,11 @@ impl Replica {
     }
 
     pub(super) fn create_status(&self, now: Instant, to: NodeId) -> Status {
-        let get_receipt_time = |peers: &&Peers| peers.get_peer(to).map(|peer| peer.received_at);
-        let peers = std::cmp::max_by_key(&self.foreign_peers, &self.peers, get_receipt_time);
         let standing = self.get_standing();
         Status {
             epoch: self.get_epoch(),
             sent_at: now,
-            echo: peers.create_echo(now, to),
+            echo: self.select_peers(to).create_echo(now, to),
             standing,
             history: self.create_history_report(to).into(),
             measured_round_trip: self.peers.measured_round_trip,

@@ -203,6 +203,7 @@ impl<P: Platform> EventLoop<P> {
             }
         }
         self.drive_further_radars();
+        self.probe_absent_members(wake_time);
         let now = self.platform.read_clocks();
         self.status_log.log_stall(now, now.monotonic - wake_time);
         self.status_log.log_changes(now, &self.node);
@@ -290,6 +291,13 @@ impl<P: Platform> EventLoop<P> {
                 + Duration::from_micros((BEACON_READ_PHASE_US - phase_us).max(0) as u64);
         }
         Ok(())
+    }
+
+    fn probe_absent_members(&mut self, now: Instant) {
+        if let Some(replica) = self.node.replica_mut() {
+            let closed = self.platform.list_closed_ports(now, &replica.list_absent_members());
+            closed.into_iter().for_each(|node| replica.record_closed_port(node));
+        }
     }
 
     /// Exchanges frames with the further radars until they have none.

@@ -320,3 +320,33 @@ fn a_restore_leaves_its_files_to_the_owner_of_the_data_directory() {
         assert_eq!(get_owner(path), get_owner(""), "{path}");
     }
 }
+
+#[test]
+fn retire_and_join_list_the_changes_that_the_kept_epoch_lacks() {
+    let tier = Tier::start_tier(120, 3);
+    let change_retention = |days: u32| {
+        tier.run_root_command(121, &format!("retention --days {days}"));
+        wait_until("the audit log has the change", || {
+            let page = fetch_json(&tier.get_url(121), "/v1/audit").ok()?;
+            page.to_string().contains(&(days * 86_400).to_string()).then_some(())
+        });
+    };
+    change_retention(30);
+    tier.wait_for_cycles(&[120, 121, 122]);
+    let send_signals = |signal| [121, 122].map(|id| tier.roots[&id].send_signal(signal));
+    send_signals(Signal::SIGSTOP);
+    tier.wait_for_lost_leader(120);
+    let epoch = tier.recover_tier(&[120], "");
+    send_signals(Signal::SIGCONT);
+    tier.wait_for_cycles(&[121, 122]);
+    change_retention(40);
+    wait_for_status(tier.get_path(), 122, |status| !status.common_cycles.is_empty());
+    for (command, epoch) in [("retire", EpochId::RELEASED), ("join", epoch)] {
+        let output = tier.run_root_command(122, &format!("{command} --epoch {epoch}"));
+        let changes = Vec::from_iter(output.lines().filter(|it| it.contains("root.retention")));
+        assert!(
+            matches!(changes[..], [it] if it.contains(r#""2592000" -> "3456000""#)),
+            "{output}"
+        );
+    }
+}

@@ -52,6 +52,8 @@ pub struct RequestMessage {
     pub declared_alignment: Option<AlignmentMessage>,
     #[prost(bool, tag = "18")]
     pub has_unsaved_claims: bool,
+    #[prost(uint64, optional, tag = "40")]
+    pub lost_cycle: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
