@@ -93,7 +93,10 @@ impl Network {
     }
 
     fn run_for(&mut self, duration_s: u64) {
-        let end_time = self.now + Duration::from_secs(duration_s);
+        self.run_until(self.now + Duration::from_secs(duration_s));
+    }
+
+    fn run_until(&mut self, end_time: Instant) {
         loop {
             while let Some((sender, frame)) = (self.stations.iter_mut().enumerate())
                 .find_map(|(index, station)| Some((index, station.agent.poll_frame()?)))
@@ -210,6 +213,33 @@ fn a_radar_keeps_a_revocation_that_an_outranking_state_lacks_until_the_roots_mer
     root.publish_saved_state(network.now, &merged.to_bytes(), CYCLE);
     network.run_for(20);
     assert!(network.stations.iter().all(|it| it.agent.list_known_states() == [merged.clone()]));
+}
+
+#[test]
+#[should_panic(expected = "the revoked radar is admitted")]
+fn restored_roots_refuse_a_revoked_radar_before_they_hear_another() {
+    let mut network = Network::new(3, 2, 0.0, 1200);
+    network.commit_edit(create_revocation(&[2]));
+    network.run_for(50);
+    network.cut_indices = [1].into();
+    network.stations[0] = network.create_station(0, issue_credentials(0), Vec::new());
+    network.run_for(20);
+    assert!(!network.can_open(0, 2), "the revoked radar is admitted");
+}
+
+#[test]
+#[should_panic(expected = "the flood blocks the handshake")]
+fn a_node_gets_a_new_key_during_a_flood_of_forged_requests() {
+    let mut network = Network::new(2, 1, 0.0, 1200);
+    let body = Some(FrameBody::Request(Default::default()));
+    let request = FleetFrame { sender: 77, body }.to_bytes();
+    network.commit_edit(create_revocation(&[]));
+    for _ in 0..4000 {
+        let root = &mut network.stations[0].agent;
+        (0..20).for_each(|_| root.handle_frame(network.now, Interface::Radio, &request));
+        network.run_until(network.now + Duration::from_millis(1));
+    }
+    assert!(network.list_revisions() == [1, 1], "the flood blocks the handshake");
 }
 
 #[test]
