@@ -787,7 +787,7 @@ components:
     ChangeError:
       $ref: "#/components/responses/Error"
       description: >-
-        400, 413 and 415 bad input, 401 and 403 write token, 404 not a root, 409 conflict or limit, 429 too
+        400, 413 and 415 bad input, 401 and 403 credentials, 404 not a root, 409 conflict or limit, 429 too
         many changes, 503 no majority, 504 unconfirmed and safe to repeat
   schemas:
     Role: { enum: [viewer, officer, administrator] }

@@ -108,6 +108,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The tree and the catching up of 600 crews](afloat-tree-and-catching-up.md)
 - [Pictures afloat after a fault](afloat-faults.md)
 - [Named users and the audit log](users-and-audit.md)
+- [When a root may trust its users](user-lease.md)
+- [Revocations across a restore](restored-credentials.md)
 - [Alerts as triggers of zones](alerts.md)
 - [Bounding the evaluation and the root state](bounded-evaluation.md)
 - [Marks, emergencies and NMEA on other displays](displays.md)

@@ -104,6 +104,5 @@ on a saturated host. After the late rollback, each named 12 of 12 radars as too 
 
 - A flood of forged announcements or requests keeps a node from its handshake, at far less power than jamming.
 - A radar that is too old, and that hears only such radars, is called silent.
-- A node does not repeat a failed write of its fleet state. After a restart it fetches the state again.
 - A lost root means new keys on every node. An offline authority that certifies the roots' key would allow that over the mesh.
 - Settings do not reach the roots.

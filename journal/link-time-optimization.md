@@ -84,3 +84,5 @@ and broke `cargo install --git`.
 LTO, and build in 54 s instead of 166. `.ci/run` builds a release without the flag, as `cargo install --git`
 does, and compares its report with that of the tested binary. Enable LTO once the minimum Rust version
 passes the test above. Figures marked "with LTO" in other entries come from the faulty build.
+
+A build script [now refuses](bugs/build-with-faulty-pass.md) a build without the flag, so the release of `.ci/run` has it too.
