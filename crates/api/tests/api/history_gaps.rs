@@ -140,7 +140,10 @@ fn an_earlier_epoch_answers_for_its_inherited_cycles_and_states_its_doubt_about_
         if index == 2 {
             let members = vec![NodeId(1)];
             let branch = EpochBranch { id, min_cycle: Cycle(0), members, omitted: Vec::new() };
-            archive.get_stored_epochs().begin_epoch(EpochId::RELEASED, &branch, None).unwrap();
+            archive
+                .get_stored_epochs()
+                .begin_epoch(EpochId::RELEASED, &branch, Some(picture.cycle))
+                .unwrap();
         }
     }
     archive.mark_committed(1);
