@@ -376,3 +376,32 @@ fn an_alarm_of_a_pair_belongs_to_both_tracks() {
         assert_eq!(log.picture.annotations.select_track(id).map(|it| it.alarms.len()), Some(1));
     }
 }
+
+/// The pictures show nothing that tells these ships from ones that are dark on purpose.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a false alarm")]
+    fn a_ship_that_appears_in_a_zone_before_its_transponder_is_heard() {
+        let filter = ZoneFilter { not_transmitting: true, ..ZoneFilter::default() };
+        let mut log = Log::create_with_zone(Vec::new(), build_zone(1000.0, filter));
+        log.append_tracks(Vec::new());
+        log.append_tracks(vec![build_track(1, 0.0)]);
+        log.append_tracks(vec![add_transponder(
+            build_track(1, 0.0),
+            7,
+            TransponderStatus::Confirmed,
+        )]);
+        assert!(log.list_open_alarms().is_empty(), "a false alarm");
+    }
+
+    #[test]
+    #[should_panic(expected = "a false alarm")]
+    fn a_ship_whose_receivers_are_cut_off() {
+        let alarms = list_alarms(&mut create_log(AlertRule::new(GoingDark)), 320, |time_s| {
+            vec![add_transponder(build_track(1, 5.0 * time_s), 7, TransponderStatus::Silent)]
+        });
+        assert!(alarms.is_empty(), "a false alarm");
+    }
+}
