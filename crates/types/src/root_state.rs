@@ -23,6 +23,7 @@ pub enum StateTableId {
     AlertEpisodes = 40,
     AlertZones = 41,
     AlertMerges = 42,
+    ReplacedValues = 43,
 }
 
 impl StateTableId {
