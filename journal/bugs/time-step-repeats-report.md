@@ -11,3 +11,5 @@
 **Cost.** The first report with the new cycles comes up to 1 s later.
 
 **After a suspend**, the network time of a radar went back by 2 s and forth again within one cycle. The feed remembered only its last reported cycle, and reported a list twice for the same one. It now remembers each cycle of the held list. The first guess, a resend of unconfirmed reports, was wrong. The tests are `a_network_time_that_steps_back_and_forth_repeats_no_report` and `suspended_radars_repeat_no_reports`. A new list could still be reported for the cycle that the time had stepped back from, on 1 seed of 120, so the feed remembers that one too. Why the time steps back was not traced.
+
+**Again**, after a longer report changed the timing: on 3 of 600 seeds, and on 1 at c7adeaa, a new list was reported for the cycle before the last. The memory had grown case by case. A confirmed time may step back by 2 s, so the feed now remembers its last three cycles, whatever the list, and nothing else. The test is `a_new_list_is_not_reported_for_a_cycle_that_the_network_time_returns_to`. A radar whose time steps back is silent until it has passed those cycles.

@@ -17,6 +17,8 @@ const STEADY_LATENESS_TIME: Duration = Duration::from_millis(2500);
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last list is reported for this long, which lets the root learn not to wait for the radar.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
+/// A confirmed network time steps back by at most 2 s, which spans this many cycles.
+const REMEMBERED_CYCLE_COUNT: usize = 3;
 
 /// The data of one cycle.
 pub struct CycleList {
@@ -32,8 +34,6 @@ struct HeldList {
     arrival_age_s: f64,
     /// From `arrival` to the start of the cycle of its first report.
     wait_s: Option<f64>,
-    /// The network time can step back and forth, and so return to one of these.
-    reported_cycles: Vec<Cycle>,
 }
 
 impl HeldList {
@@ -45,9 +45,8 @@ impl HeldList {
 #[derive(Default)]
 pub struct Feed {
     held: Option<HeldList>,
-    reported_cycle: Option<Cycle>,
-    /// The cycle of the report before that, if the network time stepped back between the two.
-    later_cycle: Option<Cycle>,
+    /// Of the last reports, newest first. The network time can step back, and so return to them.
+    reported_cycles: [Option<Cycle>; REMEMBERED_CYCLE_COUNT],
     last_arrival: Option<Instant>,
     /// The first arrival of an unbroken run of late lists. The backlog after a pause is a new run.
     late_since: Option<Instant>,
@@ -105,13 +104,7 @@ impl Feed {
         if self.get_usable_list(now).is_some_and(|held| held.compute_age_s(now) < age_s) {
             return None;
         }
-        let held = HeldList {
-            list,
-            arrival: now.monotonic,
-            arrival_age_s: age_s,
-            wait_s: None,
-            reported_cycles: Vec::new(),
-        };
+        let held = HeldList { list, arrival: now.monotonic, arrival_age_s: age_s, wait_s: None };
         self.held = Some(held);
         let cycle = get_current_cycle(network_time);
         let phase_s = network_time.seconds_since(cycle.start_time());
@@ -136,14 +129,13 @@ impl Feed {
         let Some(held) = self.get_usable_list(now) else { return Instant::NEVER };
         let cycle = get_current_cycle(network_time);
         // A step of the network time gives the reported second a new cycle, but no new list.
-        let is_reported = self.reported_cycle.is_some_and(|reported| {
+        let is_reported = self.reported_cycles[0].is_some_and(|reported| {
             let phase_s = network_time.seconds_since(cycle.start_time());
             let has_reported_list =
-                !held.reported_cycles.is_empty() && held.compute_age_s(now) <= phase_s + MAX_LEAD_S;
-            reported == cycle || (has_reported_list && cycle > reported + 1)
+                held.wait_s.is_some() && held.compute_age_s(now) <= phase_s + MAX_LEAD_S;
+            has_reported_list && cycle > reported + 1
         });
-        let is_reported =
-            is_reported || held.reported_cycles.contains(&cycle) || self.later_cycle == Some(cycle);
+        let is_reported = is_reported || self.reported_cycles.contains(&Some(cycle));
         let cycle = if is_reported { cycle + 1 } else { cycle };
         let wait = if self.is_steadily_late() { Duration::ZERO } else { LIST_TIMEOUT };
         let remaining_us = cycle.start_time().0 + wait.as_micros() as i64 - network_time.0;
@@ -162,11 +154,7 @@ impl Feed {
     fn take_report(&mut self, now: Now, network_time: UnixTime) -> Option<CycleList> {
         let cycle = get_current_cycle(network_time);
         let is_steadily_late = self.is_steadily_late();
-        let held = self
-            .held
-            .as_mut()
-            .filter(|_| ![self.reported_cycle, self.later_cycle].contains(&Some(cycle)))?;
-        held.reported_cycles.push(cycle);
+        let held = self.held.as_mut().filter(|_| !self.reported_cycles.contains(&Some(cycle)))?;
         let mut list = held.list.clone();
         let list_age_s = held.compute_age_s(now) - network_time.seconds_since(cycle.start_time());
         let wait_s = *held.wait_s.get_or_insert((list_age_s - held.arrival_age_s).clamp(0.0, 1.0));
@@ -176,7 +164,8 @@ impl Feed {
         }
         let is_current = list_age_s <= list.profile.compute_coasting_age_s();
         self.last_current_report = is_current.then_some(now.monotonic);
-        self.later_cycle = self.reported_cycle.replace(cycle).filter(|&last| last > cycle);
+        self.reported_cycles.rotate_right(1);
+        self.reported_cycles[0] = Some(cycle);
         Some(CycleList { cycle, cycle_start: list.time.add_seconds(list_age_s), list })
     }
 }
@@ -371,6 +360,16 @@ mod tests {
         driver.send_list(4000, 4000, &[1]);
         driver.feed.handle_timeout(to_now(4100), to_now(2100).wall);
         assert!(driver.feed.handle_timeout(to_now(4600), to_now(4600).wall).is_none());
+    }
+
+    #[test]
+    fn a_new_list_is_not_reported_for_a_cycle_that_the_network_time_returns_to() {
+        let mut driver = Driver::default();
+        (2..=4).for_each(|second| driver.send_list(second * 1000, second * 1000, &[1]));
+        for network_ms in [3300, 2300] {
+            let list = TrackList { time: to_now(4300).wall, ..driver.last_list.clone().unwrap() };
+            assert!(driver.feed.add_list(to_now(4300), to_now(network_ms).wall, list).is_none());
+        }
     }
 
     #[test]
