@@ -1,4 +1,4 @@
-# A global ID reverts to the ID of an earlier partition (open)
+# A global ID reverts to the ID of an earlier partition
 
 **Found by** the independent test of fusion, in random partitions of four radars on real processes.
 
@@ -6,7 +6,13 @@
 A then joins a new partition of the three, whose root is B. Four targets without a track break had `p…` IDs again, in 3 of 3 runs of that fault sequence.
 In the run that was examined, that held from the partition's first picture, for all 15 that were read. Known targets should keep their IDs in a partition.
 
-**Cause.** Not traced, and no fix was tried. It is not known whether A's label table had received the global IDs, which its client had from pulled pictures.
+**Cause.** Label versions are cycles, which do not order two scopes. B started from its own partial picture, whose bindings were newer by cycle than A's last global
+reply. A uploaded no global label, since it assumed a global base, and the first reply overwrote them before any digest could differ.
 
-**Test.** None. Of 17 variants of that sequence in the label exchange tests, each kept the global ID: with and without a base picture,
-an intermediate partition of A, and a late arrival of A.
+**Fix.** A root merge with a partial base asks each radar that comes from the global scope for all labels.
+
+**Wrong at first.** 17 variants of the sequence kept the ID, and so did the first new test. In all of them the base was older than A's last reply, so the digest repaired it.
+
+**Test.** `a_partition_from_a_newer_partial_picture_takes_the_global_ids_of_its_radars`, which fails without the fix. The first fault sequence was not repeated on real processes.
+
+**Cost.** One full upload for each such radar.

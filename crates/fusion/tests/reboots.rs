@@ -196,3 +196,22 @@ fn first_reports_that_arrive_over_several_cycles_rarely_change_an_id() {
     }
     assert!(new_count <= 4, "{new_count} of 1,000 boats have another ID");
 }
+
+#[test]
+fn a_lone_radar_keeps_the_ids_of_distant_ships_that_it_tells_apart() {
+    let mut rng = Pcg64::seed_from_u64(1);
+    let create_ship = |index: i32| {
+        let cell_m = [index % 15 - 7, index / 15 - 70].map(|n| 600.0 * f64::from(n));
+        Target::new(cell_m.map(|metres| metres + rng.random_range(-180.0..180.0)), [0.0; 2])
+    };
+    let mut sector = Sector::new(1, 1, (0..150).map(create_ship).collect());
+    sector.radars[0].azimuth_sigma_deg = 0.01;
+    let before = sector.run_cycles(30);
+    let expected_ids = sector.get_pure_ids(&before);
+    sector.radars[0].is_silent = true;
+    sector.run_cycles(2);
+    sector.radars[0].is_silent = false;
+    sector.radars[0].reboot();
+    let after = sector.run_cycles(20);
+    assert_eq!(sector.get_pure_ids(&after), expected_ids);
+}

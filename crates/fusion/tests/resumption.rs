@@ -201,3 +201,22 @@ fn a_resumed_track_does_not_merge_with_a_stale_one_that_it_has_coexisted_with() 
         assert_eq!(sector.run_cycles(8).tracks.len(), before.tracks.len(), "seed {seed}");
     }
 }
+
+#[test]
+fn an_outage_of_the_root_passes_no_id_to_a_ship_that_is_out_of_reach() {
+    for seed in SEEDS {
+        let ships = [0.0, 600.0].map(|east_m| Target::new([east_m, 0.0], [3.0, 0.0]));
+        let mut sector = Sector::new(seed, 3, ships.to_vec());
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [1].into());
+        let picture = sector.run_cycles(15);
+        let old_ids = list_ids(&sector, &picture, 0);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [0, 1].into());
+        let saved = sector.run_cycles(3);
+        sector.run_cycles(9);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [0].into());
+        sector.run_cycles(3);
+        sector.registry = Registry::new(Scope::Global, Some(&saved), 600);
+        let picture = sector.run_cycles(12);
+        assert_ne!(list_ids(&sector, &picture, 1), old_ids, "seed {seed}");
+    }
+}

@@ -48,7 +48,7 @@ impl Vacancy {
 }
 
 /// The data of a track on one side of a gap.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct BoundaryData {
     pub cycle: Cycle,
     pub measurement: Measurement,

@@ -4,6 +4,7 @@
 pub mod assignment;
 pub mod associator;
 pub mod choice;
+pub mod common_heading;
 pub mod constraint;
 pub mod element;
 pub mod evidence;

@@ -11,12 +11,14 @@ use super::{
     history::History,
 };
 use crate::{
-    estimate::{CovarianceExt, Measurement, split_vector, subtract},
-    model::score::Shares,
+    estimate::{CovarianceExt, Measurement, add_scaled, split_vector, subtract},
+    model::{motion::compute_speed_change_sigma_mps, score::Shares, slant::SlantPlot},
 };
 
 /// After a long gap, a target that is farther from its straight prediction has manoeuvred unseen.
 const RECOGNITION_RADIUS_M: f64 = 300.0;
+/// Two radars can see the opposite ends of a long hull, which lie up to this far apart.
+const MAX_ECHO_DISTANCE_M: f64 = 200.0;
 /// The share of the targets near a track that no track represents. The others are explicit rivals.
 const NEWCOMER_SHARE: f64 = 0.1;
 /// A radar that still holds the target of a stale track has seen its neighbours too, so a newcomer is
@@ -36,7 +38,7 @@ pub struct Resumption {
     /// The log-likelihood ratio that both are one target, against a newcomer or clutter.
     pub score: f64,
     /// No score proves the match otherwise: one radar holds both, the predecessor was probably
-    /// clutter, or only an unseen manoeuvre, which could explain any newcomer, explains it.
+    /// clutter or is out of reach, or only an unseen manoeuvre, which could explain any newcomer, explains it.
     pub can_merge: bool,
     pub has_long_gap: bool,
 }
@@ -79,10 +81,27 @@ pub fn score_resumptions(
         score: choice.score
             + compute_survival_odds(element, &predecessors[choice.group], choice.cost),
         can_merge: !choice.is_blocked
+            && is_within_reach(element, &predecessors[choice.group])
             && is_recognizable(element, &predecessors[choice.group])
             && !is_unconfirmed(element, &predecessors[choice.group]),
     };
     choices.iter().map(to_resumption).collect()
+}
+
+/// Returns whether the target of `predecessor` can have travelled to `element`. The score has heavy
+/// tails, so on an empty sea it is positive at any distance.
+fn is_within_reach(element: &Element, predecessor: &Element) -> bool {
+    let pair = [element.measurement, predecessor.measurement];
+    let [own, other] = pair.map(|measurement| measurement.estimate);
+    let gap_s = other.observation_age_s;
+    let last_position_m = add_scaled(other.position_m, -gap_s, other.velocity_mps);
+    let speed_mps = split_vector(own.velocity_mps).0.max(split_vector(other.velocity_mps).0);
+    let travel_m = (speed_mps + compute_speed_change_sigma_mps(speed_mps, gap_s)) * gap_s;
+    let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
+    let distance_m = split_vector(subtract(own.position_m, last_position_m)).0;
+    // A slant plot is displaced by an altitude that may be unknown.
+    pair.iter().any(|measurement| SlantPlot::find(measurement).is_some())
+        || distance_m <= travel_m + MAX_ECHO_DISTANCE_M + 3.0 * sigma_m
 }
 
 /// Returns whether the gap of `predecessor` is short, or `element` began and lies near its prediction.

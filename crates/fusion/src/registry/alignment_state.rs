@@ -173,6 +173,10 @@ pub struct AlignmentState {
     boot: Boot,
     /// The correction that the radar has yet to apply. `Alignment::default()` removes one.
     pub commanded: Option<Alignment>,
+    /// Otherwise its reports state the starting sigmas of its bias.
+    pub has_bias_estimate: bool,
+    /// The bias solver still has its estimate from a picture that `discard_inherited_state` has refuted.
+    pub has_outdated_estimate: bool,
     /// A gross error that the bias solver corrects.
     pub gross_bias: Option<Alignment>,
     /// While `gross_bias` of it or of the only other platform that it overlaps is a guess at their
@@ -382,6 +386,22 @@ impl AlignmentState {
                     .map(|kept| Alignment::from_codes(kept.to_codes().map(i32::saturating_neg)));
             self.suspected_error = self.suspected_error.or(removal);
         }
+    }
+
+    /// Forgets what a partition has restored from a picture that is older than the knowledge of `boot`.
+    /// If that `has_restarted` since, it cannot state its correction, and the old one is only suspected.
+    pub fn discard_inherited_state(&mut self, boot: Boot, has_restarted: bool) {
+        let correction = self.commanded.or(self.get_total_correction());
+        let suspected_error =
+            correction.filter(|&it| has_restarted && is_gross_correction(it, 1.0));
+        let declared = self.declared;
+        *self = Self {
+            declared,
+            boot,
+            suspected_error,
+            has_outdated_estimate: true,
+            ..Self::default()
+        };
     }
 
     /// Starts afresh if `declared` differs from the last declaration, and returns whether it does.

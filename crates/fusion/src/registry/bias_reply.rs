@@ -15,7 +15,8 @@ impl Registry {
         request: &SyncRequest,
     ) -> Option<BiasEstimate> {
         let state = &mut self.store.radars.get_mut(&radar)?.alignment;
-        if state.record_declaration(request.declared_alignment) {
+        let is_outdated = std::mem::take(&mut state.has_outdated_estimate);
+        if state.record_declaration(request.declared_alignment) || is_outdated {
             solver.remove_radar(radar);
         }
         if request.scope.is_none() {

@@ -26,7 +26,9 @@ const DUPLICATE_ALARM_CYCLES: u64 = 30;
 /// What `record_request` needs to know of the store.
 pub struct Admission {
     position_m: Option<[f64; 2]>,
-    is_base_outdated: bool,
+    /// The radar has had labels, or corrections, that the picture from which a partition has started lacks.
+    has_newer_labels: bool,
+    has_newer_alignment: bool,
 }
 
 /// The effects of a request that concern the tracks.
@@ -56,7 +58,17 @@ pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) ->
         store.radars.get(&radar).map_or(store.base_cycle, |state| state.sync_cycle + 1);
     let is_base_outdated =
         label_cycle > store.base_cycle.min(heard_cycle) + SAVED_PICTURE_LAG_CYCLES;
+    // The versions of two scopes are not ordered.
+    let has_newer_labels =
+        is_base_outdated || (store.has_partial_base && request.scope == Some(Scope::Global));
     let base_cycle = store.base_cycle;
+    let has_newer_alignment = match store.scope {
+        // A new boot does not know until when the last one was connected.
+        Scope::Partial { since, .. } if request.cursor.is_none() => {
+            since > base_cycle + SAVED_PICTURE_LAG_CYCLES
+        }
+        _ => is_base_outdated,
+    };
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
@@ -67,14 +79,14 @@ pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) ->
     }
     // The picture from which this root merge has started can lack what its predecessor accepted.
     state.has_all_labels &= !(request.has_unsaved_claims && state.sync_cycle <= base_cycle);
-    Some(Admission { position_m, is_base_outdated })
+    Some(Admission { position_m, has_newer_labels, has_newer_alignment })
 }
 
 /// Records the state and the log page of a radar.
 pub fn record_request(
     state: &mut RadarState,
     request: &SyncRequest,
-    Admission { position_m, is_base_outdated }: Admission,
+    Admission { position_m, has_newer_labels, has_newer_alignment }: Admission,
 ) -> PageEffects {
     let logged_cycle = state.log.newest_time.cycle;
     let is_log_current = state.log.apply_page(&request.log_page)
@@ -93,9 +105,11 @@ pub fn record_request(
     // The digest would show the missing labels only after a cycle without a changed binding.
     // A picture of one area has only some of the tracks of a radar.
     let track_count = request.sensor.map_or(0, |sensor| sensor.track_count as usize);
-    let lacks_labels = is_base_outdated || state.bindings.len() < track_count * 9 / 10;
+    let lacks_labels = has_newer_labels || state.bindings.len() < track_count * 9 / 10;
     state.has_all_labels &= !(state.is_inherited && lacks_labels && request.cursor.is_some());
-    state.is_inherited = false;
+    if std::mem::take(&mut state.is_inherited) && has_newer_alignment {
+        state.alignment.discard_inherited_state(request.boot, request.cursor.is_none());
+    }
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
         if let Some(position) = locate_sensor(sensor).filter(|_| sensor.health.feed_ok) {

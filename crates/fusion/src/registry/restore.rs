@@ -55,7 +55,7 @@ struct TrackSummary {
 
 /// Fills an empty `store` from `saved`.
 pub fn restore_picture(store: &mut Store, saved: &Picture) {
-    store.base_cycle = saved.cycle;
+    (store.base_cycle, store.has_partial_base) = (saved.cycle, saved.scope != Scope::Global);
     restore_radars(store, saved);
     let mut cells = FxHashSet::default();
     for Track { position, .. } in saved.tracks.iter().filter(|track| !track.sources.is_empty()) {

@@ -22,6 +22,8 @@ use crate::{
     association::{
         assignment::Candidate,
         associator::MAX_CANDIDATE_COUNT,
+        common_heading::remove_heading_error,
+        element::Element,
         gater::{Gate, GateBatch, Gater},
         odds::compute_pair_odds,
         resumption::{Resumption, score_resumptions},
@@ -317,10 +319,27 @@ fn score_claimant(
     let create_element = |&handle: &Handle| create_whole_element(store, survey, handle, cycle);
     let element = create_element(&claimant)?;
     let elements: Vec<_> = predecessors.iter().map(create_element).collect::<Option<_>>()?;
-    let radar = store.radars.get(&store.tracks[claimant].sources[0].radar)?;
+    let radar_id = store.tracks[claimant].sources[0].radar;
+    let radar = store.radars.get(&radar_id)?;
     let prior = survey.compute_prior(radar, &element.measurement.estimate);
     let shares = survey.shares.compute_shares();
-    let resumptions = score_resumptions(&element, &prior, &elements, cycle, shares);
+    let mut resumptions = score_resumptions(&element, &prior, &elements, cycle, shares);
+    let narrow_element = |handle: Handle, element: &Element| {
+        let [source] = store.tracks[handle].sources[..] else { return None };
+        let has_starting_sigma = source.radar == radar_id && !radar.alignment.has_bias_estimate;
+        remove_heading_error(element, radar.position_m.filter(|_| has_starting_sigma)?)
+    };
+    if let Some(own) = narrow_element(claimant, &element) {
+        let narrow_other =
+            |(index, (&handle, other))| Some((index, narrow_element(handle, other)?));
+        let (indices, others): (Vec<usize>, Vec<_>) =
+            predecessors.iter().zip(&elements).enumerate().filter_map(narrow_other).unzip();
+        // The heading can also have changed in the gap, so the score with its error still counts.
+        for narrowed in score_resumptions(&own, &prior, &others, cycle, shares) {
+            let pairs = resumptions.iter_mut().filter(|it| it.index == indices[narrowed.index]);
+            pairs.for_each(|pair| pair.score = pair.score.max(narrowed.score));
+        }
+    }
     let create_match = |resumption: Resumption| Match {
         claimant,
         predecessor: predecessors[resumption.index],

@@ -58,6 +58,7 @@ pub struct Store {
     pub open_cycle: Cycle,
     /// Of the picture that the registry has started from.
     pub base_cycle: Cycle,
+    pub has_partial_base: bool,
     /// The coordinates of all estimates.
     pub projection: Projection,
     /// `projection` has changed the coordinates of a track or a radar since the last survey.
@@ -79,6 +80,7 @@ impl Store {
             scope,
             open_cycle,
             base_cycle: Cycle(0),
+            has_partial_base: false,
             projection: Projection::default(),
             has_new_coordinates: false,
             tracks: TrackManager::new(scope, next_id),

@@ -320,3 +320,28 @@ fn a_new_partition_shows_no_radar_as_watching_while_it_lacks_one_of_its_tracks()
         );
     }
 }
+
+#[test]
+fn a_partition_from_a_newer_partial_picture_takes_the_global_ids_of_its_radars() {
+    let mut network = Network::new(2, 3);
+    let saved = network.run_cycles(3);
+    start_partition(&mut network, Some(&saved));
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(40, 40));
+    let split_cycle = network.run_cycles(6).cycle;
+    let run_alone = |network: &mut Network, index: usize, cycle_count| {
+        network.cycle = split_cycle;
+        for (other_index, radar) in network.radars.iter_mut().enumerate() {
+            (radar.is_cut_off, radar.has_no_list) = (other_index != index, other_index != index);
+        }
+        network.run_cycles(cycle_count)
+    };
+    let partial = run_alone(&mut network, 1, 12);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let expected_ids = list_ids(&run_alone(&mut network, 0, 5));
+    assert!(expected_ids.iter().all(|id| !id.is_partial()));
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(7);
+    network.radars.iter_mut().for_each(|it| (it.is_cut_off, it.has_no_list) = (false, false));
+    start_partition(&mut network, Some(&partial));
+    assert_eq!(list_ids(&network.run_cycles(8)), expected_ids);
+}

@@ -55,6 +55,9 @@ pub struct Radar {
     pub filter: ListFilter,
     /// Its reports and requests are lost.
     pub is_silent: bool,
+    /// Otherwise it has no new list, and its requests go on.
+    pub is_feed_ok: bool,
+    pub azimuth_sigma_deg: f64,
     boot: Boot,
     labels: LabelTable,
     manoeuvres: ManoeuvreMonitor,
@@ -132,7 +135,7 @@ impl Radar {
         let [x, y] = [0, 1].map(|axis| position_m[axis] - self.position_m[axis]);
         let range_m = x.hypot(y);
         let [east, north] = [x / range_m, y / range_m];
-        let cross_sigma_m = (range_m * AZIMUTH_SIGMA_DEG.to_radians()).max(10.0);
+        let cross_sigma_m = (range_m * self.azimuth_sigma_deg.to_radians()).max(10.0);
         let (along_m, across_m) = (errors[0] * RANGE_SIGMA_M, errors[1] * cross_sigma_m);
         let offset_m =
             [x + along_m * east - across_m * north, y + along_m * north + across_m * east];
@@ -191,6 +194,8 @@ impl Sector {
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
                 is_silent: false,
+                is_feed_ok: true,
+                azimuth_sigma_deg: AZIMUTH_SIGMA_DEG,
                 filter: Box::new(|_| {}),
                 boot: 1,
                 labels: LabelTable::default(),
@@ -264,7 +269,7 @@ impl Sector {
                     .map(|track| cycle.start_time().seconds_since(track.time).ceil() as u32)
                     .fold(0, u32::max),
                 track_count: lists[index].tracks.len() as u32,
-                health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
+                health: RadarHealth { feed_ok: radar.is_feed_ok, ..RadarHealth::default() },
                 has_barometric_altitude: lists[index].profile.has_barometric_altitude,
             });
             let mut request =
@@ -290,7 +295,7 @@ impl Sector {
         let (radar, cycle) = (&mut self.radars[index], self.cycle);
         let mut list = radar.scan(&self.plane, &self.targets, cycle, &mut self.rng);
         (radar.filter)(&mut list);
-        if radar.is_silent {
+        if radar.is_silent || !radar.is_feed_ok {
             return list;
         }
         radar.labels.record_list(cycle, list.tracks.iter().map(|track| track.number));

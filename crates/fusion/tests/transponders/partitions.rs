@@ -157,3 +157,57 @@ fn a_returning_radar_is_not_watching_while_self_reported_tracks_omit_its_sources
     assert!(picture.tracks.iter().all(|track| track.sources.is_empty()));
     assert_eq!(Vec::from_iter(picture.radars.iter().map(|radar| radar.age_cycles)), [1, 1]);
 }
+
+#[test]
+fn the_sources_of_an_outside_radar_do_not_revive_an_ended_id() {
+    let mut harbour = Harbour::create_with_ship(0);
+    let old_id = harbour.run_single_track(20).0;
+    let old_picture = harbour.picture.clone();
+    harbour.transmitters[0].is_on = false;
+    harbour.set_visible(false);
+    assert_eq!(harbour.run_cycles(STALE_LIMIT_CYCLES + 30), []);
+    harbour.transmitters[0].is_on = true;
+    let expected_id = harbour.run_single_track(25).0;
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.start_partition(Some(&old_picture));
+    assert!(harbour.run_single_track(15).0 == expected_id && expected_id != old_id);
+}
+
+#[test]
+fn a_ship_that_was_first_heard_in_a_partition_joins_its_radar_track_before_its_next_fix() {
+    let mut harbour = Harbour::new(0, &[Target::new([1000.0, 2000.0], [0.0; 2])], 0);
+    let expected_id = harbour.run_cycles(30)[0].id;
+    let saved = harbour.picture.clone();
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.start_partition(None);
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().interval_s = 180);
+    assert!(harbour.run_single_track(8).0.is_partial());
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = false);
+    harbour.change_scope(Scope::Global, Some(&saved));
+    harbour.picture = saved;
+    assert_eq!(harbour.run_single_track(10), (expected_id, Probable, 2));
+}
+
+fn stop_feeds(harbour: &mut Harbour) {
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_feed_ok = false);
+}
+
+#[test]
+fn a_partition_shows_a_ship_whose_radar_has_lost_its_feed() {
+    let mut harbour = Harbour::create_with_ship(0);
+    let expected_id = harbour.run_single_track(30).0;
+    stop_feeds(&mut harbour);
+    harbour.run_cycles(20);
+    harbour.start_partition(None);
+    assert_eq!(harbour.run_single_track(15).0, expected_id);
+}
+
+#[test]
+fn a_ship_expires_although_a_radar_without_a_feed_still_has_its_label() {
+    let mut harbour = Harbour::create_with_ship(0);
+    harbour.run_single_track(30);
+    stop_feeds(&mut harbour);
+    harbour.run_cycles(STALE_LIMIT_CYCLES + 30);
+    harbour.transmitters[0].is_on = false;
+    assert_eq!(harbour.run_cycles(STALE_LIMIT_CYCLES + 30), []);
+}

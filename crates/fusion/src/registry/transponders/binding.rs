@@ -124,7 +124,11 @@ impl Transponders {
         });
         let rival_score = rivals.fold(0.0, |best, other| other.last.score.max(best));
         let has_margin = pairing.last.score >= rival_score + EARLY_MERGE_SCORE;
-        let Some(own_track) = own_track else {
+        // After a partition, a track without an ID only holds the label of that partition.
+        let has_content = |own: &Handle| {
+            store.tracks[*own].id.is_some() || !store.tracks[*own].sources.is_empty()
+        };
+        let Some(own_track) = own_track.filter(has_content) else {
             // Such a binding ends no ID, and `probable` states its doubt. The second position of an
             // address may be a false one that has jumped onto another target.
             return self.keys[&transmitter.id].len() == 1

@@ -48,8 +48,11 @@ impl Transponders {
             let track = handle.map(|handle| &store.tracks[handle]);
             let has_sources = track.is_some_and(|track| !track.sources.is_empty());
             if track.is_some_and(|track| track.is_published) {
-                if !has_sources && transmitter.has_expired(self.stale_limit_cycles) {
+                // An upload of labels can have bound sources that send no data.
+                let has_radar_data = has_sources && track.is_some_and(|track| track.data.is_some());
+                if !has_radar_data && transmitter.has_expired(self.stale_limit_cycles) {
                     self.last_fix_times.insert(transmitter.id, transmitter.time);
+                    handle.into_iter().for_each(|handle| store.release_radar_sources(handle));
                     self.remove_transmitter(store, key);
                 }
             } else if !has_sources && transmitter.is_silent() {
@@ -98,7 +101,12 @@ impl Transponders {
     pub(super) fn adopt_label(&mut self, store: &mut Store, key: TransmitterKey, label: TrackId) {
         let own_track = store.tracks.find_pinned_track(key);
         let own = own_track.map(|handle| &store.tracks[handle]);
-        let is_from_base = own.is_some_and(|own| !own.is_published && own.sources.is_empty());
+        let is_from_base = own.is_some_and(|own| {
+            // The base can still list the sources of a track that has expired since.
+            let has_expired = own.id.is_some_and(|id| id.is_older_than(label))
+                && own.get_live_sources().iter().all(|&source| store.is_outside(source));
+            !own.is_published && (own.sources.is_empty() || has_expired)
+        });
         let is_adopted = match store.scope {
             Scope::Global => label.is_partial() && own.is_none(),
             Scope::Partial { .. } => {
@@ -212,12 +220,7 @@ fn awaits_radar(store: &Store, handle: Handle) -> bool {
     let (track, cycle) = (&store.tracks[handle], store.open_cycle);
     let mut sources = track.get_live_sources().iter();
     (store.is_starting() && !track.sources.is_empty())
-        || sources.any(|source| {
-            store
-                .radars
-                .get(&source.radar)
-                .is_some_and(|r| r.is_active(cycle) && !store.is_outside(*source))
-        })
+        || sources.any(|&it| store.find_current_radar(it).is_some() && !store.is_outside(it))
         || (!track.inputs.is_empty()
             && track.data.is_some_and(|d| d.cycle + MAX_LATE_CYCLES >= cycle))
 }
