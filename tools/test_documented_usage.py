@@ -69,7 +69,11 @@ class InstallationTest(unittest.TestCase):
             script = Path(directory) / "build"
             source = ROOT_DIRECTORY / "crates/trackmesh/build.rs"
             subprocess.run(["rustc", "--edition=2024", source, "-o", script], check=True)
-            for flags, is_refused in [("", True), ("-Ctarget-cpu=native", True), (clone_flags, False)]:
+            for flags, is_refused in [
+                ("", True),
+                ("-Ctarget-cpu=native", True),
+                (clone_flags, False),
+            ]:
                 environment = {"OPT_LEVEL": "3", "CARGO_ENCODED_RUSTFLAGS": flags}
                 output = subprocess.check_output([script], env=environment, text=True)
                 self.assertEqual("cargo::error=" in output, is_refused, flags)

@@ -96,14 +96,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         fleet.files.iter().try_for_each(|(name, text)| fs::write(directory.join(name), text))
     };
     write_files().with_context(|| format!("cannot write to {}", directory.display()))?;
+    if has_unit_keys {
+        let configs = fleet.files.keys().map(|name| Config::load_any_role(&directory.join(name)));
+        issue_unit_keys(&configs.collect::<anyhow::Result<Vec<_>>>()?, &directory)?;
+    }
     print_line(format_args!(
         "wrote {} configurations to {}",
         fleet.files.len(),
         directory.display()
     ))?;
-    if has_unit_keys {
-        let configs = fleet.files.keys().map(|name| Config::load_any_role(&directory.join(name)));
-        issue_unit_keys(&configs.collect::<anyhow::Result<Vec<_>>>()?, &directory)?;
-    }
     Ok(Outcome::Success)
 }
