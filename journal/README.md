@@ -88,6 +88,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The time of nodes that the replicas have not confirmed](unconfirmed-time.md)
 - [The roster and operator edits](roster.md)
 - [Recording what a partition saw](partition-spool.md)
+- [When a root has all pictures of partitions](partition-durability.md)
 - [One signed fleet state for revocation, upgrades and settings](fleet-state.md)
 - [Searching the past](search-index.md)
 
@@ -101,6 +102,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Wrong answers in the console](console-wrong-answers.md)
 - [Marks, zones and alarms](marks-and-zones.md)
 - [Distress alarms](distress-alarms.md)
+- [Alarms from the pictures of a partition](late-alarms.md)
 - [Pacing the output to a display](output-pacing.md)
 - [Cursors](cursors.md)
 - [A crew's marks, unit and console](crews.md)

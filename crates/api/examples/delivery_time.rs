@@ -44,7 +44,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (change_log, _retained) = (change_log.clone(), previous.replace(picture.clone()));
         thread::sleep(IDLE_TIME);
         let published_at = Instant::now();
-        let publication = Publication { picture, area: None, change_log, pulled_after: None };
+        let publication = Publication {
+            picture,
+            area: None,
+            change_log,
+            pulled_after: None,
+            saved_revision_cycle: None,
+        };
         server.publish_picture(publication, Some(encoding));
         if cycle == Cycle(1) {
             server.confirm_read(reads.recv_timeout(TIMEOUT)?);

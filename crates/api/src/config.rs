@@ -44,6 +44,8 @@ pub struct ApiConfig {
     pub tour_file: Option<PathBuf>,
     /// On a root: the recorded pictures of partitions.
     pub spool_directory: Option<PathBuf>,
+    /// Gets each segment in `spool_directory` that a request has failed to read.
+    pub unreadable_segments: Option<std::sync::mpsc::SyncSender<trackmesh_types::SegmentId>>,
     /// The ID of this node if it is a radar.
     pub radar: Option<trackmesh_types::NodeId>,
     /// On a radar: the file in which changes of marks wait for the root tier.
@@ -76,6 +78,7 @@ impl Default for ApiConfig {
             coastline_file: None,
             tour_file: None,
             spool_directory: None,
+            unreadable_segments: None,
             radar: None,
             outbox_file: None,
         }

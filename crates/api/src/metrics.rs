@@ -19,7 +19,8 @@ const MAX_PICTURE_AGE: Duration = Duration::from_secs(3);
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub async fn get_metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResponse, ApiError> {
-    let status = hub.fetch_status().await?;
+    let mut status = hub.fetch_status().await?;
+    status.replica.iter_mut().for_each(|replica| status.spool.extend_replica_status(replica));
     let mut registry = Registry::with_prefix("trackmesh");
     let labels = [
         ("id", status.id.to_string()),

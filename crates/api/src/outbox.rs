@@ -14,8 +14,8 @@ use axum::{
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use trackmesh_types::{
-    Author, BoundingBox, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, MarkPatch, Picture,
-    Scope, TrackId, TrackReference, WRITE_TOKEN_ACCOUNT,
+    Author, BoundingBox, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, Cycle, MarkPatch,
+    Picture, Scope, TrackId, TrackReference, WRITE_TOKEN_ACCOUNT,
 };
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     job::run_job,
     message::NoParameters,
     outbox_store::{Contents, Entry, MAX_PENDING_COUNT, Outbox},
+    snapshot::Snapshot,
 };
 
 /// A request waits this long for its outcome, and for a picture to take its conditions from.
@@ -59,7 +60,9 @@ pub async fn submit_change(
     let author = Some(author.name).filter(|name| name != WRITE_TOKEN_ACCOUNT);
     let mut change = CrewChange { id: 0, author, track, changes, expected, reference: None };
     change.to_edit(track).validate().map_err(describe_invalid_change)?;
-    let picture = find_picture(hub, track).await;
+    let snapshot = find_picture(hub, track).await;
+    let revision_cycle = snapshot.as_ref().map_or(Cycle(0), |it| it.get_saved_revision_cycle());
+    let picture = snapshot.map(|snapshot| snapshot.picture.clone());
     change.reference = picture
         .as_ref()
         .and_then(|picture| Some(TrackReference::new(picture, picture.find_track(track)?)));
@@ -73,7 +76,11 @@ pub async fn submit_change(
             let message = format!("nothing was changed: {MAX_PENDING_COUNT} changes are pending");
             return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
         }
-        change.complete_conditions(&contents.compute_known_mark(track, &annotations));
+        change.complete_conditions(&contents.compute_known_mark(
+            track,
+            &annotations,
+            revision_cycle,
+        ));
         let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         contents.max_id = (contents.max_id + 1).max(elapsed.as_millis() as u64);
         change.id = contents.max_id;
@@ -95,14 +102,14 @@ fn describe_invalid_change(text: String) -> ApiError {
 
 /// Returns a picture with `track` or its mark, or else any with the newest annotations that this
 /// radar can have.
-async fn find_picture(hub: &Hub, track: TrackId) -> Option<Arc<Picture>> {
+async fn find_picture(hub: &Hub, track: TrackId) -> Option<Arc<Snapshot>> {
     let has_track = |picture: &Picture| {
         picture.find_track(track).is_some()
             || picture.annotations.marks.find_record(track.0).is_some()
     };
     let known = hub.list_newest().into_iter().find(|snapshot| has_track(&snapshot.picture));
     if let Some(snapshot) = known.as_ref().filter(|snapshot| snapshot.get_age() < PICTURE_TIMEOUT) {
-        return Some(snapshot.picture.clone());
+        return Some(snapshot.clone());
     }
     // Only its sources find the track of a partition's ID in the saved picture.
     let area = Some(BoundingBox::EMPTY).filter(|_| known.is_some() || !track.is_partial());
@@ -111,7 +118,7 @@ async fn find_picture(hub: &Hub, track: TrackId) -> Option<Arc<Picture>> {
         known.is_none() || picture.scope == Scope::Global && !track.is_partial()
     };
     let read = read.filter(|snapshot| is_sufficient(&snapshot.picture));
-    read.or(known).or_else(|| hub.get_newest()).map(|snapshot| snapshot.picture.clone())
+    read.or(known).or_else(|| hub.get_newest())
 }
 
 async fn wait_for_outcome(hub: &Hub, id: CrewChangeId) -> Result<Response, ApiError> {
@@ -154,7 +161,10 @@ pub async fn get_entries(
         value
     };
     let entries = get_outbox(&hub)?.get_contents()?.entries;
-    Ok(Json(json!({ "changes": Vec::from_iter(entries.into_iter().map(describe_entry)) })))
+    Ok(Json(json!({
+        "changes": Vec::from_iter(entries.into_iter().map(describe_entry)),
+        "saved_revision_cycle": hub.get_newest().and_then(|newest| newest.saved_revision_cycle),
+    })))
 }
 
 pub async fn delete_entry(

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trackmesh_archive::replace_file;
 use trackmesh_types::{
-    Annotations, CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, MarkFields,
-    MarkPatch, TrackId,
+    Annotations, CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewChangeId, CrewOutcome, Cycle,
+    MarkFields, MarkPatch, TrackId,
 };
 
 use crate::{NodeRequest, backlog::lock_mutex};
@@ -43,12 +43,18 @@ impl Contents {
         self.list_pending().take(CREW_CHANGE_WINDOW).map(|entry| entry.change.clone()).collect()
     }
 
-    /// Returns the mark of `track` that the crew knows: that of `annotations`, with its own later changes.
-    pub fn compute_known_mark(&self, track: TrackId, annotations: &Annotations) -> MarkFields {
+    /// Returns the mark of `track` that the crew knows: that of `annotations`, with its own changes
+    /// after `revision_cycle`.
+    pub fn compute_known_mark(
+        &self,
+        track: TrackId,
+        annotations: &Annotations,
+        revision_cycle: Cycle,
+    ) -> MarkFields {
         let saved = annotations.marks.find_record(track.0).map(|mark| mark.fields.clone());
         let is_later = |entry: &&Entry| {
             let outcome = entry.outcome.as_ref();
-            outcome.is_none_or(|it| it.find_cycle() > Some(annotations.get_revision_cycle()))
+            outcome.is_none_or(|it| it.find_cycle() > Some(revision_cycle))
         };
         let own_entries = self.entries.iter().filter(|entry| entry.change.track == track);
         own_entries.filter(is_later).fold(saved.unwrap_or_default(), |fields, entry| {

@@ -223,6 +223,7 @@ async fn get_status(
     query: Parameters<StatusQuery>,
 ) -> Result<Json<NodeStatus>, ApiError> {
     let (is_brief, mut status) = (query?.brief, hub.fetch_status().await?);
+    status.replica.iter_mut().for_each(|replica| status.spool.extend_replica_status(replica));
     if is_brief || !access::is_account_current(&hub, &account).await {
         (status.neighbours, status.heads, status.radars) = Default::default();
     }

@@ -32,7 +32,7 @@ pub use http::{ClientError, is_unencrypted_remote};
 pub use load::{LoadGenerator, LoadResult, LoadStream};
 pub use mailbox::Update;
 pub use marks::MarkResult;
-pub use query::NodeClient;
+pub use query::{NodeClient, SegmentList};
 pub use reqwest::{Method, Url};
 pub use trackmesh_wire::stream::Announcement;
 pub use webhook::Webhook;

@@ -27,6 +27,15 @@ pub struct NodeClient {
     pub epoch: Option<EpochId>,
 }
 
+pub struct SegmentList {
+    /// The index of a node that holds each segment.
+    pub indexes: BTreeMap<SegmentId, usize>,
+    /// Of the nodes that gave no list.
+    pub errors: Vec<ClientError>,
+    /// One of the nodes has every confirmed segment.
+    pub is_complete: bool,
+}
+
 impl NodeClient {
     /// A node that sends nothing for `timeout` has failed.
     pub fn new(config: &ClientConfig, timeout: Duration) -> Result<Self, ClientError> {
@@ -177,10 +186,12 @@ impl NodeClient {
     pub fn list_partial_segments(
         &mut self,
         times: RangeInclusive<i64>,
-    ) -> Result<(BTreeMap<SegmentId, usize>, Vec<ClientError>), ClientError> {
+    ) -> Result<SegmentList, ClientError> {
         #[derive(Deserialize)]
         struct List {
             segments: Vec<Segment>,
+            /// Absent from an earlier release.
+            complete: Option<bool>,
         }
         #[derive(Deserialize)]
         struct Segment {
@@ -188,11 +199,13 @@ impl NodeClient {
         }
         let [from, to] = [times.start(), times.end()].map(|&time| Some(time.max(0).to_string()));
         let parameters = [("from", from), ("to", to)];
-        let (mut indexes, mut errors) = (BTreeMap::new(), Vec::new());
+        let (mut indexes, mut errors, mut is_complete) = (BTreeMap::new(), Vec::new(), false);
         for (index, endpoint) in self.endpoints.iter().enumerate() {
             match self.runtime.block_on(request_body(endpoint, "/v1/partitions", &parameters)) {
                 Ok(body) => {
-                    let segments = serde_json::from_slice::<List>(&body)?.segments.into_iter();
+                    let list = serde_json::from_slice::<List>(&body)?;
+                    is_complete |= list.complete != Some(false);
+                    let segments = list.segments.into_iter();
                     indexes.extend(segments.filter_map(|it| Some((it.id.parse().ok()?, index))));
                 }
                 Err(error) => errors.push(error),
@@ -200,7 +213,7 @@ impl NodeClient {
         }
         match errors.len() == self.endpoints.len() {
             true => Err(errors.pop().unwrap_or(ClientError::NoUrl)),
-            false => Ok((indexes, errors)),
+            false => Ok(SegmentList { indexes, errors, is_complete }),
         }
     }
 

@@ -1,17 +1,17 @@
 //! Pictures as Cursor on Target events.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    str::FromStr,
-};
+mod emergencies;
+
+use std::{collections::BTreeSet, str::FromStr};
 
 use jiff::Timestamp;
 use trackmesh_types::{
     Classification, Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, UnixTime,
 };
 
+use self::emergencies::Emergencies;
 use crate::{
-    display_label::{find_mark, find_name, is_in_distress, list_warnings},
+    display_label::{find_mark, find_name, list_warnings},
     identity_json::IdentityJson,
     json::get_scope_name,
     send_order::rotate_items,
@@ -21,8 +21,6 @@ use crate::{
 const VALID_TIME_S: f64 = 5.0;
 /// The value of a height or an error that is not known.
 const UNKNOWN: i32 = 9_999_999;
-/// A server repeats an emergency until it is cancelled, so the cancellation must outlast a lost batch.
-const CANCELLATION_COUNT: u8 = 10;
 
 /// The part of each UID before `.ID`. A display keys its markers by UID, so it names the network.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,8 +49,7 @@ pub struct EventEncoder {
     /// That of the last global picture, since a partial one has none.
     network_id: u32,
     previous: Option<(UidPrefix, BTreeSet<TrackId>)>,
-    /// By the UID of its track: the name in each emergency, and the cancellations that it has yet to get.
-    emergencies: BTreeMap<String, (String, u8)>,
+    emergencies: Emergencies,
 }
 
 impl EventEncoder {
@@ -72,7 +69,7 @@ impl EventEncoder {
             (format_time(picture.time), format_time(picture.time.add_seconds(VALID_TIME_S)));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
-        let mut events = self.encode_emergencies(&prefix, picture, &times);
+        let mut events = self.emergencies.encode_events(&prefix, picture, &times);
         if let Some((old_prefix, old_ids)) = &self.previous {
             let ended_ids = old_ids.iter().filter(|id| *old_prefix != prefix || !ids.contains(id));
             events.extend(ended_ids.map(|&id| format_deletion(old_prefix, id, &times)));
@@ -83,42 +80,6 @@ impl EventEncoder {
         self.previous = Some((prefix, ids));
         let declaration = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
         events.iter().map(|event| format!("{declaration}\n{event}").into_bytes()).collect()
-    }
-
-    fn encode_emergencies(
-        &mut self,
-        UidPrefix(prefix): &UidPrefix,
-        picture: &Picture,
-        times: &str,
-    ) -> Vec<String> {
-        let mut ceased = std::mem::take(&mut self.emergencies);
-        let mut events = Vec::new();
-        for track in picture.tracks.iter().filter(|track| is_in_distress(track)) {
-            let (uid, name) =
-                (format!("{prefix}.{}", track.id), escape_text(&find_name(picture, track)));
-            let (GeoPoint { lat_deg, lon_deg }, accuracy_m) =
-                (track.position.into(), track.accuracy_m);
-            let track_type = format_type(picture, track);
-            events.push([
-                format!(r#"<event version="2.0" uid="{uid}-9-1-1" type="b-a-o-tbl" how="m-g" {times}>"#),
-                format!(r#"<point lat="{lat_deg}" lon="{lon_deg}" hae="{UNKNOWN}" ce="{accuracy_m}" "#),
-                format!(r#"le="{UNKNOWN}"/><detail><link uid="{uid}" type="{track_type}" relation="p-p"/>"#),
-                format!(r#"<contact callsign="{name}-Alert"/><emergency type="911 Alert">{name}"#),
-                "</emergency></detail></event>".to_owned(),
-            ].concat());
-            ceased.remove(&uid);
-            self.emergencies.insert(uid, (name, CANCELLATION_COUNT));
-        }
-        for (uid, (name, remaining_count)) in ceased {
-            events.push([
-                format!(r#"<event version="2.0" uid="{uid}-9-1-1" type="b-a-o-can" how="m-g" {times}>"#),
-                format!(r#"<point lat="0" lon="0" hae="0" ce="{UNKNOWN}" le="{UNKNOWN}"/>"#),
-                format!(r#"<detail><emergency cancel="true">{name}</emergency></detail></event>"#),
-            ].concat());
-            self.emergencies
-                .extend((remaining_count > 1).then(|| (uid, (name, remaining_count - 1))));
-        }
-        events
     }
 }
 

@@ -44,6 +44,11 @@ impl<W: Write> CollectionWriter<W> {
         Ok(Self { writer, separator: "\n" })
     }
 
+    /// Continues a collection whose start another writer has written.
+    pub fn resume_collection(writer: W, has_features: bool) -> Self {
+        Self { writer, separator: if has_features { ",\n" } else { "\n" } }
+    }
+
     pub fn write_picture(&mut self, picture: &Picture) -> io::Result<()> {
         for feature in iterate_features(picture, &Changes::from_picture(picture)) {
             self.writer.write_all(self.separator.as_bytes())?;

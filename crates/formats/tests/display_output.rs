@@ -511,3 +511,66 @@ fn ais_has_each_vessel_under_its_own_mmsi_or_a_substitute_and_repeats_its_name()
     assert_eq!(decode_names(&picture), ["199000002 TRAWLER"]);
     assert_eq!((0..30).flat_map(|_| decode_names(&picture)).count(), 2);
 }
+
+fn build_distress_picture(scope: Scope, id: u64, distress: Option<Distress>) -> Picture {
+    let mut picture = build_picture(scope, [id]);
+    let address = TransponderId::Mmsi(257_000_001);
+    let transponder =
+        Transponder { distress, ..Transponder::new(address, TransponderStatus::Unverified) };
+    picture.tracks[0].identity =
+        Some(Identity { transponder: Some(transponder), ..Default::default() }.into());
+    picture
+}
+
+/// Describes each alert as `ID!`, and each cancellation as `ID-`.
+fn describe_emergencies(encoder: &mut EventEncoder, picture: &Picture) -> String {
+    let describe = |event: &String| {
+        let id = event.split_once(r#"uid="trackmesh."#)?.1.split_once("-9-1-1")?.0;
+        Some(format!("{id}{}", if event.contains("b-a-o-can") { "-" } else { "!" }))
+    };
+    Vec::from_iter(encode_events(encoder, picture).iter().filter_map(describe)).join(" ")
+}
+
+#[test]
+fn a_partial_picture_cancels_an_emergency_only_if_it_hears_the_transmitter_without_distress() {
+    let (encoder, active) = (&mut EventEncoder::default(), Some(Distress::Active));
+    for (picture, expected) in [
+        (build_distress_picture(Scope::Global, 20, active), "20!"),
+        (build_picture(PARTIAL, []), "20!"),
+        (build_picture(PARTIAL, [20]), "20!"),
+        (build_distress_picture(PARTIAL, 20, None), "20-"),
+    ] {
+        assert_eq!(describe_emergencies(encoder, &picture), expected);
+    }
+}
+
+#[test]
+fn the_emergency_of_a_partition_lasts_until_the_global_picture_has_its_transmitter() {
+    let (encoder, active) = (&mut EventEncoder::default(), Some(Distress::Active));
+    for (picture, expected) in [
+        (build_distress_picture(PARTIAL, 30, active), "30!"),
+        (build_picture(Scope::Global, []), "30!"),
+        (build_distress_picture(Scope::Global, 20, active), "20! 30-"),
+    ] {
+        assert_eq!(describe_emergencies(encoder, &picture), expected);
+    }
+}
+
+#[test]
+fn a_new_encoder_cancels_a_ceased_emergency_and_sends_one_from_outside_its_area() {
+    let (encoder, mut picture) = (&mut EventEncoder::default(), build_picture(Scope::Global, []));
+    for (id, is_ongoing) in [(20, false), (30, true)] {
+        picture.annotations.revision = id;
+        picture.annotations.alarms.insert_record(Alarm {
+            id,
+            cause: AlarmCause::Distress { signal: DistressSignal::Sart, is_ongoing },
+            track: TrackId(id),
+            time: 0,
+            sighting: Sighting::default(),
+            overflow_count: 0,
+            acknowledgement_time: None,
+        });
+    }
+    let actual = Vec::from_iter((0..11).map(|_| describe_emergencies(encoder, &picture)));
+    assert_eq!(actual, [&["30! 20-"; 10][..], &["30!"]].concat());
+}

@@ -42,11 +42,16 @@ impl Network {
         for (index, spool) in (0..).zip(&mut self.spools) {
             if control & NEW_CYCLE_FLAG != 0 {
                 let peers = (0..ROOT_COUNT).filter(|&peer| index != RADAR && peer != index);
+                let peers = Vec::from_iter(peers.map(|peer| NodeId(peer.into())));
+                spool.list_unreported_ids().into_iter().for_each(|id| spool.finish_report(id));
                 spool.begin_cycle(SpoolContact {
                     is_global: true,
-                    replica_budgets: peers.map(|peer| (NodeId(peer.into()), 1 << 20)).collect(),
+                    is_voter: index != RADAR,
+                    replica_budgets: peers.iter().map(|&peer| (peer, 1 << 20)).collect(),
+                    heard_roots: peers.clone(),
+                    other_members: peers,
                     radio_budget_bytes: 4000,
-                    cycle_offset_s: 0,
+                    ..SpoolContact::default()
                 });
             }
             steps.extend(spool.take_packets().into_iter().map(|packet| {

@@ -29,7 +29,7 @@ pub use io::*;
 pub use message::unwrap_radar_report;
 pub use node::Node;
 pub use panic_guard::PanicGuard;
-pub use root::annotations::Evaluation;
+pub use root::annotations::{Evaluation, find_late_alarms};
 pub use root::edits::EDIT_TIMEOUT;
 pub use root::fleet_tables::{read_reports as read_unit_reports, read_state as read_fleet_state};
 pub use root::merge::{Job, RecordedTask, Replay, ReplayOutput, Work, WorkUnit};

@@ -1,8 +1,10 @@
 //! Connects the spool of partial pictures, which the driver runs, to the mesh.
 
+use std::collections::BTreeSet;
+
 use trackmesh_mesh::{Destination, Priority, SinkPath};
 use trackmesh_replication::Replica;
-use trackmesh_types::{Scope, SpoolContact, SpoolPacket};
+use trackmesh_types::{ReplicaState, Scope, SpoolContact, SpoolPacket};
 
 use crate::{context::Context, message::wrap_spool};
 
@@ -25,13 +27,26 @@ pub fn describe_contact(context: &Context, replica: Option<&Replica>) -> SpoolCo
         }
         SinkPath::Radio => Some((node, radio_budget_bytes)),
     };
-    let members = replica.map(|replica| replica.get_status().members).unwrap_or_default();
+    let status = replica.map(Replica::get_status);
+    let mut members = status.as_ref().map(|status| status.members.clone()).unwrap_or_default();
+    let is_member = members.contains(&context.id);
+    members.retain(|&node| node != context.id);
+    let heard_roots =
+        replica.map(|it| it.list_heard_nodes(context.now.monotonic)).unwrap_or_default();
+    let peers = BTreeSet::from_iter(members.iter().chain(&heard_roots).copied());
+    // The offset of the mesh follows the clock of a node whose time is not confirmed.
+    let saved = replica.and_then(Replica::get_newest_saved);
     SpoolContact {
         is_global: mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global)
-            && (replica.is_none() || members.contains(&context.id)),
-        replica_budgets: members.into_iter().filter_map(find_budget).collect(),
+            && (replica.is_none() || is_member),
+        is_voter: is_member
+            && status.is_some_and(|it| it.state != ReplicaState::Recovering || it.history_complete),
+        other_members: members,
+        heard_roots,
+        replica_budgets: peers.into_iter().filter_map(find_budget).collect(),
         radio_budget_bytes,
-        cycle_offset_s: mesh.get_cycle_offset_s(),
+        saved_time: saved.as_ref().map(|saved| saved.time.to_seconds().max(0) as u64),
+        cycle_offset_s: saved.map_or(0, |saved| saved.cycle.0 as i64 - saved.time.to_seconds()),
     }
 }
 

@@ -5,9 +5,13 @@ use std::time::Duration;
 use anyhow::Context;
 use trackmesh_archive::{ArchiveError, CopySummary, back_up_epochs};
 use trackmesh_spool::copy_segments;
-use trackmesh_types::{Cycle, EpochId};
+use trackmesh_types::{Cycle, EpochId, NodeId};
 
-use crate::{Completion, Directory, Station, pin::format_cycle, requests::fetch_status};
+use crate::{
+    Completion, Directory, Station,
+    pin::format_cycle,
+    requests::{fetch_status, join_ids},
+};
 
 /// A working disk writes a cycle that the majority has saved within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +33,18 @@ pub fn back_up_station(
     let summary = back_up_archive(station, &archive, backup, epoch, saved_cycle)
         .with_context(|| describe_failure(&archive, backup))?;
     print_summary(station, &summary, &archive, backup)?;
+    let mut sources = list_history_sources(station);
+    if !sources.is_empty() {
+        station.sleep(WRITE_TIMEOUT);
+        sources = list_history_sources(station);
+    }
+    if !sources.is_empty() {
+        station.print_diagnostic(&format!(
+            "error: the backup may lack saved cycles or pictures of partitions that this replica has \
+             yet to fetch from replicas {}",
+            join_ids(&sources)
+        ));
+    }
     let damaged_segments = copy_spool(station, &station.open_spool(), backup_spool)?;
     if let Some(error) = &status_error {
         station.print_diagnostic(&format!(
@@ -36,9 +52,17 @@ pub fn back_up_station(
              as the user of the replica"
         ));
     }
-    let is_complete =
-        summary.is_complete() && damaged_segments.is_empty() && status_error.is_none();
+    let is_complete = summary.is_complete()
+        && damaged_segments.is_empty()
+        && status_error.is_none()
+        && sources.is_empty();
     Ok(if is_complete { Completion::Complete } else { Completion::Incomplete })
+}
+
+/// Returns the replicas from which the running one is fetching history.
+fn list_history_sources(station: &dyn Station) -> Vec<NodeId> {
+    let status = fetch_status(station).ok().filter(|status| !status.replica.is_only_checking);
+    status.and_then(|status| status.history_sources).unwrap_or_default()
 }
 
 /// A running replica can serve saved cycles that its own disk lacks. They count as missing.

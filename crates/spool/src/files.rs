@@ -1,9 +1,10 @@
 //! The sealed segments in a directory, which has one subdirectory for each day.
 
-use std::{io, ops::RangeInclusive};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 use trackmesh_archive::FileSystem;
-use trackmesh_types::SegmentId;
+use trackmesh_types::{Picture, SegmentId};
+use trackmesh_wire::segment::iterate_records;
 
 const SECONDS_PER_DAY: u64 = 86_400;
 
@@ -39,6 +40,10 @@ pub fn read_segment(files: &dyn FileSystem, id: SegmentId) -> io::Result<Vec<u8>
     let create_error =
         || io::Error::new(io::ErrorKind::InvalidData, format!("segment {id} is damaged"));
     is_intact(id, &bytes).then_some(bytes).ok_or_else(create_error)
+}
+
+pub fn iterate_pictures(segment: &[u8]) -> impl Iterator<Item = Arc<Picture>> {
+    iterate_records(segment).map(|(picture, _)| picture)
 }
 
 /// Copies each segment that `destination` lacks or has damaged. Returns the count of the copied

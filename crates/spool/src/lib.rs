@@ -4,13 +4,17 @@
 //! consensus on it: each fetches those that it lacks, from radars and from the other roots. A radar
 //! deletes its copy once a majority has synced it.
 
+mod expiry;
 mod fetcher;
 mod files;
+mod markers;
+mod peers;
 mod reconciler;
 mod recorder;
 mod sender;
 mod spool;
 mod store;
+mod verifier;
 
-pub use files::{copy_segments, list_segments, read_segment};
+pub use files::{copy_segments, iterate_pictures, list_segments, read_segment};
 pub use spool::{Spool, SpoolRole};

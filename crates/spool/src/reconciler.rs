@@ -1,5 +1,7 @@
 //! Finds the segments that another root has and this one lacks, by comparing digests of ranges.
 
+use std::collections::BTreeSet;
+
 use trackmesh_types::SegmentId;
 use trackmesh_wire::messages::spool::{SegmentRange, SpoolMessage};
 
@@ -34,14 +36,40 @@ pub struct Reconciler {
     /// The ranges that remain, of which the last is being compared.
     ranges: Vec<SegmentRange>,
     pause_cycles: u32,
+    has_finished_pass: bool,
+    /// The segments that the other root has listed in the newest pass, and that this one lacks.
+    missing_ids: BTreeSet<SegmentId>,
+    /// The same of the pass before, unless the newest has finished without them.
+    overdue_ids: BTreeSet<SegmentId>,
 }
 
 impl Reconciler {
     pub fn begin_cycle(&mut self) {
         if self.ranges.is_empty() {
-            self.ranges.extend((self.pause_cycles == 0).then_some([None; 2]));
+            if self.pause_cycles == 0 {
+                self.ranges.push([None; 2]);
+                self.overdue_ids.append(&mut self.missing_ids);
+            }
             self.pause_cycles = self.pause_cycles.checked_sub(1).unwrap_or(PAUSE_CYCLES);
         }
+    }
+
+    pub fn retain_missing_ids(&mut self, is_missing: impl Fn(&SegmentId) -> bool) {
+        self.missing_ids.retain(&is_missing);
+        self.overdue_ids.retain(&is_missing);
+    }
+
+    pub fn iterate_missing_ids(&self) -> impl Iterator<Item = &SegmentId> {
+        self.missing_ids.iter().chain(&self.overdue_ids)
+    }
+
+    pub fn has_overdue_ids(&self) -> bool {
+        !self.overdue_ids.is_empty()
+    }
+
+    /// Returns whether this root has every segment that the other had in a whole pass.
+    pub fn is_compared(&self) -> bool {
+        self.has_finished_pass && self.iterate_missing_ids().next().is_none()
     }
 
     pub fn build_query(&self, store: &Store) -> Option<SpoolMessage> {
@@ -50,7 +78,12 @@ impl Reconciler {
     }
 
     /// Returns whether the listing answers the present query.
-    pub fn handle_listing(&mut self, range: SegmentRange, bounds: &[SegmentId]) -> bool {
+    pub fn handle_listing(
+        &mut self,
+        range: SegmentRange,
+        ids: &[SegmentId],
+        bounds: &[SegmentId],
+    ) -> bool {
         if self.ranges.pop_if(|last| *last == range).is_none() {
             return false;
         }
@@ -61,6 +94,11 @@ impl Reconciler {
         let is_valid = |[start, end]: &SegmentRange| end.is_none() || start < end;
         if (1..PART_COUNT).contains(&bounds.len()) && limits.array_windows().all(is_valid) {
             self.ranges.extend(limits.array_windows());
+        }
+        self.missing_ids.extend(ids);
+        if self.ranges.is_empty() {
+            self.has_finished_pass = true;
+            self.overdue_ids.retain(|id| self.missing_ids.contains(id));
         }
         true
     }

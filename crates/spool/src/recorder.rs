@@ -5,25 +5,30 @@ use std::{io, sync::Arc};
 use trackmesh_types::{NodeId, Picture, SegmentId};
 use trackmesh_wire::segment::{encode_record, iterate_records};
 
-use crate::store::Store;
+use crate::{markers::MarkerSet, store::Store};
 
 const OPEN_PATH: &str = "open";
-const MAX_SEGMENT_S: u64 = 60;
+pub const MAX_SEGMENT_S: u64 = 60;
 /// A segment is sealed once it is this long. Its readers hold all of it in memory.
 const MAX_SEGMENT_BYTES: u32 = 2 << 20;
-/// A segment is sealed after this many cycles without a picture.
-const MAX_IDLE_CYCLES: u32 = 3;
+/// A segment is sealed after this many cycles without a picture, the period of a radar's own ones.
+pub const MAX_IDLE_CYCLES: u32 = 4;
 
 /// The synced prefix of the file at `OPEN_PATH`.
 struct OpenSegment {
     id: SegmentId,
     last_picture: Arc<Picture>,
     idle_cycles: u32,
+    bytes: Vec<u8>,
+    /// After a failed seal the file can have either name, so it is written again and not extended.
+    has_failed_seal: bool,
 }
 
 pub struct Recorder {
     node: NodeId,
     open: Option<OpenSegment>,
+    /// On a root: its own sealed segments, until their alarms are saved.
+    pub unreported_ids: Option<MarkerSet<SegmentId>>,
 }
 
 fn get_time(picture: &Picture) -> u64 {
@@ -32,8 +37,9 @@ fn get_time(picture: &Picture) -> u64 {
 
 impl Recorder {
     /// Continues the open segment of the last start, up to its first torn record.
-    pub fn open(node: NodeId, store: &Store) -> io::Result<Self> {
-        let mut recorder = Self { node, open: None };
+    pub fn open(node: NodeId, store: &Store, is_root: bool) -> io::Result<Self> {
+        let unreported_ids = is_root.then(|| MarkerSet::open(store.files.as_ref(), "unreported"));
+        let mut recorder = Self { node, open: None, unreported_ids: unreported_ids.transpose()? };
         let bytes = match store.files.read_file(OPEN_PATH) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(recorder),
             result => result?,
@@ -52,20 +58,31 @@ impl Recorder {
         self.open.as_ref().map_or(0, |open| open.id.byte_count.into())
     }
 
-    pub fn record_picture(&mut self, store: &mut Store, picture: Arc<Picture>) -> io::Result<()> {
-        let can_continue = |OpenSegment { id, last_picture, .. }: &OpenSegment| {
-            (last_picture.scope, id.is_time_confirmed) == (picture.scope, picture.is_time_confirmed)
-                && (id.last_time + 1..id.first_time + MAX_SEGMENT_S).contains(&get_time(&picture))
+    /// Returns the record for `append_record`. Seals the open segment if `picture` cannot continue it.
+    pub fn prepare_record(&mut self, store: &mut Store, picture: &Picture) -> io::Result<Vec<u8>> {
+        let can_continue = |OpenSegment { id, has_failed_seal, .. }: &OpenSegment| {
+            id.is_time_confirmed == picture.is_time_confirmed
+                && (id.last_time..id.first_time + MAX_SEGMENT_S).contains(&get_time(picture))
                 && id.byte_count < MAX_SEGMENT_BYTES
+                && !has_failed_seal
         };
         if !self.open.as_ref().is_none_or(can_continue) {
             self.seal_segment(store)?;
         }
-        store.check_free_space()?;
-        let record = encode_record(&picture, self.open.as_ref().map(|open| &*open.last_picture));
-        store.files.write_tail(OPEN_PATH, self.get_length(), &record)?;
+        let base = self.open.as_ref().map(|open| &*open.last_picture);
+        let is_base = |base: &&Picture| base.scope == picture.scope && base.cycle < picture.cycle;
+        Ok(encode_record(picture, base.filter(is_base)))
+    }
+
+    pub fn append_record(
+        &mut self,
+        store: &Store,
+        picture: Arc<Picture>,
+        record: &[u8],
+    ) -> io::Result<()> {
+        store.files.write_tail(OPEN_PATH, self.get_length(), record)?;
         store.files.sync_file(OPEN_PATH)?;
-        self.extend_segment(picture, &record);
+        self.extend_segment(picture, record);
         Ok(())
     }
 
@@ -79,12 +96,20 @@ impl Recorder {
             byte_count: 0,
             checksum: 0,
         };
-        let id = self.open.as_ref().map_or(empty_id, |open| open.id);
+        let (id, mut bytes) =
+            self.open.take().map_or((empty_id, Vec::new()), |it| (it.id, it.bytes));
+        bytes.extend(record);
         let mut hasher = crc32fast::Hasher::new_with_initial(id.checksum);
         hasher.update(record);
         let (byte_count, checksum) = (id.byte_count + record.len() as u32, hasher.finalize());
         let id = SegmentId { last_time, byte_count, checksum, ..id };
-        self.open = Some(OpenSegment { id, last_picture: picture, idle_cycles: 0 });
+        self.open = Some(OpenSegment {
+            id,
+            last_picture: picture,
+            idle_cycles: 0,
+            bytes,
+            has_failed_seal: false,
+        });
     }
 
     pub fn finish_cycle(&mut self, store: &mut Store) -> io::Result<()> {
@@ -93,12 +118,19 @@ impl Recorder {
         if open.idle_cycles > MAX_IDLE_CYCLES { self.seal_segment(store) } else { Ok(()) }
     }
 
-    fn seal_segment(&mut self, store: &mut Store) -> io::Result<()> {
-        let Some(&OpenSegment { id, .. }) = self.open.as_ref() else { return Ok(()) };
-        // A failed write can have left bytes after the last record.
-        store.files.write_tail(OPEN_PATH, id.byte_count.into(), &[])?;
-        store.files.sync_file(OPEN_PATH)?;
-        store.adopt_file(OPEN_PATH, id)?;
+    pub fn seal_segment(&mut self, store: &mut Store) -> io::Result<()> {
+        let Some(open) = &mut self.open else { return Ok(()) };
+        if std::mem::replace(&mut open.has_failed_seal, true) {
+            store.files.write_file_atomically(OPEN_PATH, &open.bytes)?;
+        } else {
+            // A failed write can have left bytes after the last record.
+            store.files.write_tail(OPEN_PATH, open.id.byte_count.into(), &[])?;
+            store.files.sync_file(OPEN_PATH)?;
+        }
+        if let Some(ids) = &mut self.unreported_ids {
+            ids.insert_value(store.files.as_ref(), open.id)?;
+        }
+        store.adopt_file(OPEN_PATH, open.id)?;
         self.open = None;
         Ok(())
     }

@@ -7,15 +7,20 @@ use std::{
 };
 
 use trackmesh_archive::FileSystem;
-use trackmesh_types::{NodeId, Picture, SegmentId, SpoolContact, SpoolPacket, SpoolStatus};
+use trackmesh_types::{
+    Annotations, NodeId, Picture, SegmentId, SpoolContact, SpoolPacket, SpoolStatus,
+};
 use trackmesh_wire::messages::spool::SpoolMessage;
 
 use crate::{
+    expiry::Expiry,
     fetcher::{Fetcher, MAX_QUEUED_COUNT},
-    reconciler::{MAX_LISTED_COUNT, Reconciler, answer_query},
-    recorder::Recorder,
+    peers::Peers,
+    reconciler::{MAX_LISTED_COUNT, answer_query},
+    recorder::{MAX_IDLE_CYCLES, MAX_SEGMENT_S, Recorder},
     sender::Sender,
     store::Store,
+    verifier::Verifier,
 };
 
 /// A radar offers this many of its oldest segments, this often.
@@ -25,6 +30,8 @@ const OFFER_PERIOD_CYCLES: u64 = 5;
 const SENDER_TIMEOUT_CYCLES: u32 = 5;
 /// A root forgets which other roots hold a segment this often, since a disk can be lost.
 const CONFIRMATION_PERIOD_CYCLES: u64 = 10;
+/// A root forgets an upload that its radar has not offered for this long.
+const UPLOAD_TIMEOUT_CYCLES: u64 = 60;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SpoolRole {
@@ -35,6 +42,17 @@ pub enum SpoolRole {
     Root,
 }
 
+/// A segment that this root holds, and whose radar waits for `SpoolMessage::Saved`.
+struct Upload {
+    /// Its ID can have changed since it recorded the segment.
+    radar: NodeId,
+    /// The other members that hold the segment.
+    holders: BTreeSet<NodeId>,
+    is_reported: bool,
+    /// The `cycle_count` of the last offer.
+    offer_cycle: u64,
+}
+
 /// Every method can block on the disk.
 pub struct Spool {
     role: SpoolRole,
@@ -43,11 +61,12 @@ pub struct Spool {
     senders: BTreeMap<NodeId, Sender>,
     fetcher: Fetcher,
     contact: SpoolContact,
-    /// By the ID of each other member of the tier.
-    reconcilers: BTreeMap<NodeId, Reconciler>,
-    /// The other roots that hold each segment whose radar waits for a majority.
-    confirmations: BTreeMap<SegmentId, BTreeSet<NodeId>>,
-    expiry_time: u64,
+    peers: Peers,
+    verifier: Verifier,
+    uploads: BTreeMap<SegmentId, Upload>,
+    expiry: Expiry,
+    /// On a radar with little free space: what its deletions have freed for further pictures.
+    freed_bytes: u64,
     cycle_count: u64,
     lost_picture_count: u64,
     outbox: Vec<(Option<NodeId>, SpoolMessage)>,
@@ -58,14 +77,16 @@ impl Spool {
         let store = Store::open(files)?;
         Ok(Self {
             role,
-            recorder: Recorder::open(node, &store)?,
+            recorder: Recorder::open(node, &store, role == SpoolRole::Root)?,
+            peers: Peers::open(store.files.as_ref())?,
+            expiry: Expiry::open(store.files.as_ref())?,
             store,
             senders: BTreeMap::new(),
             fetcher: Fetcher::default(),
             contact: SpoolContact::default(),
-            reconcilers: BTreeMap::new(),
-            confirmations: BTreeMap::new(),
-            expiry_time: 0,
+            verifier: Verifier::default(),
+            uploads: BTreeMap::new(),
+            freed_bytes: 0,
             cycle_count: 0,
             lost_picture_count: 0,
             outbox: Vec::new(),
@@ -74,7 +95,10 @@ impl Spool {
 
     /// Returns whether `begin_cycle` has no effect until the next picture.
     pub fn is_idle(&self) -> bool {
-        self.role != SpoolRole::Root && self.recorder.is_idle() && self.store.get_ids().is_empty()
+        self.role != SpoolRole::Root
+            && self.recorder.is_idle()
+            && self.store.get_ids().is_empty()
+            && self.store.get_damaged_ids().is_empty()
     }
 
     pub fn get_status(&self) -> SpoolStatus {
@@ -82,39 +106,106 @@ impl Spool {
             segment_count: self.store.get_ids().len() as u64,
             byte_count: self.store.get_byte_count(),
             lost_picture_count: self.lost_picture_count,
+            damaged_count: self.store.get_damaged_ids().len() as u64,
+            is_incomplete: self.role == SpoolRole::Root
+                && !(self.verifier.has_finished_pass && self.peers.is_complete()),
+            awaited_roots: self.peers.list_awaited_nodes(),
+            is_behind: self.peers.is_behind(),
         }
     }
 
-    /// Omits the annotations, which in a partition are copies of saved ones, and the control state.
+    /// Of the annotations, which are copies of saved ones, it keeps only the corrections, because
+    /// they tell which tracks were hidden. Omits the control state.
     pub fn record_picture(&mut self, picture: &Picture) {
+        let (revision, corrections) =
+            (picture.annotations.revision, picture.annotations.corrections.clone());
         let picture = Arc::new(Picture {
-            annotations: Default::default(),
+            annotations: Annotations { revision, corrections, ..Annotations::default() },
             ..picture.filter_tracks(|_| true)
         });
-        if let Err(error) = self.recorder.record_picture(&mut self.store, picture) {
+        if let Err(error) = self.append_picture(picture) {
             tracing::warn!(%error, "cannot keep a partial picture");
             self.lost_picture_count += 1;
         }
         while let SpoolRole::Radar { limit_bytes } = self.role
             && self.store.get_byte_count() > limit_bytes
-            && let Some(&oldest) = self.store.get_ids().first()
         {
-            self.store.remove_segment(oldest);
-            self.lost_picture_count += oldest.last_time - oldest.first_time + 1;
+            self.drop_oldest_segment();
         }
     }
 
-    /// On a root: deletes the segments before the Unix second `time`, unless their time is unconfirmed.
+    /// With little free space a radar exchanges its oldest pictures for `picture`. A root does not,
+    /// because its segments are confirmed.
+    fn append_picture(&mut self, picture: Arc<Picture>) -> io::Result<()> {
+        let mut record = self.recorder.prepare_record(&mut self.store, &picture)?;
+        while let Err(error) = self.store.check_free_space() {
+            if let Some(rest_bytes) = self.freed_bytes.checked_sub(record.len() as u64) {
+                self.freed_bytes = rest_bytes;
+                break;
+            }
+            let has_no_segment = self.store.get_ids().is_empty();
+            if self.role == SpoolRole::Root || (has_no_segment && self.recorder.is_idle()) {
+                return Err(error);
+            }
+            if has_no_segment {
+                self.recorder.seal_segment(&mut self.store)?;
+                record = self.recorder.prepare_record(&mut self.store, &picture)?;
+            }
+            self.freed_bytes += self.drop_oldest_segment();
+        }
+        self.recorder.append_record(&self.store, picture, &record)
+    }
+
+    /// Returns its length.
+    fn drop_oldest_segment(&mut self) -> u64 {
+        let Some(&id) = self.store.get_ids().first() else { return 0 };
+        self.drop_segment(id);
+        id.byte_count.into()
+    }
+
+    fn drop_segment(&mut self, id: SegmentId) {
+        self.store.remove_segment(id);
+        self.lost_picture_count += id.last_time.saturating_sub(id.first_time) + 1;
+    }
+
+    /// On a root: deletes the segments before the Unix second `time`.
     pub fn set_expiry_time(&mut self, time: u64) {
-        self.expiry_time = time;
-        let old_ids = self.store.get_ids().iter().copied().take_while(|id| id.first_time < time);
-        for id in Vec::from_iter(old_ids.filter(|id| self.is_expired(id))) {
-            self.store.remove_segment(id);
-        }
+        self.expiry.delete_segments_before(&mut self.store, time);
     }
 
-    fn is_expired(&self, id: &SegmentId) -> bool {
-        id.is_time_confirmed && id.last_time < self.expiry_time
+    /// A root fetches the segment `id` again if this fails.
+    pub fn read_segment(&mut self, id: SegmentId) -> io::Result<Vec<u8>> {
+        self.store.read_segment(id)
+    }
+
+    /// On a root: returns the segment that the recording node of `id` sealed just before it.
+    pub fn find_previous_segment(&self, id: SegmentId) -> Option<SegmentId> {
+        let earlier_ids = self.store.get_ids().range(..id).rev();
+        let mut recent_ids =
+            earlier_ids.take_while(|it| it.first_time + 2 * MAX_SEGMENT_S >= id.first_time);
+        let previous = recent_ids.find(|it| it.node == id.node)?;
+        (previous.last_time + u64::from(MAX_IDLE_CYCLES) >= id.first_time).then_some(*previous)
+    }
+
+    /// On a root: returns the segments whose alarms it must have saved, in order. No radar deletes
+    /// its segment before that.
+    pub fn list_unreported_ids(&self) -> BTreeSet<SegmentId> {
+        let uploaded_ids = self.uploads.iter().filter(|(_, it)| !it.is_reported).map(|(id, _)| id);
+        let own_ids = self.recorder.unreported_ids.iter().flat_map(|ids| ids.get_values());
+        uploaded_ids
+            .chain(own_ids)
+            .copied()
+            .filter(|id| self.store.get_ids().contains(id))
+            .collect()
+    }
+
+    /// The alarms of the segment `id` are saved.
+    pub fn finish_report(&mut self, id: SegmentId) {
+        self.uploads.entry(id).and_modify(|upload| upload.is_reported = true);
+        if let Some(ids) = &mut self.recorder.unreported_ids {
+            ids.remove_value(self.store.files.as_ref(), id);
+        }
+        self.confirm_segments();
     }
 
     pub fn begin_cycle(&mut self, contact: SpoolContact) {
@@ -130,6 +221,12 @@ impl Spool {
         if self.role == SpoolRole::Root {
             return self.begin_root_cycle();
         }
+        for id in self.store.get_damaged_ids().clone() {
+            if self.store.read_segment(id).is_err_and(|it| it.kind() == io::ErrorKind::InvalidData)
+            {
+                self.drop_segment(id);
+            }
+        }
         let ids = Vec::from_iter(self.store.get_ids().iter().copied().take(OFFER_COUNT));
         if self.contact.is_global
             && self.cycle_count.is_multiple_of(OFFER_PERIOD_CYCLES)
@@ -142,20 +239,34 @@ impl Spool {
     fn begin_root_cycle(&mut self) {
         self.fetcher.begin_cycle();
         if self.cycle_count.is_multiple_of(CONFIRMATION_PERIOD_CYCLES) {
-            self.confirmations.clear();
+            self.uploads.retain(|_, upload| {
+                upload.holders.clear();
+                self.cycle_count <= upload.offer_cycle + UPLOAD_TIMEOUT_CYCLES
+            });
+            if let Some(time) = self.contact.saved_time.filter(|_| self.contact.is_global)
+                && let Err(error) = self.expiry.record_receipts(&self.store, time)
+            {
+                tracing::warn!(%error, "cannot record the receipt of a segment");
+            }
         }
-        let mut previous = std::mem::take(&mut self.reconcilers);
-        for (node, _) in self.contact.replica_budgets.clone() {
-            let mut reconciler = previous.remove(&node).unwrap_or_default();
-            reconciler.begin_cycle();
-            self.reconcilers.insert(node, reconciler);
+        self.verifier.verify_segments(&mut self.store, self.cycle_count);
+        self.handle_lost_segments();
+        self.peers.begin_cycle(&self.contact);
+        for node in Vec::from_iter(self.peers.reconcilers.keys().copied()) {
             self.send_query(node);
+        }
+    }
+
+    fn handle_lost_segments(&mut self) {
+        for id in std::mem::take(&mut self.store.lost_ids) {
+            self.uploads.remove(&id);
+            self.peers.restart_comparisons();
         }
     }
 
     fn send_query(&mut self, node: NodeId) {
         if self.fetcher.count_queued(node) + MAX_LISTED_COUNT <= MAX_QUEUED_COUNT {
-            let query = self.reconcilers[&node].build_query(&self.store);
+            let query = self.peers.reconcilers[&node].build_query(&self.store);
             self.outbox.extend(query.map(|query| (Some(node), query)));
         }
     }
@@ -177,21 +288,21 @@ impl Spool {
     }
 
     fn handle_root_message(&mut self, origin: NodeId, message: SpoolMessage) {
-        let is_replica = self.reconcilers.contains_key(&origin);
+        let is_replica = self.peers.reconcilers.contains_key(&origin);
         match message {
             SpoolMessage::Offer(ids) => {
-                let (expired_ids, ids) = ids.into_iter().partition(|id| self.is_expired(id));
+                let (expired_ids, ids) = ids.into_iter().partition(|id| self.expiry.is_expired(id));
                 let held_ids = self.fetch_missing(origin, ids);
                 if is_replica {
                     self.send_list(origin, SpoolMessage::Held, held_ids);
                 } else {
                     self.send_list(origin, SpoolMessage::Saved, expired_ids);
-                    self.request_confirmations(held_ids);
+                    self.request_confirmations(origin, held_ids);
                 }
             }
-            SpoolMessage::Held(ids) if is_replica => {
+            SpoolMessage::Held(ids) if self.contact.other_members.contains(&origin) => {
                 for &id in &ids {
-                    self.confirmations.entry(id).and_modify(|nodes| _ = nodes.insert(origin));
+                    self.uploads.entry(id).and_modify(|upload| _ = upload.holders.insert(origin));
                 }
                 self.confirm_segments();
             }
@@ -204,16 +315,16 @@ impl Spool {
                         tracing::warn!(%error, "cannot store a segment of partial pictures")
                     }
                     Ok(()) if is_replica => self.send_list(origin, SpoolMessage::Held, vec![id]),
-                    Ok(()) => self.request_confirmations(vec![id]),
+                    Ok(()) => self.request_confirmations(origin, vec![id]),
                 }
             }
             SpoolMessage::Query { range, digest } => {
                 self.outbox.push((Some(origin), answer_query(&self.store, range, digest)))
             }
             SpoolMessage::Listing { range, mut ids, bounds } => {
-                let reconciler = self.reconcilers.get_mut(&origin);
-                if reconciler.is_some_and(|reconciler| reconciler.handle_listing(range, &bounds)) {
-                    ids.retain(|id| !self.is_expired(id));
+                let reconciler = self.peers.reconcilers.get_mut(&origin);
+                ids.retain(|id| !self.expiry.is_expired(id));
+                if reconciler.is_some_and(|it| it.handle_listing(range, &ids, &bounds)) {
                     self.fetch_missing(origin, ids);
                     self.send_query(origin);
                 }
@@ -226,15 +337,24 @@ impl Spool {
     fn fetch_missing(&mut self, node: NodeId, ids: Vec<SegmentId>) -> Vec<SegmentId> {
         let (held_ids, missing_ids) =
             ids.into_iter().partition(|id| self.store.get_ids().contains(id));
-        self.fetcher.add_offer(node, self.reconcilers.contains_key(&node), missing_ids);
+        self.fetcher.add_offer(node, self.peers.reconcilers.contains_key(&node), missing_ids);
         held_ids
     }
 
-    fn request_confirmations(&mut self, ids: Vec<SegmentId>) {
+    fn request_confirmations(&mut self, radar: NodeId, ids: Vec<SegmentId>) {
         // Only a root in a majority knows the members.
         if self.contact.is_global {
-            ids.iter().for_each(|&id| _ = self.confirmations.entry(id).or_default());
-            for (node, _) in self.contact.replica_budgets.clone() {
+            let offer_cycle = self.cycle_count;
+            for &id in &ids {
+                let upload = self.uploads.entry(id).or_insert_with(|| Upload {
+                    radar,
+                    holders: BTreeSet::new(),
+                    is_reported: false,
+                    offer_cycle,
+                });
+                (upload.radar, upload.offer_cycle) = (radar, offer_cycle);
+            }
+            for node in self.contact.other_members.clone() {
                 self.send_list(node, SpoolMessage::Offer, ids.clone());
             }
             self.confirm_segments();
@@ -242,9 +362,13 @@ impl Spool {
     }
 
     fn confirm_segments(&mut self) {
-        let required_count = self.reconcilers.len().div_ceil(2);
-        let saved = self.confirmations.extract_if(.., |_, nodes| nodes.len() >= required_count);
-        self.outbox.extend(saved.map(|(id, _)| (Some(id.node), SpoolMessage::Saved(vec![id]))));
+        let contact = &self.contact;
+        let saved = self.uploads.extract_if(.., |_, Upload { holders, is_reported, .. }| {
+            let holder_count =
+                contact.other_members.iter().filter(|it| holders.contains(it)).count();
+            *is_reported && holder_count >= contact.count_majority_peers()
+        });
+        self.outbox.extend(saved.map(|(id, it)| (Some(it.radar), SpoolMessage::Saved(vec![id]))));
     }
 
     fn send_list(
@@ -266,9 +390,14 @@ impl Spool {
         let messages = chunks
             .chain(self.fetcher.outbox.drain(..))
             .map(|(node, message)| (Some(node), message));
-        (messages.chain(self.outbox.drain(..)))
+        let packets = (messages.chain(self.outbox.drain(..)))
             .map(|(destination, message)| SpoolPacket { destination, bytes: message.encode() })
-            .collect()
+            .collect();
+        self.handle_lost_segments();
+        self.peers.update_completeness(self.store.files.as_ref(), &self.contact, |id| {
+            !self.store.get_ids().contains(id) && !self.expiry.is_expired(id)
+        });
+        packets
     }
 }
 

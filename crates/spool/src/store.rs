@@ -15,17 +15,25 @@ pub struct Store {
     pub files: Arc<dyn FileSystem>,
     ids: BTreeSet<SegmentId>,
     byte_count: u64,
+    /// Not in `ids`. Their files stay until an intact copy replaces them.
+    damaged_ids: BTreeSet<SegmentId>,
+    /// The segments that reads have found to be damaged or absent, until the spool takes them.
+    pub lost_ids: Vec<SegmentId>,
 }
 
 impl Store {
     pub fn open(files: Arc<dyn FileSystem>) -> io::Result<Self> {
         let ids = BTreeSet::from_iter(list_segments(files.as_ref(), 0..=u64::MAX)?);
         let byte_count = ids.iter().map(|id| u64::from(id.byte_count)).sum();
-        Ok(Self { files, ids, byte_count })
+        Ok(Self { files, ids, byte_count, damaged_ids: BTreeSet::new(), lost_ids: Vec::new() })
     }
 
     pub fn get_ids(&self) -> &BTreeSet<SegmentId> {
         &self.ids
+    }
+
+    pub fn get_damaged_ids(&self) -> &BTreeSet<SegmentId> {
+        &self.damaged_ids
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -58,26 +66,45 @@ impl Store {
     }
 
     fn insert_id(&mut self, id: SegmentId) {
+        self.damaged_ids.remove(&id);
         if self.ids.insert(id) {
             self.byte_count += u64::from(id.byte_count);
         }
     }
 
-    /// Deletes the segment if it is damaged or has vanished, so that a root fetches it again.
+    /// A segment that cannot be read leaves the index, so that a root fetches it again.
     pub fn read_segment(&mut self, id: SegmentId) -> io::Result<Vec<u8>> {
-        read_segment(self.files.as_ref(), id).inspect_err(|error| {
-            if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
-                self.remove_segment(id);
+        if !self.ids.contains(&id) && !self.damaged_ids.contains(&id) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let result = read_segment(self.files.as_ref(), id);
+        match &result {
+            Ok(_) => self.insert_id(id),
+            Err(error) => {
+                if self.remove_id(id) {
+                    tracing::warn!(%error, "cannot read a segment of the spool");
+                    self.lost_ids.push(id);
+                }
+                match error.kind() {
+                    io::ErrorKind::NotFound => self.damaged_ids.remove(&id),
+                    _ => self.damaged_ids.insert(id),
+                };
             }
-        })
+        }
+        result
+    }
+
+    fn remove_id(&mut self, id: SegmentId) -> bool {
+        let is_removed = self.ids.remove(&id);
+        self.byte_count -= u64::from(is_removed) * u64::from(id.byte_count);
+        is_removed
     }
 
     pub fn remove_segment(&mut self, id: SegmentId) {
-        if self.ids.remove(&id) {
-            self.byte_count -= u64::from(id.byte_count);
-            if let Err(error) = self.files.remove_file(&format_path(id)) {
-                tracing::warn!(%error, "cannot delete a segment of the spool");
-            }
+        if (self.remove_id(id) || self.damaged_ids.remove(&id))
+            && let Err(error) = self.files.remove_file(&format_path(id))
+        {
+            tracing::warn!(%error, "cannot delete a segment of the spool");
         }
     }
 }

@@ -367,3 +367,44 @@ fn a_unit_is_one_named_track_with_its_echo_and_its_transponder_and_is_no_dark_ve
         find_unit(picture).filter(|_| picture.scope != Scope::Global && picture.tracks.len() == 2)
     });
 }
+
+#[test]
+fn an_entry_that_only_a_partition_saw_is_saved_after_healing_and_posted_from_a_radar() {
+    let sector = Sector::create(7480, "");
+    let (root, _boat) = (sector.start_node(ROOT_ID), sector.start_node(BOAT_ID));
+    sector.wait_for_track(BOAT_ID, 10, true);
+    let vertices = [[-200.0, 2800.0], [200.0, 2800.0], [0.0, 3300.0]].map(locate_point);
+    let vertices = vertices.map(|it| serde_json::json!({ "lat": it.lat_deg, "lon": it.lon_deg }));
+    let zone = serde_json::json!({ "name": "Platform", "kind": "alarm", "vertices": vertices });
+    sector.send_request("PUT /v1/zones/1", &zone.to_string());
+    let (cycle, revision) = sector.wait_for_picture(BOAT_ID, "the zone is evaluated", |picture| {
+        picture.annotations.zones.first()?.bit_index?;
+        Some((picture.cycle, picture.annotations.revision))
+    });
+    drop(root);
+    sector.wait_for_track(BOAT_ID, 10, false);
+    sector.numbers.lock().unwrap().push(30);
+    let id = sector.wait_for_track(BOAT_ID, 30, false);
+    let entry_time = clock::read_wall_clock().to_seconds();
+    sector.numbers.lock().unwrap().pop();
+    sector.wait_for_picture(BOAT_ID, "the track has ended", |picture| {
+        picture.find_track(id).is_none().then_some(())
+    });
+    let _root = sector.start_node(ROOT_ID);
+    let alarms = sector.wait_for_picture(ROOT_ID, "an alarm is saved", |picture| {
+        Some(picture.annotations.alarms.to_vec()).filter(|alarms| !alarms.is_empty())
+    });
+    assert!(alarms.len() == 1 && alarms[0].time <= entry_time, "{alarms:?}");
+
+    let state = serde_json::json!({ "cycle": cycle, "revision": revision });
+    fs::write(sector.get_path().join("notify.json"), state.to_string()).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let (url, address) = (sector.get_url(BOAT_ID), listener.local_addr().unwrap());
+    let command = format!("notify {url} --to http://{address}/ --state-file notify.json");
+    let _notifier = Program::start(sector.get_path(), &command);
+    let (stream, _) = wait_until("the alarm is posted", || listener.accept().ok());
+    let expected = format!("idempotency-key: {}", alarms[0].id);
+    let lines = std::io::BufRead::lines(std::io::BufReader::new(stream)).map(Result::unwrap);
+    assert!(lines.take_while(|line| !line.is_empty()).any(|line| line == expected));
+}

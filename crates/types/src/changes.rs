@@ -197,6 +197,15 @@ pub struct Publication {
     pub change_log: ChangeLog,
     /// Set if the node pulled the picture from its sink, with the changes after this cycle.
     pub pulled_after: Option<Cycle>,
+    /// Of a partial picture, whose own alarms advance its revision: the cycle of the last saved change.
+    pub saved_revision_cycle: Option<Cycle>,
+}
+
+impl Publication {
+    /// Returns the cycle after which the annotations of the picture have no saved change.
+    pub fn get_saved_revision_cycle(&self) -> Cycle {
+        self.saved_revision_cycle.unwrap_or(self.picture.annotations.get_revision_cycle())
+    }
 }
 
 impl Publication {

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AnnotationEdit, AuditEvent, Cycle, Duty, FleetEdit, NodeId, UserEdit};
+use crate::{
+    Alarm, AnnotationEdit, AuditEvent, Cycle, Duty, FleetEdit, NodeId, Source, TransponderId,
+    UserEdit,
+};
 
 /// An edit applies wholly or not at all, and applying it twice equals applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,20 @@ pub enum Edit {
     Fleet(FleetEdit),
     /// Ends the suspension of the credentials that a restore or a recovery has reinstated.
     ConfirmUsers,
+    /// From a root that has evaluated the recorded pictures of a partition.
+    LateAlarms(Vec<LateAlarm>),
+}
+
+/// An alarm that the recorded pictures of a partition raise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateAlarm {
+    /// Its `id` is not yet that of a saved alarm.
+    pub alarm: Alarm,
+    /// Those of its track, which can have another ID in the global picture.
+    pub address: Option<TransponderId>,
+    pub source: Option<Source>,
+    /// In the last picture of its segment, the signal went on, or the track was still in the zone.
+    pub is_lasting: bool,
 }
 
 /// Chosen by a client, and equal in all copies of one change.

@@ -4,15 +4,49 @@ use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, PartialHistory, ReplicaState, ReplicaStatus};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SpoolStatus {
     /// On a radar, these wait for their upload.
     pub segment_count: u64,
     pub byte_count: u64,
     /// The pictures since the start that could not be written, or were deleted before their upload.
     pub lost_picture_count: u64,
+    /// The segments that cannot be read, and that no other root has replaced yet.
+    pub damaged_count: u64,
+    /// On a root: it may lack a segment that another root has.
+    pub is_incomplete: bool,
+    /// The roots with which it must finish a comparison before it is complete.
+    pub awaited_roots: Vec<NodeId>,
+    /// It has known for a while that it lacks some of their segments.
+    pub is_behind: bool,
+}
+
+impl SpoolStatus {
+    /// Makes `replica`, which describes the saved cycles, describe the pictures of partitions too.
+    pub fn extend_replica_status(&self, replica: &mut ReplicaStatus) {
+        if !self.is_incomplete {
+            return;
+        }
+        if std::mem::take(&mut replica.history_complete)
+            || replica.partial_history == Some(PartialHistory::Unrecoverable)
+        {
+            replica.partial_history = Some(PartialHistory::Temporary);
+        }
+        if replica.waiting_for.is_none() || replica.is_only_checking {
+            replica.is_only_checking = !self.is_behind && replica.state != ReplicaState::Recovering;
+            if self.is_behind {
+                let nodes =
+                    Vec::from_iter(self.awaited_roots.iter().map(NodeId::to_string)).join(", ");
+                replica.waiting_for =
+                    Some(format!("the pictures of partitions from replicas {nodes}"));
+            } else if replica.is_only_checking {
+                replica.waiting_for.get_or_insert("the check of the pictures of partitions".into());
+            }
+        }
+    }
 }
 
 /// Names an immutable file of successive partial pictures. Segments are ordered by time.
@@ -70,11 +104,25 @@ impl FromStr for SegmentId {
 pub struct SpoolContact {
     /// The node reaches a root majority.
     pub is_global: bool,
-    /// On a root: the other members of the tier, each with the bytes that it may get in this cycle.
+    /// The node is a root that takes part in consensus, so `other_members` is current.
+    pub is_voter: bool,
+    pub other_members: Vec<NodeId>,
+    /// On a root: the other roots that it hears, of any epoch, whether or not they are members.
+    pub heard_roots: Vec<NodeId>,
+    /// The bytes that each of these two kinds of root may get in this cycle.
     pub replica_budgets: Vec<(NodeId, usize)>,
     /// The bytes that a radar may send in this cycle.
     pub radio_budget_bytes: usize,
+    /// On a root: the Unix second of its newest saved picture, and the cycle offset of that.
+    pub saved_time: Option<u64>,
     pub cycle_offset_s: i64,
+}
+
+impl SpoolContact {
+    /// Returns how many of `other_members` are a majority together with this root.
+    pub fn count_majority_peers(&self) -> usize {
+        self.other_members.len().div_ceil(2)
+    }
 }
 
 /// An encoded message of a spool.

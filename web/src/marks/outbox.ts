@@ -25,6 +25,9 @@ export interface OutboxEntry {
 /** Unset on a root, and while the radar does not answer. */
 export const outbox = signal<OutboxEntry[]>();
 
+/** In a partition, whose alarms advance the revision: the cycle of the last saved change. */
+const savedRevisionCycle = signal<number>();
+
 /** The last list that the radar gave, also while it does not answer. */
 let lastEntries: OutboxEntry[] = [];
 
@@ -42,8 +45,10 @@ export const pendingTracks = computed(() => {
 export async function pollOutbox() {
   if (state.ownRadarId.value === undefined) return;
   const nodes = { urls: [location.origin], token: state.token.value };
-  const answer = fetchJson<{ changes: OutboxEntry[] }>(nodes, "/v1/outbox", TIMEOUT_MS);
-  outbox.value = (await answer.catch(() => undefined))?.changes;
+  type Answer = { changes: OutboxEntry[]; saved_revision_cycle?: number | null };
+  const answer = await fetchJson<Answer>(nodes, "/v1/outbox", TIMEOUT_MS).catch(() => undefined);
+  savedRevisionCycle.value = answer?.saved_revision_cycle ?? undefined;
+  outbox.value = answer?.changes;
   lastEntries = outbox.value ?? lastEntries;
 }
 
@@ -59,7 +64,8 @@ export function getChangedFields({ changes }: OutboxEntry): Partial<MarkFields> 
 
 /** Returns the saved mark of `track`, with the crew's changes that the shown picture lacks. */
 export function computeExpectedMark(track: string): MarkFields {
-  const revisionCycle = Math.floor(annotations.value.revision / 2 ** 14);
+  const shownCycle = Math.floor(annotations.value.revision / 2 ** 14);
+  const revisionCycle = Math.min(shownCycle, savedRevisionCycle.value ?? shownCycle);
   const isLater = ({ state, cycle }: OutboxEntry) =>
     state === "pending" || (cycle ?? 0) > revisionCycle;
   const entries = state.replay.value ? [] : (outbox.value ?? []);

@@ -8,5 +8,6 @@ mod cursors;
 mod forks;
 mod history_gaps;
 mod outbox;
+mod partitions;
 mod pictures;
 mod support;

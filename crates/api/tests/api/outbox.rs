@@ -1,11 +1,13 @@
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
 use reqwest::Method;
 use serde_json::{Value, json};
 use trackmesh_api::{ApiConfig, NodeRequest};
-use trackmesh_types::{CREW_CHANGE_WINDOW, CrewChange};
+use trackmesh_types::{
+    CREW_CHANGE_WINDOW, CrewAnswer, CrewChange, CrewOutcome, Cycle, Publication,
+};
 
-use crate::support::TestNode;
+use crate::support::{FIRST_CYCLE, TestNode, convert_to_partial, generate_pictures};
 
 const TOKEN: &str = "token-of-the-crew-aboard";
 
@@ -82,4 +84,22 @@ fn an_outbox_that_cannot_be_read_or_written_takes_no_change_and_is_kept() {
         assert!(node.fetch_json("/v1/outbox").1["changes"][0].is_null());
     }
     assert_eq!(fs::read_to_string(damaged_path).unwrap(), r#"{"max_id": 7, "entr"#);
+}
+
+#[test]
+fn an_alarm_of_a_partition_does_not_hide_a_saved_change_from_the_next_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_radar(&directory.path().join("outbox.json"));
+    let id = send_name(&node, 1, "Skiff").1["id"].as_u64().unwrap();
+    let outcomes = vec![(id, CrewOutcome::Saved(Cycle(FIRST_CYCLE - 10)))];
+    node.server.record_crew_answer(CrewAnswer { outcomes, max_id: id });
+    while wait_for_window(&node).iter().all(|change| change.id != id) {}
+    while !wait_for_window(&node).is_empty() {}
+    let mut picture = convert_to_partial(&generate_pictures(1, 10)[0]);
+    Arc::make_mut(&mut picture).annotations.advance_revision(Cycle(FIRST_CYCLE));
+    let saved_revision_cycle = Some(Cycle(FIRST_CYCLE - 20));
+    let publication = Publication { saved_revision_cycle, ..node.record_picture(&picture) };
+    node.server.publish_picture(publication, None);
+    send_name(&node, 2, "Launch");
+    assert_eq!(wait_for_window(&node)[0].expected.name.as_deref(), Some("Skiff"));
 }

@@ -159,6 +159,7 @@ impl TestNode {
             area: None,
             change_log: log.clone(),
             pulled_after: None,
+            saved_revision_cycle: None,
         }
     }
 

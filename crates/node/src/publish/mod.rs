@@ -106,14 +106,16 @@ impl Pictures {
     }
 
     /// Takes a picture that this node has saved, or built as a partition root.
-    pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
+    pub fn add_local_picture(&mut self, context: &mut Context, mut picture: Arc<Picture>) {
         if picture.scope == Scope::Global {
             self.change_log.record_silent_nodes(&picture, context.mesh.may_have_partition());
-        }
-        let publication = self.create_publication(picture.clone());
-        if self.offer_publication(context, publication) && picture.scope != Scope::Global {
+        } else {
+            self.annotations.add_partition_alarms(&mut picture);
+            // Another node can serve a picture that this one withholds.
             context.outputs.push_back(Output::Spool(SpoolInput::Picture(picture.clone())));
         }
+        let publication = self.create_publication(picture.clone());
+        self.offer_publication(context, publication);
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
         self.source.has_children = self.relay.has_children();
         self.source.add_picture(context, picture, self.subscriber.find_whole_picture());
@@ -178,7 +180,11 @@ impl Pictures {
         self.annotations.complete_picture(&mut picture, None);
         let mut picture = Arc::new(picture);
         context.stamp_picture(&mut picture);
-        let publication = self.create_publication(picture);
+        if context.mesh.get_sink().is_none_or(|sink| sink.scope != Scope::Global) {
+            context.outputs.push_back(Output::Spool(SpoolInput::Picture(picture.clone())));
+        }
+        let mut publication = self.create_publication(picture);
+        self.update_annotations(&mut publication);
         tracing::debug!(cycle = %publication.picture.cycle, "serving the own picture");
         self.selection.record_own_picture(context.now.monotonic, publication.picture.clone());
         context.emit_publication(publication);
@@ -257,14 +263,25 @@ impl Pictures {
 
     fn create_publication(&mut self, picture: Arc<Picture>) -> Publication {
         self.change_log.record_picture(&picture);
-        Publication { picture, area: None, change_log: self.change_log.clone(), pulled_after: None }
+        Publication {
+            picture,
+            area: None,
+            change_log: self.change_log.clone(),
+            pulled_after: None,
+            saved_revision_cycle: None,
+        }
+    }
+
+    fn update_annotations(&mut self, publication: &mut Publication) {
+        self.annotations.update_picture(&mut publication.picture);
+        publication.saved_revision_cycle = (publication.picture.scope != Scope::Global)
+            .then(|| self.annotations.get_saved_revision_cycle());
     }
 
     /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
-    /// Returns whether the clients get `publication`.
-    fn offer_publication(&mut self, context: &mut Context, mut publication: Publication) -> bool {
+    fn offer_publication(&mut self, context: &mut Context, mut publication: Publication) {
         self.roster.record_picture(&publication.picture);
-        self.annotations.update_picture(&mut publication.picture);
+        self.update_annotations(&mut publication);
         let start_time = publication.picture.cycle.start_time();
         let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();
@@ -275,6 +292,5 @@ impl Pictures {
             tracing::debug!(%cycle, ?scope, track_count = tracks.len(), "serving a picture");
             context.emit_publication(publication);
         }
-        is_served
     }
 }

@@ -36,8 +36,8 @@ pub struct Selection {
     published: Option<Arc<Picture>>,
     area_cycles: NewestByArea<Cycle>,
     published_at: Instant,
-    /// The scope whose pictures are being withheld, and the cycle of the first of them.
-    withheld: Option<(Scope, Cycle)>,
+    /// The newest partition, and the cycle of the first picture that it has offered.
+    partition_start: Option<(Scope, Cycle)>,
 }
 
 impl Selection {
@@ -51,7 +51,7 @@ impl Selection {
             published: None,
             area_cycles: NewestByArea::default(),
             published_at: Instant(0),
-            withheld: None,
+            partition_start: None,
         }
     }
 
@@ -99,15 +99,19 @@ impl Selection {
         let Publication { ref picture, area, .. } = *publication;
         let last = self.get_published_picture().filter(|last| last.scope == picture.scope);
         let last_cycle = last.map(|last| last.cycle);
-        if last_cycle.is_some() {
-            if self.find_cycle(picture.scope, area) >= Some(picture.cycle) {
-                return false;
-            }
-        } else if picture.scope != Scope::Global && self.lacks_tracks(now, picture, area) {
-            let withheld = self.withheld.filter(|&(scope, _)| scope == picture.scope);
+        // An area without tracks passes at once, so each area is tested by itself.
+        let area_cycle = self.find_cycle(picture.scope, area);
+        if area_cycle >= Some(picture.cycle) {
+            return false;
+        }
+        if picture.scope != Scope::Global {
+            let start = self.partition_start.filter(|&(scope, _)| scope == picture.scope);
             let (_, first_cycle) =
-                *self.withheld.insert(withheld.unwrap_or((picture.scope, picture.cycle)));
-            if picture.cycle < first_cycle + MAX_WITHHELD_CYCLES {
+                *self.partition_start.insert(start.unwrap_or((picture.scope, picture.cycle)));
+            if area_cycle.is_none()
+                && picture.cycle < first_cycle + MAX_WITHHELD_CYCLES
+                && self.lacks_tracks(now, picture, area)
+            {
                 return false;
             }
         }
@@ -115,7 +119,6 @@ impl Selection {
         if last_cycle <= Some(picture.cycle) {
             (self.published, self.published_at) = (Some(picture.clone()), now);
         }
-        self.withheld = None;
         true
     }
 
@@ -214,6 +217,7 @@ mod tests {
             area: None,
             change_log: ChangeLog::default(),
             pulled_after: None,
+            saved_revision_cycle: None,
         };
         selection.select_publication(to_instant(cycle), &publication)
     }
@@ -267,6 +271,22 @@ mod tests {
                 ..watching
             }]
         );
+    }
+
+    #[test]
+    fn an_area_without_tracks_does_not_end_the_withholding_of_another() {
+        let mut selection = Selection::new(OWN_ID);
+        assert!(offer_picture(&mut selection, (Scope::Global, 10), [20, 20]));
+        let publication = Publication {
+            picture: Picture::create_empty(Cycle(11), to_scope(2)).into(),
+            area: Some("50,50,51,51".parse().unwrap()),
+            change_log: ChangeLog::default(),
+            pulled_after: None,
+            saved_revision_cycle: None,
+        };
+        assert!(selection.select_publication(to_instant(11), &publication));
+        assert!(!offer_picture(&mut selection, (to_scope(2), 11), [0, 0]));
+        assert!(offer_picture(&mut selection, (to_scope(2), 12), [20, 0]));
     }
 
     #[test]

@@ -266,7 +266,13 @@ impl Subscriber {
         let picture = view.last.insert(Arc::new(picture)).clone();
         change_log.ambiguous_cycles.merge(fetch.directory.ambiguous_cycles);
         let pulled_after = Some(self.changes.get_pulled_after(change_log, &picture));
-        Some(Publication { picture, area: view.area, change_log: change_log.clone(), pulled_after })
+        Some(Publication {
+            picture,
+            area: view.area,
+            change_log: change_log.clone(),
+            pulled_after,
+            saved_revision_cycle: None,
+        })
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
     context::Context,
     message::{EditMessage, EditRequest, Message},
     root::{
-        annotations::apply_annotation_edit,
+        annotations::{apply_annotation_edit, raise_late_alarms},
         audit::{
             Issuer, append_records, describe_annotation_changes, describe_roster_changes,
             list_duties,
@@ -227,6 +227,10 @@ fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<Vec<AuditEvent>, Edi
     match edit {
         Edit::User { name, edit } => apply_user_edit(picture, name, edit),
         Edit::ConfirmUsers => Ok(confirm_users(picture)),
+        Edit::LateAlarms(alarms) => {
+            raise_late_alarms(picture, alarms);
+            Ok(Vec::new())
+        }
         Edit::Record { event, .. } => Ok(vec![event.clone()]),
         Edit::Roster { action, radars } => {
             let old_duties = list_duties(picture);

@@ -19,6 +19,12 @@ use crate::{
 };
 
 impl Replica {
+    /// Returns the other replicas that this one has lately heard, of any epoch and membership.
+    pub fn list_heard_nodes(&self, now: Instant) -> Vec<NodeId> {
+        let peers = self.peers.iterate_heard(now).chain(self.foreign_peers.iterate_heard(now));
+        peers.map(|peer| peer.status.standing.get_node()).collect()
+    }
+
     /// Any bytes are safe.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
         if let Some(envelope) = Envelope::decode(from, bytes)

@@ -18,7 +18,7 @@ use nix::{
 use smallvec::SmallVec;
 use trackmesh_api::{ApiServer, NodeRequest};
 use trackmesh_node::{Input, Node, Output, are_users_suspended};
-use trackmesh_replication::JobKind;
+use trackmesh_replication::{AdminResponse, JobKind};
 use trackmesh_types::{Author, Authorization, Edit, EditResult, Frame, Instant, Now, UnixTime};
 
 use super::{
@@ -309,6 +309,9 @@ impl<P: Platform> EventLoop<P> {
                 self.handle_input(Input::Frame { interface, bytes: &bytes });
             }
         }
+        for input in std::mem::take(&mut self.further_radars.spool_inputs) {
+            self.handle_output(Output::Spool(input));
+        }
     }
 
     /// Drains the node once, so that one acknowledgement can cover several frames.
@@ -469,8 +472,12 @@ impl<P: Platform> EventLoop<P> {
                 if clock::read_monotonic_clock() < deadline
                     && let Some(replica) = self.node.replica_mut()
                 {
+                    let mut response = replica.handle_admin(now.monotonic, request);
+                    if let AdminResponse::Accepted(status) = &mut response {
+                        self.services.spool.extend_group_status(status);
+                    }
                     // The operator may have disconnected.
-                    let _ = reply.send(replica.handle_admin(now.monotonic, request));
+                    let _ = reply.send(response);
                 }
                 self.handle_input(Input::Timeout);
             }

@@ -3,7 +3,7 @@
 //! The root merge then associates its tracks and estimates its bias like those of any other radar.
 
 use trackmesh_fleet::Sealing;
-use trackmesh_node::{Input, Node, NodeConfig};
+use trackmesh_node::{Input, Node, NodeConfig, Output, SpoolInput};
 use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId, Now, SendQueue};
 
 use crate::keys;
@@ -14,11 +14,13 @@ pub struct FurtherRadars {
     sealing: Option<Sealing>,
     /// In the order in which their senders appeared.
     radars: Vec<(NodeId, Node)>,
+    /// The pictures that one of them has built as a partition root, for the spool of this node.
+    pub spool_inputs: Vec<SpoolInput>,
 }
 
 impl FurtherRadars {
     pub fn new(config: NodeConfig) -> Self {
-        Self { config, sealing: None, radars: Vec::new() }
+        Self { config, sealing: None, radars: Vec::new(), spool_inputs: Vec::new() }
     }
 
     pub fn has_radar(&self, id: NodeId) -> bool {
@@ -86,7 +88,11 @@ impl FurtherRadars {
             let queue = SendQueue { depth: 0, last_departure: now.monotonic };
             frames.extend(std::iter::from_fn(|| node.poll_transmit(now, queue)));
             // It has neither clients nor workers.
-            while node.poll_output().is_some() {}
+            while let Some(output) = node.poll_output() {
+                if let Output::Spool(input @ SpoolInput::Picture(_)) = output {
+                    self.spool_inputs.push(input);
+                }
+            }
         }
         frames
     }
@@ -100,7 +106,6 @@ impl FurtherRadars {
 mod tests {
     use std::time::Duration;
 
-    use trackmesh_node::Output;
     use trackmesh_types::*;
 
     use super::*;
@@ -131,14 +136,19 @@ mod tests {
         })
     }
 
-    #[test]
-    fn the_tracks_of_a_further_radar_are_associated_also_after_a_key_change() {
-        let create_keys = |byte| KeyRing { primary: NetworkKey([byte; 32]), secondary: None };
-        let read_clocks = |time_ms: u64| Now {
+    fn create_keys(byte: u8) -> KeyRing {
+        KeyRing { primary: NetworkKey([byte; 32]), secondary: None }
+    }
+
+    fn read_clocks(time_ms: u64) -> Now {
+        Now {
             monotonic: Instant(time_ms * 1000),
             wall: Cycle(1_800_000_000).start_time().add_seconds(time_ms as f64 / 1e3),
-        };
-        let config = NodeConfig {
+        }
+    }
+
+    fn create_config() -> NodeConfig {
+        NodeConfig {
             id: NodeId(17),
             boot: 1,
             seed: [1; 32],
@@ -150,7 +160,31 @@ mod tests {
             stale_limit: Duration::from_secs(600),
             declared_radars: Vec::new(),
             alignment: None,
+        }
+    }
+
+    #[test]
+    fn the_pictures_that_a_further_radar_builds_go_to_the_spool() {
+        let mut further = FurtherRadars::new(create_config());
+        for time_ms in (0..15_000).step_by(10) {
+            let now = read_clocks(time_ms);
+            if time_ms % 1000 == 0 {
+                further
+                    .handle_input(now, Cycle(0), FURTHER_ID, create_list(now.wall, 0.05))
+                    .unwrap();
+            }
+            further.poll_frames(now);
+        }
+        let Some(SpoolInput::Picture(picture)) = further.spool_inputs.last() else {
+            panic!("no picture for the spool")
         };
+        assert!(matches!(picture.scope, Scope::Partial { root: FURTHER_ID, .. }));
+        assert_eq!(picture.tracks.len(), 2);
+    }
+
+    #[test]
+    fn the_tracks_of_a_further_radar_are_associated_also_after_a_key_change() {
+        let config = create_config();
         let (mut node, mut further) =
             (Node::new_radar(config.clone(), read_clocks(0)), FurtherRadars::new(config));
         let mut last_picture = None;

@@ -4,6 +4,7 @@ mod activity;
 mod event_loop;
 mod fleet_driver;
 mod further_radars;
+mod late_alarms;
 mod platform;
 mod spool_driver;
 mod worker;
@@ -31,7 +32,7 @@ use self::{
     event_loop::{EventLoop, Exit, Services},
     fleet_driver::FleetDriver,
     further_radars::FurtherRadars,
-    spool_driver::SpoolDriver,
+    spool_driver::{RootSpool, SpoolDriver},
 };
 use crate::{
     admin::{AdminServer, EpochControl},
@@ -142,7 +143,10 @@ impl Daemon {
         api.radar = archive.is_none().then_some(node.id);
         api.outbox_file = api.radar.map(|_| spool_directory.with_file_name(OUTBOX_FILE));
         let fleet = FleetDriver::new(spool_directory.with_file_name(FLEET_STATE_FILE));
-        let spool = SpoolDriver::new(node.id, spool_directory, spool_limit_bytes, archive);
+        let root_spool;
+        (root_spool, api.unreadable_segments) =
+            archive.map(|archive| RootSpool::new(archive, requests.create_sender())).unzip();
+        let spool = SpoolDriver::new(node.id, spool_directory, spool_limit_bytes, root_spool);
         let sender = requests.create_sender();
         let api = ApiServer::start(api, history, move |request| {
             sender.send_request(Request::Api(request));

@@ -1,30 +1,66 @@
 //! Runs the spool of partial pictures on its own worker, so that no disk delays the node.
 
 use std::{
+    os::unix::fs::DirBuilderExt,
     path::PathBuf,
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc::{self, Receiver, SyncSender},
     },
 };
 
 use trackmesh_archive::{ArchiveReader, DiskFileSystem};
 use trackmesh_node::{Input, SpoolInput};
+use trackmesh_replication::GroupStatus;
 use trackmesh_spool::{Spool, SpoolRole};
-use trackmesh_types::{NodeId, SpoolStatus};
+use trackmesh_types::{NodeId, SegmentId, SpoolContact, SpoolStatus};
+
+use super::late_alarms::LateAlarmReporter;
+use crate::request::RequestSender;
 
 /// While the disk is this many tasks behind, further inputs are dropped.
 const MAX_PENDING_COUNT: usize = 256;
 /// The same for pictures, which take much more memory.
 const MAX_PENDING_PICTURE_COUNT: usize = 16;
 
+/// What only the spool of a root has.
+pub struct RootSpool {
+    /// Its retention applies to the spool too.
+    archive: ArchiveReader,
+    reporter: LateAlarmReporter,
+    unreadable_segments: Receiver<SegmentId>,
+}
+
+impl RootSpool {
+    /// Also returns the sender of the segments that another thread has failed to read.
+    pub fn new(archive: ArchiveReader, requests: RequestSender) -> (Self, SyncSender<SegmentId>) {
+        let (sender, unreadable_segments) = mpsc::sync_channel(MAX_PENDING_PICTURE_COUNT);
+        let reporter = LateAlarmReporter::new(archive.clone(), requests);
+        (Self { archive, reporter, unreadable_segments }, sender)
+    }
+
+    fn prepare_cycle(&mut self, spool: &mut Spool, contact: &SpoolContact) {
+        if contact.saved_time.is_some() {
+            let cycle = self.archive.get_expiry_cycle();
+            spool.set_expiry_time(cycle.0.saturating_sub_signed(contact.cycle_offset_s));
+        }
+        for id in self.unreadable_segments.try_iter().take(MAX_PENDING_PICTURE_COUNT) {
+            // The spool records the outcome.
+            let _ = spool.read_segment(id);
+        }
+        if contact.is_global {
+            self.reporter.report_segments(spool);
+        }
+    }
+}
+
 /// Each pending task holds one reference.
 pub struct SpoolDriver {
     node: NodeId,
     role: SpoolRole,
     directory: PathBuf,
-    /// On a root. Its retention applies to the spool too.
-    archive: Option<ArchiveReader>,
+    root: Option<Mutex<RootSpool>>,
     /// `None` until the directory has been read.
     spool: Mutex<Option<Spool>>,
     /// Each pending picture holds one reference.
@@ -40,21 +76,17 @@ impl SpoolDriver {
         node: NodeId,
         directory: PathBuf,
         limit_bytes: u64,
-        archive: Option<ArchiveReader>,
+        root: Option<RootSpool>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node,
-            role: if archive.is_some() {
-                SpoolRole::Root
-            } else {
-                SpoolRole::Radar { limit_bytes }
-            },
-            is_idle: (archive.is_none() && !directory.exists()).into(),
+            role: if root.is_some() { SpoolRole::Root } else { SpoolRole::Radar { limit_bytes } },
+            is_idle: (root.is_none() && !directory.exists()).into(),
+            status: SpoolStatus { is_incomplete: root.is_some(), ..Default::default() }.into(),
             directory,
-            archive,
+            root: root.map(Mutex::new),
             spool: Mutex::default(),
             picture_token: Arc::default(),
-            status: Mutex::default(),
             dropped_count: AtomicU64::default(),
         })
     }
@@ -81,12 +113,22 @@ impl SpoolDriver {
         })
     }
 
+    /// A root must confirm no segment that it has written into the mount point of an absent disk.
+    fn open_spool(&self) -> std::io::Result<Spool> {
+        let files = DiskFileSystem::new(&self.directory);
+        let files = if self.root.is_some() { files.with_pinned_root() } else { files };
+        if self.root.is_some() && !self.directory.exists() {
+            // It would pin its directory only with the first segment. A full disk must not stop it.
+            let _ = std::fs::DirBuilder::new().mode(0o750).create(&self.directory);
+        }
+        Spool::open(self.node, self.role, Arc::new(files))
+    }
+
     fn handle_input(&self, input: SpoolInput) -> Option<Input<'static>> {
         let mut spool = self.spool.lock().unwrap_or_else(PoisonError::into_inner);
         if spool.is_none() {
-            let files = Arc::new(DiskFileSystem::new(&self.directory));
             let log_error = |error: &_| tracing::warn!(%error, "cannot read the spool");
-            *spool = Spool::open(self.node, self.role, files).inspect_err(log_error).ok();
+            *spool = self.open_spool().inspect_err(log_error).ok();
         }
         let Some(spool) = spool.as_mut() else {
             self.dropped_count.fetch_add(matches!(input, SpoolInput::Picture(_)).into(), Relaxed);
@@ -96,9 +138,10 @@ impl SpoolDriver {
             SpoolInput::Picture(picture) => spool.record_picture(&picture),
             SpoolInput::Packet { origin, bytes } => spool.handle_message(origin, &bytes),
             SpoolInput::Contact(contact) => {
-                if let Some(archive) = &self.archive {
-                    let cycle = archive.get_expiry_cycle();
-                    spool.set_expiry_time(cycle.0.saturating_sub_signed(contact.cycle_offset_s));
+                if let Some(root) = &self.root {
+                    root.lock()
+                        .unwrap_or_else(PoisonError::into_inner)
+                        .prepare_cycle(spool, &contact);
                 }
                 spool.begin_cycle(contact);
             }
@@ -109,8 +152,21 @@ impl SpoolDriver {
         (!packets.is_empty()).then_some(Input::SpoolPackets(packets))
     }
 
+    /// Makes the roots whose segments this one awaits sources of its history.
+    pub fn extend_group_status(&self, status: &mut GroupStatus) {
+        let spool = self.get_status();
+        spool.extend_replica_status(&mut status.replica);
+        if !spool.awaited_roots.is_empty() {
+            status.replica.is_only_checking = false;
+            let sources = status.history_sources.get_or_insert_default();
+            sources.extend(spool.awaited_roots);
+            sources.sort_unstable();
+            sources.dedup();
+        }
+    }
+
     pub fn get_status(&self) -> SpoolStatus {
-        let mut status = *self.status.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut status = self.status.lock().unwrap_or_else(PoisonError::into_inner).clone();
         status.lost_picture_count += self.dropped_count.load(Relaxed);
         status
     }

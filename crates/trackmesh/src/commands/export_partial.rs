@@ -1,6 +1,6 @@
 //! Selects the recorded pictures of partitions for `trackmesh export --partial`.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use anyhow::{Context, bail, ensure};
 use trackmesh_client::NodeClient;
@@ -8,7 +8,8 @@ use trackmesh_types::{Picture, TrackId};
 
 use super::export_range::Bound;
 
-/// Calls `visit` with each picture between `bounds`, which has only the tracks `ids` if there are any.
+/// Calls `visit` with each picture between `bounds`, which has only the tracks `ids` if there are any,
+/// and those into which they have merged.
 pub fn visit_partial_pictures(
     client: &mut NodeClient,
     bounds: [Option<Bound>; 2],
@@ -23,12 +24,19 @@ pub fn visit_partial_pictures(
         }
     };
     let times = to_time(bounds[0], 0)?..=to_time(bounds[1], i64::MAX)?;
-    let (segments, errors) =
+    let list =
         client.list_partial_segments(times.clone()).context("cannot list the partial pictures")?;
-    errors.iter().for_each(|error| print_diagnostic!("warning: a node was left out: {error}"));
-    ensure!(!segments.is_empty(), "the given nodes hold no partial picture of these times");
-    let mut missing_ids = ids.to_vec();
-    for segment @ (id, _) in segments {
+    if !list.is_complete {
+        print_diagnostic!(
+            "warning: the given nodes have not finished copying the pictures of partitions from \
+             the other roots, so some may be missing"
+        );
+    }
+    list.errors.iter().for_each(|error| print_diagnostic!("warning: a node was left out: {error}"));
+    ensure!(!list.indexes.is_empty(), "the given nodes hold no partial picture of these times");
+    let (mut missing_ids, mut selected_ids) =
+        (ids.to_vec(), BTreeSet::from_iter(ids.iter().copied()));
+    for segment @ (id, _) in list.indexes {
         if !id.is_time_confirmed {
             print_diagnostic!(
                 "warning: no majority confirms the times {} to {} of node {}",
@@ -43,7 +51,7 @@ pub fn visit_partial_pictures(
         for picture in pictures.iter().filter(|picture| times.contains(&picture.time.to_seconds()))
         {
             missing_ids.retain(|&id| picture.find_track(id).is_none());
-            visit(&picture.filter_tracks(|track| ids.is_empty() || ids.contains(&track.id)))?;
+            visit(&select_tracks(picture, &mut selected_ids))?;
         }
     }
     match missing_ids.first() {
@@ -51,5 +59,28 @@ pub fn visit_partial_pictures(
             "no selected partial picture holds track {id}; --id takes a track ID, not an MMSI"
         ),
         None => Ok(()),
+    }
+}
+
+/// Adds to `ids` the tracks into which `picture` merges them. Empty `ids` select all tracks.
+fn select_tracks(picture: &Picture, ids: &mut BTreeSet<TrackId>) -> Picture {
+    ids.extend(Vec::from_iter(ids.iter().map(|&id| picture.follow_merges(id))));
+    picture.filter_tracks(|track| ids.is_empty() || ids.contains(&track.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope};
+
+    use super::*;
+
+    #[test]
+    fn a_selected_track_is_followed_through_a_merge() {
+        let (id, into) = (TrackId(5), TrackId(2));
+        let ended = vec![EndedTrack { id, reason: EndReason::Merged { into } }];
+        let picture = Picture { ended, ..Picture::create_empty(Cycle(100), Scope::Global) };
+        let mut ids = BTreeSet::from([id]);
+        select_tracks(&picture, &mut ids);
+        assert_eq!(ids, [id, into].into());
     }
 }

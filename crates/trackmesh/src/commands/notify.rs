@@ -1,20 +1,30 @@
 //! `trackmesh notify`.
 
-use std::{fs, io::ErrorKind, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::ErrorKind,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use trackmesh_archive::replace_file;
-use trackmesh_client::{Client, NodeClient, Url, Webhook, is_unencrypted_remote};
+use trackmesh_client::{Client, ClientError, NodeClient, Url, Webhook, is_unencrypted_remote};
 use trackmesh_formats::annotations_json::build_notification;
 use trackmesh_runtime::keys;
-use trackmesh_types::{Cycle, Picture, Scope};
+use trackmesh_types::{Alarm, Cycle, EpochId, Picture, Scope, TrackId};
 
 use super::{connection::ConnectionArguments, outcome::Outcome};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// New alarms wait this long for a read of the archive, which can fail for good.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,11 +41,31 @@ pub struct Arguments {
     state_file: PathBuf,
 }
 
-/// The last picture whose alarms have been delivered. Each later alarm has an ID above `revision`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The last picture whose alarms have been delivered. Each later alarm of its epoch has an ID above
+/// `revision`.
+#[derive(Clone, Serialize, Deserialize)]
 struct Progress {
     cycle: Cycle,
     revision: u64,
+    /// `None` from an earlier release, which lists no alarms either.
+    epoch: Option<EpochId>,
+    /// The ID and the track of each alarm in that picture. Two epochs can issue one ID.
+    #[serde(default)]
+    alarms: BTreeSet<(u64, TrackId)>,
+}
+
+impl Progress {
+    fn from_picture(Picture { cycle, epoch, annotations, .. }: &Picture) -> Self {
+        let alarms = annotations.alarms.iter().map(|alarm| (alarm.id, alarm.track)).collect();
+        Self { cycle: *cycle, revision: annotations.revision, epoch: Some(*epoch), alarms }
+    }
+
+    fn has_delivered(&self, epoch: EpochId, alarm: &Alarm) -> bool {
+        match self.epoch.is_none_or(|own| own == epoch) {
+            true => alarm.id <= self.revision,
+            false => self.alarms.contains(&(alarm.id, alarm.track)),
+        }
+    }
 }
 
 struct Notifier {
@@ -43,43 +73,71 @@ struct Notifier {
     webhook: Webhook,
     state_file: PathBuf,
     progress: Option<Progress>,
+    /// The last write of `state_file` has failed.
+    is_state_file_outdated: bool,
 }
 
-/// Repeats `attempt` until it succeeds.
-fn retry_forever<T, E: std::fmt::Display>(
+/// Repeats `attempt` until it succeeds, or fails with an error that satisfies `is_final`.
+fn retry_until<T, E: std::fmt::Display>(
     task: &str,
+    is_final: impl Fn(&E) -> bool,
     mut attempt: impl FnMut() -> Result<T, E>,
-) -> T {
+) -> Result<T, E> {
     let mut delay = FIRST_RETRY_DELAY;
     loop {
         match attempt() {
-            Ok(value) => return value,
-            Err(error) => {
+            Err(error) if !is_final(&error) => {
                 print_diagnostic!("warning: cannot {task}: {error:#}; next attempt in {delay:?}")
             }
+            result => return result,
         }
         thread::sleep(delay);
         delay = MAX_RETRY_DELAY.min(2 * delay);
     }
 }
 
+/// Fails at once if no node has an archive, and otherwise after `ARCHIVE_TIMEOUT`.
+fn read_archive<T>(
+    task: &str,
+    attempt: impl FnMut() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+    let is_final =
+        |error: &_| matches!(error, ClientError::NotReplica) || Instant::now() >= deadline;
+    retry_until(task, is_final, attempt)
+}
+
 impl Notifier {
     fn deliver_alarms(&mut self, picture: &Picture) -> anyhow::Result<()> {
-        let (old, revision) = (self.progress, picture.annotations.revision);
+        let old = self.progress.as_ref();
         let alarms = picture.annotations.alarms.iter().filter(|alarm| {
-            old.map_or(alarm.acknowledgement_time.is_none(), |old| alarm.id > old.revision)
+            old.map_or(alarm.acknowledgement_time.is_none(), |old| {
+                !old.has_delivered(picture.epoch, alarm)
+            })
         });
         for alarm in alarms {
             let (id, document) = (alarm.id.to_string(), build_notification(picture, alarm));
-            retry_forever(&format!("deliver alarm {id}"), || {
-                self.webhook.post_document(&id, &document)
-            });
+            retry_until(
+                &format!("deliver alarm {id}"),
+                |_| false,
+                || self.webhook.post_document(&id, &document),
+            )
+            .map_err(anyhow::Error::msg)?;
         }
-        self.progress = Some(Progress { cycle: picture.cycle, revision });
-        if old.is_none_or(|old| old.revision != revision) {
-            replace_file(&self.state_file, &serde_json::to_vec(&self.progress)?)
-                .with_context(|| format!("cannot write {}", self.state_file.display()))?;
+        let progress = Progress::from_picture(picture);
+        let is_changed =
+            old.is_none_or(|old| (old.epoch, old.revision) != (progress.epoch, progress.revision));
+        if is_changed || self.is_state_file_outdated {
+            let result = replace_file(&self.state_file, &serde_json::to_vec(&progress)?);
+            self.is_state_file_outdated = result.is_err();
+            if let (Err(error), true) = (result, is_changed) {
+                print_diagnostic!(
+                    "warning: cannot write {}, so a restart would repeat alarms: {error}",
+                    self.state_file.display()
+                );
+            }
         }
+        self.progress = Some(progress);
         Ok(())
     }
 
@@ -88,10 +146,10 @@ impl Notifier {
         let is_skipped = |old: &Progress| {
             old.revision != newest.annotations.revision && newest.previous_cycle > Some(old.cycle)
         };
-        let Some(start) = self.progress.filter(is_skipped) else { return Ok(()) };
-        let timeline = retry_forever("list the saved cycles", || {
+        let Some(start) = self.progress.clone().filter(is_skipped) else { return Ok(()) };
+        let timeline = read_archive("list the saved cycles", || {
             self.archive.fetch_approximate_timeline(false)
-        });
+        })?;
         if timeline.spans.first().is_some_and(|span| span.first_cycle > start.cycle + 1) {
             print_diagnostic!(
                 "warning: the archive starts after cycle {}, so alarms may be missing",
@@ -107,9 +165,11 @@ impl Notifier {
                 step = end.cycles_since(next).min(step);
                 let cycle = next + (step - 1);
                 let picture =
-                    retry_forever("read a saved picture", || self.archive.fetch_picture(cycle));
+                    read_archive("read a saved picture", || self.archive.fetch_picture(cycle))?;
                 let is_unchanged = |it: &Arc<Picture>| {
-                    self.progress.is_some_and(|old| old.revision == it.annotations.revision)
+                    self.progress
+                        .as_ref()
+                        .is_some_and(|old| old.revision == it.annotations.revision)
                 };
                 if picture.as_ref().is_some_and(is_unchanged) {
                     (next, step) = (cycle + 1, 2 * step);
@@ -135,6 +195,11 @@ pub fn run(
     );
     let token = to_token_file
         .map(|path| keys::read_text_file(&path).context("cannot read --to-token-file"));
+    ensure!(
+        std::path::absolute(&state_file)?.parent().is_some_and(|directory| directory.is_dir()),
+        "the directory of --state-file {} does not exist",
+        state_file.display()
+    );
     let progress = match fs::read(&state_file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
@@ -146,6 +211,7 @@ pub fn run(
         webhook: Webhook::new(to, token.transpose()?.map(|text| text.trim().to_owned()))?,
         progress: progress.with_context(|| format!("cannot read {}", state_file.display()))?,
         state_file,
+        is_state_file_outdated: false,
     };
     let client = Client::connect(config)?;
     loop {
@@ -157,12 +223,71 @@ pub fn run(
                     errors.join("; ")
                 );
             }
-            // The alarms of a partition are not saved, and their IDs are not stable.
+            // The alarms of a partition have no stable IDs. They are saved after its upload.
             Some(update) if update.picture.scope != Scope::Global => {}
             Some(update) => {
-                notifier.deliver_skipped_alarms(&update.picture)?;
+                if let Err(error) = notifier.deliver_skipped_alarms(&update.picture) {
+                    print_diagnostic!(
+                        "warning: cannot read the cycles before {} from the archive of a root, so \
+                         alarms that have left the list since the last delivery are not sent: {:#}",
+                        update.picture.cycle,
+                        error.downcast::<ClientError>()?
+                    );
+                }
                 notifier.deliver_alarms(&update.picture)?;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_client::ClientConfig;
+    use trackmesh_types::AlarmCause;
+
+    use super::*;
+
+    fn build_alarm(id: u64, track: u64) -> Alarm {
+        Alarm {
+            id,
+            cause: AlarmCause::Stale,
+            track: TrackId(track),
+            time: 0,
+            sighting: Default::default(),
+            overflow_count: 0,
+            acknowledgement_time: None,
+        }
+    }
+
+    #[test]
+    fn an_alarm_of_another_epoch_is_new_unless_the_last_picture_listed_it() {
+        let mut picture = Picture::create_empty(Cycle(100), Scope::Global);
+        picture.annotations.revision = 9;
+        picture.annotations.alarms.insert_record(build_alarm(5, 1));
+        let (progress, other_epoch) =
+            (Progress::from_picture(&picture), "000000010000abcd".parse().unwrap());
+        let alarms = [(5, 1), (5, 2), (7, 1), (10, 1)].map(|(id, track)| build_alarm(id, track));
+        let list_delivered = |epoch| alarms.map(|alarm| progress.has_delivered(epoch, &alarm));
+        assert_eq!(list_delivered(picture.epoch), [true, true, true, false]);
+        assert_eq!(list_delivered(other_epoch), [true, false, false, false]);
+    }
+
+    #[test]
+    fn a_state_file_that_cannot_be_written_stops_no_delivery_and_is_written_later() {
+        let (directory, url) = (tempfile::tempdir().unwrap(), "http://127.0.0.1:1/");
+        let config = ClientConfig { base_urls: vec![url.into()], ..Default::default() };
+        let mut notifier = Notifier {
+            archive: NodeClient::new(&config, REQUEST_TIMEOUT).unwrap(),
+            webhook: Webhook::new(url.parse().unwrap(), None).unwrap(),
+            state_file: directory.path().join("state.json"),
+            progress: None,
+            is_state_file_outdated: false,
+        };
+        let picture = Picture::create_empty(Cycle(100), Scope::Global);
+        fs::create_dir(&notifier.state_file).unwrap();
+        notifier.deliver_alarms(&picture).unwrap();
+        fs::remove_dir(&notifier.state_file).unwrap();
+        notifier.deliver_alarms(&picture).unwrap();
+        assert!(notifier.state_file.is_file());
     }
 }

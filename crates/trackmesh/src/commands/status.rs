@@ -234,6 +234,10 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
     alarms.extend(lost_count.map(|count| {
         format!("has lost {count} partial pictures since its start, to its disk or spool_limit_mb")
     }));
+    let damaged_count = Some(status.spool.damaged_count).filter(|&count| count > 0);
+    alarms.extend(damaged_count.map(|count| {
+        format!("has {count} damaged segments of partial pictures, which its log names")
+    }));
     alarms.extend(status.frame_limits.iter().map(|limit| {
         let table = if limit.is_backbone { "backbone" } else { "radio" };
         format!(

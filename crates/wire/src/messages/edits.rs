@@ -7,7 +7,7 @@
 mod wire_forms;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Boot, Cycle, FixedPoint, NodeId, TrackId, TrackNumber};
+use trackmesh_types::{Alarm, Boot, Cycle, FixedPoint, NodeId, TrackId, TrackNumber};
 
 use super::payload::{MESSAGE_TAG, MessageKind};
 use super::{positional::PositionalMessage, wire_form::WireForm};
@@ -109,6 +109,17 @@ pub enum Edit {
     Fleet(FleetEdit),
     /// A leader that drops it, because it lacks this variant, suspends no users either.
     ConfirmUsers,
+    /// Needs no protocol version: an earlier leader does not answer, and the root repeats it.
+    LateAlarms(Vec<LateAlarm>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LateAlarm {
+    /// In the form that the picture encoding has.
+    pub alarm: Alarm,
+    pub address: Option<TransponderId>,
+    pub source: Option<Source>,
+    pub is_lasting: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_types::{Cycle, EpochId, FixedPoint, GeoPoint, Instant, NodeId, TrackId};
+use trackmesh_types::{Alarm, Cycle, EpochId, FixedPoint, GeoPoint, Instant, NodeId, TrackId};
 
 pub trait WireForm: Sized {
     type Wire;
@@ -88,7 +88,7 @@ macro_rules! impl_identity {
 }
 
 impl_identity!(bool, u8, u16, u32, u64, i16, i32, i64, String, Bytes, Duration);
-impl_identity!(Cycle, EpochId, FixedPoint, GeoPoint, Instant, NodeId, TrackId);
+impl_identity!(Alarm, Cycle, EpochId, FixedPoint, GeoPoint, Instant, NodeId, TrackId);
 
 impl WireForm for usize {
     type Wire = u64;

@@ -1,10 +1,8 @@
 //! Raises one alarm for each distress signal. It needs no configuration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_types::{
-    Alarm, AlarmCause, Annotations, DistressSignal, Picture, Sighting, Track, TrackId,
-};
+use trackmesh_types::{Alarm, AlarmCause, Annotations, DistressSignal, Picture, Sighting, TrackId};
 
 use super::{alarms::raise_alarm, marks::find_last_observation};
 
@@ -31,22 +29,54 @@ fn find_signal(cause: &mut AlarmCause, track: TrackId) -> Option<(SignalKey, &mu
     }
 }
 
-/// Returns the cause of the alarm that each signal of `picture` would raise, with its track.
-fn list_signals(picture: &Picture) -> BTreeMap<SignalKey, (AlarmCause, Option<&Track>)> {
+fn find_signal_key(mut alarm: Alarm) -> Option<SignalKey> {
+    find_signal(&mut alarm.cause, alarm.track).map(|(key, _)| key)
+}
+
+/// The cause, track and sighting of the alarm that each signal would raise.
+type Signals = BTreeMap<SignalKey, (AlarmCause, TrackId, Sighting)>;
+
+/// A track keeps the last message of a silent transmitter, which is no signal.
+fn list_signals(picture: &Picture) -> Signals {
     let located = picture.tracks.iter().filter_map(|track| {
-        let signal = track.identity.as_ref()?.find_distress_signal()?;
+        let identity = track.identity.as_ref().filter(|identity| identity.is_transmitting())?;
+        let signal = identity.find_distress_signal()?;
         let cause = AlarmCause::Distress { signal, is_ongoing: true };
-        Some((SignalKey::Track(track.id, signal), (cause, Some(track))))
+        let sighting = find_last_observation(picture, track);
+        Some((SignalKey::Track(track.id, signal), (cause, track.id, sighting)))
     });
     let unlocated = picture.unlocated_beacons.iter().map(|&beacon| {
         let cause = AlarmCause::UnlocatedDistress { beacon, is_ongoing: true };
-        (SignalKey::UnlocatedMmsi(beacon.mmsi), (cause, None))
+        (SignalKey::UnlocatedMmsi(beacon.mmsi), (cause, TrackId(0), Sighting::default()))
     });
     located.chain(unlocated).collect()
 }
 
+/// `picture` has all tracks of its scope.
 pub fn detect_distress_signals(annotations: &mut Annotations, picture: &Picture) {
-    let mut new_signals = list_signals(picture);
+    update_alarms(annotations, picture, list_signals(picture));
+}
+
+/// The partial `picture` has the tracks of some area, and its root's alarms for all areas. Those
+/// that the root has raised have IDs above the revision.
+pub fn follow_partition_alarms(annotations: &mut Annotations, picture: &Picture) {
+    let mut signals = list_signals(picture);
+    let known_keys =
+        BTreeSet::from_iter(annotations.alarms.iter().copied().filter_map(find_signal_key));
+    for &alarm in picture.annotations.alarms.iter() {
+        let Some(key) = find_signal_key(alarm) else { continue };
+        if alarm.id > picture.annotations.revision && !known_keys.contains(&key) {
+            let id = annotations.advance_revision(picture.cycle);
+            annotations.alarms.insert_record(Alarm { id, ..alarm });
+        }
+        if alarm.is_ongoing() {
+            signals.entry(key).or_insert((alarm.cause, alarm.track, alarm.sighting));
+        }
+    }
+    update_alarms(annotations, picture, signals);
+}
+
+fn update_alarms(annotations: &mut Annotations, picture: &Picture, mut new_signals: Signals) {
     let signal_count = new_signals.len();
     for &old_alarm in annotations.alarms.clone().iter().rev() {
         let mut alarm = old_alarm;
@@ -60,11 +90,8 @@ pub fn detect_distress_signals(annotations: &mut Annotations, picture: &Picture)
     }
     let free_count = MAX_ONGOING_COUNT.saturating_sub(signal_count - new_signals.len());
     let mut new_signals = new_signals.into_values();
-    for (cause, track) in new_signals.by_ref().take(free_count) {
-        let (id, sighting) = track.map_or((TrackId(0), Sighting::default()), |track| {
-            (track.id, find_last_observation(picture, track))
-        });
-        raise_alarm(annotations, picture, cause, id, sighting);
+    for (cause, track, sighting) in new_signals.by_ref().take(free_count) {
+        raise_alarm(annotations, picture, cause, track, sighting);
     }
     let overflow_count = new_signals.count() as u32;
     if let Some(&newest) = annotations.alarms.iter().rfind(|alarm| alarm.is_ongoing())

@@ -12,6 +12,7 @@ mod alarms;
 mod alerts;
 mod distress;
 mod edit;
+mod late_alarms;
 mod marks;
 mod returns;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope};
 
 use self::alerts::AlertState;
 pub use self::edit::{apply_annotation_edit, find_survivor, mark_absent_track};
+pub use self::late_alarms::{find_late_alarms, raise_late_alarms};
 use crate::panic_guard::{PanicGuard, run_unguarded};
 
 /// The clients of a picture have the processor for this long before its evaluation starts.
@@ -142,7 +144,26 @@ impl AnnotationKeeper {
         if (cycle, annotations.revision) > (self.newest_cycle, self.newest.revision) {
             self.unsaved.take_if(|_| annotations.revision != self.newest.revision);
             self.newest = Annotations { occupants: Default::default(), ..annotations.clone() };
+            // The root of a partition has raised the others.
+            if annotations.alarms.last().is_some_and(|alarm| alarm.id > annotations.revision) {
+                self.newest.alarms.retain_records(|alarm| alarm.id <= annotations.revision);
+            }
             self.newest_cycle = cycle;
+        }
+    }
+
+    pub fn get_saved_revision_cycle(&self) -> Cycle {
+        self.newest.get_revision_cycle()
+    }
+
+    /// Gives a `picture` that this node has built as a partition root the distress alarms of all
+    /// areas, for the nodes that fetch only some. Its revision remains the saved one.
+    pub fn add_partition_alarms(&mut self, picture: &mut Arc<Picture>) {
+        let alarms = self.add_unsaved_alarms(picture, distress::detect_distress_signals).alarms;
+        if picture.annotations.alarms != alarms {
+            let annotations = &mut Arc::make_mut(picture).annotations;
+            // The encoding omits the annotations of revision 0.
+            (annotations.alarms, annotations.revision) = (alarms, annotations.revision.max(1));
         }
     }
 
@@ -154,20 +175,24 @@ impl AnnotationKeeper {
             self.unsaved = None;
             return;
         }
-        let annotations = self.add_unsaved_alarms(picture);
+        let annotations = self.add_unsaved_alarms(picture, distress::follow_partition_alarms);
         if picture.annotations != annotations {
             Arc::make_mut(picture).annotations = annotations;
         }
     }
 
     /// Returns the annotations of the partial `picture`. Only distress raises alarms in it.
-    fn add_unsaved_alarms(&mut self, picture: &Picture) -> Annotations {
+    fn add_unsaved_alarms(
+        &mut self,
+        picture: &Picture,
+        update_alarms: fn(&mut Annotations, &Picture),
+    ) -> Annotations {
         let mut annotations = self.unsaved.take().unwrap_or_else(|| self.newest.clone());
         let old_revision = annotations.revision;
         annotations.skip_saved_revisions(picture.cycle);
         let unchanged_revision = annotations.revision;
         alarms::follow_merges(&mut annotations, picture);
-        distress::detect_distress_signals(&mut annotations, picture);
+        update_alarms(&mut annotations, picture);
         alarms::limit_alarms(&mut annotations);
         if annotations.revision == unchanged_revision {
             annotations.revision = old_revision;

@@ -1,6 +1,7 @@
 mod alerts;
 mod distress;
 mod edit_targets;
+mod late_alarms;
 mod paths;
 mod returns;
 

@@ -8,8 +8,9 @@ impl_wire_form!(struct types::Author => super::Author { kind, name });
 impl_wire_form!(enum types::AuthorKind => super::AuthorKind { User, Operator, Crew, Anonymous });
 impl_wire_form!(enum types::Edit => super::Edit {
     User { name, edit }, Record { event, event_time_ms }, Roster { action, radars },
-    Annotation(value), IdentifiedAnnotation(first, second), Fleet(value), ConfirmUsers,
+    Annotation(value), IdentifiedAnnotation(first, second), Fleet(value), ConfirmUsers, LateAlarms(value),
 });
+impl_wire_form!(struct types::LateAlarm => super::LateAlarm { alarm, address, source, is_lasting });
 impl_wire_form!(struct types::Authorization => super::Authorization { credential, role });
 impl_wire_form!(enum types::Credential => super::Credential {
     Anonymous, TokenFile { account }, PersonalToken { user_id, digest }, Session(value),

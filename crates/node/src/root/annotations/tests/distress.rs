@@ -3,7 +3,7 @@ use super::{
     *,
 };
 
-fn build_transmitter(id: u64, mmsi: u32, distress: Option<Distress>) -> Track {
+pub fn build_transmitter(id: u64, mmsi: u32, distress: Option<Distress>) -> Track {
     let transponder = Transponder::new(TransponderId::Mmsi(mmsi), TransponderStatus::Unverified);
     let transponder = Some(Transponder { distress, ..transponder });
     let identity = Some(Identity { transponder, ..Default::default() }.into());
@@ -145,5 +145,41 @@ fn a_beacon_without_a_position_raises_one_alarm_whichever_node_hears_it() {
             causes,
             [AlarmCause::UnlocatedDistress { beacon: beacons[0], is_ongoing: true }]
         );
+    }
+}
+
+#[test]
+fn a_beacon_that_returns_from_silence_raises_a_second_alarm() {
+    let beacon = build_transmitter(1, 972_010_808, None);
+    let transponder = Transponder::new(TransponderId::Mmsi(972_010_808), TransponderStatus::Silent);
+    let identity = Some(Identity { transponder: Some(transponder), ..Default::default() }.into());
+    let mut log = Log::new(Vec::new());
+    log.append_tracks(vec![beacon.clone()]);
+    acknowledge_all(&mut log);
+    log.append_tracks(vec![Track { identity, ..beacon.clone() }]);
+    assert_eq!(list_signals(&log.picture).len(), 1);
+    log.append_tracks(vec![beacon]);
+    assert_eq!(list_signals(&log.picture).len(), 2);
+}
+
+#[test]
+fn a_node_that_fetches_no_tile_of_a_signal_has_its_alarm_even_if_it_skips_its_pictures() {
+    let scope = Scope::Partial { root: NodeId(4), since: Cycle(1000) };
+    for fetched_cycles in [1000..1004, 1003..1004] {
+        let (mut root, mut subscriber) = (AnnotationKeeper::default(), AnnotationKeeper::default());
+        for cycle in 1000..1004 {
+            let tracks = Vec::from_iter((cycle < 1002).then(|| build_aircraft(1, 0o7700)));
+            let mut picture =
+                Arc::new(Picture { tracks, ..Picture::create_empty(Cycle(cycle), scope) });
+            root.add_partition_alarms(&mut picture);
+            if fetched_cycles.contains(&cycle) {
+                let bytes = trackmesh_wire::encode_picture(&picture.filter_tracks(|_| false), None);
+                let mut outline = Arc::new(trackmesh_wire::decode_picture(&bytes, None).unwrap());
+                subscriber.update_picture(&mut outline);
+                assert_eq!(list_signals(&outline), [(1, DistressSignal::Emergency)]);
+                assert_eq!(outline.annotations.alarms[0].is_ongoing(), cycle < 1002);
+                assert_eq!(subscriber.get_saved_revision_cycle(), Cycle(0));
+            }
+        }
     }
 }

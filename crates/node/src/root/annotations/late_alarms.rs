@@ -1,0 +1,177 @@
+//! Raises the alarms of the uploaded pictures of a partition, with the times of those pictures.
+//!
+//! A root replays each segment against the zones and alarms that were saved at its time. The leader
+//! saves the result, except what the global pictures or an earlier replay have raised.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use trackmesh_types::{
+    Alarm, AlarmCause, Annotations, LateAlarm, Occupant, Picture, Table, Track, TrackId,
+    TransponderId,
+};
+
+use super::{alarms, distress, zones};
+
+/// Two sides of a partition that see one event raise their alarms at most this far apart.
+const MAX_TIME_DIFFERENCE_S: i64 = 10;
+
+struct Replay {
+    annotations: Annotations,
+    previous: Option<Picture>,
+}
+
+impl Replay {
+    fn evaluate_picture(&mut self, picture: &Picture) {
+        let (annotations, mut picture) = (&mut self.annotations, picture.clone());
+        if let Some(previous) = self.previous.as_ref().filter(|it| it.cycle < picture.cycle) {
+            zones::record_crossings(annotations, previous, &mut picture);
+        }
+        let old_occupants = annotations.occupants.clone();
+        alarms::follow_merges(annotations, &picture);
+        distress::detect_distress_signals(annotations, &picture);
+        zones::detect_entries(annotations, &picture);
+        alarms::limit_alarms(annotations);
+        // The first pictures of a partition lack tracks, which have not left their zones.
+        let is_absent = |it: &&Occupant| picture.find_track(it.track).is_none();
+        let occupants = old_occupants.iter().filter(is_absent).chain(annotations.occupants.iter());
+        let occupants = BTreeMap::from_iter(occupants.map(|&it| (it.track, it)));
+        annotations.occupants =
+            Table::from_sorted(occupants.into_values().collect()).unwrap_or_default();
+        self.previous = Some(picture);
+    }
+
+    /// A signal that returns after this raises a new alarm, and one that lasts raises none.
+    fn close_ceased_alarms(&mut self) {
+        self.annotations.alarms.retain_records(Alarm::is_ongoing);
+        for &alarm in self.annotations.alarms.clone().iter() {
+            self.annotations.alarms.insert_record(Alarm { acknowledgement_time: None, ..alarm });
+        }
+    }
+}
+
+/// Returns the alarms of `pictures`. `saved` is the last global picture before them, and
+/// `earlier_pictures` are those of the partition that precede them.
+pub fn find_late_alarms(
+    saved: Option<&Picture>,
+    earlier_pictures: impl Iterator<Item = Arc<Picture>>,
+    pictures: impl Iterator<Item = Arc<Picture>>,
+) -> Vec<LateAlarm> {
+    let annotations = saved.map(|saved| saved.annotations.clone()).unwrap_or_default();
+    let mut replay = Replay { annotations, previous: None };
+    saved.into_iter().for_each(|picture| replay.evaluate_picture(picture));
+    earlier_pictures.for_each(|picture| replay.evaluate_picture(&picture));
+    replay.close_ceased_alarms();
+    let mut late_alarms = BTreeMap::<u64, LateAlarm>::new();
+    for picture in pictures {
+        let old_revision = replay.annotations.revision;
+        replay.evaluate_picture(&picture);
+        let alarms = &replay.annotations.alarms;
+        late_alarms.retain(|&id, _| alarms.find_record(id).is_some());
+        for &alarm in alarms.iter().filter(|alarm| alarm.id > old_revision) {
+            let track = picture.find_track(alarm.track);
+            let (address, source) =
+                (track.and_then(find_address), track.and_then(|it| it.sources.first().copied()));
+            // A track without a label has another ID in each scope.
+            let is_repetition = |it: &LateAlarm| {
+                (it.alarm.cause, it.source) == (alarm.cause, source)
+                    && source.is_some()
+                    && picture.find_track(it.alarm.track).is_none()
+            };
+            if !late_alarms.values().any(is_repetition) {
+                late_alarms
+                    .insert(alarm.id, LateAlarm { alarm, address, source, is_lasting: false });
+            }
+        }
+    }
+    for late in late_alarms.values_mut() {
+        late.alarm =
+            replay.annotations.alarms.find_record(late.alarm.id).copied().unwrap_or(late.alarm);
+        late.is_lasting = late.alarm.is_ongoing() || is_occupant(&replay.annotations, late.alarm);
+    }
+    late_alarms.into_values().collect()
+}
+
+fn find_address(track: &Track) -> Option<TransponderId> {
+    Some(track.identity.as_ref()?.transponder?.id)
+}
+
+/// Returns whether `alarm` is an entry whose track is still in its zone.
+fn is_occupant(annotations: &Annotations, alarm: Alarm) -> bool {
+    let zone = alarm.cause.get_zone().and_then(|id| annotations.zones.find_record(id));
+    let occupant = annotations.occupants.find_record(alarm.track.0);
+    (zone.and_then(|zone| zone.bit_index).zip(occupant))
+        .is_some_and(|(index, occupant)| occupant.zone_bits >> index & 1 == 1)
+}
+
+/// Returns `cause` without what can differ between two alarms of one event.
+fn normalize_cause(cause: AlarmCause) -> AlarmCause {
+    match cause {
+        AlarmCause::Distress { signal, .. } => AlarmCause::Distress { signal, is_ongoing: false },
+        AlarmCause::UnlocatedDistress { beacon, .. } => {
+            AlarmCause::UnlocatedDistress { beacon, is_ongoing: false }
+        }
+        cause => cause,
+    }
+}
+
+fn is_same_cause(left: AlarmCause, right: AlarmCause) -> bool {
+    use AlarmCause::UnlocatedDistress;
+    match (left, right) {
+        (UnlocatedDistress { beacon, .. }, UnlocatedDistress { beacon: other, .. }) => {
+            beacon.mmsi == other.mmsi
+        }
+        _ => normalize_cause(left) == normalize_cause(right),
+    }
+}
+
+/// Adds to the global `picture` those of `late_alarms` that it lacks. A repetition has no effect.
+pub fn raise_late_alarms(picture: &mut Picture, late_alarms: &[LateAlarm]) {
+    let addresses = BTreeSet::from_iter(late_alarms.iter().filter_map(|late| late.address));
+    let sources = BTreeSet::from_iter(late_alarms.iter().filter_map(|late| late.source));
+    let (mut address_tracks, mut source_tracks) = (BTreeMap::new(), BTreeMap::new());
+    for track in &picture.tracks {
+        let address = find_address(track).filter(|address| addresses.contains(address));
+        address_tracks.extend(address.map(|address| (address, track.id)));
+        let own_sources = track.sources.iter().filter(|source| sources.contains(source));
+        source_tracks.extend(own_sources.map(|&source| (source, track.id)));
+    }
+    let mut old_alarms = BTreeMap::<TrackId, Vec<Alarm>>::new();
+    for &alarm in picture.annotations.alarms.iter() {
+        old_alarms.entry(alarm.track).or_default().push(alarm);
+    }
+    for &LateAlarm { alarm, address, source, is_lasting } in late_alarms {
+        let address_track = address.and_then(|address| address_tracks.get(&address).copied());
+        // A radar can have given the number of the source to another target, so it names no track.
+        let source_track = source.and_then(|source| source_tracks.get(&source).copied());
+        let is_same_event = |old: &Alarm| {
+            let delay_s = old.time.saturating_sub(alarm.time);
+            is_same_cause(old.cause, alarm.cause)
+                && (delay_s.abs() <= MAX_TIME_DIFFERENCE_S
+                    || is_lasting && (delay_s > 0 || old.is_ongoing()))
+        };
+        let is_known =
+            [Some(alarm.track), address_track, source_track].into_iter().flatten().any(|track| {
+                old_alarms.get(&track).is_some_and(|alarms| alarms.iter().any(is_same_event))
+                    || is_lasting && is_occupant(&picture.annotations, Alarm { track, ..alarm })
+            });
+        let annotations = &mut picture.annotations;
+        let is_zone_deleted =
+            alarm.cause.get_zone().is_some_and(|id| annotations.zones.find_record(id).is_none());
+        if !is_known && !is_zone_deleted {
+            let (id, cause) =
+                (annotations.advance_revision(picture.cycle), normalize_cause(alarm.cause));
+            let track = address_track.unwrap_or(alarm.track);
+            annotations.alarms.insert_record(Alarm {
+                id,
+                cause,
+                track,
+                acknowledgement_time: None,
+                ..alarm
+            });
+        }
+    }
+    alarms::limit_alarms(&mut picture.annotations);
+}
