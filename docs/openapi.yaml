@@ -1144,6 +1144,10 @@ components:
             is_only_checking:
               type: boolean
               description: It knows of no gap, and waits only for the check of its checksums after a start.
+            excluded_members:
+              type: array
+              description: The absent members without which the others can restart.
+              items: { type: integer }
             member_faults:
               type: array
               description: What this replica sees wrong with the members.

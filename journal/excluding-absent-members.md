@@ -38,7 +38,7 @@ The exclusion is a reserved incarnation in an ordinary membership. To c7adeaa th
 | C is killed, and returns after B has failed | waits for B | waits for B |
 | C is killed, and returns after B's disk has filled up, or B has got a conflicting log or an old pin | saves | **waits for B** |
 
-The bold rows are the price, and they decide the timeout. With 2 s, a cut that moves from one root to the next would stop the tier, which plain Raft survives. A dead station stays dead for hours, so 30 s lose little. If the host of C answers a probe with ICMP port unreachable, its vote has ended anyway, and the exclusion follows in about 1 s. A false refusal only makes an exclusion early.
+The bold rows are the price, and they decide the timeout. With 2 s, a cut that moves from one root to the next would stop the tier, which plain Raft survives. A dead station stays dead for hours, so 30 s lose little. If the host of C answers frames with ICMP port unreachable, its vote has ended anyway, and the exclusion follows in 1 to 2 s. A false refusal only makes an exclusion early.
 
 ## Evidence
 
@@ -60,11 +60,12 @@ Two simpler rules fail in it:
 - *A comparison of all three gives C its vote.* A and C then commit before B has stored anything, and an image of A revives the exclusion. So a comparison keeps exclusions, and only joint consensus ends one.
 - *The newest membership counts, committed or not*, as it does for the list of members. The library applies a membership at its commit, so C can still win a term under the old one.
 
-Five members are not in the model. The real code runs them, with false reports of closed ports, in `no_saved_cycle_is_lost_under_repeated_exclusions`.
+Five members are not in the model. The real code runs them, with false reports of closed ports, in `no_saved_cycle_is_lost_under_repeated_exclusions`. Its seeds 0 to 1,199 pass.
 
 A replica of c7adeaa would coordinate by the first of those rules. So a member is excluded only if all others state that they lack it too, which c7adeaa never does, and a replica with an exclusion in its log promises nothing to such a coordinator. That was argued, not run.
 
 ## Wrong guesses
 
 - Every status first stated its support for exclusions. Those two bytes made `a_slow_radio_keeps_its_leader` save 25 of 30 cycles, because that radio is at its capacity. A healthy tier now sends no further byte.
+- A probe from a socket of its own worked on loopback, and never between hosts. Linux sends one ICMP error a second to a peer, and the ordinary frames got them all. A connected socket on the address of those frames now gets their errors.
 - The comparison that lets fast disks take over from a slow one would have been repeated for ever, because it gives an excluded member no vote. It now ignores those.

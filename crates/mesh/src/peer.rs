@@ -90,6 +90,12 @@ impl ReceptionEstimate {
     }
 }
 
+/// The backbone to a replica counts as broken after its round trip plus this long without an answer.
+const BACKBONE_SILENCE: Micros = 350 * MILLISECOND;
+const MIN_BACKBONE_TIMEOUT: Micros = 550 * MILLISECOND;
+/// A picture over a slower link would be too old to serve, so that link counts as cut.
+const MAX_BACKBONE_TIMEOUT: Micros = 1350 * MILLISECOND;
+
 pub struct Peer {
     pub session: Option<Session>,
     /// The newest frame of `session`.
@@ -104,6 +110,8 @@ pub struct Peer {
     pub needs_echo: bool,
     /// The send time of the newest frame from the peer.
     pub heard_at: Micros,
+    /// The age of `heard_at` when that frame arrived. As an earliest time, it includes a round trip.
+    pub heard_delay: Micros,
     /// The send time of the newest frame that the peer is known to have received.
     pub reached_at: Micros,
     /// When the peer's clock last jumped ahead of the local clock without a loss of contact.
@@ -162,6 +170,7 @@ impl Default for Peer {
             has_verified_own_session: false,
             needs_echo: false,
             heard_at: LONG_AGO,
+            heard_delay: 0,
             reached_at: LONG_AGO,
             clock_jumped_at: LONG_AGO,
 
@@ -323,6 +332,13 @@ impl Peer {
     pub fn is_two_way(&self, now: Micros) -> bool {
         now - self.heard_at.min(self.reached_at)
             <= BEACON_INTERVAL + 32 * MILLISECOND + self.hello_delay
+    }
+
+    /// For a peer on the backbone: returns whether frames pass in both directions, and in time.
+    pub fn has_working_backbone(&self, now: Micros) -> bool {
+        let timeout =
+            (self.heard_delay + BACKBONE_SILENCE).clamp(MIN_BACKBONE_TIMEOUT, MAX_BACKBONE_TIMEOUT);
+        now - self.heard_at.min(self.reached_at) < timeout
     }
 
     /// Returns whether two beacons in a row, and all other frames, were lost in either direction.

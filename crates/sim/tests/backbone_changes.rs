@@ -84,6 +84,12 @@ fn a_constant_delay_of_220_ms_causes_no_picture_gap() {
     assert_no_picture_gap(create_scenario(50, delayed), delayed, 0..3);
 }
 
+#[test]
+fn a_tier_starts_and_saves_on_a_backbone_with_a_delay_of_300_ms() {
+    let delayed = BackboneConfig { delay_ms: 300.0, ..Default::default() };
+    assert_no_picture_gap(create_scenario(50, delayed), delayed, 0..3);
+}
+
 /// Three seeds in ten have a gap if only retries are sent twice.
 #[test]
 fn a_lossy_backbone_with_a_long_delay_rarely_causes_a_picture_gap() {

@@ -284,6 +284,9 @@ pub struct ReplicaStatus {
     pub disk_full_in_days: Option<f64>,
     /// What this replica sees wrong with the members. `None` from an earlier release.
     pub member_faults: Option<Vec<MemberFault>>,
+    /// The absent members without which the others can restart.
+    #[serde(default)]
+    pub excluded_members: Vec<NodeId>,
     #[serde(default)]
     pub slow_links: Vec<SlowLink>,
 }

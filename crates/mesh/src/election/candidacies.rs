@@ -138,12 +138,15 @@ impl Election {
         interface: Interface,
         peer: &Peer,
     ) -> bool {
+        // No packet takes any other backbone link, so its candidacy would be a sink without a route.
+        if interface == Interface::Backbone {
+            return peer.has_working_backbone(now);
+        }
         let is_known = self.candidacies.iter().any(|known| known.candidacy == candidacy);
         // A link that has just become one-way would bring a candidacy that expires at once.
         let is_two_way = peer.is_two_way(now);
         // Two parts of a partition that only poor links join each do better with a root of their own.
         let is_good = candidacy == Candidacy::Global
-            || interface == Interface::Backbone
             || match (is_known, self.get_active_candidacy(now)) {
                 (true, _) => peer.get_worse_share() >= KEEP_SHARE,
                 (false, None) => peer.get_worse_share() >= JOIN_SHARE,

@@ -17,8 +17,6 @@ use crate::{
     time::{MILLISECOND, Micros, decode_age, replica_contact::ReplicaContact},
 };
 
-/// The backbone to a replica counts as broken after this long without an answer.
-const BACKBONE_TIMEOUT: Micros = 550 * MILLISECOND;
 /// A replica still takes messages for the global sink for this long after its offer has lapsed.
 const LAPSE_TOLERANCE: Micros = 1800 * MILLISECOND;
 
@@ -161,6 +159,6 @@ impl<'a> SinkLocator<'a> {
     /// Returns the backbone peer `id` while the backbone to it works.
     pub fn get_backbone_peer(self, id: NodeId) -> Option<&'a Peer> {
         let peer = self.peers.get(&PeerKey::on_backbone(id))?;
-        (self.now - peer.heard_at.min(peer.reached_at) < BACKBONE_TIMEOUT).then_some(peer)
+        peer.has_working_backbone(self.now).then_some(peer)
     }
 }

@@ -150,7 +150,9 @@ impl Admitter<'_> {
             Some(echo) => peer.record_reached(echo.stamp),
             None => {}
         }
-        peer.heard_at = peer.heard_at.max(sent_at);
+        if sent_at > peer.heard_at {
+            (peer.heard_at, peer.heard_delay) = (sent_at, now - sent_at);
+        }
         peer.has_verified_own_session |= header.is_short;
         let is_broadcast = header.receiver.is_none();
         if !is_broadcast && let Some(lost_count) = peer.take_lost_beacon_count(sent_at) {

@@ -73,6 +73,7 @@ impl Replica {
             leader: self.get_leader(),
             member_faults: Some(members.iter().filter_map(|&id| self.find_fault(id)).collect()),
             members,
+            excluded_members: self.consensus.get_exclusions().committed,
             newest_saved_cycle: self
                 .consensus
                 .applied

@@ -28,7 +28,7 @@ pub trait Link {
     /// While `is_urgent` is set, deferrable frames end a sleep like all others.
     fn set_deferrable_urgent(&mut self, is_urgent: bool);
 
-    /// Probes the backbone ports of `nodes`, and returns those whose host has refused the probe.
+    /// Monitors the backbone ports of `nodes`, and returns those whose host has refused a frame.
     /// Call it regularly, also with no node. A link without such refusals returns none.
     fn list_closed_ports(&mut self, _now: Instant, _nodes: &[NodeId]) -> Vec<NodeId> {
         Vec::new()

@@ -1,7 +1,7 @@
 //! The network interfaces of a node.
 
 mod interface;
-mod port_probes;
+mod port_monitors;
 mod rate_limiter;
 mod udp;
 

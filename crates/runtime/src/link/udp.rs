@@ -14,7 +14,7 @@ use trackmesh_types::{Frame, Instant, Interface, NodeId, Now, SendQueue, UnixTim
 
 use super::{
     interface::{Link, ReceivedFrame},
-    port_probes::PortProbes,
+    port_monitors::PortMonitors,
     rate_limiter::RateLimiter,
 };
 use crate::{
@@ -58,8 +58,7 @@ struct Backbone {
     addresses: BackboneAddresses,
     address_updates: Option<mpsc::Receiver<BackboneAddresses>>,
     limiter: RateLimiter,
-    own_address: SocketAddr,
-    probes: PortProbes,
+    monitors: PortMonitors,
 }
 
 impl UdpLink {
@@ -114,8 +113,10 @@ impl UdpLink {
         backbone: Option<&'a Backbone>,
     ) -> impl Iterator<Item = (Interface, &'a UdpSocket)> {
         let radio_sockets = [&radio.unicast_socket, &radio.broadcast_socket];
-        let backbone_socket = backbone.map(|backbone| (Interface::Backbone, &backbone.socket));
-        radio_sockets.into_iter().map(|socket| (Interface::Radio, socket)).chain(backbone_socket)
+        let backbone_sockets = (backbone.into_iter())
+            .flat_map(|backbone| backbone.monitors.iterate_sockets().chain([&backbone.socket]))
+            .map(|socket| (Interface::Backbone, socket));
+        radio_sockets.into_iter().map(|socket| (Interface::Radio, socket)).chain(backbone_sockets)
     }
 }
 
@@ -145,10 +146,10 @@ impl Link for UdpLink {
             });
         }
         frames[first_index..].sort_by_key(|frame| frame.arrival);
+        self.backbone.iter_mut().for_each(|backbone| backbone.monitors.record_refusals());
         for (interface, socket) in Self::list_urgent_sockets(&self.radio, self.backbone.as_ref()) {
             self.receiver.receive(socket, |datagram| {
-                // An empty datagram is a probe of the port.
-                if datagram.source != own_source && !datagram.bytes.is_empty() {
+                if datagram.source != own_source {
                     let bytes = datagram.bytes.to_vec();
                     frames.push(ReceivedFrame { interface, bytes, arrival: None });
                 }
@@ -174,12 +175,13 @@ impl Link for UdpLink {
         self.is_deferrable_urgent = is_urgent;
     }
 
-    fn list_closed_ports(&mut self, now: Instant, nodes: &[NodeId]) -> Vec<NodeId> {
-        let Some(Backbone { addresses, own_address, probes, .. }) = &mut self.backbone else {
+    fn list_closed_ports(&mut self, _now: Instant, nodes: &[NodeId]) -> Vec<NodeId> {
+        let Some(Backbone { socket, addresses, monitors, .. }) = &mut self.backbone else {
             return Vec::new();
         };
         let targets = nodes.iter().filter_map(|&node| Some((node, *addresses.get(&node)?)));
-        probes.list_closed_ports(now, own_address.ip(), &targets.collect())
+        monitors.set_targets(socket, &Vec::from_iter(targets));
+        monitors.list_closed_ports()
     }
 
     fn next_deadline(&self) -> Instant {
@@ -259,8 +261,7 @@ impl Backbone {
             addresses,
             address_updates: None,
             limiter,
-            own_address,
-            probes: PortProbes::default(),
+            monitors: PortMonitors::default(),
         })
     }
 }

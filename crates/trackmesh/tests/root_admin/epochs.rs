@@ -323,30 +323,47 @@ fn a_restore_leaves_its_files_to_the_owner_of_the_data_directory() {
 
 #[test]
 fn retire_and_join_list_the_changes_that_the_kept_epoch_lacks() {
-    let tier = Tier::start_tier(120, 3);
+    let tier = Tier::start_tier(130, 3);
     let change_retention = |days: u32| {
-        tier.run_root_command(121, &format!("retention --days {days}"));
+        tier.run_root_command(131, &format!("retention --days {days}"));
         wait_until("the audit log has the change", || {
-            let page = fetch_json(&tier.get_url(121), "/v1/audit").ok()?;
+            let page = fetch_json(&tier.get_url(131), "/v1/audit").ok()?;
             page.to_string().contains(&(days * 86_400).to_string()).then_some(())
         });
     };
     change_retention(30);
-    tier.wait_for_cycles(&[120, 121, 122]);
-    let send_signals = |signal| [121, 122].map(|id| tier.roots[&id].send_signal(signal));
+    tier.wait_for_cycles(&[130, 131, 132]);
+    let send_signals = |signal| [131, 132].map(|id| tier.roots[&id].send_signal(signal));
     send_signals(Signal::SIGSTOP);
-    tier.wait_for_lost_leader(120);
-    let epoch = tier.recover_tier(&[120], "");
+    tier.wait_for_lost_leader(130);
+    let epoch = tier.recover_tier(&[130], "");
     send_signals(Signal::SIGCONT);
-    tier.wait_for_cycles(&[121, 122]);
+    tier.wait_for_cycles(&[131, 132]);
     change_retention(40);
-    wait_for_status(tier.get_path(), 122, |status| !status.common_cycles.is_empty());
+    wait_for_status(tier.get_path(), 132, |status| !status.common_cycles.is_empty());
     for (command, epoch) in [("retire", EpochId::RELEASED), ("join", epoch)] {
-        let output = tier.run_root_command(122, &format!("{command} --epoch {epoch}"));
+        let output = tier.run_root_command(132, &format!("{command} --epoch {epoch}"));
         let changes = Vec::from_iter(output.lines().filter(|it| it.contains("root.retention")));
         assert!(
             matches!(changes[..], [it] if it.contains(r#""2592000" -> "3456000""#)),
             "{output}"
         );
     }
+}
+
+#[test]
+fn both_survivors_restart_beside_a_killed_station() {
+    let mut tier = Tier::start_tier(140, 3);
+    tier.roots.remove(&142);
+    for id in [140, 141] {
+        wait_for_status(tier.get_path(), id, |it| it.replica.excluded_members == [NodeId(142)]);
+    }
+    for restarted in [&[141][..], &[140, 141]] {
+        tier.wait_for_cycles(&[140, 141]);
+        restarted.iter().for_each(|id| drop(tier.roots.remove(id)));
+        restarted.iter().for_each(|&id| tier.start_root(id));
+    }
+    tier.wait_for_cycles(&[140, 141]);
+    tier.start_root(142);
+    tier.wait_for_cycles(&[140, 141, 142]);
 }
