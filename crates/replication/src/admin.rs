@@ -53,6 +53,9 @@ pub struct GroupStatus {
     /// no gap, and empty if no replica can fill its gaps.
     #[serde(default)]
     pub history_sources: Option<Vec<NodeId>>,
+    /// The newest saved cycle of this replica or a reachable one. A full disk stops only the own.
+    #[serde(default)]
+    pub newest_heard_cycle: Option<Cycle>,
     /// The epoch saves no lower cycle.
     #[serde(default)]
     pub min_cycle: Cycle,

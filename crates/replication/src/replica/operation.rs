@@ -211,7 +211,12 @@ impl Replica {
                 retention_cycles = leader.settings.retention_cycles;
             }
         }
+        let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let heard_cycles = statuses
+            .filter(|status| self.compute_relation(status).is_same_history())
+            .map(|status| status.history.lineage.newest_cycle);
         AdminResponse::Accepted(GroupStatus {
+            newest_heard_cycle: heard_cycles.fold(replica.newest_saved_cycle, Ord::max),
             replica,
             reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
             history_sources: self.list_history_sources(now),

@@ -247,6 +247,16 @@ fn a_retention_limit_that_has_failed_is_never_committed() {
 }
 
 #[test]
+fn a_retention_limit_is_set_on_the_one_replica_whose_disk_is_full() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    let disk = &tier.cluster.stations[2].drive.file_system;
+    disk.set_capacity(disk.count_bytes());
+    tier.run_for(seconds(5));
+    let (result, _) = tier.run_procedure(2, |station| set_retention(station, Some(1)));
+    assert_eq!(result.unwrap(), Completion::Complete);
+}
+
+#[test]
 fn a_backup_refuses_another_tier_without_a_common_epoch_and_accepts_its_own() {
     let [mut tier, mut other] = [1, 2].map(|seed| Tier::new(&[0], seed));
     let [own_backup, other_backup] = [&mut tier, &mut other].map(|tier| {
