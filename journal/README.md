@@ -125,6 +125,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Fleet and replay files from spreadsheets](spreadsheet-input.md)
 - [One path for sensor input](sensor-input.md)
 - [Monoradars, TLL, TTD, MAVLink and serial ports](more-sensors.md)
+- [The validity of sensor input](sensor-validity.md)
 
 ## Test bed and structure
 

@@ -16,8 +16,12 @@ fn convert_record(record: SensorRecord) -> Value {
     let report = match record {
         SensorRecord::Target(report) => report,
         SensorRecord::Status(status) => {
-            let site =
-                status.site.map(|(point, height_m)| [point.lat_deg, point.lon_deg, height_m]);
+            let site = match status.site {
+                Some(asterix::SiteStatement::Valid { position, height_m }) => {
+                    Some([position.lat_deg, position.lon_deg, height_m])
+                }
+                _ => None,
+            };
             return json!({
                 "source": [status.source.sac, status.source.sic],
                 "nogo": status.is_nogo,
@@ -80,10 +84,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             edition
                 .decode_datagram(&bytes)
                 .map(|list| list.into_iter().map(convert_transmission).collect())
+                .map_err(|error| error.cause)
         };
         let records = match format {
-            "cat048" => asterix::decode_cat048_datagram(&bytes).map(convert_records),
-            "cat010" => asterix::decode_cat010_datagram(&bytes).map(convert_records),
+            "cat048" => asterix::decode_cat048_datagram(&bytes)
+                .map(convert_records)
+                .map_err(|error| error.cause),
+            "cat010" => asterix::decode_cat010_datagram(&bytes)
+                .map(convert_records)
+                .map_err(|error| error.cause),
             "cat021" => decode_cat021(Cat021Edition::CURRENT),
             "cat021-0.26" => decode_cat021(Cat021Edition::LEGACY),
             _ => return Err(format!("format {format:?} is unknown").into()),

@@ -101,7 +101,7 @@ pub fn list_nmea_seeds() -> Vec<Vec<u8>> {
         $HEHDT,33.0,T\r\n$HETHS,33.0,A\r\n$HCHDG,33.0,1.0,E,4.0,W\r\n$HCHDM,37.0,M\r\n\
         $RAOSD,33.0,A,0.0,W,9.0,W,90.0,1.0,N\r\n$RAHBT,1,A,0\r\n";
     let targets = [
-        "UdPbC\0\\s:RA0001*47\\$RATTM,7,1.0,60.0,R,2.0,18.0,R,,,N,,T,,000001,A\r\n",
+        "UdPbC\0\\s:RA0001*5B\\$RATTM,7,1.0,60.0,R,2.0,18.0,R,,,N,,T,,000001,A\r\n",
         "$RATLL,7,6300.50,N,00429.00,W,NAME,,T,\r\n",
         "!RATTD,01,01,,07>41TL8wwP0j00,0\r\n",
     ];

@@ -1,5 +1,6 @@
 //! Passes each message of a track feed to the own position or to the sensor that has sent it.
 
+use trackmesh_formats::asterix::SiteStatement;
 use trackmesh_types::{FeedFault, UnixTime};
 
 use crate::{
@@ -13,12 +14,16 @@ use crate::{
     profile::MAX_SCAN_INTERVAL_S,
     senders::{MAX_SENSOR_COUNT, Senders},
     sensor::{Sensor, SensorOutput, Surroundings},
+    site::Site,
+    unit::PlatformFix,
 };
 
 /// After a longer pause, no prediction can tell whether a number still names the same target.
 const MAX_PAUSE_S: f64 = 600.0;
 /// Exceeds the time for which a decoder waits for the rest of a message.
 const FLUSH_ALL_S: f64 = 10.0;
+/// A radar that states its site does so within this many scans.
+const SITE_SCAN_LIMIT: f64 = 1.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
@@ -38,6 +43,8 @@ pub struct TrackFeed {
     own_ship: OwnShip,
     has_reported_tracks: bool,
     senders: Senders,
+    /// The first sensor never passes to another sender.
+    is_first_sender_pinned: bool,
     /// Never empty, and never shorter than before.
     sensors: Vec<Sensor>,
 }
@@ -51,6 +58,7 @@ impl TrackFeed {
             own_ship: OwnShip::new(&config),
             has_reported_tracks: false,
             senders: Senders::default(),
+            is_first_sender_pinned: false,
             sensors: vec![Sensor::new(config.clone())],
             config,
         }
@@ -59,6 +67,38 @@ impl TrackFeed {
     /// Replaces the NMEA decoder of `Channel::Navigation`.
     pub fn set_navigation_decoder(&mut self, decoder: Box<dyn Decoder>) {
         self.decoders[Channel::Navigation as usize].0 = decoder;
+    }
+
+    /// Reserves the sensors for `keys`, the `list_sender_keys` of an earlier start. Call it before any
+    /// input. `is_first_pinned` says that the operator has declared something of the first sender.
+    pub fn restore_senders(&mut self, now: UnixTime, keys: &[SenderKey], is_first_pinned: bool) {
+        let accepted = keys.iter().filter(|key| key.is_accepted(&self.config));
+        self.senders.restore_keys(now, accepted.cloned());
+        self.is_first_sender_pinned = is_first_pinned;
+        self.add_sensors(self.senders.list_keys().len());
+    }
+
+    /// Returns the sender of each sensor that has one.
+    pub fn list_sender_keys(&self) -> Vec<SenderKey> {
+        self.senders.list_keys()
+    }
+
+    /// Returns whether the sensor is the first, or its sender has been heard since the start.
+    pub fn is_sensor_active(&self, index: usize) -> bool {
+        index == 0 || self.senders.find_heard_owner(index).is_some()
+    }
+
+    /// Returns the newest position of the platform, or else that of the first sensor.
+    pub fn find_platform_fix(&self, now: UnixTime) -> Option<PlatformFix> {
+        let site_fix = self.get_surroundings(0).find_sensor_fix(&self.config, now);
+        let (time, position) = self.own_ship.find_last_fix(now).or(site_fix)?;
+        let drift_sigma_m = self.own_ship.estimate_drift_sigma_m();
+        Some(PlatformFix { age_s: now.seconds_since(time), position, drift_sigma_m })
+    }
+
+    fn get_surroundings(&self, sensor_index: usize) -> Surroundings<'_> {
+        let (clock, own_ship, senders) = (&self.clock, &self.own_ship, &self.senders);
+        Surroundings { clock, own_ship, senders, sensor_index }
     }
 
     /// Applies each usable message of `chunk`, and returns the first error.
@@ -118,15 +158,55 @@ impl TrackFeed {
         self.sensors.iter_mut().enumerate().map(take_output).collect()
     }
 
-    /// Like `take_outputs`, but the first tracks wait until the first fix and heading are confirmed.
+    /// Like `take_outputs`, but the first tracks wait until the first fix and heading are confirmed,
+    /// and those of each sender until it has had the time to state another site.
     pub fn take_confirmed_outputs(&mut self, now: UnixTime) -> Vec<SensorOutput> {
         let mut outputs = self.take_outputs(now);
         if !self.has_reported_tracks && self.own_ship.awaits_confirmation(now) {
             outputs.iter_mut().for_each(SensorOutput::withhold_list);
         }
+        let unsited = outputs.iter_mut().enumerate().filter(|it| self.awaits_site(now, it.0));
+        unsited.for_each(|(_, output)| output.withhold_list());
         let mut lists = outputs.iter().flat_map(|output| &output.list);
         self.has_reported_tracks |= lists.any(|list| !list.tracks.is_empty());
         outputs
+    }
+
+    fn awaits_site(&self, now: UnixTime, sensor_index: usize) -> bool {
+        let sender =
+            self.senders.find_heard_owner(sensor_index).filter(|it| !it.has_site_statement);
+        self.decoders[Channel::Tracks as usize].0.can_state_site()
+            && self.config.source.is_none()
+            && sender.and_then(|sender| sender.first_message_time).is_some_and(|time| {
+                now.seconds_since(time) <= self.config.convert_scans_to_s(SITE_SCAN_LIMIT)
+            })
+    }
+
+    fn apply_site(&mut self, now: UnixTime, key: &SenderKey, statement: SiteStatement) {
+        let timeout_s = self.sensors[0].compute_feed_timeout_s();
+        let index = self.senders.record_message(now, key, timeout_s).sensor_index;
+        let was_withheld = index.is_some_and(|index| self.awaits_site(now, index));
+        let sender = self.senders.record_message(now, key, timeout_s);
+        let had_site = sender.site.is_some();
+        sender.has_site_statement = true;
+        match (statement, &mut sender.site) {
+            (SiteStatement::Valid { position, .. }, Some(site)) => {
+                site.update_position(now, sender.start_time, position);
+            }
+            (SiteStatement::Valid { position, .. }, site) => *site = Some(Site::new(now, position)),
+            (SiteStatement::Invalid, Some(site)) => site.is_revoked = true,
+            _ => {}
+        }
+        // The tracks so far were located around the position of the feed.
+        if let Some(index) = index.filter(|_| !had_site)
+            && self.get_surroundings(index).find_other_site(&self.config, now).is_some()
+            && self.sensors[index].tracks.count_tracks() > 0
+        {
+            match was_withheld {
+                true => self.sensors[index].discard_positions(now),
+                false => self.sensors[index].tracks.end_all_tracks(),
+            }
+        }
     }
 
     /// The start of the last message of a backlog must not join the first live bytes.
@@ -185,11 +265,10 @@ impl TrackFeed {
             let origin = Origin { sender: key, port: message.port, rank: *rank, arrival: now };
             self.own_ship.add_navigation(&self.clock, &self.config, origin, navigation);
             if self.own_ship.take_wrong_start() && !self.has_reported_tracks {
-                self.sensors.iter_mut().for_each(|sensor| sensor.tracks.discard_positions());
+                self.sensors.iter_mut().for_each(|sensor| sensor.discard_positions(now));
             }
         }
-        let is_accepted = key.matches_name(self.config.sender.as_deref())
-            && !matches!((key, self.config.source), (SenderKey::Asterix(own), Some(only)) if *own != only);
+        let is_accepted = key.is_accepted(&self.config);
         let timeout_s = self.sensors[0].compute_feed_timeout_s();
         match message.content {
             Content::Error(error) if is_accepted || channel == Channel::Navigation => {
@@ -208,9 +287,7 @@ impl TrackFeed {
                 self.senders.record_message(now, key, timeout_s).stabilization =
                     Some((now, motion));
             }
-            Content::Site(site) => {
-                self.senders.record_message(now, key, timeout_s).site = Some(site)
-            }
+            Content::Site(statement) => self.apply_site(now, key, statement),
             Content::Status { .. } | Content::End { .. } => {
                 self.senders.record_message(now, key, timeout_s);
                 self.apply_lasting_statements(&message);
@@ -233,15 +310,13 @@ impl TrackFeed {
         let sender = self.senders.record_message(now, &key, timeout_s);
         let (is_nogo, index) = (sender.is_nogo(now), sender.sensor_index);
         let is_observation = matches!(content, Content::Observation(_));
-        let Some(index) = index.or_else(|| self.assign_sensor(now, &key, is_observation)) else {
-            return match content {
-                Content::Observation(_) => {
-                    self.sensors[0].health.record_excess_sender(now);
-                    Err(SensorError::Capacity)
-                }
-                Content::Invalid { error, .. } => Err(error),
-                _ => Ok(()),
-            };
+        sender.has_sent_targets |= is_observation;
+        let index = match index {
+            Some(index) => Some(index),
+            None => self.assign_sensor(now, &key, is_observation)?,
+        };
+        let Some(index) = index else {
+            return if let Content::Invalid { error, .. } = content { Err(error) } else { Ok(()) };
         };
         if let Content::Observation(observation) = &content {
             self.own_ship.record_target_stamp(
@@ -264,20 +339,30 @@ impl TrackFeed {
     }
 
     /// Gives `key` the first sensor whose sender has stopped, or with `may_add` a new one.
-    fn assign_sensor(&mut self, now: UnixTime, key: &SenderKey, may_add: bool) -> Option<usize> {
+    fn assign_sensor(
+        &mut self,
+        now: UnixTime,
+        key: &SenderKey,
+        may_add: bool,
+    ) -> Result<Option<usize>, SensorError> {
         let timeout_s = self.sensors[0].compute_feed_timeout_s().max(MAX_SCAN_INTERVAL_S);
-        let is_free = |&index: &usize| {
-            self.senders.measure_silence_s(now, index).is_none_or(|silence_s| silence_s > timeout_s)
+        let index = self.senders.select_sensor(now, key, timeout_s, self.is_first_sender_pinned);
+        let Some(index) = index.filter(|&index| may_add || index < self.sensors.len()) else {
+            return Ok(None);
         };
-        let index = (0..self.sensors.len()).find(is_free).or_else(|| {
-            (may_add && self.sensors.len() < MAX_SENSOR_COUNT).then(|| {
-                self.sensors.push(Sensor::new(self.config.clone()));
-                self.sensors.len() - 1
-            })
-        })?;
+        if index == MAX_SENSOR_COUNT {
+            self.sensors[0].health.record_excess_sender(now);
+            return Err(SensorError::Capacity);
+        }
+        self.add_sensors(index + 1);
         self.senders.assign_sensor(key, index);
         self.sensors[index].tracks.end_all_tracks();
-        Some(index)
+        Ok(Some(index))
+    }
+
+    fn add_sensors(&mut self, min_count: usize) {
+        let new_sensors = (self.sensors.len()..min_count).map(|_| Sensor::new(self.config.clone()));
+        self.sensors.extend(new_sensors);
     }
 
     fn record_ignored_input(&mut self, now: UnixTime, cause: FeedFault) {

@@ -19,6 +19,7 @@ mod profile;
 mod schedule;
 mod senders;
 mod sensor;
+mod site;
 mod tracks;
 pub mod transponder;
 pub mod unit;

@@ -2,13 +2,14 @@
 
 use std::net::IpAddr;
 
+use serde::{Deserialize, Serialize};
 use trackmesh_formats::{
-    asterix::DataSource,
+    asterix::{DataSource, SiteStatement},
     nmea::{Navigation, SenderNames, WaterMotion},
 };
 use trackmesh_types::{Covariance, Description, Domain, FeedFault, GeoPoint, UnixTime};
 
-use crate::error::SensorError;
+use crate::{config::SensorConfig, error::SensorError};
 
 pub struct Message {
     pub sender: SenderKey,
@@ -18,7 +19,8 @@ pub struct Message {
     pub content: Content,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum SenderKey {
     Nmea {
         host: Option<IpAddr>,
@@ -58,7 +60,7 @@ pub enum Content {
     /// A sign of life that states the reference of true vectors: the water, or else the ground.
     Stabilization(Option<WaterMotion>),
     /// The position that the sender states for its own antenna.
-    Site(GeoPoint),
+    Site(SiteStatement),
     /// A sender with a higher `rank` displaces one with a lower.
     Navigation {
         navigation: Navigation,
@@ -73,6 +75,7 @@ pub enum Content {
 }
 
 /// One state of one track. The error model of the sensor supplies each missing accuracy.
+#[derive(Clone)]
 pub struct Observation {
     pub number: u16,
     /// The time of the state, in seconds since midnight.
@@ -113,16 +116,30 @@ pub enum Position {
         bearing_deg: f64,
         is_from_heading: bool,
     },
+    /// Along the line of sight, from an antenna that is `antenna_height_m` above sea level.
+    Slant {
+        range_m: f64,
+        azimuth_deg: f64,
+        antenna_height_m: f64,
+    },
 }
 
 #[derive(Clone, Copy)]
 pub enum Motion {
     /// East and north at the target, over ground, in metres per second.
     Ground([f64; 2]),
-    /// With north at the sensor. It is relative to own ship, or else to the `Content::Stabilization`.
-    Polar { speed_mps: f64, course_deg: f64, is_relative: bool },
+    /// With north at the sensor.
+    Polar { speed_mps: f64, course_deg: f64, reference: MotionReference },
     /// It is estimated from the positions of the track.
     Unknown,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum MotionReference {
+    OwnShip,
+    Ground,
+    /// That of the `Content::Stabilization` of the radar.
+    Stabilization,
 }
 
 impl Content {
@@ -166,7 +183,19 @@ impl SenderKey {
         }
     }
 
-    /// One radar can use several talkers.
+    pub(crate) fn is_accepted(&self, config: &SensorConfig) -> bool {
+        self.matches_name(config.sender.as_deref())
+            && !matches!((self, config.source), (Self::Asterix(own), Some(only)) if *own != only)
+    }
+
+    /// Returns whether this is the key of a line of `other` that has lost its tag block.
+    pub(crate) fn is_untagged_form_of(&self, other: &Self) -> bool {
+        let Self::Nmea { host, names } = other else { return false };
+        let untagged = SenderNames { source: String::new(), talker: names.talker.clone() };
+        self != other && *self == Self::Nmea { host: *host, names: untagged }
+    }
+
+    /// One radar can send its status under another talker than its targets.
     pub(crate) fn is_same_device(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Nmea { host, names }, Self::Nmea { host: other_host, names: other_names }) => {

@@ -1,9 +1,11 @@
 //! The devices that send to one feed, and which sensor each of them is.
 
-use trackmesh_formats::nmea::WaterMotion;
-use trackmesh_types::{GeoPoint, UnixTime};
+use std::mem::discriminant;
 
-use crate::message::SenderKey;
+use trackmesh_formats::nmea::WaterMotion;
+use trackmesh_types::UnixTime;
+
+use crate::{message::SenderKey, site::Site};
 
 /// The most senders of targets on one feed.
 pub const MAX_SENSOR_COUNT: usize = 8;
@@ -14,9 +16,13 @@ const NOGO_TIMEOUT_S: f64 = 120.0;
 pub struct Sender {
     key: SenderKey,
     last_message_time: UnixTime,
+    /// The first message since the start of the node. `None` for a sender that is known from an
+    /// earlier start, whose `last_message_time` is this start.
+    pub first_message_time: Option<UnixTime>,
     /// The first message after its last silence.
-    start_time: UnixTime,
-    /// Set once it has sent targets.
+    pub start_time: UnixTime,
+    pub has_sent_targets: bool,
+    /// Set once it has sent targets, in this start of the node or an earlier one.
     pub sensor_index: Option<usize>,
     /// The operator has declared that it stops when the sensors do.
     pub is_heartbeat: bool,
@@ -25,11 +31,19 @@ pub struct Sender {
     pub renumbering_bit: Option<bool>,
     /// The last `Content::Stabilization`, with its arrival time.
     pub stabilization: Option<(UnixTime, Option<WaterMotion>)>,
-    /// The last `Content::Site`.
-    pub site: Option<GeoPoint>,
+    pub site: Option<Site>,
+    /// It has sent a `Content::Site`, be it one without a position.
+    pub has_site_statement: bool,
 }
 
 impl Sender {
+    /// A stream that is opened between a tag block and its sentence shows such a sender.
+    fn may_be_cut_line_of(&self, key: &SenderKey) -> bool {
+        self.first_message_time.is_some()
+            && self.start_time == self.last_message_time
+            && self.key.is_untagged_form_of(key)
+    }
+
     pub fn is_nogo(&self, now: UnixTime) -> bool {
         self.nogo_time.is_some_and(|time| now.seconds_since(time) <= NOGO_TIMEOUT_S)
     }
@@ -59,14 +73,69 @@ impl Senders {
         let index = self.senders.iter().position(|sender| sender.key == *key);
         let index = index.unwrap_or_else(|| self.insert_sender(now, key.clone()));
         let sender = &mut self.senders[index];
-        if now.seconds_since(std::mem::replace(&mut sender.last_message_time, now)) > timeout_s {
+        let silence_s = now.seconds_since(std::mem::replace(&mut sender.last_message_time, now));
+        if silence_s > timeout_s || sender.first_message_time.is_none() {
             sender.start_time = now;
         }
+        sender.first_message_time.get_or_insert(now);
         sender
     }
 
     pub fn find_sender(&mut self, key: &SenderKey) -> Option<&mut Sender> {
         self.senders.iter_mut().find(|sender| sender.key == *key)
+    }
+
+    /// Reserves each sensor for the key at its index in `keys`.
+    pub fn restore_keys(&mut self, now: UnixTime, keys: impl Iterator<Item = SenderKey>) {
+        for (sensor_index, key) in keys.take(MAX_SENSOR_COUNT).enumerate() {
+            let index = self.insert_sender(now, key);
+            self.senders[index].sensor_index = Some(sensor_index);
+        }
+    }
+
+    /// Returns the key of the sender of each sensor.
+    pub fn list_keys(&self) -> Vec<SenderKey> {
+        (0..).map_while(|index| Some(self.find_owner(index)?.key.clone())).collect()
+    }
+
+    fn find_owner(&self, sensor_index: usize) -> Option<&Sender> {
+        self.senders.iter().find(|sender| sender.sensor_index == Some(sensor_index))
+    }
+
+    /// Returns the sender of a sensor, if it has been heard since the start of the node.
+    pub fn find_heard_owner(&self, sensor_index: usize) -> Option<&Sender> {
+        self.find_owner(sensor_index).filter(|sender| sender.first_message_time.is_some())
+    }
+
+    /// Returns the sensor that `key` is to have in place of its sender or as a new one, or `None` if
+    /// it must wait. An index of `MAX_SENSOR_COUNT` means that all are in use.
+    ///
+    /// A sensor passes on after a silence of `timeout_s`, unless it is the first and `is_first_pinned`.
+    pub fn select_sensor(
+        &self,
+        now: UnixTime,
+        key: &SenderKey,
+        timeout_s: f64,
+        is_first_pinned: bool,
+    ) -> Option<usize> {
+        let sender = self.senders.iter().find(|sender| sender.key == *key)?;
+        let owners = Vec::from_iter((0..).map_while(|index| self.find_owner(index)));
+        if owners.iter().any(|owner| sender.may_be_cut_line_of(&owner.key)) {
+            return None;
+        }
+        let is_of_other_format = |owner: &Sender| {
+            owner.first_message_time.is_none() && discriminant(&owner.key) != discriminant(key)
+        };
+        let is_replaced = |it: &&Sender| it.may_be_cut_line_of(key) || is_of_other_format(it);
+        if let Some(index) = owners.iter().position(is_replaced) {
+            return Some(index);
+        }
+        let mut candidates = owners.iter().skip(is_first_pinned.into());
+        match candidates.clone().find(|it| now.seconds_since(it.last_message_time) > timeout_s) {
+            Some(owner) => owner.sensor_index,
+            // `key` may be the new address of a sender that has not been heard since the start.
+            None => candidates.all(|it| it.first_message_time.is_some()).then_some(owners.len()),
+        }
     }
 
     fn insert_sender(&mut self, now: UnixTime, key: SenderKey) -> usize {
@@ -79,29 +148,31 @@ impl Senders {
         self.senders.push(Sender {
             key,
             last_message_time: now,
+            first_message_time: None,
             start_time: now,
+            has_sent_targets: false,
             sensor_index: None,
             is_heartbeat: false,
             nogo_time: None,
             renumbering_bit: None,
             stabilization: None,
             site: None,
+            has_site_statement: false,
         });
         self.senders.len() - 1
     }
 
     /// Returns the time since the last message of the sender of a sensor, if it has a sender.
     pub fn measure_silence_s(&self, now: UnixTime, sensor_index: usize) -> Option<f64> {
-        let sender =
-            self.senders.iter().find(|sender| sender.sensor_index == Some(sensor_index))?;
-        Some(now.seconds_since(sender.last_message_time))
+        Some(now.seconds_since(self.find_owner(sensor_index)?.last_message_time))
     }
 
-    /// Returns the site that the sender of a sensor has stated. The sensor of an empty sky has no
-    /// sender yet, and takes the site of the first one.
-    pub fn find_site(&self, sensor_index: usize) -> Option<GeoPoint> {
-        let own = self.senders.iter().find(|sender| sender.sensor_index == Some(sensor_index));
-        own.or(self.senders.iter().find(|sender| sender.site.is_some()))?.site
+    /// Returns the site that the sender of a sensor has stated, with its `start_time`. The sensor of an
+    /// empty sky has no sender yet, and takes the site of the first one without a sensor.
+    pub fn find_site(&self, sensor_index: usize) -> Option<(Site, UnixTime)> {
+        let other = self.senders.iter().find(|it| it.site.is_some() && it.sensor_index.is_none());
+        let sender = self.find_heard_owner(sensor_index).or(other)?;
+        Some((sender.site?, sender.start_time))
     }
 
     /// Makes `key` the sender of a sensor, in place of any other.
@@ -114,26 +185,31 @@ impl Senders {
         }
     }
 
-    /// Returns the last stabilization of the device of `key`, if it is by the water.
+    /// Returns the last stabilization for `key`, if it is by the water. It is its own, or else that of
+    /// a talker of its device that has no targets.
     pub fn find_water_motion(&self, key: &SenderKey) -> Option<(UnixTime, WaterMotion)> {
-        let device = self.senders.iter().filter(|sender| sender.key.is_same_device(key));
-        let (time, motion) =
-            device.filter_map(|sender| sender.stabilization).max_by_key(|s| s.0)?;
+        let own = self.senders.iter().find(|it| it.key == *key).and_then(|it| it.stabilization);
+        let others = (self.senders.iter())
+            .filter(|it| it.sensor_index.is_none() && it.key.is_same_device(key))
+            .filter_map(|sender| sender.stabilization);
+        let (time, motion) = own.or(others.max_by_key(|statement| statement.0))?;
         Some((time, motion?))
     }
 
     /// Considers the messages of the last `timeout_s`. Once a sensor has a sender, the status
     /// messages of other devices do not stand in for it.
     pub fn find_liveness(&self, now: UnixTime, sensor_index: usize, timeout_s: f64) -> Liveness {
-        let own = self.senders.iter().find(|sender| sender.sensor_index == Some(sensor_index));
+        let own = self.find_heard_owner(sensor_index);
         let speaks_for_sensor = |sender: &&Sender| {
-            let is_own_device = own.is_none_or(|own| own.key.is_same_device(&sender.key));
+            let is_own_device = !sender.has_sent_targets
+                && own.is_none_or(|own| own.key.is_same_device(&sender.key));
             sender
                 .sensor_index
                 .map_or(sender.is_heartbeat || is_own_device, |index| index == sensor_index)
         };
-        let mut active =
-            self.senders.iter().filter(|s| now.seconds_since(s.last_message_time) <= timeout_s);
+        let mut active = self.senders.iter().filter(|s| {
+            s.first_message_time.is_some() && now.seconds_since(s.last_message_time) <= timeout_s
+        });
         let mut witnesses = active.clone().filter(speaks_for_sensor);
         let start_time = witnesses.clone().filter(|s| !s.is_nogo(now)).map(|s| s.start_time).min();
         match start_time {

@@ -28,6 +28,16 @@ pub struct UnitConfig {
     pub name: String,
 }
 
+/// The newest position of the platform at the time of a list.
+#[derive(Clone, Copy)]
+pub struct PlatformFix {
+    pub position: GeoPoint,
+    /// It is 0 while the position is current.
+    pub age_s: f64,
+    /// The standard deviation that the dead reckoning of the receiver adds.
+    pub drift_sigma_m: f64,
+}
+
 pub struct UnitTracker {
     domain: Domain,
     description: Description,
@@ -52,8 +62,9 @@ impl UnitTracker {
         }
     }
 
-    /// The track begins with the second list, which gives it a velocity.
-    pub fn complete_list(&mut self, list: &mut TrackList) {
+    /// The track begins with the second list, which gives it a velocity. Without a `fix`, the platform
+    /// is at the sensor position of `list`.
+    pub fn complete_list(&mut self, list: &mut TrackList, fix: Option<PlatformFix>) {
         let numbers = list.tracks.iter().map(|track| track.number);
         self.select_alias(&Vec::from_iter(numbers.chain(list.unobserved_numbers.iter().copied())));
         for track in list.tracks.iter_mut().filter(|track| track.number == UNIT_TRACK_NUMBER) {
@@ -62,17 +73,25 @@ impl UnitTracker {
         }
         self.rename_numbers(&mut list.unobserved_numbers);
         list.profile.has_unit_track = true;
-        let Some(velocity_mps) = self.update_velocity(list.time, list.sensor_position) else {
-            return;
-        };
+        let PlatformFix { position, age_s, drift_sigma_m } = fix.unwrap_or(PlatformFix {
+            position: list.sensor_position,
+            age_s: 0.0,
+            drift_sigma_m: 0.0,
+        });
+        match age_s == 0.0 {
+            true if position.is_valid() => self.update_velocity(list.time, position),
+            true => return,
+            false => self.last_fix = None,
+        }
+        let Some(velocity_mps) = self.compute_velocity_mps() else { return };
         let speed_mps = velocity_mps.iter().map(|mps| mps * mps).sum::<f64>().sqrt();
-        let variance = POSITION_SIGMA_M * POSITION_SIGMA_M;
+        let variance = POSITION_SIGMA_M * POSITION_SIGMA_M + drift_sigma_m * drift_sigma_m;
         list.tracks.push(LocalTrack {
             number: UNIT_TRACK_NUMBER,
             generation: 0,
-            time: list.time,
+            time: list.time.add_seconds(-age_s.max(0.0)),
             domain: self.domain,
-            position: list.sensor_position,
+            position,
             velocity_mps,
             altitude_m: None,
             position_covariance: Covariance { xx: variance, xy: 0.0, yy: variance },
@@ -112,8 +131,7 @@ impl UnitTracker {
         }
     }
 
-    fn update_velocity(&mut self, time: UnixTime, position: GeoPoint) -> Option<[f64; 2]> {
-        position.is_valid().then_some(())?;
+    fn update_velocity(&mut self, time: UnixTime, position: GeoPoint) {
         let (last_time, last_position) = *self.last_fix.get_or_insert((time, position));
         let elapsed_s = time.seconds_since(last_time);
         if STEP_S.contains(&elapsed_s) {
@@ -124,6 +142,9 @@ impl UnitTracker {
         if !(0.0..*STEP_S.start()).contains(&elapsed_s) {
             self.last_fix = Some((time, position));
         }
+    }
+
+    fn compute_velocity_mps(&self) -> Option<[f64; 2]> {
         let compute_median = |axis: usize| {
             let mut values: Vec<_> = self.velocities_mps.iter().map(|mps| mps[axis]).collect();
             values.sort_by(f64::total_cmp);
@@ -156,7 +177,7 @@ mod tests {
             tracks: tracks.to_vec(),
             unobserved_numbers: Vec::new(),
         };
-        tracker.complete_list(&mut list);
+        tracker.complete_list(&mut list, None);
         list.tracks
     }
 

@@ -93,12 +93,11 @@ pub fn run_node(config_path: &Path, role: Role) -> anyhow::Result<()> {
         Role::Root => 0,
     };
     let role = match &config.feed {
-        Some(feed) => RoleSetup::Radar {
-            feed: feed::add_unit_track(
-                feed::open_feed(config.id, feed, &config.transponders)?,
-                config.unit.as_ref(),
-            ),
-        },
+        Some(feed) => {
+            let mut feed = feed::open_feed(config.id, feed, &config.transponders)?;
+            feed.keep_senders(&config.data_directory, config.get_alignment().is_some());
+            RoleSetup::Radar { feed: feed::add_unit_track(feed, config.unit.as_ref()) }
+        }
         None => {
             let directory = config.get_archive_directory();
             let mut archive =

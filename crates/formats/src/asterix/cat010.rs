@@ -43,11 +43,17 @@ const STATUS_170: usize = 11;
 const MODE_3A_060: usize = 12;
 const IDENTIFICATION_245: usize = 14;
 const FLIGHT_LEVEL_090: usize = 17;
+const HEIGHT_091: usize = 18;
 const SYSTEM_STATUS_550: usize = 20;
 
 const TARGET_REPORT_TYPE: u8 = 1;
 /// The value of the two highest bits of I010/550.
 const NOGO: u8 = 2;
+
+/// The value of the three highest bits of I010/020.
+const PRIMARY_RADAR_TYP: u8 = 3;
+/// No ship is higher above the reference plane of a sensor.
+const MAX_SHIP_HEIGHT_M: f64 = 30.0;
 
 // Flags of I010/020 and I010/170.
 const SIM_TST_OR_RAB: Flag = (1, 0xe0);
@@ -57,6 +63,7 @@ const CNF: Flag = (0, 0x80);
 const TRE: Flag = (0, 0x40);
 /// CST is 1 for a report between two scans, whose track has missed no detection.
 const CST_WITHOUT_DETECTION: Flag = (0, 0x20);
+const TCC: Flag = (0, 0x04);
 const GHO: Flag = (2, 0x80);
 
 pub fn decode_record(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> {
@@ -76,12 +83,17 @@ pub fn decode_record(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
     let polar = (fields.get_slice(POLAR_POSITION_040).map(|bytes| read_polar(bytes, 1.0)))
         .map(|[range_m, azimuth_deg]| ReportedPosition::Polar { range_m, azimuth_deg });
     let cartesian = get_pair(CARTESIAN_POSITION_042, 1.0).map(ReportedPosition::Cartesian);
+    let height_m = fields.get_slice(HEIGHT_091).map(|b| read_signed(b) * GEOMETRIC_ALTITUDE_UNIT_M);
     let callsign = fields.get_slice(IDENTIFICATION_245).map(|bytes| decode_text(&bytes[1..]));
     Ok(SensorRecord::Target(TargetReport {
         source,
         number: fields.get_array(NUMBER_161).map(|b| u16::from_be_bytes(b) & TRACK_NUMBER_MASK),
         time_of_day_s: fields.get_slice(TIME_140).map(read_time_of_day_s),
         position: geodetic.map(ReportedPosition::Geodetic).or(polar).or(cartesian),
+        // Multilateration and ADS-B measure no slant range.
+        is_in_radar_plane: descriptor.first().is_some_and(|byte| byte >> 5 == PRIMARY_RADAR_TYP)
+            && !status.is_empty()
+            && !has_flag(status, TCC),
         // Senders differ in the unit of I010/202, so it is the second choice.
         velocity_mps: (fields.get_slice(POLAR_VELOCITY_200).map(read_ground_vector_mps))
             .or(get_pair(CARTESIAN_VELOCITY_202, 0.25)),
@@ -96,6 +108,6 @@ pub fn decode_record(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
         is_tentative: has_flag(status, CNF) || has_flag(status, GHO),
         is_last: has_flag(status, TRE),
         is_coasting: has_flag(status, CST_WITHOUT_DETECTION),
-        is_aircraft: has_flag(descriptor, AIRCRAFT_TOT),
+        is_aircraft: has_flag(descriptor, AIRCRAFT_TOT) || height_m > Some(MAX_SHIP_HEIGHT_M),
     }))
 }

@@ -4,11 +4,11 @@ use trackmesh_types::{Description, Distress, Domain, Fix, TransponderId};
 
 use super::{
     common::AsterixError,
-    decoder::decode_records,
+    decoder::{DatagramResult, decode_records},
     identity::decode_text,
     layout::{
         Fields,
-        Layout::{self, Compound, Explicit, Extended, Fixed, Repetitive, Spare},
+        Layout::{self, Compound, Explicit, Extended, ExtendedOnce, Fixed, Repetitive, Spare},
     },
     values::*,
 };
@@ -71,7 +71,7 @@ impl Cat021Edition {
             // 170, 020, 220, 146, 148, 110, 016
             Fixed(6), Fixed(1), WEATHER, Fixed(2), Fixed(2), TRAJECTORY, Fixed(1),
             // 008, 271, 132, 250, 260, 400, 295
-            Fixed(1), Extended(1), Fixed(1), Repetitive(8), Fixed(7), Fixed(1), Compound(&[Fixed(1); 23]),
+            Fixed(1), ExtendedOnce, Fixed(1), Repetitive(8), Fixed(7), Fixed(1), Compound(&[Fixed(1); 23]),
             // five spares, RE, SP
             Spare, Spare, Spare, Spare, Spare, Explicit, Explicit,
         ],
@@ -88,7 +88,7 @@ impl Cat021Edition {
         icao_address_types: (0, &[0, 1]),
         simulation_flags: [(0, 0x02), (1, 0x30)],
         ground_flag: (1, 0x40),
-        invalid_position_flag: (2, 0x1e),
+        invalid_position_flag: (2, 0x3e),
     };
 
     /// Edition 0.26.
@@ -123,10 +123,9 @@ impl Cat021Edition {
     };
 
     /// Returns the reports of real aircraft with an ICAO address, and skips other categories.
-    pub fn decode_datagram(&self, datagram: &[u8]) -> Result<Vec<Transmission>, AsterixError> {
+    pub fn decode_datagram(&self, datagram: &[u8]) -> DatagramResult<Transmission> {
         let decode = |_, fields: &Fields<'_>| self.decode_record(fields);
-        let records = decode_records(datagram, &[(CATEGORY, self.record)], decode)?;
-        Ok(records.into_iter().flatten().collect())
+        decode_records(datagram, &[(CATEGORY, self.record)], decode)
     }
 
     fn decode_record(&self, fields: &Fields<'_>) -> Result<Option<Transmission>, AsterixError> {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::layout::Fields;
 
@@ -10,10 +10,10 @@ pub(super) const CATEGORY_TRACKS: u8 = 62;
 pub(super) const CATEGORY_SERVICE: u8 = 65;
 pub(super) const BLOCK_HEADER_BYTES: usize = 3;
 /// The field reference number of item 010 in every category.
-const SOURCE_010: usize = 1;
+pub(super) const SOURCE_010: usize = 1;
 
 /// The system area code and the system identification code of a sender.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DataSource {
     pub sac: u8,

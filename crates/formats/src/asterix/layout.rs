@@ -2,7 +2,7 @@
 //!
 //! CAT062 editions 1.16 to 1.21 have the same lengths, so the edition needs no configuration.
 
-use Layout::{Compound, Explicit, Extended, Fixed, Repetitive, Spare};
+use Layout::{Compound, Explicit, Extended, ExtendedOnce, Fixed, Repetitive, Spare};
 
 #[derive(Clone, Copy)]
 pub enum Layout {
@@ -10,6 +10,8 @@ pub enum Layout {
     Fixed(usize),
     /// Parts of this many bytes. The lowest bit of a part is set if another follows.
     Extended(usize),
+    /// One byte, and a second if its lowest bit is set. That bit of the second can be data.
+    ExtendedOnce,
     /// A count byte, then parts of this many bytes.
     Repetitive(usize),
     /// A length byte that counts itself, then the content.
@@ -101,6 +103,12 @@ impl<'a> Fields<'a> {
     }
 }
 
+/// Returns field 1 of `record`, which has `N` bytes, however malformed the later fields are.
+pub fn read_first_field<const N: usize>(mut record: &[u8]) -> Option<[u8; N]> {
+    let specification = take_field(&mut record, Extended(1))?;
+    record.first_chunk().copied().filter(|_| specification[0] & get_field_mask(0) != 0)
+}
+
 fn get_field_mask(index: usize) -> u8 {
     0x80 >> (index % FIELDS_PER_BYTE)
 }
@@ -113,6 +121,7 @@ fn take_field<'a>(bytes: &mut &'a [u8], layout: Layout) -> Option<&'a [u8]> {
             let is_last = |part: &[u8]| part[part_bytes - 1] & 1 == 0;
             (bytes.chunks_exact(part_bytes).position(is_last)? + 1) * part_bytes
         }
+        ExtendedOnce => 1 + usize::from(bytes.first()? & 1),
         Repetitive(part_bytes) => 1 + usize::from(*bytes.first()?) * part_bytes,
         Explicit => usize::from(*bytes.first().filter(|&&length| length > 0)?),
         Compound(layouts) => {

@@ -18,6 +18,10 @@ pub use cat021::Cat021Edition;
 pub use cat062::{Altitude, AltitudeKind, MAX_AGE_S, SystemTrack, TrackStatus};
 pub use cat065::ServiceStatus;
 pub use common::{AsterixError, DataSource};
-pub use decoder::{Record, decode_cat010_datagram, decode_cat048_datagram, decode_datagram};
+pub use decoder::{
+    DatagramResult, Record, decode_cat010_datagram, decode_cat048_datagram, decode_datagram,
+};
 pub use output::PictureEncoder;
-pub use sensor_record::{ReportedPosition, SensorRecord, SensorStatus, TargetReport};
+pub use sensor_record::{
+    ReportedPosition, SensorRecord, SensorStatus, SiteStatement, TargetReport,
+};

@@ -30,6 +30,8 @@ pub struct TargetReport {
     /// Seconds since UTC midnight.
     pub time_of_day_s: Option<f64>,
     pub position: Option<ReportedPosition>,
+    /// A Cartesian `position` has the length of the slant range.
+    pub is_in_radar_plane: bool,
     /// East and north at the target, over ground.
     pub velocity_mps: Option<[f64; 2]>,
     pub altitude: Option<Altitude>,
@@ -53,6 +55,18 @@ pub struct SensorStatus {
     pub is_nogo: Option<bool>,
     /// The tracker has restarted, so its track numbers name other targets.
     pub is_reset: Option<bool>,
-    /// The position of the antenna, and its height in metres.
-    pub site: Option<(GeoPoint, f64)>,
+    pub site: Option<SiteStatement>,
+}
+
+/// What a service message says of the position of its antenna.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SiteStatement {
+    Valid {
+        position: GeoPoint,
+        height_m: f64,
+    },
+    /// The radar has no fix, or no configured position.
+    Invalid,
+    /// A north marker lacks the item.
+    Omitted,
 }

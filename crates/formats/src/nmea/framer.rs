@@ -8,6 +8,8 @@ use super::sentence::{parse_sentence, split_line};
 
 /// NMEA allows 82 bytes. The rest is room for tag blocks and for senders that exceed the limit.
 const MAX_LINE_BYTES: usize = 1024;
+/// Of a sentence, or of a tag block.
+const START_CHARACTERS: &[u8] = b"$!\\";
 const MAX_FRAGMENT_COUNT: usize = 32;
 /// The start of each IEC 61162-450 datagram.
 const DATAGRAM_HEADER: &[u8] = b"UdPbC\0";
@@ -58,12 +60,22 @@ impl Framer {
         bytes: &[u8],
     ) -> Vec<Line> {
         let bytes = bytes.strip_prefix(DATAGRAM_HEADER).unwrap_or(bytes);
+        // Some senders include the terminator of a C string.
+        let bytes =
+            &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)];
         let create_line = || Line { address, arrival: now, bytes: Vec::new() };
         let fragment = self.take_fragment(address, bytes);
         let mut lines = self.take_expired_lines(now);
         let mut line = fragment.unwrap_or_else(create_line);
         for &byte in bytes {
-            let is_line_end = b"\r\n".contains(&byte);
+            let is_line_end = b"\r\n".contains(&byte)
+                || (byte == 0 && (line.bytes.is_empty() || line.has_checksum()));
+            // Padding from an earlier datagram does not date the sentence that follows it.
+            if START_CHARACTERS.contains(&byte)
+                && !line.bytes.iter().any(|byte| START_CHARACTERS.contains(byte))
+            {
+                line.arrival = now;
+            }
             let is_next_start = match byte {
                 b'$' | b'\\' => split_line(&line.bytes).is_some(),
                 b'!' => line.has_checksum(),
@@ -102,11 +114,17 @@ impl Framer {
 
     /// Some senders use a new port for each datagram, so a continuation may come from another one.
     fn take_fragment(&mut self, address: Option<SocketAddr>, bytes: &[u8]) -> Option<Line> {
-        let is_continuation = bytes.first().is_some_and(|byte| !b"$!\\".contains(byte));
+        let is_continuation = bytes.first().is_some_and(|byte| !START_CHARACTERS.contains(byte));
         let is_same_host = |line: &Line| line.address.map(|a| a.ip()) == address.map(|a| a.ip());
         let index =
             (self.fragments.iter().position(|line| line.address == address)).or_else(|| {
-                self.fragments.iter().rposition(is_same_host).filter(|_| is_continuation)
+                // A tag block is continued by its closing backslash, or by its sentence.
+                let is_tag_block = |line: &Line| {
+                    line.bytes.starts_with(b"\\") && split_line(&line.bytes).is_none()
+                };
+                self.fragments
+                    .iter()
+                    .rposition(|line| is_same_host(line) && (is_continuation || is_tag_block(line)))
             })?;
         Some(self.fragments.remove(index))
     }

@@ -1,5 +1,6 @@
 //! Checks the framing of one sentence, and parses it.
 
+use serde::{Deserialize, Serialize};
 use trackmesh_types::GeoPoint;
 
 use super::{
@@ -58,6 +59,8 @@ pub struct Navigation {
     pub position: Option<GeoPoint>,
     /// `position` and `velocity_mps` were entered by an operator.
     pub is_manual: bool,
+    /// `position` is dead-reckoned by the receiver.
+    pub is_estimated: bool,
     /// The time of the fix, in seconds since UTC midnight.
     pub time_of_day_s: Option<f64>,
     /// East and north, over ground.
@@ -80,7 +83,7 @@ pub struct WaterMotion {
 }
 
 /// The names that a line gives its sender.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SenderNames {
     /// The `s:` parameter of an IEC 61162-450 tag block, or empty.
     pub source: String,
@@ -121,7 +124,7 @@ pub fn read_tracked_number(line: &[u8]) -> Option<u16> {
     fields.get_text(1).parse().ok().filter(|_| fields.get_text(12).eq_ignore_ascii_case("T"))
 }
 
-/// Parses one line. Anything before the start character, such as a tag block, is skipped.
+/// Parses one line. What precedes its tag blocks or its start character is skipped.
 pub fn parse_sentence(line: &[u8]) -> Result<Sentence, NmeaError> {
     let text = String::from_utf8_lossy(check_framing(line)?);
     let body = text.to_ascii_uppercase();
@@ -152,9 +155,25 @@ pub(crate) fn format_sentence(start: char, body: &str) -> String {
     format!("{start}{body}*{:02X}\r\n", compute_checksum(body.as_bytes()))
 }
 
+/// Checks the tag blocks at the end of `prefix`. A damaged one would name another sender.
+fn check_tag_blocks(mut prefix: &[u8], needs_checksum: bool) -> Result<(), NmeaError> {
+    while let Some(rest) = prefix.strip_suffix(b"\\") {
+        let start = rest.iter().rposition(|&byte| byte == b'\\').ok_or(NmeaError::TagBlock)?;
+        let is_valid = match &rest[start + 1..] {
+            [parameters @ .., b'*', high, low] => format!("{:02X}", compute_checksum(parameters))
+                .as_bytes()
+                .eq_ignore_ascii_case(&[*high, *low]),
+            _ => !needs_checksum,
+        };
+        prefix = is_valid.then_some(&rest[..start]).ok_or(NmeaError::TagBlock)?;
+    }
+    Ok(())
+}
+
 /// Returns the bytes between the start character and the checksum, which is optional.
 fn check_framing(line: &[u8]) -> Result<&[u8], NmeaError> {
-    let (_, text) = split_line(line).ok_or(NmeaError::Framing)?;
+    let (prefix, text) = split_line(line).ok_or(NmeaError::Framing)?;
+    check_tag_blocks(prefix, text.contains(&b'*'))?;
     let [body @ .., b'*', high, low] = text else {
         let is_sentence = text.is_ascii() && text.contains(&b',') && !text.contains(&b'*');
         return if is_sentence { Ok(text) } else { Err(NmeaError::Framing) };
@@ -211,6 +230,13 @@ fn parse_navigation(formatter: &str, fields: &Fields<'_>) -> Result<Option<Navig
         "GNS" => fields.get_text(6).chars().all(|mode| matches!(mode, 'M' | 'N' | 'S')),
         "GLL" => fields.get_text(7) == "M",
         "VTG" => fields.get_text(9) == "M",
+        _ => false,
+    };
+    navigation.is_estimated = match formatter {
+        "RMC" => fields.get_text(12) == "E",
+        "GGA" => fields.get_text(6) == "6",
+        "GNS" => fields.get_text(6).chars().all(|mode| matches!(mode, 'E' | 'N')),
+        "GLL" => fields.get_text(7) == "E",
         _ => false,
     };
     Ok(Some(navigation))

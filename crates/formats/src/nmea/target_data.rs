@@ -8,6 +8,8 @@ use super::{
 const PAYLOAD_INDEX: usize = 4;
 /// The characters of one structure of protocol version 0, which has 90 bits.
 const STRUCTURE_LENGTH: usize = 15;
+/// Those of version 1, which has 42 bits and holds the closest approach.
+const APPROACH_STRUCTURE_LENGTH: usize = 7;
 /// The value of a 12-bit field that is not available. As the heading, it marks a radar target.
 const UNAVAILABLE: u16 = 4095;
 const UNAVAILABLE_DISTANCE: u16 = 16383;
@@ -31,6 +33,8 @@ pub enum PackedTarget {
     Lost {
         number: u16,
     },
+    /// The rest of the sentence, from a structure that is cut off or of an unknown version.
+    Undecodable,
 }
 
 /// Returns the radar targets that are tracked or have ended. `fields` keep the case of their letters.
@@ -44,12 +48,18 @@ pub(super) fn parse_packed_targets(fields: &Fields<'_>) -> Result<Vec<PackedTarg
         fields.get_text(PAYLOAD_INDEX).bytes().map(decode_character).collect();
     let codes = codes.ok_or_else(|| fields.build_error(PAYLOAD_INDEX))?;
     let (mut rest, mut targets) = (&codes[..], Vec::new());
-    // Later protocol versions hold the closest approach, in structures of other lengths. A last
-    // character can pad the payload to whole bytes.
-    while rest.len() > 1 && rest[0] >> 4 == 0 {
-        let structure = rest.split_off(..STRUCTURE_LENGTH);
-        targets
-            .extend(parse_structure(structure.ok_or_else(|| fields.build_error(PAYLOAD_INDEX))?));
+    // A last character can pad the payload to whole bytes.
+    while rest.len() > 1 {
+        match rest[0] >> 4 {
+            0 if let Some(structure) = rest.split_off(..STRUCTURE_LENGTH) => {
+                targets.extend(parse_structure(structure));
+            }
+            1 if rest.split_off(..APPROACH_STRUCTURE_LENGTH).is_some() => {}
+            _ => {
+                targets.push(PackedTarget::Undecodable);
+                break;
+            }
+        }
     }
     Ok(targets)
 }

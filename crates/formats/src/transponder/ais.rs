@@ -33,6 +33,10 @@ const EXTENDED_REPORT_SHIP_TYPE_BIT: usize = 263;
 const PART_B_SHIP_TYPE_BIT: usize = 40;
 /// Set in message 9 if the altitude is barometric.
 const ALTITUDE_SENSOR_BIT: usize = 134;
+/// The altitude of message 9 that means this much or more.
+const SATURATED_ALTITUDE_M: i32 = 4094;
+/// The same for the speed of a ship, and for that of an aircraft, which is in whole knots.
+const SATURATED_SPEEDS_KN: [f32; 2] = [102.2, 1022.0];
 /// A smaller Unix time is that of a clock that has not been set.
 const MIN_UNIX_TIME_S: f64 = 1e9;
 const MAX_SEQUENCE_COUNT: usize = 64;
@@ -214,7 +218,7 @@ fn convert_message(
             )
         }
         AisMessage::StandardAircraftPositionReport(report) => {
-            let altitude_m = report.altitude.map(i32::from);
+            let altitude_m = report.altitude.map(i32::from).filter(|&m| m < SATURATED_ALTITUDE_M);
             let fix = read_fix!(report, CLASS_A_INTERVAL_S);
             let is_barometric =
                 bytes.get(ALTITUDE_SENSOR_BIT / 8)? & 0x80 >> (ALTITUDE_SENSOR_BIT % 8) != 0;
@@ -296,6 +300,8 @@ fn create_fix(
 }
 
 fn convert_velocity(speed_kn: Option<f32>, course_deg: Option<f32>) -> Option<[i16; 2]> {
+    let speed_kn =
+        speed_kn.filter(|speed| SATURATED_SPEEDS_KN.iter().all(|it| (speed - it).abs() > 0.01));
     let Some(course_deg) = course_deg.filter(|&degrees| degrees < 360.0) else {
         return (speed_kn? <= MAX_STILL_SPEED_KN).then_some([0; 2]);
     };

@@ -20,8 +20,8 @@ pub(super) const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
 /// The largest height of a ship above the ellipsoid, from which the sea is up to 106 m away.
 const MAX_SHIP_ELLIPSOID_HEIGHT_M: f64 = 110.0;
 /// A track without a record for this long has ended at any scan period.
-pub(super) const TRACK_TIMEOUT_S: f64 = 40.0;
-pub(super) const MAX_TRACK_COUNT: usize = 1 << 17;
+const TRACK_TIMEOUT_S: f64 = 40.0;
+const MAX_TRACK_COUNT: usize = 1 << 17;
 
 pub struct Cat062Decoder {
     expects_ships: bool,
@@ -30,6 +30,7 @@ pub struct Cat062Decoder {
     primary_senders: BTreeSet<DataSource>,
     /// The last record of each track that has stated an unsaturated age in I062/290.
     tracks_with_age: BTreeMap<(DataSource, u16), UnixTime>,
+    renumbering_bits: BTreeMap<DataSource, bool>,
 }
 
 impl Cat062Decoder {
@@ -39,6 +40,7 @@ impl Cat062Decoder {
             has_primary_radar: config.primary_radar,
             primary_senders: BTreeSet::new(),
             tracks_with_age: BTreeMap::new(),
+            renumbering_bits: BTreeMap::new(),
         }
     }
 
@@ -147,6 +149,11 @@ impl Decoder for Cat062Decoder {
                     emit(SenderKey::Asterix(track.source), content)
                 }),
                 Record::Service(ServiceStatus { source, is_nogo, renumbering_bit }) => {
+                    if renumbering_bit
+                        .is_some_and(|bit| self.renumbering_bits.insert(source, bit) == Some(!bit))
+                    {
+                        self.tracks_with_age.retain(|key, _| key.0 != source);
+                    }
                     emit(SenderKey::Asterix(source), Content::Status { is_nogo, renumbering_bit });
                 }
             }

@@ -10,4 +10,9 @@ pub trait Decoder {
 
     /// Appends the messages whose continuation is overdue at `now`, and forgets old state.
     fn flush_input(&mut self, now: UnixTime, messages: &mut Vec<Message>);
+
+    /// Returns whether the format has `Content::Site`.
+    fn can_state_site(&self) -> bool {
+        false
+    }
 }

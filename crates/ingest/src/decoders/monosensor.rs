@@ -3,36 +3,31 @@
 use std::collections::BTreeMap;
 
 use trackmesh_formats::asterix::{
-    self, AltitudeKind, AsterixError, DataSource, ReportedPosition, SensorRecord, SensorStatus,
-    TargetReport,
+    self, AltitudeKind, DataSource, DatagramResult, ReportedPosition, SensorRecord, SensorStatus,
+    SiteStatement, TargetReport,
 };
 use trackmesh_types::{Domain, FeedFault, UnixTime};
 
-use super::{
-    cat062::{MAX_SHIP_ALTITUDE_M, MAX_TRACK_COUNT, TRACK_TIMEOUT_S},
-    datagram::report_datagram_error,
-    interface::Decoder,
-};
+use super::{cat062::MAX_SHIP_ALTITUDE_M, datagram::report_datagram_error, interface::Decoder};
 use crate::{
     chunk::Chunk,
     config::SensorConfig,
     error::SensorError,
     message::{Content, Message, Motion, Observation, PlotAge, Position, SenderKey},
+    profile::MAX_SCAN_INTERVAL_S,
 };
 
 /// A sender that has had a track within this time has a tracker, which leaves some plots unassociated.
 const TRACKER_TIMEOUT_S: f64 = 60.0;
-/// An error of 1% in it moves a target at 400 km by 2 m.
-const EARTH_RADIUS_M: f64 = 6_371_000.0;
 
-type DatagramDecoder = fn(&[u8]) -> Result<Vec<SensorRecord>, AsterixError>;
+type DatagramDecoder = fn(&[u8]) -> DatagramResult<SensorRecord>;
 
 #[derive(Default)]
 struct SenderState {
     last_track_time: Option<UnixTime>,
     height_m: Option<f64>,
-    /// A radar can repeat the flag of a reset in several messages.
-    is_reset: bool,
+    /// When the flag of a reset was last set, unless it has been cleared. A radar can repeat it.
+    reset_time: Option<UnixTime>,
     renumbering_bit: bool,
 }
 
@@ -42,15 +37,6 @@ pub struct MonosensorDecoder {
     height_m: Option<f64>,
     /// Its size is bounded by the 16 bits of a source.
     senders: BTreeMap<DataSource, SenderState>,
-    /// The last altitude of each track. It corrects the range in a scan with a garbled Mode C reply.
-    altitudes_m: BTreeMap<(DataSource, u16), (UnixTime, f64)>,
-}
-
-/// Returns the distance, in the horizontal plane of the antenna, of the point below the target.
-fn convert_slant_range_m(range_m: f64, antenna_height_m: f64, altitude_m: f64) -> f64 {
-    let radii_product = (EARTH_RADIUS_M + antenna_height_m) * (EARTH_RADIUS_M + altitude_m);
-    let squared_chord = (range_m.powi(2) - (altitude_m - antenna_height_m).powi(2)) / radii_product;
-    EARTH_RADIUS_M * (2.0 * (squared_chord.max(0.0).sqrt() / 2.0).asin()).sin()
 }
 
 impl MonosensorDecoder {
@@ -68,25 +54,32 @@ impl MonosensorDecoder {
             target_category,
             height_m: config.height_m,
             senders: BTreeMap::new(),
-            altitudes_m: BTreeMap::new(),
         }
     }
 
-    fn convert_status(&mut self, status: SensorStatus, mut emit: impl FnMut(Content)) {
+    fn convert_status(
+        &mut self,
+        now: UnixTime,
+        status: SensorStatus,
+        mut emit: impl FnMut(Content),
+    ) {
         let sender = self.senders.entry(status.source).or_default();
-        let is_reset = status.is_reset.unwrap_or(sender.is_reset);
+        let is_repeat =
+            sender.reset_time.is_some_and(|time| now.seconds_since(time) <= MAX_SCAN_INTERVAL_S);
         // The first message of a sender can be the one with the reset.
         emit(Content::Status { is_nogo: None, renumbering_bit: Some(sender.renumbering_bit) });
-        sender.renumbering_bit ^= is_reset && !sender.is_reset;
-        sender.is_reset = is_reset;
+        if let Some(is_reset) = status.is_reset {
+            sender.renumbering_bit ^= is_reset && !is_repeat;
+            sender.reset_time = is_reset.then_some(now);
+        }
         emit(Content::Status {
             is_nogo: status.is_nogo,
             renumbering_bit: Some(sender.renumbering_bit),
         });
-        if let Some((position, height_m)) = status.site {
+        if let Some(SiteStatement::Valid { height_m, .. }) = status.site {
             sender.height_m = Some(height_m);
-            emit(Content::Site(position));
         }
+        status.site.map(Content::Site).into_iter().for_each(emit);
     }
 
     fn convert_target(&mut self, now: UnixTime, report: TargetReport) -> Content {
@@ -102,11 +95,7 @@ impl MonosensorDecoder {
         };
         sender.last_track_time = Some(now);
         let altitude_m = report.altitude.map(|altitude| altitude.value_m);
-        let key = (report.source, number);
-        let last_altitude =
-            altitude_m.map(|value_m| (now, value_m)).or(self.altitudes_m.remove(&key));
-        let is_kept = !report.is_last && self.altitudes_m.len() < MAX_TRACK_COUNT;
-        self.altitudes_m.extend(last_altitude.filter(|_| is_kept).map(|entry| (key, entry)));
+        let antenna_height_m = self.height_m.or(sender.height_m).unwrap_or(0.0);
         let position = match report.position {
             _ if report.is_last => return Content::End { number },
             _ if report.is_tentative => return Content::Tentative { number },
@@ -117,15 +106,14 @@ impl MonosensorDecoder {
                 return Content::Invalid { number: Some(number), error };
             }
             Some(ReportedPosition::Geodetic(point)) => Position::Geodetic(point),
+            Some(ReportedPosition::Cartesian([east_m, north_m])) if report.is_in_radar_plane => {
+                let (range_m, azimuth_deg) =
+                    (east_m.hypot(north_m), east_m.atan2(north_m).to_degrees());
+                Position::Slant { range_m, azimuth_deg, antenna_height_m }
+            }
             Some(ReportedPosition::Cartesian(offset_m)) => Position::Cartesian(offset_m),
             Some(ReportedPosition::Polar { range_m, azimuth_deg }) => {
-                let height_m = self.height_m.or(sender.height_m).unwrap_or(0.0);
-                let range_m = convert_slant_range_m(
-                    range_m,
-                    height_m,
-                    last_altitude.map_or(0.0, |entry| entry.1),
-                );
-                Position::Polar { range_m, bearing_deg: azimuth_deg, is_from_heading: false }
+                Position::Slant { range_m, azimuth_deg, antenna_height_m }
             }
         };
         let is_aircraft = report.is_aircraft || altitude_m > Some(MAX_SHIP_ALTITUDE_M);
@@ -155,7 +143,7 @@ impl Decoder for MonosensorDecoder {
                     emit(SenderKey::Asterix(report.source), self.convert_target(now, report));
                 }
                 SensorRecord::Status(status) => {
-                    self.convert_status(status, |content| {
+                    self.convert_status(now, status, |content| {
                         emit(SenderKey::Asterix(status.source), content)
                     });
                 }
@@ -163,7 +151,9 @@ impl Decoder for MonosensorDecoder {
         }
     }
 
-    fn flush_input(&mut self, now: UnixTime, _: &mut Vec<Message>) {
-        self.altitudes_m.retain(|_, (time, _)| now.seconds_since(*time) <= TRACK_TIMEOUT_S);
+    fn flush_input(&mut self, _: UnixTime, _: &mut Vec<Message>) {}
+
+    fn can_state_site(&self) -> bool {
+        self.target_category == 48
     }
 }

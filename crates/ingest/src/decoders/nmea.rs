@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_formats::nmea::{self, Framer, Line, PackedTarget, Sentence, Target};
+use trackmesh_formats::nmea::{self, Framer, Line, NmeaError, PackedTarget, Sentence, Target};
 use trackmesh_types::{FeedFault, UnixTime};
 
 use super::interface::Decoder;
@@ -10,7 +10,7 @@ use crate::{
     chunk::Chunk,
     config::SensorConfig,
     error::SensorError,
-    message::{Content, Message, Motion, Observation, Position, SenderKey},
+    message::{Content, Message, Motion, MotionReference, Observation, Position, SenderKey},
 };
 
 const RADAR_TALKER: &str = "RA";
@@ -18,6 +18,7 @@ const RADAR_TALKER: &str = "RA";
 const MIN_LOST_MOVE_COUNT: u8 = 3;
 /// Exceeds two of the slowest scans.
 const PREFERENCE_TIMEOUT_S: f64 = 30.0;
+const MAX_LOST_TARGET_COUNT: usize = 1 << 16;
 const MAX_DEVICE_COUNT: usize = 4 * crate::MAX_SENSOR_COUNT;
 
 /// Of a radar that sends its targets in several sentences, only the greatest is used.
@@ -32,8 +33,8 @@ pub struct NmeaDecoder {
     framer: Framer,
     is_lost_status_tracked: bool,
     /// The last state of each target with status L, and how often it has changed since status T.
-    lost_targets: BTreeMap<u16, ([f64; 2], u8)>,
-    /// The greatest recent sentence of each device, and when it last arrived.
+    lost_targets: BTreeMap<(SenderKey, u16), ([f64; 2], u8)>,
+    /// The greatest recent sentence of each sender, and when it last arrived.
     preferences: Vec<(SenderKey, TargetSentence, UnixTime)>,
 }
 
@@ -41,7 +42,11 @@ fn convert_target(target: Target) -> Content {
     let Target { number, range_m, bearing_deg, speed_mps, course_deg, time_of_day_s, .. } = target;
     let position =
         Position::Polar { range_m, bearing_deg, is_from_heading: target.is_bearing_relative };
-    let motion = Motion::Polar { speed_mps, course_deg, is_relative: target.is_motion_relative };
+    let reference = match target.is_motion_relative {
+        true => MotionReference::OwnShip,
+        false => MotionReference::Stabilization,
+    };
+    let motion = Motion::Polar { speed_mps, course_deg, reference };
     Content::Observation(
         Observation { time_of_day_s, ..Observation::new(number, position, motion) }.into(),
     )
@@ -50,13 +55,19 @@ fn convert_target(target: Target) -> Content {
 fn convert_packed_target(target: PackedTarget) -> Content {
     match target {
         PackedTarget::Lost { number } => Content::End { number },
+        PackedTarget::Undecodable => {
+            Content::Invalid { number: None, error: NmeaError::Structure.into() }
+        }
         PackedTarget::Unlocated { number } => Content::Held { number },
         PackedTarget::Tracked { number, range_m, bearing_deg, motion, is_motion_relative } => {
             let position = Position::Polar { range_m, bearing_deg, is_from_heading: false };
             let motion = motion.map_or(Motion::Unknown, |[speed_mps, course_deg]| Motion::Polar {
                 speed_mps,
                 course_deg,
-                is_relative: is_motion_relative,
+                reference: match is_motion_relative {
+                    true => MotionReference::OwnShip,
+                    false => MotionReference::Ground,
+                },
             });
             Content::Observation(Observation::new(number, position, motion).into())
         }
@@ -83,7 +94,7 @@ impl NmeaDecoder {
         match nmea::parse_sentence(&line.bytes) {
             Ok(sentence) if self.is_superseded(arrival, &sender, &sentence) => {}
             Ok(Sentence::Target(target)) => {
-                self.lost_targets.remove(&target.number);
+                self.lost_targets.remove(&(sender.clone(), target.number));
                 emit(convert_target(target));
             }
             Ok(Sentence::TargetLost { state: Some(target), .. }) if self.is_lost_status_tracked => {
@@ -91,8 +102,9 @@ impl NmeaDecoder {
             }
             Ok(Sentence::TargetLost { number, state }) => {
                 emit(Content::End { number });
-                if state.is_some_and(|target| self.count_lost_moves(target) >= MIN_LOST_MOVE_COUNT)
-                {
+                if state.is_some_and(|target| {
+                    self.count_lost_moves(&sender, target) >= MIN_LOST_MOVE_COUNT
+                }) {
                     emit(Content::Error(SensorError::LostTargetMoves { number }));
                 }
             }
@@ -132,7 +144,7 @@ impl NmeaDecoder {
         }
     }
 
-    /// Records `sentence`, and returns whether its device also sends the targets in a greater one.
+    /// Records `sentence`, and returns whether its sender also sends the targets in a greater one.
     fn is_superseded(&mut self, now: UnixTime, sender: &SenderKey, sentence: &Sentence) -> bool {
         let kind = match sentence {
             Sentence::Target(_) | Sentence::TargetLost { .. } => TargetSentence::Ttm,
@@ -141,20 +153,22 @@ impl NmeaDecoder {
             _ => return false,
         };
         self.preferences.retain(|(key, preferred, time)| {
-            now.seconds_since(*time) <= PREFERENCE_TIMEOUT_S
-                && (*preferred > kind || !key.is_same_device(sender))
+            now.seconds_since(*time) <= PREFERENCE_TIMEOUT_S && (*preferred > kind || key != sender)
         });
-        let is_superseded = self.preferences.iter().any(|(key, ..)| key.is_same_device(sender));
+        let is_superseded = self.preferences.iter().any(|(key, ..)| key == sender);
         if !is_superseded && self.preferences.len() < MAX_DEVICE_COUNT {
             self.preferences.push((sender.clone(), kind, now));
         }
         is_superseded
     }
 
-    fn count_lost_moves(&mut self, target: Target) -> u8 {
+    fn count_lost_moves(&mut self, sender: &SenderKey, target: Target) -> u8 {
+        if self.lost_targets.len() >= MAX_LOST_TARGET_COUNT {
+            self.lost_targets.clear();
+        }
         let position = [target.range_m, target.bearing_deg];
         let (last_position, move_count) =
-            self.lost_targets.entry(target.number).or_insert((position, 0));
+            self.lost_targets.entry((sender.clone(), target.number)).or_insert((position, 0));
         *move_count = move_count
             .saturating_add((std::mem::replace(last_position, position) != position).into());
         *move_count

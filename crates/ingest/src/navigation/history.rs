@@ -247,6 +247,10 @@ impl<const N: usize> History<N> {
             })
     }
 
+    pub fn is_selected(&self, sender: &SenderKey) -> bool {
+        self.selection.as_ref().is_some_and(|selection| selection.sender == *sender)
+    }
+
     pub fn get_newest_sample(&self) -> Option<(UnixTime, [f64; N])> {
         self.samples.back().copied()
     }
@@ -298,12 +302,20 @@ impl<const N: usize> History<N> {
 
     /// Returns the change per second that leads to the newest value.
     pub fn compute_rate(&self) -> Option<[f64; N]> {
-        let &(newest_time, newest) = self.samples.back()?;
-        let mut intervals =
-            self.samples.iter().rev().map(|s| (newest_time.seconds_since(s.0), s.1));
-        let (interval_s, value) =
-            intervals.find(|&(interval_s, _)| interval_s >= MIN_RATE_INTERVAL_S)?;
-        (interval_s <= NAVIGATION_TIMEOUT_S)
-            .then(|| std::array::from_fn(|index| (newest[index] - value[index]) / interval_s))
+        self.list_rates().next().map(|(rate, _)| rate)
+    }
+
+    /// Returns the change per second and the duration of successive intervals, newest first.
+    pub fn list_rates(&self) -> impl Iterator<Item = ([f64; N], f64)> {
+        let mut samples = self.samples.iter().rev();
+        let mut later = samples.next();
+        std::iter::from_fn(move || {
+            let (later_time, later_value) = later?;
+            later = samples.find(|it| later_time.seconds_since(it.0) >= MIN_RATE_INTERVAL_S);
+            let (time, value) = later?;
+            let interval_s = later_time.seconds_since(*time);
+            let rate = std::array::from_fn(|i| (later_value[i] - value[i]) / interval_s);
+            (interval_s <= NAVIGATION_TIMEOUT_S).then_some((rate, interval_s))
+        })
     }
 }

@@ -58,8 +58,8 @@ impl ManualFix {
         self.velocity_mps.filter(|entry| is_recent(entry.0, time)).map(|entry| entry.1)
     }
 
-    pub fn get_last_position(&self) -> Option<GeoPoint> {
-        self.position.as_ref().map(|entry| entry.position)
+    pub fn get_last_position(&self) -> Option<(UnixTime, GeoPoint)> {
+        self.position.as_ref().map(|entry| (entry.last_time, entry.position))
     }
 
     /// Returns whether the platform moves, or has been measured elsewhere since the entry was made.

@@ -19,8 +19,19 @@ use crate::{
 const POSITION_LIMITS: Limits = Limits { tolerance: 50.0, max_rate: 350.0, max_rate_change: 30.0 };
 const VELOCITY_LIMITS: Limits = Limits { tolerance: 2.0, max_rate: 15.0, max_rate_change: 15.0 };
 const HEADING_LIMITS: Limits = Limits { tolerance: 4.0, max_rate: 60.0, max_rate_change: 30.0 };
-/// A faster change of heading or of position is not extrapolated.
+const VARIATION_LIMITS: Limits = Limits { tolerance: 1.0, max_rate: 0.1, max_rate_change: 0.1 };
+/// A moving platform needs a variation that is at most this old.
+const VARIATION_TIMEOUT_S: f64 = 600.0;
+/// A faster change of heading may be a step of the compass. It is extrapolated only if the interval
+/// before it had `MIN_TURN_RATE_RATIO` of its rate.
 const MAX_TURN_RATE_DEG_S: f64 = 25.0;
+const MIN_TURN_RATE_RATIO: f64 = 0.25;
+/// The standard deviation of a rate of turn that no two headings have shown.
+const TURN_RATE_SIGMA_DEG_S: f64 = 3.0;
+/// The error of a receiver's dead reckoning grows with a current of about 1 knot, up to a limit.
+const DRIFT_SIGMA_MPS: f64 = 0.5;
+const MAX_DRIFT_SIGMA_M: f64 = 1000.0;
+/// A faster change of position is not extrapolated.
 const MAX_SPEED_MPS: f64 = 150.0;
 const MAX_HEADING_EXTRAPOLATION_S: f64 = 2.5;
 /// A manual speed must agree with the measured positions over this many intervals, to this much.
@@ -35,10 +46,12 @@ pub struct OwnShip {
     positions_m: History<3>,
     /// The `DatedTime::sigma_s` of the newest of them.
     position_sigma_s: f64,
+    /// The time of the newest of them that the receiver has not dead-reckoned.
+    measurement_time: Option<UnixTime>,
     velocities_mps: History<2>,
     /// Unwrapped, so that successive values differ by at most 180.
     headings_deg: History<1>,
-    variation_deg: Option<f64>,
+    variations_deg: History<1>,
     manual_use: ManualPosition,
     manual: ManualFix,
 }
@@ -57,9 +70,10 @@ impl OwnShip {
             fix_clock: FixClock::default(),
             positions_m: History::new(POSITION_LIMITS),
             position_sigma_s: 0.0,
+            measurement_time: None,
             velocities_mps: History::new(VELOCITY_LIMITS),
             headings_deg: History::new(HEADING_LIMITS),
-            variation_deg: None,
+            variations_deg: History::new(VARIATION_LIMITS),
             manual_use: config.manual_position,
             manual: ManualFix::default(),
         }
@@ -72,7 +86,7 @@ impl OwnShip {
         origin: Origin<'_>,
         navigation: &Navigation,
     ) {
-        self.variation_deg = navigation.variation_deg.or(self.variation_deg);
+        self.add_variation(config, origin, navigation);
         if origin.sender.matches_name(config.heading_sender.as_deref()) {
             self.add_heading(origin, navigation);
         }
@@ -94,6 +108,9 @@ impl OwnShip {
             && self.positions_m.add_value(origin, dated.time, position.to_ecef().0)
         {
             self.position_sigma_s = dated.sigma_s;
+            if !navigation.is_estimated {
+                self.measurement_time = Some(dated.time);
+            }
         }
         if let Some(velocity_mps) = navigation.velocity_mps {
             self.velocities_mps.add_value(origin, dated.time, velocity_mps);
@@ -119,10 +136,35 @@ impl OwnShip {
         }
     }
 
-    /// Prefers a true heading to a magnetic one, which needs a variation from any sentence.
+    /// Prefers the variation of the receiver whose position is in use.
+    fn add_variation(
+        &mut self,
+        config: &SensorConfig,
+        origin: Origin<'_>,
+        navigation: &Navigation,
+    ) {
+        let is_receiver = navigation.position.is_some();
+        let name = if is_receiver { &config.position_sender } else { &config.heading_sender };
+        if let Some(variation_deg) = navigation.variation_deg
+            && origin.sender.matches_name(name.as_deref())
+        {
+            let origin =
+                Origin { rank: self.positions_m.is_selected(origin.sender).into(), ..origin };
+            self.variations_deg.add_value(origin, origin.arrival, [variation_deg]);
+        }
+    }
+
+    fn find_variation_deg(&self, now: UnixTime) -> Option<f64> {
+        let (time, [variation_deg]) = self.variations_deg.get_newest_sample()?;
+        let is_valid =
+            self.fixed_position.is_some() || now.seconds_since(time) <= VARIATION_TIMEOUT_S;
+        (is_valid && !self.variations_deg.is_ambiguous()).then_some(variation_deg)
+    }
+
+    /// Prefers a true heading to a magnetic one, which needs a variation.
     fn add_heading(&mut self, origin: Origin<'_>, navigation: &Navigation) {
-        let corrected_deg =
-            navigation.magnetic_heading_deg.zip(self.variation_deg).map(|(a, b)| a + b);
+        let variation_deg = navigation.variation_deg.or(self.find_variation_deg(origin.arrival));
+        let corrected_deg = navigation.magnetic_heading_deg.zip(variation_deg).map(|(a, b)| a + b);
         let Some(heading_deg) = navigation.heading_deg.or(corrected_deg) else { return };
         let [last_deg] =
             self.headings_deg.get_newest_sample().map_or([heading_deg], |sample| sample.1);
@@ -145,7 +187,9 @@ impl OwnShip {
 
     /// Returns whether the position or the heading is unknown because two senders disagree.
     pub fn is_ambiguous(&self) -> bool {
-        self.positions_m.is_ambiguous() || self.headings_deg.is_ambiguous()
+        self.positions_m.is_ambiguous()
+            || self.headings_deg.is_ambiguous()
+            || self.variations_deg.is_ambiguous()
     }
 
     pub fn find_position(&self, time: UnixTime) -> Option<GeoPoint> {
@@ -190,11 +234,20 @@ impl OwnShip {
         velocity_mps.flatten().unwrap_or_default().map(|speed| speed * self.position_sigma_s)
     }
 
-    /// Returns the newest position, however old.
-    pub fn get_last_position(&self) -> Option<GeoPoint> {
-        let measured =
-            self.positions_m.get_newest_sample().map(|(_, fix_m)| Ecef(fix_m).to_geo_point());
-        self.fixed_position.or(measured).or(self.manual.get_last_position())
+    /// Returns the standard deviation that the receiver's dead reckoning adds to each axis.
+    pub fn estimate_drift_sigma_m(&self) -> f64 {
+        let times = self.positions_m.get_newest_sample().zip(self.measurement_time);
+        times.filter(|_| self.fixed_position.is_none()).map_or(0.0, |((newest, _), measured)| {
+            (DRIFT_SIGMA_MPS * newest.seconds_since(measured)).clamp(0.0, MAX_DRIFT_SIGMA_M)
+        })
+    }
+
+    /// Returns the position at `time`, or else the newest one with its own time, however old.
+    pub fn find_last_fix(&self, time: UnixTime) -> Option<(UnixTime, GeoPoint)> {
+        let measured = self.positions_m.get_newest_sample();
+        (self.find_position(time).map(|position| (time, position)))
+            .or(measured.map(|(fix_time, fix_m)| (fix_time, Ecef(fix_m).to_geo_point())))
+            .or(self.manual.get_last_position())
     }
 
     /// Returns a stated velocity. A manual one counts unless a measurement contradicts it.
@@ -212,15 +265,30 @@ impl OwnShip {
             .or_else(|| manual_mps.filter(is_confirmed))
     }
 
-    /// Interpolates between headings, or else continues the current turn.
-    pub fn find_heading_deg(&self, time: UnixTime) -> Option<f64> {
-        self.fixed_heading_deg.or_else(|| {
-            let ([heading_deg], offset_s) = self.headings_deg.find_value(time)?;
-            let rate =
-                self.headings_deg.compute_rate().filter(|[r]| r.abs() <= MAX_TURN_RATE_DEG_S);
-            let [rate_deg_s] = rate.unwrap_or_default();
-            (offset_s >= -MAX_HEADING_EXTRAPOLATION_S)
-                .then(|| heading_deg + rate_deg_s * offset_s.min(MAX_HEADING_EXTRAPOLATION_S))
-        })
+    /// Interpolates between headings, or else continues the current turn. Returns the heading, and
+    /// the standard deviation that the extrapolation adds to it.
+    pub fn find_heading_deg(&self, time: UnixTime) -> Option<[f64; 2]> {
+        if let Some(heading_deg) = self.fixed_heading_deg {
+            return Some([heading_deg, 0.0]);
+        }
+        let ([heading_deg], offset_s) = self.headings_deg.find_value(time)?;
+        if offset_s < -MAX_HEADING_EXTRAPOLATION_S {
+            return None;
+        }
+        let mut rates = self.headings_deg.list_rates();
+        let Some(([rate_deg_s], interval_s)) = rates.next() else {
+            return Some([heading_deg, TURN_RATE_SIGMA_DEG_S * offset_s.abs()]);
+        };
+        let previous_deg_s = rates.next().map(|([rate_deg_s], _)| rate_deg_s);
+        if rate_deg_s.abs() > MAX_TURN_RATE_DEG_S
+            && previous_deg_s.is_none_or(|previous| previous / rate_deg_s < MIN_TURN_RATE_RATIO)
+        {
+            return Some([heading_deg, (rate_deg_s * offset_s).abs()]);
+        }
+        let span_s = offset_s.min(MAX_HEADING_EXTRAPOLATION_S);
+        let acceleration_deg_s2 = previous_deg_s.map_or(0.0, |it| (rate_deg_s - it) / interval_s);
+        let sigma_deg = (acceleration_deg_s2 * span_s * (span_s.abs() + interval_s) / 2.0).abs()
+            + rate_deg_s.abs() * (offset_s - span_s);
+        Some([heading_deg + rate_deg_s * span_s, sigma_deg])
     }
 }

@@ -1,5 +1,7 @@
 //! Decides whether a feed gives usable data, and names the cause if it does not.
 
+use std::collections::BTreeMap;
+
 use trackmesh_types::{FeedFault, UnixTime};
 
 use crate::senders::Liveness;
@@ -13,6 +15,9 @@ pub struct Health {
     last_target_time: Option<UnixTime>,
     /// The last rejection of a target while no other target was being accepted.
     rejection: Option<(UnixTime, FeedFault)>,
+    /// The numbers that no list has had because own position or motion was missing, each with the time
+    /// until which its next update is due, and the cause.
+    unlisted_numbers: BTreeMap<u16, (UnixTime, FeedFault)>,
     /// When a sender last had targets for which the feed has no further sensor.
     excess_sender_time: Option<UnixTime>,
     /// When input was last ignored, for each of `IGNORED_CAUSES`.
@@ -20,7 +25,8 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn record_target(&mut self, now: UnixTime) {
+    pub fn record_target(&mut self, now: UnixTime, number: u16) {
+        self.unlisted_numbers.remove(&number);
         (self.last_target_time, self.rejection) = (Some(now), None);
     }
 
@@ -29,6 +35,22 @@ impl Health {
         if !is_recent(self.last_target_time, now, window_s) {
             self.rejection = Some((now, cause));
         }
+    }
+
+    /// Records that the lists lack `number` for the `cause`, which has also hidden the other targets.
+    pub fn record_unlisted_number(&mut self, number: u16, due_time: UnixTime, cause: FeedFault) {
+        self.unlisted_numbers.insert(number, (due_time, cause));
+    }
+
+    /// Returns the cause for which no target has lately been usable.
+    pub fn get_rejection_cause(&self) -> Option<FeedFault> {
+        self.rejection.map(|(_, cause)| cause)
+    }
+
+    /// Returns why the lists still lack a part of the scan.
+    pub fn find_incomplete_scan_cause(&mut self, now: UnixTime) -> Option<FeedFault> {
+        self.unlisted_numbers.retain(|_, (due_time, _)| now <= *due_time);
+        self.unlisted_numbers.values().next().map(|&(_, cause)| cause)
     }
 
     /// Records input that holds no target of the sensor, and is no sign of its life.

@@ -9,14 +9,14 @@ use trackmesh_types::{
 };
 
 pub use self::geometry::Surroundings;
-use self::health::Health;
+use self::{geometry::DatedObservation, health::Health};
 use crate::{
     clock::{MAX_LEAD_S, TargetClock},
     config::SensorConfig,
     error::SensorError,
-    message::{Content, Observation, PlotAge, SenderKey},
+    message::{Content, Motion, Observation, PlotAge, Position, SenderKey},
     profile::{MAX_SCAN_INTERVAL_S, ProfileObserver},
-    tracks::{Timeouts, TrackTable, Update},
+    tracks::{Timeouts, TrackTable, Update, VelocityEstimator},
 };
 
 /// Every track is updated within this many scans, unless the sensor has missed it.
@@ -115,7 +115,77 @@ impl Sensor {
             _ => return Ok(()),
         };
         self.tracks.hold_track(now, number);
-        result.inspect_err(|error| self.record_rejection(now, error))
+        let Err(error) = result else { return Ok(()) };
+        self.record_rejection(now, &error);
+        if let cause @ (FeedFault::NoOwnPosition | FeedFault::NoOwnMotion) = error.get_cause()
+            && self.health.get_rejection_cause() == Some(cause)
+            && !self.tracks.has_track(number)
+        {
+            self.record_unlisted_number(now, number, cause);
+        }
+        Err(error)
+    }
+
+    fn record_unlisted_number(&mut self, now: UnixTime, number: u16, cause: FeedFault) {
+        let due_time = now.add_seconds(self.config.scan_period_s);
+        self.health.record_unlisted_number(number, due_time, cause);
+    }
+
+    /// Keeps the numbers of all tracks, whose positions have proved wrong.
+    pub fn discard_positions(&mut self, now: UnixTime) {
+        self.tracks.discard_positions();
+        for number in self.tracks.list_unobserved_numbers() {
+            self.record_unlisted_number(now, number, FeedFault::NoOwnPosition);
+        }
+    }
+
+    /// Returns the altitude for a slant range without one: that of the track that it then continues.
+    fn find_last_altitude(
+        &self,
+        sender: &SenderKey,
+        dated: DatedObservation<'_>,
+        surroundings: Surroundings<'_>,
+    ) -> Option<(UnixTime, f64)> {
+        let stated = dated.observation;
+        if stated.altitude_m.is_some() || !matches!(stated.position, Position::Slant { .. }) {
+            return None;
+        }
+        self.tracks.find_last_altitude(stated.number, |previous, altitude| {
+            let motion = match stated.motion {
+                Motion::Unknown => Motion::Ground(previous.velocity_mps),
+                motion => motion,
+            };
+            let observation = &Observation { motion, ..stated.clone() };
+            let trial = DatedObservation { observation, last_altitude: Some(altitude), ..dated };
+            let velocities = &mut VelocityEstimator::default();
+            geometry::locate_target(&self.config, surroundings, sender, trial, velocities).ok()?
+        })
+    }
+
+    /// Returns what the list has in place of a `track` that rests on `dated.last_altitude`.
+    ///
+    /// Fusion takes an air track without an altitude for a slant plot, and corrects it by itself. So the
+    /// list has that altitude while it is recent, and then the uncorrected range.
+    fn build_listed_track(
+        &self,
+        sender: &SenderKey,
+        dated: DatedObservation<'_>,
+        track: &LocalTrack,
+        surroundings: Surroundings<'_>,
+    ) -> Option<LocalTrack> {
+        let (altitude_time, altitude_m) = dated.last_altitude?;
+        let age_s = track.time.seconds_since(altitude_time);
+        if age_s <= self.config.compute_track_timeout_s() {
+            let altitude_sigma_m = track.altitude_sigma_m.hypot(geometry::CLIMB_SIGMA_MPS * age_s);
+            return Some(LocalTrack { altitude_m: Some(altitude_m), altitude_sigma_m, ..*track });
+        }
+        let motion = Motion::Ground(track.velocity_mps);
+        let observation = &Observation { motion, ..dated.observation.clone() };
+        let plot = DatedObservation { observation, last_altitude: None, ..dated };
+        let velocities = &mut VelocityEstimator::default();
+        let plot = geometry::locate_target(&self.config, surroundings, sender, plot, velocities)
+            .ok()??;
+        Some(LocalTrack { velocity_sigma_mps: track.velocity_sigma_mps, ..plot })
     }
 
     fn add_observation(
@@ -147,16 +217,10 @@ impl Sensor {
                 age_s.max(self.build_profile().compute_coasting_age_s() + MAX_LEAD_S)
             }
         };
+        let mut dated = DatedObservation { observation, time, age_s, last_altitude: None };
+        dated.last_altitude = self.find_last_altitude(sender, dated, surroundings);
         let (config, velocities) = (&self.config, &mut self.tracks.velocities);
-        let Some(track) = geometry::locate_target(
-            config,
-            surroundings,
-            sender,
-            observation,
-            time,
-            age_s,
-            velocities,
-        )?
+        let Some(track) = geometry::locate_target(config, surroundings, sender, dated, velocities)?
         else {
             self.tracks.hold_track(now, number);
             return Ok(());
@@ -165,6 +229,7 @@ impl Sensor {
             self.tracks.end_track(number);
         }
         let update = Update {
+            listed_track: self.build_listed_track(sender, dated, &track, surroundings),
             track: LocalTrack {
                 domain: observation.domain.unwrap_or_else(|| self.get_default_domain()),
                 ..track
@@ -182,7 +247,7 @@ impl Sensor {
         if let PlotAge::Current(_) = observation.age {
             self.observer.add_update(now, previous_time, &track);
         }
-        self.health.record_target(now);
+        self.health.record_target(now, number);
         Ok(())
     }
 
@@ -245,6 +310,7 @@ impl Sensor {
                 // A node without a sensor expects no data.
                 .filter(|_| profile.domains.contains(Domain::Unknown))
                 .or(position.is_none().then_some(FeedFault::NoOwnPosition))
+                .or(self.health.find_incomplete_scan_cause(now))
                 .or(self.clock.is_in_doubt.then_some(FeedFault::ClockInDoubt))
                 .or(self.tracks.has_doubtful_number(now).then_some(FeedFault::NumberInDoubt))
                 .or(is_scan_slow.then_some(FeedFault::SlowScan)),

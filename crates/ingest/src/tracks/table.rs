@@ -30,6 +30,8 @@ type EntryKey = (u16, TrackNumber);
 
 pub(super) struct Entry {
     pub track: LocalTrack,
+    /// See `Update::listed_track`.
+    listed_track: Option<LocalTrack>,
     /// When the sender last mentioned the track, with or without a new observation.
     last_message_time: UnixTime,
     /// Another target has since appeared under its number. The number was reused, unless two
@@ -42,7 +44,23 @@ pub(super) struct Entry {
     pub is_held: bool,
     is_time_known: bool,
     air_update_count: u8,
+    /// The last measured altitude, with its time.
+    last_altitude: Option<(UnixTime, f64)>,
     description: StatedDescription,
+}
+
+impl Entry {
+    fn build_listed_track(&self) -> LocalTrack {
+        let LocalTrack { number, generation, domain, .. } = self.track;
+        self.listed_track.map_or(self.track, |listed| {
+            let altitude_m = listed.altitude_m.filter(|_| domain == Domain::Air);
+            LocalTrack { number, generation, domain, altitude_m, ..listed }
+        })
+    }
+
+    fn get_evidence(&self) -> Evidence {
+        if self.has_lost_input { Evidence::LostInput } else { Evidence::NoEnd }
+    }
 }
 
 /// In seconds.
@@ -57,6 +75,8 @@ pub struct Timeouts {
 
 pub struct Update<'a> {
     pub track: LocalTrack,
+    /// What the list has in place of `track`, if that rests on an earlier altitude.
+    pub listed_track: Option<LocalTrack>,
     pub is_domain_stated: bool,
     /// Otherwise the time of `track` is the latest possible one.
     pub is_time_known: bool,
@@ -98,9 +118,11 @@ impl TrackTable {
         let mut track = update.track;
         self.unlocated_numbers.remove(&track.number);
         let measure_distance_m = |(key, entry): (&EntryKey, &Entry)| {
-            let evidence = if entry.has_lost_input { Evidence::LostInput } else { Evidence::NoEnd };
             let sensor = sensor.filter(|_| !entry.is_displaced);
-            Some((measure_continuation_m(evidence, sensor, &entry.track, &track)?, *key))
+            Some((
+                measure_continuation_m(entry.get_evidence(), sensor, &entry.track, &track)?,
+                *key,
+            ))
         };
         let nearest = self
             .entries
@@ -141,6 +163,9 @@ impl TrackTable {
                 && track.domain == Domain::Air
                 && (nearest.is_none() || entry.track.time < track.time);
             entry.air_update_count = entry.air_update_count.saturating_add(is_new_height.into());
+            entry.last_altitude =
+                update.track.altitude_m.map(|m| (track.time, m)).or(entry.last_altitude);
+            entry.listed_track = update.listed_track;
             entry.is_time_known = update.is_time_known;
             entry.track = LocalTrack { number: key.1, generation: entry.track.generation, ..track };
         }
@@ -148,6 +173,20 @@ impl TrackTable {
             entry.description.add_statement(entry.track.time, description);
         }
         Some((previous_time, track))
+    }
+
+    /// Returns the last altitude, with its time, of the track under `number` that an observation
+    /// continues. `locate` returns that observation, given the last state and altitude of a track.
+    pub fn find_last_altitude(
+        &self,
+        number: u16,
+        locate: impl Fn(&LocalTrack, (UnixTime, f64)) -> Option<LocalTrack>,
+    ) -> Option<(UnixTime, f64)> {
+        self.entries.range(get_key_range(number)).find_map(|(_, entry)| {
+            let next = locate(&entry.track, entry.last_altitude?)?;
+            measure_continuation_m(entry.get_evidence(), None, &entry.track, &next)?;
+            entry.last_altitude
+        })
     }
 
     /// Keeps the track under `number`, with the time of its last observation if it has had one.
@@ -248,7 +287,7 @@ impl TrackTable {
                 now.seconds_since(entry.track.time) > timeouts.coasting_s + timeouts.doubt_s;
             entry.description.expire_fields(entry.track.time, timeouts.doubt_s);
         }
-        let mut tracks = Vec::from_iter(self.entries.values().map(|entry| entry.track));
+        let mut tracks = Vec::from_iter(self.entries.values().map(Entry::build_listed_track));
         tracks.sort_by_key(|track| track.number);
         tracks
     }
@@ -320,6 +359,8 @@ impl TrackTable {
             is_held: false,
             is_time_known: true,
             air_update_count: 0,
+            last_altitude: None,
+            listed_track: None,
             description: StatedDescription::default(),
         };
         self.entries.insert((track.number, number), entry);

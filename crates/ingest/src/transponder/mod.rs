@@ -102,6 +102,7 @@ impl TransponderInput {
             self.dropped_count += 1;
             return Err(ReceiverError::Flood);
         }
+        let mut datagram_error = None;
         let results: Vec<_> = match &mut self.decoder {
             MessageDecoder::Ais(framer, decoder) => {
                 let lines = framer.add_bytes(now, chunk.address, chunk.bytes);
@@ -114,12 +115,15 @@ impl TransponderInput {
                 lines.map(decode_base_station_line).collect()
             }
             MessageDecoder::Cat021(edition) => {
-                let result = edition.decode_datagram(chunk.bytes).inspect_err(|_| self.rate.1 += 1);
-                result?.into_iter().map(Some).map(Ok).collect()
+                let (records, error) = edition
+                    .decode_datagram(chunk.bytes)
+                    .map_or_else(|it| (it.records, Some(it.cause)), |records| (records, None));
+                datagram_error = error;
+                records.into_iter().map(Some).map(Ok).collect()
             }
         };
         self.rate.1 += u64::from(results.is_empty());
-        let mut outcome = Ok(());
+        let mut outcome = datagram_error.map_or(Ok(()), |error| Err(error.into()));
         for result in results {
             self.rate.1 += 1;
             let result = result.map_err(ReceiverError::from).and_then(|transmission| {

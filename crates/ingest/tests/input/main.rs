@@ -13,6 +13,8 @@ mod monosensor;
 mod native;
 mod navigation;
 mod nmea;
+mod own_position;
+mod qualifiers;
 mod record;
 mod reuse;
 mod senders;

@@ -74,3 +74,45 @@ fn a_relative_target_is_located_with_the_selected_autopilot() {
     let mut sensor = create_drone(json!({}), &[WITHOUT_FIX]);
     assert_eq!(find_fault(&mut sensor, 1.0), Some(FeedFault::NoOwnPosition));
 }
+
+/// Returns a MAVLink 2 frame of system 1.
+fn build_frame(message_id: u8, crc_extra: u8, payload: &[u8]) -> Vec<u8> {
+    let body = [&[payload.len() as u8, 0, 0, 0, 1, 1, message_id, 0, 0], payload].concat();
+    let checksum = body.iter().chain([&crc_extra]).fold(0xffff_u16, |crc, &byte| {
+        let value = byte ^ crc as u8;
+        let value = u16::from(value ^ value << 4);
+        crc >> 8 ^ value << 8 ^ value << 3 ^ value >> 4
+    });
+    [&[0xfd], &body[..], &checksum.to_le_bytes()].concat()
+}
+
+#[test]
+fn an_autopilot_states_no_position_without_a_fix_of_any_receiver() {
+    let first = |fix_type| build_frame(24, 24, &[&[1; 28][..], &[fix_type, 9]].concat());
+    let second = |fix_type| build_frame(124, 87, &[&[1; 32][..], &[fix_type, 9]].concat());
+    let mut scanner = MavlinkScanner::default();
+    for (frames, has_position) in [
+        (vec![first(3)], true),
+        (vec![first(1)], false),
+        (vec![second(3), first(1)], true),
+        (vec![second(1)], false),
+        (vec![first(2)], true),
+    ] {
+        let bytes = [frames.concat(), decode_hex(VERSION_2)].concat();
+        let navigation = scanner.add_bytes(&bytes)[0].navigation;
+        assert_eq!(
+            (navigation.position.is_some(), navigation.heading_deg),
+            (has_position, Some(90.0))
+        );
+    }
+}
+
+#[test]
+fn a_position_that_stays_unchanged_at_a_stated_speed_is_frozen() {
+    let mut scanner = MavlinkScanner::default();
+    let positions = [0u32, 2000, 8000].map(|boot_time_ms| {
+        let payload = [&boot_time_ms.to_le_bytes(), &decode_hex(VERSION_2)[14..38]].concat();
+        scanner.add_bytes(&build_frame(33, 104, &payload))[0].navigation.position
+    });
+    assert_eq!(positions, [Some(SITE), Some(SITE), None]);
+}

@@ -15,7 +15,7 @@ const FLIGHT_LEVEL_330: [u8; 2] = 1320u16.to_be_bytes();
 /// 225 m/s to the east.
 const EASTWARD: [u8; 4] = [0x07, 0xc7, 0x40, 0];
 
-type Items<'a> = &'a [(usize, &'a [u8])];
+pub type Items<'a> = &'a [(usize, &'a [u8])];
 
 /// Returns a data block with one record. Of two items with one field reference number, the later
 /// counts, and an empty one is absent.
@@ -91,11 +91,15 @@ pub fn create_cat010_sensor() -> Sensor {
     create_sensor_with(settings, |config| Box::new(MonosensorDecoder::for_cat010(config)))
 }
 
-fn add_blocks(sensor: &mut Sensor, seconds: f64, blocks: &[Vec<u8>]) -> Result<(), SensorError> {
+pub fn add_blocks(
+    sensor: &mut Sensor,
+    seconds: f64,
+    blocks: &[Vec<u8>],
+) -> Result<(), SensorError> {
     sensor.add_asterix_datagram(get_time(seconds), &blocks.concat())
 }
 
-fn create_located_radar() -> Sensor {
+pub fn create_located_radar() -> Sensor {
     let mut sensor = create_cat048_sensor(json!({}));
     add_blocks(&mut sensor, 0.0, &[build_cat034(1, SITE, 0)]).unwrap();
     sensor

@@ -42,7 +42,7 @@ fn the_error_model_is_aligned_with_the_line_of_sight() {
 fn framing_accepts_tag_blocks_and_names_each_fault() {
     let mut sensor = create_fixed_sensor();
     let mut add_line = |line: &[u8]| add_bytes(&mut sensor, 0.0, "", &[line, b"\r\n"].concat());
-    add_line(&[&b"UdPbC\0\\s:RA0001*40\\"[..], &build_line(TARGET)].concat()).unwrap();
+    add_line(&[&b"UdPbC\0\\s:RA0001*5B\\"[..], &build_line(TARGET)].concat()).unwrap();
     let mut get_message = |line: &[u8]| add_line(line).unwrap_err().to_string();
     assert!(get_message(b"$HEHDT,30.0,T*00").contains("has checksum 00"));
     assert!(get_message(b"$HEHDT,30.0,T*0").contains("...*hh"));
@@ -52,7 +52,7 @@ fn framing_accepts_tag_blocks_and_names_each_fault() {
 
 #[test]
 fn a_cut_at_any_byte_changes_nothing() {
-    let tag = b"\\s:RA0001*40\\".to_vec();
+    let tag = b"\\s:RA0001*5B\\".to_vec();
     let lines =
         [build_line(FIX), b"\r\n".to_vec(), tag.clone(), build_line(TARGET), b"\r\n".to_vec()];
     let bytes = lines.concat();

@@ -3,7 +3,7 @@
 use trackmesh_ingest::{MAX_SENSOR_COUNT, SensorError};
 use trackmesh_types::{FeedFault, LocalPlane};
 
-use crate::{record::Record, support::*};
+use crate::{record::Record, support::*, target_sentences::*};
 
 /// Returns the track numbers and the fault of each sensor.
 fn list_sensors(sensor: &mut Sensor, seconds: f64) -> Vec<(Vec<u16>, Option<FeedFault>)> {
@@ -33,7 +33,7 @@ fn every_track_of_two_senders_is_listed_in_its_first_scan() {
 fn a_tag_block_or_an_address_tells_two_radars_apart() {
     for (pair, expected) in [
         (
-            [("127.0.0.1:1", "\\s:RA0001*40\\"), ("127.0.0.1:1", "\\s:RA0002*43\\")],
+            [("127.0.0.1:1", "\\s:RA0001*5B\\"), ("127.0.0.1:1", "\\s:RA0002*58\\")],
             vec![vec![7], vec![7]],
         ),
         ([("127.0.0.1:1", ""), ("127.0.0.2:1", "")], vec![vec![7], vec![7]]),
@@ -130,4 +130,44 @@ fn a_sender_that_starts_as_another_stops_claims_only_its_own_coverage() {
         list_sensors(&mut sensor, 58.0),
         [(vec![], Some(FeedFault::OtherSenderOnly)), (vec![7], None)]
     );
+}
+
+#[test]
+fn the_sentences_of_one_talker_do_not_supersede_those_of_another() {
+    let mut sensor = create_fixed_sensor();
+    let position = build_tll(7, [0.0, 5000.0], 'T').replace("RA", "II");
+    for seconds in [0.0, 2.0, 4.0] {
+        add_sentences(&mut sensor, seconds, &[TARGET, &position]).unwrap();
+    }
+    assert_eq!(list_sensors(&mut sensor, 4.0), [(vec![107], None), (vec![7], None)]);
+}
+
+#[test]
+fn a_sea_stabilization_changes_neither_another_radar_nor_a_vector_over_ground() {
+    let packed = build_ttd(&[build_structure(7, 4095, 4, false)]);
+    for target in [TARGET.replace("RA", "II"), packed] {
+        let mut sensor = create_fixed_sensor();
+        let bodies = [&build_target(1, 9.0, 0.0), "RAOSD,270,A,270,W,4,W,90,4,N", &target];
+        add_sentences(&mut sensor, 0.0, &bodies).unwrap();
+        let list = sensor.feed.take_outputs(MIDNIGHT).pop().unwrap().list.unwrap();
+        let [east_mps, _] = list.tracks.last().unwrap().velocity_mps;
+        assert!(east_mps.abs() < 0.1, "{east_mps} for {target}");
+    }
+}
+
+#[test]
+fn a_cut_or_damaged_tag_block_is_no_sender() {
+    let line = [b"\\s:RA0001*5B\\", &build_line(TARGET)[..], b"\r\n"].concat();
+    let cut_lines = (1..line.len()).map(|index| line[index..].to_vec());
+    let damaged_lines = (0..13).map(|index| [&line[..index], b"7", &line[index + 1..]].concat());
+    for other in cut_lines.chain(damaged_lines) {
+        for lines in [[&other, &line], [&line, &other]] {
+            let mut sensor = create_fixed_sensor();
+            for (seconds, line) in [0.0, 0.5].into_iter().zip(lines) {
+                let _ = add_bytes(&mut sensor, seconds, "", line);
+            }
+            let text = String::from_utf8_lossy(&other);
+            assert_eq!(list_sensors(&mut sensor, 1.0), [(vec![107], None)], "{text}");
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod link_monitor;
 mod native;
 mod port;
 mod resolver;
+mod sender_file;
 mod sensor;
 mod serial;
 mod stream;

@@ -3,13 +3,14 @@
 #[cfg(test)]
 mod clock_tests;
 
-use std::net::Ipv4Addr;
+use std::{net::Ipv4Addr, path::Path};
 
 use anyhow::Context;
 use trackmesh_ingest::{
     Channel, ListSchedule, SensorOutput, TrackFeed,
     config::SensorConfig,
     decoders::{Decoder, MavlinkDecoder, NmeaDecoder},
+    unit::PlatformFix,
 };
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, NodeId, Now, UnixTime};
@@ -20,6 +21,7 @@ use super::{
     input_endpoint::InputEndpoint,
     interface::Feed,
     port::Port,
+    sender_file::SenderFile,
     transponders::{Receiver, TransponderConfig},
 };
 use crate::{log_limit::LogLimit, socket::Descriptors};
@@ -32,8 +34,11 @@ pub struct SensorFeed {
     feed: TrackFeed,
     schedule: ListSchedule,
     radar_ids: Vec<NodeId>,
-    /// For each sensor so far, the time of its first list.
-    warmup_deadlines: Vec<Instant>,
+    sender_file: Option<SenderFile>,
+    has_alignment: bool,
+    /// For each active sensor, the time of its first list.
+    warmup_deadlines: Vec<Option<Instant>>,
+    platform_fix: Option<PlatformFix>,
     further_inputs: Vec<(NodeId, Input<'static>)>,
     log_limit: LogLimit,
 }
@@ -74,7 +79,10 @@ impl SensorFeed {
             schedule: ListSchedule::new(sensor.scan_period_s),
             feed: TrackFeed::new(sensor, decoder),
             radar_ids,
+            sender_file: None,
+            has_alignment: false,
             warmup_deadlines: Vec::new(),
+            platform_fix: None,
             further_inputs: Vec::new(),
             log_limit: LogLimit::default(),
         }
@@ -150,16 +158,30 @@ impl SensorFeed {
 impl Feed for SensorFeed {
     fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
         let time = self.feed.clock.read_time(now);
+        if let Some(file) = self.sender_file.as_ref().filter(|_| self.warmup_deadlines.is_empty()) {
+            self.feed.restore_senders(time, &file.keys, self.has_alignment);
+        }
         let mut inputs = Vec::from_iter(self.read_ports(now, time).into_iter().map(|it| (0, it)));
-        for index in self.warmup_deadlines.len()..self.feed.count_sensors() {
-            let until = now.monotonic + self.schedule.get_warmup_time();
-            self.warmup_deadlines.push(until);
-            inputs.push((index, Input::FeedWarmup { until }));
+        self.warmup_deadlines.resize(self.feed.count_sensors(), None);
+        for (index, deadline) in self.warmup_deadlines.iter_mut().enumerate() {
+            if deadline.is_none() && self.feed.is_sensor_active(index) {
+                let until = *deadline.insert(now.monotonic + self.schedule.get_warmup_time());
+                inputs.push((index, Input::FeedWarmup { until }));
+            }
         }
         if self.schedule.record_poll(now.monotonic, network_time) {
+            if let Some(file) = &mut self.sender_file
+                && let Err(error) = file.store_keys(self.feed.list_sender_keys())
+                && self.log_limit.admit_message(now.monotonic).is_some()
+            {
+                tracing::warn!("{error:#}");
+            }
+            self.platform_fix = self.feed.find_platform_fix(time);
             let outputs = self.feed.take_confirmed_outputs(time).into_iter().enumerate();
-            for (index, SensorOutput { list, unlocated_numbers, fault, descriptions }) in
-                outputs.filter(|(index, _)| now.monotonic >= self.warmup_deadlines[*index])
+            for (index, SensorOutput { list, unlocated_numbers, fault, descriptions }) in outputs
+                .filter(|(index, _)| {
+                    self.warmup_deadlines[*index].is_some_and(|it| now.monotonic >= it)
+                })
             {
                 inputs.push((index, Input::FeedFault(fault)));
                 inputs.push((
@@ -188,6 +210,15 @@ impl Feed for SensorFeed {
         self.feed.clock.error_s = error_s;
         let receivers = self.receivers.iter_mut().filter_map(|entry| entry.1.as_mut());
         receivers.for_each(|receiver| receiver.decoder.clock.error_s = error_s);
+    }
+
+    fn keep_senders(&mut self, data_directory: &Path, has_alignment: bool) {
+        self.sender_file = Some(SenderFile::open(data_directory));
+        self.has_alignment = has_alignment;
+    }
+
+    fn get_platform_fix(&self) -> Option<PlatformFix> {
+        self.platform_fix
     }
 
     fn take_further_inputs(&mut self) -> Vec<(NodeId, Input<'static>)> {

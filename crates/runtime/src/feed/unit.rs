@@ -31,7 +31,9 @@ impl Feed for UnitFeed {
         }
         for input in &mut inputs {
             match input {
-                Input::TrackList(list) => self.tracker.complete_list(list),
+                Input::TrackList(list) => {
+                    self.tracker.complete_list(list, self.feed.get_platform_fix())
+                }
                 Input::UnlocatedTracks(numbers) => self.tracker.rename_numbers(numbers),
                 Input::TrackDescriptions(list) => self.tracker.complete_descriptions(list),
                 _ => {}

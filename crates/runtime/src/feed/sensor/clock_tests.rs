@@ -243,3 +243,81 @@ fn further_ids_replace_the_default_ones_and_must_be_unique() {
     let config = parse_config("[]");
     assert!((1..=MAX_NODE_ID).all(|id| config.check_further_ids(NodeId(id)).is_ok()));
 }
+
+/// Runs a node that hears `talkers` in this order each second, and returns the radar ID of each.
+fn list_radars_after_start(
+    directory: &Path,
+    has_alignment: bool,
+    talkers: &[&str],
+) -> Vec<Option<u16>> {
+    let mut driver = Driver::new(1);
+    driver.feed.keep_senders(directory, has_alignment);
+    let mut radar_ids = vec![None; talkers.len()];
+    for time_s in 0..16 {
+        let time = Cycle(1_800_000_000 + time_s).start_time();
+        let now = Now { monotonic: Instant(time_s * 1_000_000), wall: time };
+        let mut inputs = Vec::new();
+        for (number, talker) in talkers.iter().enumerate() {
+            driver.send_sentence(&format!("{talker}TTM,{number},1,0,T,0,0,T,,,N,,T"));
+            inputs
+                .extend(driver.feed.poll_inputs(now, time).into_iter().map(|it| (NodeId(17), it)));
+        }
+        for (id, input) in inputs.into_iter().chain(driver.feed.take_further_inputs()) {
+            let Input::TrackList(list) = input else { continue };
+            assert!(id == NodeId(17) || !list.tracks.is_empty(), "radar {id} has no sender");
+            list.tracks.iter().for_each(|track| radar_ids[usize::from(track.number)] = Some(id.0));
+        }
+        if let Some(write) = driver.feed.sender_file.as_mut().and_then(|it| it.pending_write.take())
+        {
+            write.join().unwrap().unwrap();
+        }
+    }
+    radar_ids
+}
+
+#[test]
+fn each_sender_keeps_its_radar_id_through_restarts_in_any_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let starts: [(bool, &[&str], &[u16]); 6] = [
+        (true, &["RA", "II", "AR"], &[17, 10_017, 20_017]),
+        (true, &["AR", "II", "RA"], &[20_017, 10_017, 17]),
+        (true, &["AR"], &[20_017]),
+        // A new sender takes the ID of a silent one, but not the one with a declared alignment.
+        (true, &["XX", "AR"], &[10_017, 20_017]),
+        (false, &["YY", "RA"], &[10_017, 17]),
+        (false, &["ZZ"], &[17]),
+    ];
+    for (has_alignment, talkers, expected) in starts {
+        let radar_ids = list_radars_after_start(directory.path(), has_alignment, talkers);
+        assert_eq!(radar_ids, Vec::from_iter(expected.iter().copied().map(Some)), "{talkers:?}");
+    }
+}
+
+#[test]
+fn the_track_of_a_unit_without_a_fix_keeps_the_time_and_the_velocity_of_the_last_one() {
+    let text = "input = 'udp://127.0.0.1:0'\nsensor = { range_km = 20, scan_period_s = 1 }";
+    let feed = open_ttm_feed(text);
+    let (_, Port::Udp(socket, _)) = &feed.ports[0] else { panic!("not UDP") };
+    let socket = socket.try_clone().unwrap();
+    let unit = toml::from_str("domain = 'surface'").unwrap();
+    let mut feed = crate::feed::add_unit_track(Box::new(feed), Some(&unit));
+    let mut last_track = None;
+    for time_s in 0..40 {
+        if time_s <= 5 {
+            let sentence = format!("$GPRMC,,A,6300.0{time_s},N,00400.0,E,36,0,,,,A\r\n");
+            socket.send_to(sentence.as_bytes(), socket.local_addr().unwrap()).unwrap();
+            let entry = PollFd::new(std::os::fd::AsFd::as_fd(&socket), PollFlags::POLLIN);
+            poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
+        }
+        let time = Cycle(1_800_000_000 + time_s).start_time();
+        let now = Now { monotonic: Instant(time_s * 1_000_000), wall: time };
+        for input in feed.poll_inputs(now, time) {
+            if let Input::TrackList(list) = input {
+                last_track = list.tracks.last().copied();
+            }
+        }
+    }
+    let track = last_track.unwrap();
+    assert_eq!(track.time, Cycle(1_800_000_005).start_time());
+    assert!((track.velocity_mps[1] - 18.5).abs() < 0.2, "{track:?}");
+}
