@@ -10,4 +10,4 @@
 
 **Test.** `a_closest_approach_with_a_short_duration_raises_its_alarm_at_any_phase` and `a_filter_with_which_a_trigger_never_fires_is_refused`.
 
-**Cost and limits.** Five times as many predictions give noise more chances. The rate on the Solent recording was not measured again.
+**Cost and limits.** Five times as many predictions give noise more chances. On 5,060 s of the Solent recording with four radars and one seed, the old rule raised 5 alarms and the new one 8. A variant that needs the prediction in every picture for 5 s raised 3. It was rejected because it can miss what the old rule found. No alarm was compared with what the vessels did.

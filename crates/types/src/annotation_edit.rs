@@ -109,6 +109,7 @@ fn check_zone(ZoneFields { name, kind, vertices, filter }: &ZoneFields) -> Resul
     check_name(name)?;
     if let ZoneKind::Alert(rule) = kind {
         rule.validate()?;
+        rule.validate_filter(filter)?;
     }
     if name.is_empty() {
         return Err("a zone needs a name".into());

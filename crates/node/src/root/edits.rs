@@ -20,11 +20,12 @@ use crate::{
     context::Context,
     message::{EditMessage, EditRequest, Message},
     root::{
-        annotations::{apply_annotation_edit, raise_late_alarms},
+        annotations::raise_late_alarms,
         audit::{
             Issuer, append_records, describe_annotation_changes, describe_roster_changes,
             list_duties,
         },
+        late_changes::{apply_ordered_edit, continue_replaced_values},
         roster::apply_action,
         users::{apply_user_edit, check_author, confirm_users},
     },
@@ -116,6 +117,7 @@ impl Edits {
     pub fn apply_edits(&self, picture: &mut Picture, base: Option<&Picture>) {
         if let Some(base) = base {
             continue_outcomes(&mut picture.control_state, base);
+            continue_replaced_values(picture, base);
             picture.root_state.access = base.root_state.access.clone();
         }
         let is_new = |received: &&Received| received.is_new(&picture.control_state);
@@ -244,8 +246,9 @@ fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<Vec<AuditEvent>, Edi
         {
             Err(EditError::Conflict("a later request cancelled this change".to_owned()))
         }
-        Edit::Annotation(edit) | Edit::IdentifiedAnnotation(_, edit) => {
-            apply_annotation_edit(picture, edit).map(|()| Vec::new())
+        Edit::Annotation(edit) => apply_ordered_edit(picture, None, edit).map(|()| Vec::new()),
+        Edit::IdentifiedAnnotation(id, edit) => {
+            apply_ordered_edit(picture, Some(id.saved_cycle), edit).map(|()| Vec::new())
         }
     }
 }

@@ -8,6 +8,7 @@ pub mod downlink;
 pub mod edits;
 pub mod fleet_ledger;
 pub mod fleet_tables;
+mod late_changes;
 pub mod merge;
 pub mod roster;
 pub mod sink;

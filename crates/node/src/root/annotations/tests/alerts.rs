@@ -377,6 +377,26 @@ fn an_alarm_of_a_pair_belongs_to_both_tracks() {
     }
 }
 
+#[test]
+fn a_filter_with_which_a_trigger_never_fires_is_refused() {
+    let any = ZoneFilter::default();
+    let cases = [
+        (ClosestApproach, ZoneFilter { domain: Some(Domain::Air), ..any }, false),
+        (ClosestApproach, ZoneFilter { max_speed_cm_s: Some(249), ..any }, false),
+        (ClosestApproach, ZoneFilter { max_speed_cm_s: Some(250), ..any }, true),
+        (Rendezvous, ZoneFilter { min_speed_cm_s: Some(151), ..any }, false),
+        (Rendezvous, ZoneFilter { min_speed_cm_s: Some(150), ..any }, true),
+        (FalsePosition, ZoneFilter { not_transmitting: true, ..any }, false),
+        (Loitering, ZoneFilter { domain: Some(Domain::Air), not_transmitting: true, ..any }, true),
+    ];
+    for (kind, filter, is_valid) in cases {
+        let kind = ZoneKind::Alert(AlertRule::new(kind));
+        let fields = Some(ZoneFields { kind, ..build_zone(900.0, filter) });
+        let edit = AnnotationEdit::Zone { id: 1, fields, expected_revision: None };
+        assert_eq!(edit.validate().is_ok(), is_valid, "{edit:?}");
+    }
+}
+
 /// The pictures show nothing that tells these ships from ones that are dark on purpose.
 mod known_issues {
     use super::*;
