@@ -146,10 +146,14 @@ pub fn raise_late_alarms(picture: &mut Picture, late_alarms: &[LateAlarm]) {
         let address_track = address.and_then(|address| address_tracks.get(&address).copied());
         // A radar can have given the number of the source to another target, so it names no track.
         let source_track = source.and_then(|source| source_tracks.get(&source).copied());
+        // A partition that starts from an old picture inherits its signals, without hearing them.
+        let is_inherited = matches!(alarm.cause, AlarmCause::Distress { .. })
+            && alarm.time.saturating_sub(alarm.sighting.time) > MAX_TIME_DIFFERENCE_S;
         let is_same_event = |old: &Alarm| {
             let delay_s = old.time.saturating_sub(alarm.time);
             is_same_cause(old.cause, alarm.cause)
-                && (delay_s.abs() <= MAX_TIME_DIFFERENCE_S
+                && (is_inherited
+                    || delay_s.abs() <= MAX_TIME_DIFFERENCE_S
                     || is_lasting && (delay_s > 0 || old.is_ongoing()))
         };
         let is_known =

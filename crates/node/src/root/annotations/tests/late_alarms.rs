@@ -80,3 +80,15 @@ fn a_crossing_in_a_partition_raises_an_entry_and_a_moored_ship_raises_none() {
     raise_late_alarms(&mut log.picture, &late_alarms);
     assert_eq!(describe_alarms(&log), [("entry", 2, FIRST_CYCLE as i64 + 2)]);
 }
+
+#[test]
+fn a_partition_that_starts_from_an_old_picture_repeats_no_alarm() {
+    let (mut log, beacon) = (Log::new(Vec::new()), build_transmitter(1, BEACON_MMSI, None));
+    log.append_tracks(vec![beacon.clone()]);
+    log.append_tracks(Vec::new());
+    let tracks = vec![Track { age_cycles: 20, observation_age_s: 20, ..beacon }];
+    let pictures = build_partition([vec![Vec::new(); 12], vec![tracks]].concat());
+    let late_alarms = replay_segment(&log.picture, &pictures, 0);
+    raise_late_alarms(&mut log.picture, &late_alarms);
+    assert_eq!(describe_alarms(&log).len(), 1);
+}
