@@ -130,8 +130,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [segments]
+                required: [segments, complete]
                 properties:
+                  complete: { type: boolean, description: Otherwise another root may have further segments. }
                   segments:
                     type: array
                     items: { type: object, required: [id, root, first, last, time_confirmed] }
@@ -334,6 +335,8 @@ paths:
                 type: object
                 required: [changes]
                 properties:
+                  saved_revision_cycle:
+                    description: In a partition, the cycle of the last saved change that the annotations hold. Otherwise null.
                   changes:
                     type: array
                     items:
@@ -1105,7 +1108,7 @@ components:
           type: array
           description: The nodes in reach that seal with a key which this node lacks.
           items: { type: integer }
-        spool: { type: object, required: [segment_count, byte_count, lost_picture_count] }
+        spool: { type: object, required: [segment_count, byte_count, lost_picture_count, damaged_count, is_incomplete, awaited_roots, is_behind] }
         transponder_losses:
           type: array
           description: The nodes that shed or delay AIS or ADS-B, or hear a distress beacon without a position (`unlocated_mmsis`); all on the node that runs the root merge, elsewhere at most this one.
