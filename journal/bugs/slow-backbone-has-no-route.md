@@ -11,3 +11,7 @@
 **Test.** `a_tier_starts_and_saves_on_a_backbone_with_a_delay_of_300_ms`.
 
 **Cost.** On a backbone with a round trip of over 200 ms, a cut is noticed later by the difference.
+
+**Wrong guess.** The first test had its roots within radio reach, and passed without the fix.
+
+**Open.** A root whose radio and backbone both have a delay of 400 ms still attracts radars as their gateway. In one run on real processes their tracks stayed fresh, but they were not watching for up to 19 cycles. The choice of a gateway ignores delay.

@@ -46,4 +46,4 @@ With the fix and other changes of the same day, 11 of 72 full runs fail, which e
 
 **Wrong guess.** The halved update rate: with the level capped at 85, 16 of 24 seeds passed against 17.
 
-**Open.** The other failures are starts that end just after the warm-up, and commits of over 3 s. On seed 6, once, a replica never caught up.
+**Open.** The other failures are starts that end just after the warm-up, and commits of over 3 s. On seed 6, once, a replica never caught up. A later search did not repeat that: on seeds 1 to 40 no replica lagged by over 5 entries, and on 12 seeds one that was paused for 20 s caught up.

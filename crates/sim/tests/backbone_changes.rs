@@ -87,7 +87,10 @@ fn a_constant_delay_of_220_ms_causes_no_picture_gap() {
 #[test]
 fn a_tier_starts_and_saves_on_a_backbone_with_a_delay_of_300_ms() {
     let delayed = BackboneConfig { delay_ms: 300.0, ..Default::default() };
-    assert_no_picture_gap(create_scenario(50, delayed), delayed, 0..3);
+    let mut scenario = create_scenario(50, delayed);
+    // No radio joins the roots.
+    scenario.roots.iter_mut().for_each(|root| root.position_km[0] *= 40.0);
+    assert_no_picture_gap(scenario, delayed, 0..3);
 }
 
 /// Three seeds in ten have a gap if only retries are sent twice.

@@ -420,6 +420,18 @@ fn a_pending_limit_is_stored_on_a_disk_that_creates_no_file() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the limit is not stored")]
+fn a_pending_limit_is_stored_on_a_disk_that_was_full_before_the_first_start() {
+    let disk = write_disk(&generate_pictures(3, 2), 10);
+    disk.set_full(true);
+    let _ = reserve_pending_retention(disk.as_ref());
+    let limit =
+        PendingRetention { retention_cycles: Some(9), expired_before: Cycle(0), applied_index: 3 };
+    let mut archive = Archive::open(disk).unwrap();
+    archive.save_pending_retention(Some(limit)).expect("the limit is not stored");
+}
+
 /// A root has saved this archive, through an outage of all radars.
 #[test]
 fn a_saved_root_state_with_hints_and_probable_bindings_is_read_whole() {

@@ -203,7 +203,7 @@ impl<P: Platform> EventLoop<P> {
             }
         }
         self.drive_further_radars();
-        self.probe_absent_members(wake_time);
+        self.monitor_absent_members();
         let now = self.platform.read_clocks();
         self.status_log.log_stall(now, now.monotonic - wake_time);
         self.status_log.log_changes(now, &self.node);
@@ -293,9 +293,9 @@ impl<P: Platform> EventLoop<P> {
         Ok(())
     }
 
-    fn probe_absent_members(&mut self, now: Instant) {
+    fn monitor_absent_members(&mut self) {
         if let Some(replica) = self.node.replica_mut() {
-            let closed = self.platform.list_closed_ports(now, &replica.list_absent_members());
+            let closed = self.platform.list_closed_ports(&replica.list_absent_members());
             closed.into_iter().for_each(|node| replica.record_closed_port(node));
         }
     }

@@ -30,7 +30,7 @@ pub trait Link {
 
     /// Monitors the backbone ports of `nodes`, and returns those whose host has refused a frame.
     /// Call it regularly, also with no node. A link without such refusals returns none.
-    fn list_closed_ports(&mut self, _now: Instant, _nodes: &[NodeId]) -> Vec<NodeId> {
+    fn list_closed_ports(&mut self, _nodes: &[NodeId]) -> Vec<NodeId> {
         Vec::new()
     }
 

@@ -175,7 +175,7 @@ impl Link for UdpLink {
         self.is_deferrable_urgent = is_urgent;
     }
 
-    fn list_closed_ports(&mut self, _now: Instant, nodes: &[NodeId]) -> Vec<NodeId> {
+    fn list_closed_ports(&mut self, nodes: &[NodeId]) -> Vec<NodeId> {
         let Some(Backbone { socket, addresses, monitors, .. }) = &mut self.backbone else {
             return Vec::new();
         };
