@@ -27,7 +27,7 @@ impl PositionalMessage for EditMessage {
 #[derive(prost::Message)]
 pub struct EditExtension {
     /// Of a request: an `Authorization` in postcard. A leader without this field checks only that
-    /// the author is not revoked. The tests of `positional` use the tags 1 and 2.
+    /// the author is not revoked.
     #[prost(bytes, optional, tag = "3")]
     authorization: Option<Vec<u8>>,
 }

@@ -13,11 +13,12 @@ const FIXTURES: &str = include_str!("fixtures.txt");
 #[derive(Debug, Serialize, Deserialize)]
 struct Later<M>(M);
 
+/// No extension of this build has these tags.
 #[derive(Clone, PartialEq, Message)]
 struct LaterFields {
-    #[prost(uint32, tag = "1")]
+    #[prost(uint32, tag = "1000")]
     count: u32,
-    #[prost(string, tag = "2")]
+    #[prost(string, tag = "1001")]
     text: String,
 }
 
