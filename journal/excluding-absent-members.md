@@ -62,7 +62,7 @@ Two simpler rules fail in it:
 
 Five members are not in the model. The real code runs them, with false reports of closed ports, in `no_saved_cycle_is_lost_under_repeated_exclusions`. Its seeds 0 to 1,199 pass.
 
-A replica of c7adeaa would coordinate by the first of those rules. So a member is excluded only if all others state that they lack it too, which c7adeaa never does, and a replica with an exclusion in its log promises nothing to such a coordinator. That was argued, not run.
+A replica of c7adeaa would coordinate by the first of those rules. So a member is excluded only if all others state that they lack it too, which c7adeaa never does, and a replica with an exclusion in its log promises nothing to such a coordinator. Its safety was argued, not modelled. In one run on real processes, nobody was excluded beside a follower of c7adeaa, an excluded member of c7adeaa rejoined, and the tier resumed after a survivor had gone back to c7adeaa.
 
 ## Wrong guesses
 
