@@ -1,15 +1,17 @@
 //! Pictures as Cursor on Target events.
 
 mod emergencies;
+mod values;
 
 use std::{collections::BTreeSet, str::FromStr};
 
 use jiff::Timestamp;
-use trackmesh_types::{
-    Classification, Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, UnixTime,
-};
+use trackmesh_types::{GeoPoint, Identity, Picture, Scope, Track, TrackId, UnixTime};
 
-use self::emergencies::Emergencies;
+use self::{
+    emergencies::Emergencies,
+    values::{UNKNOWN, escape_text, format_type},
+};
 use crate::{
     display_label::{find_mark, find_name, list_warnings},
     identity_json::IdentityJson,
@@ -19,8 +21,6 @@ use crate::{
 
 /// An event that is not renewed expires after this time, so a dead feed shows.
 const VALID_TIME_S: f64 = 5.0;
-/// The value of a height or an error that is not known.
-const UNKNOWN: i32 = 9_999_999;
 
 /// The part of each UID before `.ID`. A display keys its markers by UID, so it names the network.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl EventEncoder {
             (format_time(picture.time), format_time(picture.time.add_seconds(VALID_TIME_S)));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
-        let mut events = self.emergencies.encode_events(&prefix, picture, &times);
+        let mut events = self.emergencies.encode_events(&prefix.0, picture, &times);
         if let Some((old_prefix, old_ids)) = &self.previous {
             let ended_ids = old_ids.iter().filter(|id| *old_prefix != prefix || !ids.contains(id));
             events.extend(ended_ids.map(|&id| format_deletion(old_prefix, id, &times)));
@@ -85,28 +85,6 @@ impl EventEncoder {
 
 fn format_time(time: UnixTime) -> String {
     format!("{:.3}", Timestamp::from_microsecond(time.0).unwrap_or(Timestamp::MAX))
-}
-
-/// XML has no form of the two noncharacters. The text of a mark has no control character that it lacks.
-fn escape_text(text: &str) -> String {
-    quick_xml::escape::escape(text.replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}")).into_owned()
-}
-
-fn format_type(picture: &Picture, track: &Track) -> String {
-    let affiliation =
-        match find_mark(picture, track).map(|mark| mark.classification).unwrap_or_default() {
-            Classification::Unknown if picture.find_unit(track).is_none() => 'u',
-            Classification::Unknown | Classification::Friendly => 'f',
-            Classification::Neutral => 'n',
-            Classification::Suspect => 's',
-            Classification::Hostile => 'h',
-        };
-    let dimension = match track.domain {
-        Domain::Surface => 'S',
-        Domain::Air => 'A',
-        Domain::Unknown => 'Z',
-    };
-    format!("a-{affiliation}-{dimension}")
 }
 
 fn format_track(

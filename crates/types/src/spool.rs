@@ -4,7 +4,7 @@ use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, PartialHistory, ReplicaState, ReplicaStatus};
+use crate::NodeId;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -22,31 +22,6 @@ pub struct SpoolStatus {
     pub awaited_roots: Vec<NodeId>,
     /// It has known for a while that it lacks some of their segments.
     pub is_behind: bool,
-}
-
-impl SpoolStatus {
-    /// Makes `replica`, which describes the saved cycles, describe the pictures of partitions too.
-    pub fn extend_replica_status(&self, replica: &mut ReplicaStatus) {
-        if !self.is_incomplete {
-            return;
-        }
-        if std::mem::take(&mut replica.history_complete)
-            || replica.partial_history == Some(PartialHistory::Unrecoverable)
-        {
-            replica.partial_history = Some(PartialHistory::Temporary);
-        }
-        if replica.waiting_for.is_none() || replica.is_only_checking {
-            replica.is_only_checking = !self.is_behind && replica.state != ReplicaState::Recovering;
-            if self.is_behind {
-                let nodes =
-                    Vec::from_iter(self.awaited_roots.iter().map(NodeId::to_string)).join(", ");
-                replica.waiting_for =
-                    Some(format!("the pictures of partitions from replicas {nodes}"));
-            } else if replica.is_only_checking {
-                replica.waiting_for.get_or_insert("the check of the pictures of partitions".into());
-            }
-        }
-    }
 }
 
 /// Names an immutable file of successive partial pictures. Segments are ordered by time.

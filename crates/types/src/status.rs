@@ -291,6 +291,31 @@ pub struct ReplicaStatus {
     pub slow_links: Vec<SlowLink>,
 }
 
+impl SpoolStatus {
+    /// Makes `replica`, which describes the saved cycles, describe the pictures of partitions too.
+    pub fn extend_replica_status(&self, replica: &mut ReplicaStatus) {
+        if !self.is_incomplete {
+            return;
+        }
+        if std::mem::take(&mut replica.history_complete)
+            || replica.partial_history == Some(PartialHistory::Unrecoverable)
+        {
+            replica.partial_history = Some(PartialHistory::Temporary);
+        }
+        if replica.waiting_for.is_none() || replica.is_only_checking {
+            replica.is_only_checking = !self.is_behind && replica.state != ReplicaState::Recovering;
+            if self.is_behind {
+                let nodes =
+                    Vec::from_iter(self.awaited_roots.iter().map(NodeId::to_string)).join(", ");
+                replica.waiting_for =
+                    Some(format!("the pictures of partitions from replicas {nodes}"));
+            } else if replica.is_only_checking {
+                replica.waiting_for.get_or_insert("the check of the pictures of partitions".into());
+            }
+        }
+    }
+}
+
 /// A follower that receives the log too slowly to serve the pictures, as its leader measures it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlowLink {

@@ -6,7 +6,7 @@ use trackmesh_types::{
     AlarmCause, FixedPoint, GeoPoint, Picture, Scope, Track, TrackId, TransponderId,
 };
 
-use super::{UNKNOWN, UidPrefix, escape_text, format_type};
+use super::values::{UNKNOWN, escape_text, format_type};
 use crate::display_label::{find_name, is_in_distress};
 
 /// A server repeats an emergency until it is cancelled, so the cancellation must outlast a lost batch.
@@ -86,12 +86,7 @@ pub struct Emergencies {
 }
 
 impl Emergencies {
-    pub fn encode_events(
-        &mut self,
-        UidPrefix(prefix): &UidPrefix,
-        picture: &Picture,
-        times: &str,
-    ) -> Vec<String> {
+    pub fn encode_events(&mut self, prefix: &str, picture: &Picture, times: &str) -> Vec<String> {
         let format_uid = |id: TrackId| format!("{prefix}.{id}");
         let mut previous = std::mem::take(&mut self.active);
         for track in picture.tracks.iter().filter(|track| is_in_distress(track)) {
