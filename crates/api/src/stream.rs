@@ -13,7 +13,7 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-use trackmesh_types::{Area, Changes, Cursor, Cycle, Scope};
+use trackmesh_types::{Area, Changes, Cursor, Cycle, Publication, Scope, TrackOrigin};
 use trackmesh_wire::stream::{MAX_LIVE_AGE, StreamFrame, StreamHeader};
 
 use crate::{
@@ -159,7 +159,7 @@ impl PictureStream {
             (self.selection, &snapshot.picture);
         let mut changes = match position.relate_to(snapshot.get_id(), &snapshot.change_log) {
             Relation::First => snapshot.encodings.get_own_changes().clone(),
-            Relation::Unrelated => Changes::from_reset(picture),
+            Relation::Unrelated => collect_reset(snapshot, position),
             Relation::Continuous(after) => collect_changes(&self.hub, snapshot, after).await?,
             Relation::Ambiguous(after) => {
                 Changes { reset: true, ..collect_changes(&self.hub, snapshot, after).await? }
@@ -200,6 +200,25 @@ impl PictureStream {
             Some((pictures.wait_for_chunk().await?, pictures))
         }))
     }
+}
+
+/// Returns the reset for a client at `position`, of another scope or epoch than `publication`. A client
+/// that leaves a partition also gets the links to its IDs from the global pictures that it has skipped.
+fn collect_reset(publication: &Publication, position: Position) -> Changes {
+    let (picture, mut changes) = (&publication.picture, Changes::from_reset(&publication.picture));
+    let (Position::Cursor(Cursor { scope: Scope::Partial { since, .. }, .. })
+    | Position::After { scope: Some(Scope::Partial { since, .. }), .. }) = position
+    else {
+        return changes;
+    };
+    let entries = publication.change_log.iterate_entries(since, picture).skip(1);
+    changes.origins.extend(entries.flat_map(|entry| &entry.changes.origins).filter(
+        |(id, origin)| {
+            matches!(origin, TrackOrigin::Replaces(_)) && picture.find_track(*id).is_some()
+        },
+    ));
+    changes.origins.sort_by_key(|&(id, _)| id);
+    changes
 }
 
 /// Completes once the newest picture is no older than any that a client had at the first poll.

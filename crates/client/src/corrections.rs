@@ -10,6 +10,7 @@ use crate::{ClientError, NodeClient};
 #[derive(Deserialize)]
 struct Answer {
     cycle: Cycle,
+    scope: Option<String>,
     #[serde(default)]
     corrections: Vec<Value>,
 }
@@ -24,10 +25,17 @@ impl NodeClient {
         Ok(self.request_answer(Method::DELETE, &format!("/v1/corrections/{id}"), None)?.cycle)
     }
 
-    /// Returns the cycle and the members of `corrections` in `GET /v1/annotations`.
+    /// Returns the cycle and the members of `corrections` in `GET /v1/annotations`, from the first node
+    /// with a global picture. A partial picture can lack a saved correction.
     pub fn fetch_corrections(&mut self) -> Result<(Cycle, Vec<Value>), ClientError> {
-        let answer = self.request_answer(Method::GET, "/v1/annotations", None)?;
-        Ok((answer.cycle, answer.corrections))
+        for _ in 0..self.endpoints.len() {
+            let answer = self.request_answer(Method::GET, "/v1/annotations", None)?;
+            if answer.scope.as_deref() != Some("partial") {
+                return Ok((answer.cycle, answer.corrections));
+            }
+            self.endpoints.rotate_left(1);
+        }
+        Err(ClientError::NoGlobalPicture)
     }
 
     fn request_answer(

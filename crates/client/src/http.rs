@@ -19,6 +19,8 @@ const MAX_ERROR_BYTES: usize = 4096;
 pub enum ClientError {
     #[error("no node URL was given")]
     NoUrl,
+    #[error("no node has a global picture; each is cut off from the majority of the roots")]
+    NoGlobalPicture,
     #[error("{0:?} is not a URL of the form http://host:port or https://host:port")]
     InvalidUrl(String),
     #[error("{0} is plain HTTP beyond loopback, which would expose the token; use https://")]

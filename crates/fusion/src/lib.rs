@@ -9,6 +9,7 @@ mod bias;
 mod claims;
 mod combiner;
 mod correction_edits;
+mod drop_lapse;
 mod estimate;
 mod labels;
 mod manoeuvres;
@@ -29,6 +30,7 @@ pub use bias::{
 };
 pub use combiner::{Combiner, Grouping, correlate_tracks};
 pub use correction_edits::{add_correction, undo_correction};
+pub use drop_lapse::has_drop_lapsed;
 pub use estimate::CovarianceExt;
 pub use labels::LabelTable;
 pub use manoeuvres::ManoeuvreMonitor;
@@ -36,8 +38,8 @@ pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
     Backlog, MERGE_SOURCE_COUNT, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress,
-    Registry, WorkLimits, find_birth_cycle, frame_errors::FrameErrors, get_primary_count,
-    has_new_sources, is_bulk,
+    Registry, WorkLimits, find_birth_cycle, find_synced_cycle, frame_errors::FrameErrors,
+    get_primary_count, has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
 pub use sync::{

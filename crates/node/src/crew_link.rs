@@ -9,6 +9,9 @@ use trackmesh_wire::messages::crew_changes::CrewMessage;
 use crate::{context::Context, message::wrap_crew};
 
 const RETRY_PERIOD: Duration = Duration::from_millis(600);
+/// The size of a request lengthens `RETRY_PERIOD` at this rate, so that long notes leave the tracks
+/// their airtime on a slow radio.
+const RETRY_RATE_BYTES_S: f64 = 8000.0;
 /// Within this time of regaining a global sink, the tracks of a partition are in the saved picture.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
 
@@ -22,7 +25,12 @@ pub struct CrewLink {
 
 impl CrewLink {
     pub fn set_changes(&mut self, now: Instant, changes: Vec<CrewChange>) {
-        (self.changes, self.retry_time) = (changes, now);
+        // A newer reference to the same track waits for the next repetition.
+        let get_key = |change: &CrewChange| (change.id, change.track);
+        if !changes.iter().map(get_key).eq(self.changes.iter().map(get_key)) {
+            self.retry_time = now;
+        }
+        self.changes = changes;
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -35,14 +43,23 @@ impl CrewLink {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
         self.global_since = self.global_since.or(Some(now)).filter(|_| is_global);
         if context.is_due(self.next_deadline()) {
-            self.retry_time = now + RETRY_PERIOD;
             let is_settled = self.global_since.is_some_and(|since| now - since >= SETTLING_TIME);
             let request = CrewRequest { changes: self.changes.clone(), is_settled };
-            send_crew_message(context, Destination::Sink, CrewMessage::Request(request));
+            let size_bytes =
+                send_crew_message(context, Destination::Sink, CrewMessage::Request(request));
+            let transfer_time = Duration::from_secs_f64(size_bytes as f64 / RETRY_RATE_BYTES_S);
+            self.retry_time = now + RETRY_PERIOD + transfer_time;
         }
     }
 }
 
-pub fn send_crew_message(context: &mut Context, destination: Destination, message: CrewMessage) {
-    context.send_payload(destination, Priority::Control, wrap_crew(&message.encode()));
+/// Returns the size of `message` in bytes.
+pub fn send_crew_message(
+    context: &mut Context,
+    destination: Destination,
+    message: CrewMessage,
+) -> usize {
+    let bytes = message.encode();
+    context.send_payload(destination, Priority::Control, wrap_crew(&bytes));
+    bytes.len()
 }

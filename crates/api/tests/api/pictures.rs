@@ -7,7 +7,9 @@ use std::{
 
 use serde_json::{Value, json};
 use trackmesh_api::NodeRequest;
-use trackmesh_types::{BoundingBox, Cycle, GeoPoint, NodeStatus, Publication};
+use trackmesh_types::{
+    BoundingBox, Cycle, GeoPoint, NodeId, NodeStatus, Publication, TrackId, TrackOrigin,
+};
 
 use crate::support::*;
 
@@ -410,4 +412,20 @@ fn a_small_area_of_a_radar_does_not_wait_for_a_large_one() {
         let (_, body) = node.fetch_json(&format!("/v1/picture?bbox={area}"));
         assert_eq!(body["cycle"], expected_cycle, "{area}");
     }
+}
+
+#[test]
+fn a_client_that_leaves_a_partition_gets_the_replacements_of_the_pictures_that_it_skipped() {
+    let (mut pictures, node) = (generate_pictures(4, 50), TestNode::start_radar());
+    let partial = convert_to_partial(&pictures[2]);
+    let old_id = TrackId::first_partial(NodeId(9), partial.cycle);
+    let last = pictures[3].clone();
+    let mut tracks = Arc::make_mut(&mut pictures[2]).tracks.iter_mut();
+    let track = tracks.find(|track| last.find_track(track.id).is_some()).unwrap();
+    track.origin = Some(TrackOrigin::Replaces(old_id));
+    node.publish_picture(&partial);
+    node.publish_pictures(&pictures[2..]);
+    let (_, body) = node.fetch_json(&format!("/v1/picture?cursor={}", get_cursor(&partial)));
+    let mut tracks = body["tracks"].as_array().unwrap().iter();
+    assert!(body["reset"] == true && tracks.any(|track| track["replaces"] == old_id.to_string()));
 }

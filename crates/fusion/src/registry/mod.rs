@@ -76,7 +76,7 @@ pub use self::{
     backlog::{Backlog, MERGE_SOURCE_COUNT, PRIMARY_SOURCE_COUNT, get_primary_count},
     radar_updates::MIN_PARALLEL_REQUEST_COUNT,
     rows::{has_new_sources, is_bulk},
-    saved_state::find_birth_cycle,
+    saved_state::{find_birth_cycle, find_synced_cycle},
     store::WorkLimits,
     tracks::Progress,
 };

@@ -78,6 +78,12 @@ pub fn find_birth_cycle(state: &RootState, source: trackmesh_types::Source) -> O
     (boot == i64::from(source.boot)).then(|| Cycle(live.birth.into()).add_signed(list_offset))
 }
 
+/// Returns since when `radar` has been heard without a break, if `state` knows it.
+pub fn find_synced_cycle(state: &RootState, radar: trackmesh_types::NodeId) -> Option<Cycle> {
+    let record = state.get_table(StateTableId::Radars).find_record(radar.0.into())?;
+    Some(Cycle(record.get(7) as u64))
+}
+
 fn list_live_sources(radar: &RadarState) -> Arc<[LiveSource]> {
     if radar.uncounted_numbers.is_empty() {
         return radar.log.sources.clone();

@@ -3,8 +3,8 @@
 use prost::{Message, Oneof};
 use trackmesh_types::{
     CREW_CHANGE_WINDOW, Classification, CrewAnswer, CrewChange, CrewOutcome, CrewRequest, Cycle,
-    FixedPoint, GeoPoint, MAX_CREW_CHANGE_ID, MarkPatch, NodeId, Sighting, Source, TrackId,
-    TrackReference, parse_account_name,
+    Domain, FixedPoint, GeoPoint, MAX_CREW_CHANGE_ID, MarkPatch, NodeId, Sighting, Source, TrackId,
+    TrackReference, TransponderId, parse_account_name,
 };
 
 use crate::DecodeError;
@@ -17,6 +17,9 @@ const CLASSIFICATIONS: [Classification; 5] = [
     Classification::Suspect,
     Classification::Hostile,
 ];
+
+/// In the order of their codes.
+const DOMAINS: [Domain; 3] = [Domain::Surface, Domain::Air, Domain::Unknown];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum CrewMessage {
@@ -96,6 +99,13 @@ struct ReferenceMessage {
     /// The radar, the boot and the number of each source.
     #[prost(uint32, repeated, tag = "7")]
     sources: Vec<u32>,
+    #[prost(uint32, optional, tag = "8")]
+    domain: Option<u32>,
+    /// The result of `TransponderId::to_code`.
+    #[prost(uint64, optional, tag = "9")]
+    address: Option<u64>,
+    #[prost(uint64, optional, tag = "10")]
+    first_track: Option<u64>,
 }
 
 #[derive(Message)]
@@ -178,7 +188,15 @@ fn write_change(
         let code = CLASSIFICATIONS.iter().position(|&known| Some(known) == classification);
         PatchMessage { name, classification: code.map(|code| code as u32), note, watched }
     };
-    let write_reference = |TrackReference { cycle, sighting, sources, .. }| ReferenceMessage {
+    let write_reference = |TrackReference {
+                               cycle,
+                               sighting,
+                               sources,
+                               domain,
+                               address,
+                               first_track,
+                               ..
+                           }| ReferenceMessage {
         cycle: cycle.0,
         time: sighting.time,
         lat_e5: sighting.position.lat_e5,
@@ -186,6 +204,9 @@ fn write_change(
         speed_cm_s: sighting.speed_cm_s,
         course_deg: sighting.course_deg.into(),
         sources: sources.iter().flat_map(|s| [s.radar.0.into(), s.boot, s.number.into()]).collect(),
+        domain: DOMAINS.iter().position(|&known| Some(known) == domain).map(|code| code as u32),
+        address: address.map(TransponderId::to_code),
+        first_track: first_track.map(|id| id.0),
     };
     ChangeMessage {
         id,
@@ -225,7 +246,8 @@ fn read_patch(
 }
 
 fn read_reference(message: ReferenceMessage) -> Option<TrackReference> {
-    let ReferenceMessage { cycle, time, lat_e5, lon_e5, speed_cm_s, course_deg, sources } = message;
+    let ReferenceMessage { cycle, time, lat_e5, lon_e5, speed_cm_s, course_deg, sources, .. } =
+        message;
     let read_source = |fields: &[u32]| {
         let &[radar, boot, number] = fields else { return None };
         Some(Source {
@@ -240,6 +262,9 @@ fn read_reference(message: ReferenceMessage) -> Option<TrackReference> {
         sighting: Sighting { time, position, speed_cm_s, course_deg: course_deg.try_into().ok()? },
         sources: sources.chunks(3).map(read_source).collect::<Option<_>>()?,
         clearance_m: 0,
+        domain: read_optional(message.domain, |code| DOMAINS.get(code as usize).copied())?,
+        address: read_optional(message.address, TransponderId::from_code)?,
+        first_track: message.first_track.map(TrackId),
     })
 }
 
@@ -265,7 +290,7 @@ mod tests {
                 cycle: Cycle(7),
                 sighting: Sighting { time: 1, position, speed_cm_s: 8, course_deg: 90 },
                 sources: vec![Source { radar: NodeId(17), boot: 2, number: 40 }],
-                clearance_m: 0,
+                ..TrackReference::default()
             }),
         };
         let removal = CrewChange { changes: None, reference: None, ..change.clone() };
@@ -310,6 +335,20 @@ mod tests {
             assert_eq!(CrewMessage::decode(&bytes).as_ref(), Ok(&message));
             assert_eq!(message.encode(), bytes);
         }
+    }
+
+    #[test]
+    fn a_reference_keeps_its_domain_its_address_and_its_first_track() {
+        let reference = Some(TrackReference {
+            domain: Some(Domain::Air),
+            address: Some(TransponderId::Icao(0x4a_0001)),
+            first_track: Some(TrackId(3)),
+            ..TrackReference::default()
+        });
+        let (track, expected) = (TrackId(9), MarkPatch::default());
+        let change = CrewChange { id: 5, author: None, track, changes: None, expected, reference };
+        let message = CrewMessage::Request(CrewRequest { changes: vec![change], is_settled: true });
+        assert_eq!(CrewMessage::decode(&message.clone().encode()), Ok(message));
     }
 
     proptest! {

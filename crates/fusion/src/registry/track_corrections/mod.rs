@@ -11,16 +11,12 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use trackmesh_types::{
-    CorrectionRequest, CorrectionState, EndReason, GeoPoint, Picture, Scope, Table, Track,
-    TrackCorrection, TrackId,
+    CorrectionRequest, CorrectionState, Picture, Scope, Table, TrackCorrection, TrackId,
 };
 
 use self::actions::Editor;
 use super::{constraints::Constraints, store::Store, survey::Survey, transponders::Transponders};
-
-/// The noise of an echo at rest stays below these, or below three times its accuracy.
-const MIN_DEPARTURE_M: f64 = 100.0;
-const MAX_RESTING_SPEED_MPS: f64 = 2.0;
+use crate::has_drop_lapsed;
 
 #[derive(Debug, Default)]
 pub struct TrackCorrections {
@@ -149,38 +145,17 @@ fn follow_tracks(
         }
     }
     let (part, track) = (record.parts.first()?, picture.find_track(record.parts.first()?.track)?);
-    let identity = track.identity.as_deref();
-    let transponder = identity.and_then(|identity| identity.transponder);
+    let transponder = track.identity.as_deref().and_then(|identity| identity.transponder);
     let is_current = match record.request {
-        // A target that was visible, that begins to transmit or that is in distress is never hidden.
-        CorrectionRequest::Drop { .. } => {
-            let reason = EndReason::Merged { into: track.id };
-            transponder.is_none_or(|transponder| Some(transponder.id) == part.address)
-                && identity.is_none_or(|identity| identity.find_distress_signal().is_none())
-                && picture.ended.iter().all(|ended| ended.reason != reason)
-                && !may_be_other_target(store, &record, track)
-        }
+        CorrectionRequest::Drop { .. } => !has_drop_lapsed(&record, picture, |source| {
+            store.find_binding(source).is_some() && !store.is_source_of(&record, part, source)
+        }),
         CorrectionRequest::Rebind { address, .. } => {
             !track.sources.is_empty() && transponder.is_some_and(|t| t.has_address(address))
         }
         _ => record.request.is_merge() || record.parts.get(1)?.track != track.id,
     };
     is_current.then_some(record)
-}
-
-/// Returns whether a dropped `track` has left its position, although it was at rest or although a
-/// source that the officer has not seen supports it. A boat that starts at a buoy takes its track along.
-fn may_be_other_target(store: &Store, drop: &TrackCorrection, track: &Track) -> bool {
-    let part = &drop.parts[0];
-    let Some(dropped) = part.build_stale_track().filter(|_| !track.is_stale()) else {
-        return false;
-    };
-    let [start, end] = [&dropped, track].map(|track| GeoPoint::from(track.position).to_ecef());
-    let has_new_source = track.sources.iter().any(|&source| {
-        store.find_binding(source).is_some() && !store.is_source_of(drop, part, source)
-    });
-    start.distance_m(end) > MIN_DEPARTURE_M.max(3.0 * f64::from(dropped.accuracy_m))
-        && (dropped.speed_mps() <= MAX_RESTING_SPEED_MPS || has_new_source)
 }
 
 fn remove_hint(picture: &mut Picture, id: TrackId, hinted_id: TrackId) {

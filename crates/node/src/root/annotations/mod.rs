@@ -14,6 +14,7 @@ mod distress;
 mod edit;
 mod late_alarms;
 mod marks;
+mod partition_drops;
 mod returns;
 #[cfg(test)]
 mod tests;
@@ -27,9 +28,12 @@ use std::{
 
 use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope};
 
-use self::alerts::AlertState;
 pub use self::edit::{apply_annotation_edit, find_survivor, mark_absent_track};
 pub use self::late_alarms::{find_late_alarms, raise_late_alarms};
+pub use self::returns::{
+    list_unchanged_sources, move_lost_mark, record_reference, select_main_holder,
+};
+use self::{alerts::AlertState, partition_drops::PartitionDrops};
 use crate::panic_guard::{PanicGuard, run_unguarded};
 
 /// The clients of a picture have the processor for this long before its evaluation starts.
@@ -128,6 +132,7 @@ pub struct AnnotationKeeper {
     newest_cycle: Cycle,
     /// `newest` with the distress alarms of the partial pictures since the last global one.
     unsaved: Option<Annotations>,
+    drops: PartitionDrops,
     /// Of the newest saved picture, if it has annotations.
     evaluation: Option<Arc<Evaluation>>,
     start_time: Option<Instant>,
@@ -171,6 +176,7 @@ impl AnnotationKeeper {
     /// annotations than this node, or none.
     pub fn update_picture(&mut self, picture: &mut Arc<Picture>) {
         self.record_annotations(picture);
+        self.drops.record_picture(picture, &self.newest);
         if picture.scope == Scope::Global {
             self.unsaved = None;
             return;
@@ -191,6 +197,11 @@ impl AnnotationKeeper {
         let old_revision = annotations.revision;
         annotations.skip_saved_revisions(picture.cycle);
         let unchanged_revision = annotations.revision;
+        let corrections = self.drops.select_corrections(picture, &self.newest);
+        if annotations.corrections != corrections {
+            annotations.corrections = corrections;
+            annotations.advance_revision(picture.cycle);
+        }
         alarms::follow_merges(&mut annotations, picture);
         update_alarms(&mut annotations, picture);
         alarms::limit_alarms(&mut annotations);
@@ -219,10 +230,12 @@ impl AnnotationKeeper {
     }
 
     /// `base` is the last picture in the log of this replica. A partial picture shows the newest
-    /// known annotations unchanged, because it can save neither an alarm nor an acknowledgement.
+    /// known marks and alarms, because it can save neither an alarm nor an acknowledgement.
     pub fn complete_picture(&self, picture: &mut Picture, base: Option<Arc<Picture>>) {
         if picture.scope != Scope::Global {
-            picture.annotations = self.newest.clone();
+            picture.annotations = Annotations::default();
+            let corrections = self.drops.select_corrections(picture, &self.newest);
+            picture.annotations = Annotations { corrections, ..self.newest.clone() };
         } else if let Some(base) = base {
             self.get_evaluation(base).continue_annotations(picture);
         }

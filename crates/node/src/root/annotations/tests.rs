@@ -1,5 +1,6 @@
 mod alerts;
 mod distress;
+mod drops;
 mod edit_targets;
 mod late_alarms;
 mod paths;

@@ -112,7 +112,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
     let edited_zone_bits = new_zone_bits | state.changed_zone_bits;
     let mut occupants = Vec::new();
     let suppressed_ids = annotations.list_suppressed_ids();
-    for track in picture.tracks.iter().filter(|track| !suppressed_ids.contains(&track.id)) {
+    for track in &picture.tracks {
         let point = project_to_chart(track.position.into());
         // A new zone can have the bit of one that was deleted in this picture.
         let [old_bits, crossed_bits] = [
@@ -131,6 +131,7 @@ pub fn detect_entries(annotations: &mut Annotations, picture: &Picture) {
             }
             // The filter applies only to an entry: a track that slows down inside has not left.
             let is_entering = !was_occupied
+                && !suppressed_ids.contains(&track.id)
                 && (is_crossed || zone.polygon.contains_point(point))
                 && zone.filter.is_match(track, is_unit);
             let is_exempt = is_unit && zone.filter.not_transmitting;

@@ -71,8 +71,11 @@ impl CrewChanges {
         for (&radar, (request, _)) in &self.requests {
             let mut waiting_tracks = Vec::new();
             for change in &request.changes {
+                if outcomes.find_result(radar, change.id).is_some() {
+                    continue;
+                }
+                outcomes.0.insert(to_key(radar, change.id), Vec::new());
                 if applied_count >= MAX_CHANGES_PER_PICTURE
-                    || outcomes.find_result(radar, change.id).is_some()
                     || waiting_tracks.contains(&change.track)
                 {
                     continue;
@@ -89,6 +92,7 @@ impl CrewChanges {
                 append_records(picture, issuer, events);
                 outcomes.insert_outcome(radar, change.id, outcome);
             }
+            outcomes.remove_old_records(radar, &request.changes);
         }
         let table = outcomes.0.into_iter().collect();
         picture.root_state.set_table(StateTableId::CrewChanges, table);
@@ -97,6 +101,7 @@ impl CrewChanges {
 
 /// The key is the radar and the ID of the change. The first field is the cycle that holds the change,
 /// and a second of 1 means that it is unmatched. A refusal has 0, and the characters of its reason.
+/// A change that waits for its track has no field, so later changes can pass it.
 struct Outcomes(BTreeMap<u64, Vec<i64>>);
 
 fn to_key(radar: NodeId, id: CrewChangeId) -> u64 {
@@ -123,7 +128,7 @@ impl Outcomes {
             }
             Some(&[cycle, 1, ..]) => Some(CrewOutcome::Unmatched(Cycle(cycle as u64))),
             Some(&[cycle, ..]) => Some(CrewOutcome::Saved(Cycle(cycle as u64))),
-            _ if ids.len() >= RETAINED_COUNT && id < ids[0] => Some(CrewOutcome::Refused(
+            None if ids.iter().rev().nth(RETAINED_COUNT - 1).is_some_and(|&first| id < first) => Some(CrewOutcome::Refused(
                 "the roots have had later changes of this radar, whose disk or clock must have gone \
                  back. They may have saved this one earlier; check the mark"
                     .into(),
@@ -141,8 +146,14 @@ impl Outcomes {
             }
         };
         self.0.insert(to_key(radar, id), fields);
+    }
+
+    /// Keeps the last `RETAINED_COUNT` records of `radar`, and those of the changes in its `window`.
+    fn remove_old_records(&mut self, radar: NodeId, window: &[CrewChange]) {
         for &old_id in self.list_ids(radar).iter().rev().skip(RETAINED_COUNT) {
-            self.0.remove(&to_key(radar, old_id));
+            if window.iter().all(|change| change.id != old_id) {
+                self.0.remove(&to_key(radar, old_id));
+            }
         }
     }
 
@@ -150,8 +161,7 @@ impl Outcomes {
         let find_outcome =
             |change: &CrewChange| Some((change.id, self.find_result(radar, change.id)?));
         CrewAnswer {
-            // A change that waits stays in the radar's window, and must stay among the retained IDs.
-            outcomes: changes.iter().map_while(find_outcome).collect(),
+            outcomes: changes.iter().filter_map(find_outcome).collect(),
             max_id: self.list_ids(radar).last().copied().unwrap_or(0),
         }
     }

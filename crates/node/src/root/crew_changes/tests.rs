@@ -121,7 +121,7 @@ fn the_id_of_a_partition_leads_to_the_track_of_its_source_unless_the_number_was_
             cycle,
             sighting: Sighting::default(),
             sources: vec![SOURCE],
-            clearance_m: 0,
+            ..TrackReference::default()
         };
         let (changes, reference) =
             (Some(MarkPatch { watched: Some(true), ..build_name_patch("Skiff") }), Some(reference));
@@ -141,4 +141,57 @@ fn the_id_of_a_partition_leads_to_the_track_of_its_source_unless_the_number_was_
         Vec::from_iter(picture.annotations.alarms.iter().map(|a| (a.cause, a.track))),
         [(AlarmCause::Ended, track)]
     );
+}
+
+/// Returns a renaming of `track`, whose radar sees it in `picture` as `seen`.
+fn build_followed_change(picture: &Picture, track: TrackId, seen: &Track) -> CrewChange {
+    let reference = Some(TrackReference::new(picture, seen));
+    CrewChange { track, reference, ..build_renaming(1, "", "Skiff") }
+}
+
+#[test]
+fn a_change_follows_its_source_when_its_id_has_stayed_with_another_target() {
+    let mut picture = create_picture();
+    let position = FixedPoint { lat_e5: 1000, lon_e5: 0 };
+    let skiff = Track { id: TrackId(6), position, ..picture.tracks[0].clone() };
+    let changes = [build_followed_change(&picture, TRACK, &skiff)];
+    let other_source = Source { radar: NodeId(18), ..SOURCE };
+    picture.tracks[0].sources = Arc::new([SOURCE, other_source]);
+    assert_eq!(list_names(&apply_request(&picture, &changes, false)), []);
+
+    picture.tracks[0].sources = Arc::new([other_source]);
+    let refused = apply_request(&picture, &changes, true);
+    assert!(list_results(&refused, &changes)[0].find_error().unwrap().contains("no longer"));
+    picture.tracks.push(skiff);
+    assert_eq!(list_names(&apply_request(&picture, &changes, false)), [(TrackId(6), "Skiff")]);
+}
+
+#[test]
+fn a_change_of_an_expired_track_takes_its_mark_to_the_track_of_its_source() {
+    let (mut picture, expired_id) = (create_picture(), TrackId(2));
+    let (patch, sighting) = (build_name_patch("Ferry"), Sighting::default());
+    crate::root::annotations::mark_absent_track(&mut picture, expired_id, &patch, sighting)
+        .unwrap();
+    let change = build_followed_change(&picture, expired_id, &picture.tracks[0]);
+    let changes = [CrewChange { expected: patch, ..change }];
+    let picture = apply_request(&picture, &changes, false);
+    assert_eq!(list_names(&picture), [(TRACK, "Skiff")]);
+    assert_eq!(list_results(&picture, &changes), [Saved(picture.cycle)]);
+}
+
+#[test]
+fn a_change_that_waits_for_its_track_blocks_no_later_one_and_takes_effect_once() {
+    let mut picture = create_picture();
+    let vanished = Track { sources: Arc::new([]), ..picture.tracks[0].clone() };
+    let waiting = build_followed_change(&picture, TrackId(9), &vanished);
+    for id in 2..40 {
+        let changes = [waiting.clone(), build_renaming(id, "", "Tug")];
+        picture = apply_request(&picture, &changes, false);
+        assert_eq!(list_results(&picture, &changes), [Saved(picture.cycle)]);
+    }
+    let (waiting, repeated) = ([waiting], [build_renaming(2, "Tug", "Ferry")]);
+    picture = apply_request(&picture, &waiting, true);
+    assert_eq!(list_results(&picture, &waiting), [Unmatched(picture.cycle)]);
+    picture = apply_request(&picture, &repeated, true);
+    assert_eq!(list_names(&picture), [(TRACK, "Tug"), (TrackId(9), "Skiff")]);
 }

@@ -45,3 +45,26 @@ fn a_mark_follows_no_mmsi_that_was_only_probable() {
     log.append_tracks(vec![build_vessel(2, 257_000_001, TransponderStatus::Confirmed, false)]);
     assert_eq!(list_marks(&log), [(1, "Nord", true)]);
 }
+
+#[test]
+fn a_mark_follows_the_source_of_its_expired_track_unless_that_names_another_target() {
+    let source = Source { radar: NodeId(17), boot: 3, number: 40 };
+    let build_held_track = |id| Track { sources: Arc::new([source]), ..build_track(id, 0.0) };
+    for (birth, domain, expected) in [
+        (900, Domain::Surface, (2, "Nord", false)),
+        (1001, Domain::Surface, (1, "Nord", true)),
+        (900, Domain::Air, (1, "Nord", true)),
+    ] {
+        let mut log = Log::new(vec![build_held_track(1)]);
+        log.patch_mark(1, build_name_patch("Nord")).unwrap();
+        log.append_ends(Vec::new(), &[(1, EndReason::Expired)]);
+        let tracks = vec![Track { domain, ..build_held_track(2) }];
+        log.append_tracks(tracks.clone());
+        let state = &mut log.picture.root_state;
+        let live = LiveSource { number: source.number, birth, state: SourceState::Current };
+        state.live_sources.insert(source.radar, Arc::new([live]));
+        state.set_table(StateTableId::Radars, [(17, [3, 0, 0])].into_iter().collect());
+        log.append_tracks(tracks);
+        assert_eq!(list_marks(&log), [expected]);
+    }
+}
