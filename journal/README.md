@@ -21,6 +21,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A domain that no source knows](unknown-domain.md)
 - [Grouping new sources at the heads](grouping-at-heads.md)
 - [Corrections by hand](corrections-by-hand.md)
+- [The parts of a correction](parts-of-corrections.md)
 
 ## Speed of the merge
 

@@ -83,5 +83,4 @@ successor never saw it, and the start of a track was saved only while it had a h
 
 ## What a drop can still hide
 
-A vessel without a transponder that stays within 100 m of a dropped echo at rest can join that track. So can one to which a radar moves the very
-source of a dropped track that was already moving.
+A vessel without a transponder that has the position and the velocity of a dropped echo can join that track. [Later work](parts-of-corrections.md) ends the drop of a moving track that manoeuvres.

@@ -154,7 +154,7 @@ fn check_no_distress(track: &Track) -> Check {
     }
 }
 
-/// Returns the distance between `tracks`, or 0 if one is stale.
+/// Returns the distance between `tracks`. That to a dead reckoning counts up to `MAX_MERGE_DISTANCE_M`.
 fn check_merge(picture: &Picture, tracks: [&Track; 2]) -> Check<u32> {
     let names = format!("tracks {} and {}", tracks[0].id, tracks[1].id);
     match tracks.map(|track| CorrectionPart::from_track(track).address) {
@@ -188,8 +188,7 @@ fn check_merge(picture: &Picture, tracks: [&Track; 2]) -> Check<u32> {
         true if distance_m > MAX_MERGE_DISTANCE_M => Err(format!(
             "{names} are {distance_m:.0} m apart; the limit is {MAX_MERGE_DISTANCE_M} m"
         )),
-        true => Ok(distance_m as u32),
-        false => Ok(0),
+        _ => Ok(distance_m.min(MAX_MERGE_DISTANCE_M) as u32),
     }
 }
 

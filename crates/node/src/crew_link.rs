@@ -63,3 +63,24 @@ pub fn send_crew_message(
     context.send_payload(destination, Priority::Control, wrap_crew(&bytes));
     bytes.len()
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{MarkPatch, TrackId, TrackReference};
+
+    use super::*;
+
+    #[test]
+    fn a_newer_reference_alone_does_not_repeat_the_window() {
+        let (track, expected) = (TrackId(1), MarkPatch::default());
+        let change =
+            CrewChange { id: 1, author: None, track, changes: None, expected, reference: None };
+        let mut link = CrewLink::default();
+        link.set_changes(Instant(1), vec![change.clone()]);
+        let reference = Some(TrackReference::default());
+        link.set_changes(Instant(2), vec![CrewChange { reference, ..change.clone() }]);
+        assert_eq!(link.retry_time, Instant(1));
+        link.set_changes(Instant(3), vec![CrewChange { id: 2, ..change }]);
+        assert_eq!(link.retry_time, Instant(3));
+    }
+}

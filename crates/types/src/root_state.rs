@@ -16,6 +16,8 @@ pub enum StateTableId {
     MarkedSources = 50,
     MergedMarks = 51,
     CorrectionParts = 52,
+    /// By `CorrectionPart::first_track`, only in the picture that shows the undo or the lapse of its
+    /// correction: the ID that held the part, and its own ID, which is 0 if it has no track.
     SeparatedParts = 53,
     CrewChanges = 20,
     Transmitters = 7,

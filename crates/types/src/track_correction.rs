@@ -104,7 +104,7 @@ pub struct TrackCorrection {
     /// | drop | `track` | |
     /// | rebind | `track` | the track that had `address` |
     pub parts: Vec<CorrectionPart>,
-    /// Between the parts of a merge, if both were fresh.
+    /// Between the parts of a merge, in that picture.
     pub distance_m: u32,
 }
 

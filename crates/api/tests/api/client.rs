@@ -139,3 +139,18 @@ fn an_export_is_recorded_on_the_first_node_that_has_an_audit_log() {
         .send_result(Ok(Cycle(1)));
     });
 }
+
+#[test]
+fn corrections_are_read_from_a_node_with_a_global_picture() {
+    let pictures = generate_pictures(2, 5);
+    let [cut_off, connected] = [(); 2].map(|()| TestNode::start_root(&pictures));
+    cut_off.publish_picture(&convert_to_partial(&pictures[0]));
+    connected.publish_picture(&pictures[1]);
+    [&cut_off, &connected].into_iter().for_each(TestNode::start_confirming_reads);
+    let fetch_cycle = |nodes: &[&TestNode]| {
+        let mut client = NodeClient::new(&build_config(nodes), TIMEOUT).unwrap();
+        client.fetch_corrections().ok().map(|(cycle, _)| cycle)
+    };
+    assert_eq!(fetch_cycle(&[&cut_off, &connected]), Some(pictures[1].cycle));
+    assert_eq!(fetch_cycle(&[&cut_off]), None);
+}

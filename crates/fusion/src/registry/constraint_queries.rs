@@ -5,14 +5,22 @@ use std::sync::Arc;
 use trackmesh_types::{Cycle, NodeId, Source, TrackId};
 
 use super::{
+    radar::Binding,
     store::Store,
     track::{Handle, TrackState},
 };
-use crate::association::{constraint::Constraint, group::MAX_BREAK_CYCLES};
+use crate::{
+    association::{constraint::Constraint, group::MAX_BREAK_CYCLES},
+    estimate::{split_vector, subtract},
+};
+
+/// A new source within this distance of a separated track that its radar has lost is its restart.
+const MAX_RESTART_DISTANCE_M: f64 = 300.0;
 
 impl Store {
     /// Returns whether `source` is bound, and has had its track number since `cycle`.
     pub fn is_held_since(&self, source: Source, cycle: Cycle) -> bool {
+        let cycle = self.constraints.held_cycles.get(&source).map_or(cycle, |&it| it.max(cycle));
         self.find_binding(source).is_some_and(|binding| binding.get_earliest_cycle() <= cycle)
     }
 
@@ -25,7 +33,7 @@ impl Store {
     /// Returns whether the transponder of the track of `handle` must keep its radar sources.
     pub fn is_bonded(&self, handle: Handle) -> bool {
         let track = &self.tracks[handle];
-        !track.get_live_sources().is_empty()
+        !track.sources.is_empty()
             && iterate_labels(track).any(|id| self.constraints.bonded_ids.contains(&id))
     }
 
@@ -83,7 +91,33 @@ impl Store {
             let entries = self.constraints.forbidden_ids.get(&source).into_iter().flatten();
             entries.filter(move |entry| self.is_held_since(source, entry.1)).map(|entry| &entry.0)
         });
-        ids.flatten().chain(forbidden_ids).filter_map(|&id| self.tracks.resolve_label(id))
+        let opposite_ids = sources.iter().flat_map(move |&source| {
+            let pairs = self.constraints.separated_ids.get(&source.radar).into_iter().flatten();
+            let is_new =
+                |binding: &Binding| binding.bound_cycle + MAX_BREAK_CYCLES > self.open_cycle;
+            let count = if self.find_binding(source).is_some_and(is_new) { usize::MAX } else { 0 };
+            pairs
+                .take(count)
+                .filter(move |&&ids| self.is_restart(track, source.radar, ids) == Some(true))
+                .map(|ids| &ids[1])
+        });
+        let ids = ids.flatten().chain(forbidden_ids).chain(opposite_ids);
+        ids.filter_map(|&id| self.tracks.resolve_label(id))
+    }
+
+    /// Returns whether `track`, with a new source of `radar`, can continue only the first of the separated
+    /// `ids`. The restarts of both would otherwise join each other.
+    pub fn is_restart(&self, track: &TrackState, radar: NodeId, ids: [TrackId; 2]) -> Option<bool> {
+        let [own, other] = ids.map(|id| self.tracks.resolve_label(id).map(|it| &self.tracks[it]));
+        let (own, other, cycle) = (own?, other?, self.open_cycle);
+        let has_lost = |track| iterate_lost_radars(track, cycle).any(|lost| lost == radar);
+        let is_candidate = has_lost(own)
+            && !has_lost(other)
+            && other.find_live_source(radar).is_none()
+            && track.id.is_none_or(|id| !ids.contains(&id));
+        let [new, lost] = [track, own].map(|it| it.data.filter(|_| is_candidate));
+        let [new, lost] = [new?, lost?].map(|data| data.predict_to(cycle).estimate.position_m);
+        Some(split_vector(subtract(new, lost)).0 <= MAX_RESTART_DISTANCE_M)
     }
 }
 
@@ -94,5 +128,9 @@ fn iterate_labels(track: &TrackState) -> impl Iterator<Item = TrackId> + Clone {
 /// Returns the radars that have ended their source of `track`, and can still restart it in `cycle`.
 fn iterate_lost_radars(track: &TrackState, cycle: Cycle) -> impl Iterator<Item = NodeId> {
     let recent = track.vacancies.iter().filter(move |v| v.end_cycle + MAX_BREAK_CYCLES > cycle);
-    recent.map(|vacancy| vacancy.radar).filter(|&radar| track.find_live_source(radar).is_none())
+    let ended = track.sources.iter().filter(|_| track.has_ended).map(|source| source.radar);
+    recent
+        .map(|vacancy| vacancy.radar)
+        .chain(ended)
+        .filter(|&radar| track.find_live_source(radar).is_none())
 }

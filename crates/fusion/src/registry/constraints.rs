@@ -2,7 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use trackmesh_types::{CorrectionRequest, Cycle, Source, TrackCorrection, TrackId};
+use trackmesh_types::{CorrectionRequest, Cycle, NodeId, Source, TrackCorrection, TrackId};
 
 /// Every ID in it may have become an alias since the last picture. Each source is listed with a cycle
 /// in which it had its track number.
@@ -11,6 +11,10 @@ pub struct Constraints {
     pub distinct_ids: FxHashMap<TrackId, SmallVec<[TrackId; 2]>>,
     /// The tracks that a source never joins, whichever track it has meanwhile moved to.
     pub forbidden_ids: FxHashMap<Source, SmallVec<[(TrackId, Cycle); 1]>>,
+    /// By radar: each part of a separation with a source of that radar, and the other part.
+    pub separated_ids: FxHashMap<NodeId, SmallVec<[[TrackId; 2]; 1]>>,
+    /// The sources of merges, each with a later cycle in which it had its track number.
+    pub held_cycles: FxHashMap<Source, Cycle>,
     pub dropped_ids: FxHashSet<TrackId>,
     /// The tracks whose transponder stays with their radar sources, whatever its fixes say.
     pub bonded_ids: FxHashSet<TrackId>,
@@ -27,6 +31,8 @@ impl Constraints {
                 for (own, other) in [(first, second), (second, first)] {
                     self.distinct_ids.entry(own.track).or_default().push(other.track);
                     for &source in &own.sources {
+                        let ids = [own.track, other.track];
+                        self.separated_ids.entry(source.radar).or_default().push(ids);
                         self.forbidden_ids
                             .entry(source)
                             .or_default()

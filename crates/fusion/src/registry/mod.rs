@@ -164,9 +164,9 @@ impl Registry {
             sources_per_track: 1,
             forming_cycle: Cycle(0),
         };
-        registry.set_track_corrections(
-            saved.map(|picture| picture.annotations.corrections.clone()).unwrap_or_default(),
-        );
+        if let Some(picture) = saved {
+            registry.track_corrections.restore(&mut registry.store, picture);
+        }
         registry.update_sources_per_track();
         registry
     }
@@ -267,6 +267,11 @@ impl Registry {
         self.apply_track_corrections();
         let selected = passes::select_new_tracks(&self.store, self.held_count, cycle);
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
+        self.track_corrections.follow_parts(
+            &mut self.store,
+            &mut self.survey,
+            &mut self.transponders,
+        );
         let backlog_cycle = if self.has_backlog(cycle) { cycle } else { self.forming_cycle };
         backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, backlog_cycle);
         self.expiry_clock.record_picture(cycle);

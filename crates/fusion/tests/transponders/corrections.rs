@@ -1,5 +1,8 @@
 //! An officer's corrections: their effect, their hold on the associator, a failover, and their reversal.
 
+#[path = "corrections/faults.rs"]
+mod faults;
+
 use CorrectionRequest::*;
 
 use super::*;

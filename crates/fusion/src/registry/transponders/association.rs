@@ -66,6 +66,8 @@ impl Transponders {
             let is_listed = store.tracks.find_pinned_track(key).is_some();
             let is_testable = !transmitter.id.is_distress_beacon()
                 && match echo {
+                    // A restored transmitter has the position of the sources that an officer gave it.
+                    None if transmitter.is_bound_by_hand && transmitter.fix_count == 0 => false,
                     Some(_) => transmitter.fix_count > 0 && transmitter.radar_observation.is_none(),
                     None => transmitter.is_trusted() || (is_listed && !transmitter.disagrees()),
                 };
@@ -108,8 +110,14 @@ impl Transponders {
         self.confirm_bonds(store, &steps);
         self.bind_candidates(store, survey, &steps, cycle);
         for &(key, step) in &steps {
+            // Sources without a report would get no track, and an officer may have bound another ship.
+            let can_leave = |echo| {
+                !store.is_bonded(echo)
+                    && (!self.transmitters[key].is_bound_by_hand
+                        || store.tracks[echo].data.is_some_and(|data| data.cycle >= cycle))
+            };
             if has_lost_bond(&self.transmitters[key], step)
-                && find_echo(store, key, cycle).is_some_and(|echo| !store.is_bonded(echo))
+                && find_echo(store, key, cycle).is_some_and(can_leave)
             {
                 self.dissolve_bond(store, survey, key);
             }

@@ -14,6 +14,7 @@ mod distress;
 mod edit;
 mod late_alarms;
 mod marks;
+mod merged_marks;
 mod partition_drops;
 mod returns;
 #[cfg(test)]
@@ -116,6 +117,8 @@ impl Evaluation {
             annotations.corrections = picture.annotations.corrections.clone();
             annotations.advance_revision(picture.cycle);
         }
+        merged_marks::separate_marks(&mut annotations, &self.picture, picture);
+        merged_marks::record_merged_marks(&annotations, &self.picture, picture);
         marks::follow_tracks(&mut annotations, &self.picture, picture);
         picture.annotations = annotations;
         marks::record_skipped_cycles(&self.picture, picture);

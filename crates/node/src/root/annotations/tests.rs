@@ -3,6 +3,7 @@ mod distress;
 mod drops;
 mod edit_targets;
 mod late_alarms;
+mod merged_marks;
 mod paths;
 mod returns;
 

@@ -1,0 +1,46 @@
+use super::*;
+
+/// Merges tracks 1 and 2 with the marks `patches` by a correction, and undoes that. The newer part
+/// then has `new_id`, or no track if that is 0. Returns each mark, and whether it has ended.
+fn merge_and_undo(patches: [MarkPatch; 2], new_id: u64) -> Vec<(u64, MarkFields, bool)> {
+    let mut log = Log::new(vec![build_track(1, 0.0), build_track(2, 900.0)]);
+    (1..).zip(patches).for_each(|(id, patch)| log.patch_mark(id, patch).unwrap());
+    let request = CorrectionRequest::Merge { track: TrackId(1), other: TrackId(2) };
+    log.apply_edit(AnnotationEdit::Correct { id: 7, request }).unwrap();
+    let mut merge = TrackCorrection::clone(&log.picture.annotations.corrections[0]);
+    (merge.state, merge.parts[1].track) = (CorrectionState::Active, TrackId(1));
+    for index in 0..3 {
+        let mut picture = Picture::create_empty(log.picture.cycle + 1, Scope::Global);
+        picture.tracks.push(build_track(1, 0.0));
+        let reason = EndReason::Merged { into: TrackId(1) };
+        picture.ended.extend((index == 0).then_some(EndedTrack { id: TrackId(2), reason }));
+        if index < 2 {
+            picture.annotations.corrections.insert_record(merge.clone().into());
+        } else {
+            picture.tracks.extend((new_id > 0).then(|| build_track(new_id, 900.0)));
+            let parts = [(1, [1, 1]), (2, [1, new_id as i64])].into_iter().collect();
+            picture.root_state.set_table(StateTableId::SeparatedParts, parts);
+        }
+        Evaluation::new(log.picture.into()).continue_annotations(&mut picture);
+        log.picture = picture;
+    }
+    let marks = log.picture.annotations.marks.iter();
+    marks.map(|mark| (mark.track.0, mark.fields.clone(), mark.end.is_some())).collect()
+}
+
+#[test]
+fn the_undo_of_a_merge_returns_each_mark_to_its_own_part() {
+    let (classification, watched) = (Some(Classification::Hostile), Some(true));
+    let ferry = build_name_patch("Ferry");
+    let get_fields = |patch: &MarkPatch| patch.apply_to(&MarkFields::default());
+    // The second contradicts the name of the survivor.
+    for name in [None, Some("Skiff".to_owned())] {
+        let skiff = MarkPatch { name, classification, watched, note: None };
+        for (new_id, expected_id, has_ended) in [(3, 3, false), (0, 2, true)] {
+            assert_eq!(
+                merge_and_undo([ferry.clone(), skiff.clone()], new_id),
+                [(1, get_fields(&ferry), false), (expected_id, get_fields(&skiff), has_ended)]
+            );
+        }
+    }
+}
