@@ -89,6 +89,17 @@ def run_libasterix(datagram: bytes) -> list[tuple[int, Json]]:
     ]
 
 
+def read_extended_range(datagram: bytes, record_index: int) -> str:
+    """Reads ERR in NM from the expansion field of a CAT048 record, which tshark does not decode."""
+    edition: Any = generated.Cat_048_1_32
+    expansion: Any = generated.Ref_048_1_11
+    blocks: Any = base.RawDatablock.parse(base.Bits.from_bytes(datagram))
+    records = [it for block in blocks for it in edition.cv_uap.parse(block.get_raw_records())]
+    content = records[record_index].get_item("RE").variation.get_bytes()
+    items, _ = expansion.cv_expansion.parse(base.Bits.from_bytes(content))
+    return str(items.get_item("ERR").variation.content.as_quantity())
+
+
 def build_expected_record(category: int, fields: Json) -> Json:
     """Returns the record that decode_asterix must print, without its null values."""
 
@@ -167,12 +178,14 @@ def check_file(decoder: Path, path: Path) -> None:
     lines = [f"{'cat021-0.26' if is_legacy else FORMATS[d[0]]} {d.hex()}\n" for d in datagrams]
     output = subprocess.check_output([decoder.resolve()], input="".join(lines), text=True)
     references = list(map(run_libasterix, datagrams)) if is_legacy else run_tshark(datagrams)
-    for line, reference in zip(output.splitlines(), references, strict=True):
+    for datagram, line, reference in zip(datagrams, output.splitlines(), references, strict=True):
         records = json.loads(line)
         assert isinstance(records, str) == (reference is None), (path, records)
         if reference is None:
             continue
-        for record, (category, fields) in zip(records, reference, strict=True):
+        for index, (record, (category, fields)) in enumerate(zip(records, reference, strict=True)):
+            if category == 48 and fields.get("020_ERR") == "1":
+                fields["040_RHO"] = read_extended_range(datagram, index)
             assert_equal_records(record, build_expected_record(category, fields))
     record_count = sum(len(reference or []) for reference in references)
     malformed_count = sum(reference is None for reference in references)

@@ -15,12 +15,22 @@ const INVISIBLE_CHARACTERS: [char; 6] =
 /// A line number and what is wrong there.
 pub type LineError = (usize, String);
 
-pub struct Header(StringRecord);
+/// The names of the columns, and the delimiter.
+pub struct Header(StringRecord, u8);
 
 impl Header {
     /// Ignores case, spaces and punctuation, so `Latitude (degrees)` matches `latitude_degrees`.
     pub fn find_column(&self, name: &str) -> Option<usize> {
         self.0.iter().position(|field| is_same_name(field, name))
+    }
+
+    /// Returns whether a point in `rows` may separate thousands: they have a decimal comma, or
+    /// semicolons and no certain decimal point.
+    pub fn may_group_with_points(&self, rows: &[Row]) -> bool {
+        let fields =
+            || rows.iter().flat_map(|row| &row.record).filter(|it| parse_number(it).is_ok());
+        fields().any(|field| field.rfind(',') > field.rfind('.'))
+            || (self.1 == b';' && !fields().any(|it| it.contains('.') && !may_be_grouped(it, '.')))
     }
 
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
@@ -84,7 +94,10 @@ pub fn read_table<'a>(
                 record.iter().any(|field| !field.is_empty()) && !is_header(record)
             })
         };
-        return Ok((Header(normalize_fields(&header)), records.map(to_row).filter(is_data)));
+        return Ok((
+            Header(normalize_fields(&header), delimiter),
+            records.map(to_row).filter(is_data),
+        ));
     }
     Err((1, format!("no header row has all of the columns {}", required_names.join(", "))))
 }
@@ -139,11 +152,16 @@ pub fn check_encoding(text: &str) -> Result<&str, &'static str> {
     Ok(text)
 }
 
+/// Returns whether `text` is a number in which `separator` may separate thousands or decimals.
+pub fn may_be_grouped(text: &str, separator: char) -> bool {
+    text.split_once(separator).is_some_and(|(_, digits)| digits.len() == 3)
+        && parse_number(text).is_ok_and(|number| (1.0..1000.0).contains(&number.abs()))
+}
+
 /// Refuses a number such as `1,200`, which may be 1.2 or 1200.
 pub fn parse_ungrouped_number(text: &str) -> Result<f64, &'static str> {
     let number = parse_number(text)?;
-    let has_three_decimals = text.split_once(',').is_some_and(|(_, digits)| digits.len() == 3);
-    if has_three_decimals && (1.0..1000.0).contains(&number.abs()) {
+    if may_be_grouped(text, ',') {
         return Err("the comma may separate thousands or decimals; write the number without it");
     }
     Ok(number)

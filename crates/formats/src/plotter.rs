@@ -1,6 +1,6 @@
 //! Pictures as NMEA 0183 sentences for a chart plotter: TLL targets, or AIS vessels.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trackmesh_types::{
     Classification, Cycle, Description, Distress, Domain, Fix, GeoPoint, Picture, SelfReport,
@@ -18,6 +18,9 @@ use crate::{
 const MAX_NAME_LENGTH: usize = 20;
 /// Plus its number, the MMSI of a track that has none. No country has MMSIs that start with 199.
 const SUBSTITUTE_MMSI_BASE: u32 = 199_000_000;
+const SUBSTITUTE_MMSI_COUNT: u32 = 1_000_000;
+/// AIS cannot end a target, so its number stays reserved until any plotter has dropped it.
+const AIS_RESERVATION_CYCLES: u64 = 1800;
 /// A plotter that starts later gets each name within this time.
 const NAME_INTERVAL_CYCLES: u64 = 30;
 /// The end of a target is repeated for this long, and its number stays unused.
@@ -31,6 +34,8 @@ pub enum PlotterFormat {
 
 struct Target {
     number: u32,
+    /// The count of the last picture that had its track, be it stale.
+    last_picture_count: u64,
     position: GeoPoint,
     /// The last that was sent.
     description: (TransponderId, Description),
@@ -45,6 +50,8 @@ pub struct PlotterEncoder {
     /// Plotters take numbers of two or three digits, so a new one is issued only if none is free.
     free_numbers: VecDeque<u32>,
     issued_count: u32,
+    /// Those of `targets`, in the AIS format.
+    ais_numbers: BTreeSet<u32>,
     picture_count: u64,
 }
 
@@ -76,7 +83,7 @@ fn format_tll(target: &Target, picture: &Picture, status: char) -> String {
             if degrees < 0.0 { negative } else { positive }
         )
     };
-    let Target { number, position, description: (_, Description { name, .. }) } = target;
+    let Target { number, position, description: (_, Description { name, .. }), .. } = target;
     let lat = format_angle(position.lat_deg, 2, ['N', 'S']);
     let lon = format_angle(position.lon_deg, 3, ['E', 'W']);
     let seconds = picture.time.to_seconds().rem_euclid(86_400);
@@ -122,6 +129,7 @@ impl PlotterEncoder {
             ended_targets: VecDeque::new(),
             free_numbers: VecDeque::new(),
             issued_count: 0,
+            ais_numbers: BTreeSet::new(),
             picture_count: 0,
         }
     }
@@ -134,8 +142,13 @@ impl PlotterEncoder {
             (!track.is_stale() || is_in_distress(track))
                 && (format == PlotterFormat::Tll || track.domain != Domain::Air)
         };
-        self.end_targets(|id| !picture.find_track(id).is_some_and(is_shown));
-        let ends = self.ended_targets.iter().filter(|_| format == PlotterFormat::Tll);
+        match format {
+            PlotterFormat::Tll => {
+                self.end_targets(|id| !picture.find_track(id).is_some_and(is_shown))
+            }
+            PlotterFormat::Ais => self.expire_ais_targets(picture),
+        }
+        let ends = self.ended_targets.iter();
         let mut messages = Vec::from_iter(ends.map(|(_, target)| format_tll(target, picture, 'L')));
         let end_count = messages.len();
         for track in picture.tracks.iter().filter(|track| is_shown(track)) {
@@ -157,16 +170,40 @@ impl PlotterEncoder {
         self.ended_targets.extend(ended.map(|(_, target)| (count, target)));
     }
 
-    fn encode_track(&mut self, picture: &Picture, track: &Track) -> String {
-        let old_target = self.targets.remove(&track.id);
-        let number = old_target
-            .as_ref()
-            .map(|target| target.number)
-            .or_else(|| self.free_numbers.pop_front());
-        let number = number.unwrap_or_else(|| {
+    fn expire_ais_targets(&mut self, picture: &Picture) {
+        self.targets.retain(|&id, target| {
+            if picture.find_track(id).is_some() {
+                target.last_picture_count = self.picture_count;
+            }
+            let is_kept = self.picture_count - target.last_picture_count <= AIS_RESERVATION_CYCLES;
+            if !is_kept {
+                self.ais_numbers.remove(&target.number);
+            }
+            is_kept
+        });
+    }
+
+    /// An AIS number follows from the track ID, so that it outlasts a restart of this encoder.
+    fn allocate_number(&mut self, id: TrackId) -> u32 {
+        if self.format == PlotterFormat::Ais {
+            let preferred = (id.0 % u64::from(SUBSTITUTE_MMSI_COUNT)) as u32;
+            // A large stride, coprime to the count, leaves the run of the next IDs to their tracks.
+            let mut numbers = std::iter::successors(Some(preferred), |number| {
+                Some((number + 618_033) % SUBSTITUTE_MMSI_COUNT)
+            })
+            .take(1000);
+            return numbers.find(|&number| self.ais_numbers.insert(number)).unwrap_or(preferred);
+        }
+        self.free_numbers.pop_front().unwrap_or_else(|| {
             self.issued_count += 1;
             self.issued_count
-        });
+        })
+    }
+
+    fn encode_track(&mut self, picture: &Picture, track: &Track) -> String {
+        let old_target = self.targets.remove(&track.id);
+        let number =
+            old_target.as_ref().map_or_else(|| self.allocate_number(track.id), |it| it.number);
         let stated = track.identity.as_ref().map(|identity| identity.description.clone());
         let description = (
             find_mmsi(track).unwrap_or(TransponderId::Mmsi(SUBSTITUTE_MMSI_BASE + number)),
@@ -174,7 +211,12 @@ impl PlotterEncoder {
         );
         let is_name_due = old_target.is_none_or(|target| target.description != description)
             || (self.picture_count + u64::from(number)).is_multiple_of(NAME_INTERVAL_CYCLES);
-        let target = Target { number, position: track.position.into(), description };
+        let target = Target {
+            number,
+            last_picture_count: self.picture_count,
+            position: track.position.into(),
+            description,
+        };
         let message = match self.format {
             PlotterFormat::Tll => format_tll(&target, picture, 'T'),
             PlotterFormat::Ais => {

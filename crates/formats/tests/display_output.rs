@@ -506,9 +506,9 @@ fn ais_has_each_vessel_under_its_own_mmsi_or_a_substitute_and_repeats_its_name()
         let names = messages.into_iter().filter(|it| it.fix.is_none());
         Vec::from_iter(names.map(|it| format!("{} {}", it.id, it.description.name)))
     };
-    assert_eq!(decode_names(&picture), ["257000001 257000001", "199000002 20"]);
+    assert_eq!(decode_names(&picture), ["257000001 257000001", "199000020 20"]);
     add_mark(&mut picture, 20, "Trawler", Classification::Unknown);
-    assert_eq!(decode_names(&picture), ["199000002 TRAWLER"]);
+    assert_eq!(decode_names(&picture), ["199000020 TRAWLER"]);
     assert_eq!((0..30).flat_map(|_| decode_names(&picture)).count(), 2);
 }
 
@@ -573,4 +573,30 @@ fn a_new_encoder_cancels_a_ceased_emergency_and_sends_one_from_outside_its_area(
     }
     let actual = Vec::from_iter((0..11).map(|_| describe_emergencies(encoder, &picture)));
     assert_eq!(actual, [&["30! 20-"; 10][..], &["30!"]].concat());
+}
+
+#[test]
+fn a_substitute_mmsi_stays_with_its_track_and_passes_to_no_other() {
+    use trackmesh_formats::{nmea::Framer, transponder::AisDecoder};
+    let list_mmsis = |encoder: &mut PlotterEncoder, picture: &Picture| {
+        let bytes = encoder.encode_picture(picture).concat();
+        let (lines, mut decoder) =
+            (Framer::default().add_bytes(UnixTime(0), None, &bytes), AisDecoder::default());
+        let messages = lines.iter().filter_map(|line| decoder.decode_line(line).unwrap());
+        Vec::from_iter(messages.filter(|it| it.fix.is_some()).map(|it| it.id))
+    };
+    let encoder = &mut PlotterEncoder::new(PlotterFormat::Ais);
+    let [first, second, colliding] =
+        [10, 20, 1_000_010].map(|id| build_picture(Scope::Global, [id]));
+    let mut stale = first.clone();
+    stale.tracks[0].age_cycles = 1;
+    let expected = list_mmsis(encoder, &first);
+    for other in [&stale, &second, &colliding] {
+        assert!((0..60).all(|_| list_mmsis(encoder, other) != expected));
+        assert_eq!(list_mmsis(encoder, &first), expected);
+    }
+    assert_eq!(
+        list_mmsis(&mut PlotterEncoder::new(PlotterFormat::Ais), &second),
+        list_mmsis(encoder, &second)
+    );
 }

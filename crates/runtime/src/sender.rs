@@ -1,8 +1,9 @@
 //! Sends paced messages to a display, over UDP or a TCP or TLS connection that is opened on demand.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Write},
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     os::fd::AsRawFd,
     thread,
     time::{Duration, Instant},
@@ -44,6 +45,8 @@ pub struct MulticastOptions {
 
 pub struct MessageSender {
     endpoint: Endpoint,
+    /// The `HOST:PORT` from which `endpoint` was resolved.
+    server_name: Option<String>,
     rate_bit_s: Option<f64>,
     multicast: MulticastOptions,
     tls: Option<TlsClient>,
@@ -57,6 +60,7 @@ impl MessageSender {
     pub fn new(endpoint: Endpoint, rate_bit_s: Option<f64>, multicast: MulticastOptions) -> Self {
         Self {
             endpoint,
+            server_name: None,
             rate_bit_s,
             multicast,
             tls: None,
@@ -64,6 +68,28 @@ impl MessageSender {
             session: None,
             log_limit: LogLimit::default(),
         }
+    }
+
+    /// Makes each failure resolve `name`, a `HOST:PORT`, again.
+    pub fn set_server_name(&mut self, name: String) {
+        self.server_name = Some(name);
+    }
+
+    /// Selects the next address of the name, IPv4 first. Without an answer, the last one stays.
+    fn resolve_endpoint(&mut self) {
+        let Some(Ok(addresses)) = self.server_name.as_ref().map(|name| name.to_socket_addrs())
+        else {
+            return;
+        };
+        let addresses = BTreeSet::from_iter(addresses);
+        // Nothing refuses a datagram, so UDP keeps to the first address.
+        let is_tcp = matches!(self.endpoint, Endpoint::Tcp(_));
+        let (Endpoint::Udp(address) | Endpoint::Tcp(address)) = &mut self.endpoint;
+        let next = addresses
+            .iter()
+            .find(|&other| other > address)
+            .filter(|_| is_tcp && addresses.contains(address));
+        *address = *next.or(addresses.first()).unwrap_or(address);
     }
 
     /// Secures each later TCP connection.
@@ -98,6 +124,9 @@ impl MessageSender {
             let hint =
                 if needs_interface { "; --multicast-interface chooses the interface" } else { "" };
             tracing::warn!(endpoint = %self.endpoint, %error, error_count, "cannot send{hint}");
+        }
+        if result.is_err() {
+            self.resolve_endpoint();
         }
         result.is_ok()
     }
@@ -257,6 +286,18 @@ mod tests {
             !MessageSender::new(endpoint, None, multicast)
                 .send_messages(|_| panic!("a picture was encoded for no display"))
         );
+    }
+
+    #[test]
+    fn a_failure_resolves_the_name_again() {
+        let old_display = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        old_display.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        let endpoint = Endpoint::Tcp(old_display.local_addr().unwrap().as_socket().unwrap());
+        let mut sender =
+            MessageSender::new(endpoint, None, MulticastOptions { ttl: 1, interface: None });
+        let display = TcpListener::bind("127.0.0.1:0").unwrap();
+        sender.set_server_name(format!("localhost:{}", display.local_addr().unwrap().port()));
+        assert_eq!([(); 2].map(|()| sender.send_messages(|_| vec![vec![0]])), [false, true]);
     }
 
     #[test]

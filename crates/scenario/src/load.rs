@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 use trackmesh_formats::toml_document::{count_lines, parse_document};
 
@@ -53,7 +54,9 @@ impl Scenario {
             ScenarioError::InvalidKey { path: path.to_owned(), line, key, message }
         };
         let mut scenario = deserialize_scenario(text, path)?;
-        validate_scenario(&scenario).map_err(locate_key)?;
+        check_array_lengths(text)
+            .and_then(|()| validate_scenario(&scenario))
+            .map_err(locate_key)?;
         let origin = scenario.get_origin();
         for (index, group) in scenario.targets.iter_mut().enumerate() {
             let (Some(file), Some(columns)) = (&group.file, &group.columns) else { continue };
@@ -112,6 +115,19 @@ fn read_text(path: &Path, max_bytes: u64) -> io::Result<String> {
         return Err(io::Error::other(format!("the file is larger than {} MiB", max_bytes >> 20)));
     }
     Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+}
+
+/// The TOML parser drops the surplus elements of an array such as `[63,2, 4,6]`. A `Value` refuses them.
+fn check_array_lengths(text: &str) -> Result<(), InvalidKey> {
+    let Ok(mut document) = parse_document(text) else { return Ok(()) };
+    lowercase_keywords(document.get_mut());
+    let Ok(value) = toml::Value::deserialize(toml::Deserializer::from(document)) else {
+        return Ok(());
+    };
+    serde_path_to_error::deserialize::<_, Scenario>(value).map(drop).map_err(|error| InvalidKey {
+        key: error.path().to_string(),
+        message: error.inner().message().to_owned(),
+    })
 }
 
 fn deserialize_scenario(text: &str, path: &Path) -> Result<Scenario, ScenarioError> {

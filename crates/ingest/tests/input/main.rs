@@ -5,6 +5,7 @@ mod clocks;
 mod distress;
 mod domains;
 mod fuzz;
+mod known_issues;
 mod late_reports;
 mod manual_position;
 mod manual_speed;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use anyhow::{Context, ensure};
 use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_replication::MAX_MEMBER_COUNT;
-use trackmesh_types::{Alignment, Role};
+use trackmesh_types::{Alignment, NodeId, Role};
 
 use super::{Config, RadioConfig, host::is_conflicting};
 use crate::feed::{FeedConfig, InputEndpoint};
@@ -47,14 +47,27 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
 }
 
 impl Config {
+    pub(super) fn get_further_ids(&self) -> &[NodeId] {
+        self.feed.as_ref().map_or(&[], FeedConfig::get_further_ids)
+    }
+
     /// Checks that this node and `other` can be members of one network.
     pub fn check_compatibility(&self, other: &Self) -> anyhow::Result<()> {
         ensure!(self.id != other.id, "both have id {}", self.id);
+        for (first, second) in [(self, other), (other, self)] {
+            let is_used = |id: &&NodeId| **id == second.id || second.get_further_ids().contains(id);
+            if let Some(id) = first.get_further_ids().iter().find(is_used) {
+                anyhow::bail!("both have id {id}, one in feed.further_ids");
+            }
+        }
         ensure!(self.clustering == other.clustering, "clustering differs");
         let (radio, other_radio) = (&self.radio, &other.radio);
         ensure!(radio.subnet.trunc() == other_radio.subnet.trunc(), "radio.subnet differs");
         ensure!(radio.port == other_radio.port, "radio.port differs");
         ensure!(radio.mtu_bytes == other_radio.mtu_bytes, "radio.mtu_bytes differs");
+        ensure!(radio.channel == other_radio.channel, "radio.channel differs");
+        let has_same_overhead = radio.frame_overhead_us == other_radio.frame_overhead_us;
+        ensure!(has_same_overhead, "radio.frame_overhead_us differs");
         let has_same_group = radio.multicast_group == other_radio.multicast_group;
         ensure!(has_same_group, "radio.multicast_group differs");
         let [replicas, other_replicas] = [self, other].map(|c| BTreeSet::from_iter(&c.replicas));

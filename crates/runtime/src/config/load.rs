@@ -12,7 +12,7 @@ use trackmesh_formats::toml_document::parse_document;
 use trackmesh_types::Role;
 
 use super::{Config, check};
-use crate::keys::read_text_file;
+use crate::{feed::FeedConfig, keys::read_text_file};
 
 impl Config {
     /// Reads and checks the configuration of a node that must have `role`.
@@ -39,10 +39,12 @@ impl Config {
 
     pub(super) fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
         let document = parse_keywords(text)?;
-        let config = Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
-            error.set_input(Some(text));
-            error
-        });
+        let config =
+            Self::deserialize(toml::Deserializer::from(document.clone())).map_err(|error| {
+                let mut error = FeedConfig::find_key_error(document).unwrap_or(error);
+                error.set_input(Some(text));
+                error
+            });
         config?.resolve(directory)
     }
 

@@ -76,7 +76,7 @@ pub struct Config {
     #[serde(default)]
     pub radars: Vec<NodeId>,
     /// Only on a root: latitude and longitude in degrees.
-    position: Option<[f64; 2]>,
+    position: Option<Pair<f64>>,
     /// Only on a root.
     pub backbone: Option<BackboneConfig>,
 }
@@ -118,12 +118,27 @@ pub struct BackboneConfig {
 #[serde(default, deny_unknown_fields)]
 struct AlignmentConfig {
     heading_deg: f32,
-    offset_m: [f32; 2],
+    offset_m: Pair<f32>,
+}
+
+/// An array of exactly two numbers. For `[T; 2]`, the TOML parser would drop any further ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(try_from = "Vec<T>")]
+struct Pair<T: Default>([T; 2]);
+
+impl<T: Default> TryFrom<Vec<T>> for Pair<T> {
+    type Error = String;
+
+    fn try_from(values: Vec<T>) -> Result<Self, String> {
+        values.try_into().map(Self).map_err(|values: Vec<T>| {
+            format!("the array has {} elements; expected 2, with decimal points", values.len())
+        })
+    }
 }
 
 impl Config {
     pub fn get_alignment(&self) -> Option<Alignment> {
-        let AlignmentConfig { heading_deg, offset_m } = self.alignment?;
+        let AlignmentConfig { heading_deg, offset_m: Pair(offset_m) } = self.alignment?;
         Some(Alignment { heading_deg, offset_m })
     }
 
@@ -144,7 +159,7 @@ impl Config {
     }
 
     pub fn get_position(&self) -> Option<GeoPoint> {
-        self.position.map(|[lat_deg, lon_deg]| GeoPoint { lat_deg, lon_deg })
+        self.position.map(|Pair([lat_deg, lon_deg])| GeoPoint { lat_deg, lon_deg })
     }
 
     /// Returns the base URL under which the hosts of the other nodes reach this one, if they can.

@@ -171,3 +171,17 @@ fn two_nodes_on_one_host_share_only_multicast_and_tcp_inputs() {
     assert!(check_inputs("7410", "tcp://127.0.0.1:10110").unwrap_err().contains("port 7410"));
     assert!(check_inputs("7411", "udp://127.0.0.1:10110").unwrap_err().contains("port 10110"));
 }
+
+#[test]
+fn a_surplus_element_or_a_wrong_type_is_refused_with_its_line() {
+    let sensor = "format = 'ttm'\ninput = 'udp://127.0.0.1:1'\n[feed.sensor]\nscan_period_s = 2\nrange_km = '40'";
+    let ttm = format!("{}{sensor}", RADAR.split("format").next().unwrap());
+    for (text, expected) in [
+        (ROOT.replace("63, 4.5", "63,22, 4,60"), "position = [63,22, 4,60]"),
+        (format!("{RADAR}[alignment]\noffset_m = [1,500, 0]"), "has 3 elements"),
+        (ttm, "range_km = '40'"),
+    ] {
+        let message = format!("{:#}", parse_config(&text).unwrap_err());
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+}

@@ -7,6 +7,10 @@ use std::{
 
 use anyhow::ensure;
 use serde::Deserialize;
+use toml::{
+    Spanned,
+    de::{DeTable, DeValue},
+};
 use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_ingest::{
     MAX_SENSOR_COUNT,
@@ -103,6 +107,33 @@ impl SensorFeedConfig {
 }
 
 impl FeedConfig {
+    /// Returns the error of a key in the `[feed]` of `document`, with its own line. `deserialize`
+    /// buffers that table to find its `format`, and so locates every error at its header.
+    pub fn find_key_error(document: Spanned<DeTable<'_>>) -> Option<toml::de::Error> {
+        let feed = document.into_inner().remove("feed")?;
+        let span = feed.span();
+        let DeValue::Table(mut table) = feed.into_inner() else { return None };
+        let format = table.remove("format")?;
+        let create_deserializer = |table| toml::Deserializer::from(Spanned::new(span, table));
+        match format.get_ref().as_str()? {
+            "native" => match table.remove("sensor")?.into_inner() {
+                DeValue::Table(sensor) => {
+                    NativeConfig::deserialize(create_deserializer(sensor)).err()
+                }
+                _ => None,
+            },
+            "none" => PlatformFeedConfig::deserialize(create_deserializer(table)).err(),
+            "cat062" | "cat048" | "cat010" | "ttm" | "nmea" | "ttd" | "tll" => {
+                SensorFeedConfig::deserialize(create_deserializer(table)).err()
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_further_ids(&self) -> &[NodeId] {
+        self.get_sensor_feed().map_or(&[], |feed| &feed.further_ids)
+    }
+
     fn get_sensor_feed(&self) -> Option<&SensorFeedConfig> {
         match self {
             Self::Cat062(feed) | Self::Cat048(feed) | Self::Cat010(feed) | Self::Ttm(feed) => {

@@ -33,6 +33,7 @@ fn errors_name_the_file_the_line_and_the_key() {
     let fault = |keys| format!("[[faults]]\nat_s = 1\n{keys}");
     for (text, expected) in [
         ("[radio]\nlos = 0.1".to_owned(), "test.toml:4: key `radio.los`: unknown field"),
+        (radar("error_scale = [0,5, 2]"), "error_scale`: invalid length 3"),
         ("[radio]\nloss = 1.5".to_owned(), "test.toml:4: key `radio.loss`: 1.5 is not between 0"),
         ("[radio]\nloss = nan".to_owned(), "test.toml:4: key `radio.loss`: NaN is not between 0"),
         ("[radio]\nloss = '1'".to_owned(), "test.toml:4: key `radio.loss`: invalid type"),

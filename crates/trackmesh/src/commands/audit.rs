@@ -12,7 +12,7 @@ use trackmesh_types::{AuthorKind, EpochId, FieldChange};
 
 use super::{
     connection::ConnectionArguments,
-    export_range::{Bound, parse_bound},
+    export_range::{Bound, parse_bound, parse_last_bound},
     outcome::Outcome,
     output::write_stdout,
 };
@@ -27,8 +27,8 @@ pub struct Arguments {
     /// Only records saved since this cycle, or this time such as 2027-01-15T08:00:00
     #[arg(long, value_parser = parse_bound)]
     from: Option<Bound>,
-    /// Only records saved until this cycle or time
-    #[arg(long, value_parser = parse_bound)]
+    /// Only records saved until this cycle or time; a date includes its day
+    #[arg(long, value_parser = parse_last_bound)]
     to: Option<Bound>,
     /// Only records of this author
     #[arg(long, value_name = "NAME")]

@@ -3,9 +3,13 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
-use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
+use jiff::{
+    Timestamp,
+    civil::{Date, DateTime},
+    tz::TimeZone,
+};
 use trackmesh_client::{ClientError, NodeClient};
-use trackmesh_types::{Cycle, EpochId, SavedSpan, Timeline};
+use trackmesh_types::{Cycle, EpochId, SECONDS_PER_DAY, SavedSpan, Timeline};
 
 #[derive(clap::Args)]
 pub struct RangeArguments {
@@ -13,8 +17,8 @@ pub struct RangeArguments {
     /// offset [default: the oldest saved cycle]
     #[arg(long, value_parser = parse_bound)]
     pub from: Option<Bound>,
-    /// The last cycle, in the same form [default: the newest saved cycle]
-    #[arg(long, value_parser = parse_bound)]
+    /// The last cycle, in the same form; a date includes its day [default: the newest saved cycle]
+    #[arg(long, value_parser = parse_last_bound)]
     pub to: Option<Bound>,
 }
 
@@ -45,6 +49,15 @@ pub fn parse_bound(text: &str) -> Result<Bound, String> {
         (_, Ok(number)) if text.len() != 8 => Ok(Bound::Cycle(Cycle(number))),
         _ => Err("expected a cycle number or a time such as 2027-01-15T08:00:00".into()),
     }
+}
+
+/// Like `parse_bound`, but a date without a time means the last second of that day.
+pub fn parse_last_bound(text: &str) -> Result<Bound, String> {
+    let is_date = text.len() <= "2027-01-15".len() && text.parse::<Date>().is_ok();
+    Ok(match parse_bound(text)? {
+        Bound::Time(time) if is_date => Bound::Time(time + SECONDS_PER_DAY as i64 - 1),
+        bound => bound,
+    })
 }
 
 /// Makes `client` read `epoch`, from the node that holds the most of it.
@@ -185,6 +198,13 @@ fn select_cycles(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_last_date_includes_its_day() {
+        let bounds = ["2027-01-15", "20270115", "2027-01-15T23:59:59"].map(parse_last_bound);
+        assert!(bounds.iter().all(|bound| *bound == Ok(Bound::Time(1_800_057_599))), "{bounds:?}");
+        assert_eq!(parse_last_bound("2027011508"), Ok(Bound::Cycle(Cycle(2_027_011_508))));
+    }
 
     #[test]
     fn every_spelling_of_a_time_gives_the_same_bound() {

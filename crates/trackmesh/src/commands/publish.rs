@@ -90,6 +90,8 @@ pub struct Arguments {
 #[derive(Clone)]
 struct Destination {
     endpoint: Endpoint,
+    /// `HOST:PORT`.
+    server_name: String,
     /// Set for `tls://`.
     tls_host: Option<String>,
 }
@@ -101,12 +103,13 @@ fn parse_destination(text: &str) -> Result<Destination, String> {
     let host = tls_address.and_then(|address| address.rsplit_once(':')).map(|(host, _)| host);
     Ok(Destination {
         endpoint: endpoint.map_err(|error| format!("{error:#}"))?,
+        server_name: text.split_once("://").unwrap_or_default().1.to_owned(),
         tls_host: host.map(|host| host.trim_matches(['[', ']']).to_owned()),
     })
 }
 
 fn create_sender(arguments: &Arguments) -> anyhow::Result<MessageSender> {
-    let Destination { endpoint, tls_host } = &arguments.to;
+    let Destination { endpoint, server_name, tls_host } = &arguments.to;
     let rate_bit_s = arguments.rate_mbit_s.map(|rate_mbit_s| rate_mbit_s * 1e6);
     let multicast =
         MulticastOptions { ttl: arguments.multicast_ttl, interface: arguments.multicast_interface };
@@ -115,6 +118,7 @@ fn create_sender(arguments: &Arguments) -> anyhow::Result<MessageSender> {
         "--multicast-interface needs an IPv4 multicast group, but --to is {endpoint}"
     );
     let mut sender = MessageSender::new(*endpoint, rate_bit_s, multicast);
+    sender.set_server_name(server_name.clone());
     let Some(host) = tls_host else {
         ensure!(
             arguments.to_ca_file.is_none(),

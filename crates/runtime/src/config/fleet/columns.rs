@@ -30,6 +30,8 @@ enum Kind {
     Text,
     /// Text whose case does not matter.
     Keyword,
+    /// Text that may be quoted, or may look like a number.
+    Name,
     Number,
     /// The spelling of the cell decides the type.
     Inferred,
@@ -95,6 +97,7 @@ impl KeyColumn {
         let kind = match (is_text, is_keyword) {
             (true, _) => Kind::Text,
             (_, true) => Kind::Keyword,
+            _ if path.ends_with("sender") => Kind::Name,
             _ => Kind::Inferred,
         };
         Some(Self { name: name.into(), path, kind })
@@ -106,7 +109,8 @@ impl KeyColumn {
             Kind::Text => Ok(text.into()),
             Kind::Keyword => Ok(text.to_lowercase().into()),
             Kind::Number => parse_ungrouped_number(text).map(Value::from),
-            Kind::Inferred => infer_value(text),
+            Kind::Name if !text.starts_with(['"', '\'']) => Ok(text.into()),
+            Kind::Name | Kind::Inferred => infer_value(text),
         }
     }
 }

@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, fs::File, io::Read, net::SocketAddr, path::Path
 
 use anyhow::{Context, anyhow, bail, ensure};
 use toml::{Table, Value};
-use trackmesh_formats::csv_table::{self, Header, Row, parse_number};
+use trackmesh_formats::csv_table::{
+    self, Header, Row, check_encoding, may_be_grouped, parse_number,
+};
 
 pub(super) use self::columns::parse_key_value;
 use self::columns::{BACKBONE, ID, INPUT, KeyColumn, LATITUDE, LONGITUDE, NAME, ROLE};
@@ -59,19 +61,38 @@ impl Fleet {
         let to_error = |(line, message)| anyhow!("line {line}: {message}");
         let (header, rows) = csv_table::read_table(text, &["id", "role"]).map_err(to_error)?;
         let (key_columns, ignored_names) = columns::classify_columns(&header)?;
+        let rows = rows.collect::<Result<Vec<_>, _>>().map_err(to_error)?;
         let describe = |name| format!("ignoring the unknown column {name:?}");
-        let mut warnings: Vec<_> = ignored_names.iter().map(describe).collect();
+        let warnings: Vec<_> = ignored_names.iter().map(describe).collect();
+        match Self::build_files(&header, &rows, &key_columns, settings) {
+            Ok(fleet) => Ok(Self { warnings: [warnings, fleet.warnings].concat(), ..fleet }),
+            // A missing value may be in one of them.
+            Err(error) if !ignored_names.is_empty() => {
+                bail!("{error:#}; the unknown columns {ignored_names:?} were ignored")
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn build_files(
+        header: &Header,
+        rows: &[Row],
+        key_columns: &[KeyColumn],
+        settings: &FleetSettings,
+    ) -> anyhow::Result<Self> {
+        let may_group_with_points = header.may_group_with_points(rows);
         let mut nodes = BTreeMap::new();
         for row in rows {
-            let row = row.map_err(to_error)?;
-            let node = build_node(&Cells { header: &header, row: &row }, &key_columns, settings);
+            let node =
+                build_node(&Cells { header, row, may_group_with_points }, key_columns, settings);
             let (id, node) = node.with_context(|| format!("line {}", row.line))?;
             if let Some(other) = nodes.insert(id, node) {
                 bail!("line {}: id {id} is also on line {}", row.line, other.line);
             }
         }
         add_root_tier(&mut nodes, settings)?;
-        warnings.extend(add_replica_urls(&mut nodes)?);
+        let warnings = Vec::from_iter(add_replica_urls(&mut nodes)?);
+        let mut id_lines = BTreeMap::from_iter(nodes.iter().map(|(&id, node)| (id, node.line)));
         let mut first: Option<(usize, Config)> = None;
         let mut files = BTreeMap::new();
         for (id, node) in nodes {
@@ -79,6 +100,14 @@ impl Fleet {
             if let Some((line, other)) = &first {
                 let describe = || format!("line {} against line {line}", node.line);
                 config.check_compatibility(other).with_context(describe)?;
+            }
+            for further_id in config.get_further_ids() {
+                if let Some(line) = id_lines.insert(further_id.0, node.line) {
+                    bail!(
+                        "line {}: id {further_id} of feed.further_ids is also on line {line}",
+                        node.line
+                    );
+                }
             }
             first.get_or_insert((node.line, config));
             let role = if node.is_root { "root" } else { "radar" };
@@ -157,6 +186,7 @@ fn add_replica_urls(nodes: &mut BTreeMap<u16, Node>) -> anyhow::Result<Option<St
 struct Cells<'a> {
     header: &'a Header,
     row: &'a Row,
+    may_group_with_points: bool,
 }
 
 impl Cells<'_> {
@@ -190,7 +220,15 @@ fn build_node(
     let is_root = is_root.context("column `role` is empty")?;
     let mut table = Table::new();
     for column in key_columns {
-        if let Some(value) = cells.parse_cell(&[&column.name], |text| column.parse_value(text))? {
+        let parse_value = |text: &str| match column.parse_value(text)? {
+            value
+                if !value.is_str() && cells.may_group_with_points && may_be_grouped(text, '.') =>
+            {
+                Err("the point may separate thousands or decimals; write the number without it")
+            }
+            value => Ok(value),
+        };
+        if let Some(value) = cells.parse_cell(&[&column.name], parse_value)? {
             let is_set = set_default(&mut table, &column.path, value);
             ensure!(is_set, "column `{}` sets a key that another column has set", column.name);
         }
@@ -233,7 +271,9 @@ fn build_node(
     let backbone = cells.parse_cell(BACKBONE, |text| text.parse().or(Err("expected IP:PORT")))?;
     ensure!(is_root || backbone.is_none(), "a radar takes no `backbone`");
     // A control character would end the comment that holds the name.
-    let name = cells.get_text(NAME).unwrap_or_default().replace(char::is_control, " ");
+    let name =
+        cells.parse_cell(NAME, |text| Ok(check_encoding(text)?.replace(char::is_control, " ")))?;
+    let name = name.unwrap_or_default();
     if table.contains_key("unit") {
         set_default(&mut table, "unit.name", name.clone());
     }

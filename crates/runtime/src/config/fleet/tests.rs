@@ -180,3 +180,27 @@ fn a_row_with_a_unit_domain_is_a_unit_with_the_name_of_its_node() {
     );
     assert_eq!(cape, None);
 }
+
+#[test]
+fn a_fleet_is_refused_with_the_cause_if_a_cell_may_mean_something_else() {
+    let parse_radar = |columns: &str, cells: &str| {
+        parse_fleet(&format!(
+            "id;role;lat;lon;format;input;range_km;scan_period_s;{columns}\n1;root;63;4\n\
+             12;radar;63;4;ttm;udp://127.0.0.1:1;40;2;{cells}\n13;radar;63;4;ttm;udp://127.0.0.1:1;40;2"
+        ))
+    };
+    for (columns, cells, expected) in [
+        ("spool_limit_mb", "1.000", "the point may separate thousands"),
+        ("name", "KV Troms\u{fffd}", "it is not UTF-8"),
+        ("feed.further_ids", "[13]", "line 3: id 13 of feed.further_ids is also on line 4"),
+        ("radio.channel", "csma", "radio.channel differs"),
+        ("radio.frame_overhead_us", "200", "radio.frame_overhead_us differs"),
+        ("alignment.offset_m", "[1,500, 0]", "has 3 elements"),
+        ("Lon (W);stale_limit_s", "4;1", "unknown columns [\"Lon (W)\"]"),
+    ] {
+        let message = format!("{:#}", parse_radar(columns, cells).unwrap_err());
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+    parse_radar("heading_deg;velocity_sigma_mps", "12.500;1.5").unwrap();
+    parse_radar("feed.sensor.position_sender", "1").unwrap();
+}
