@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trackmesh_types::{
-    Classification, Cycle, Description, Distress, Domain, Fix, GeoPoint, Picture, SelfReport,
-    Track, TrackId, TransponderId,
+    AlertRule, Classification, Cycle, Description, Distress, Domain, Fix, GeoPoint, Picture,
+    SelfReport, Track, TrackId, TransponderId,
 };
 
 use crate::{
@@ -91,6 +91,14 @@ fn format_tll(target: &Target, picture: &Picture, status: char) -> String {
     format_sentence('$', &format!("RATLL,{number:02},{lat},{lon},{name},{time},{status},"))
 }
 
+/// The root merge needs several scans to decide the domain of a track without an altitude.
+fn is_aircraft(track: &Track) -> bool {
+    let [east_mps, north_mps] = track.velocity_mps();
+    track.domain == Domain::Air
+        || (track.domain == Domain::Unknown
+            && east_mps.hypot(north_mps) > AlertRule::MAX_VESSEL_SPEED_MPS)
+}
+
 /// Returns the MMSI that names `track` alone.
 fn find_mmsi(track: &Track) -> Option<TransponderId> {
     let transponder = track.identity.as_ref()?.transponder.filter(|it| !it.is_duplicate)?;
@@ -140,7 +148,7 @@ impl PlotterEncoder {
         // An AIS display would draw an aircraft as a ship, and warn of a collision with it.
         let is_shown = |track: &Track| {
             (!track.is_stale() || is_in_distress(track))
-                && (format == PlotterFormat::Tll || track.domain != Domain::Air)
+                && (format == PlotterFormat::Tll || !is_aircraft(track))
         };
         match format {
             PlotterFormat::Tll => {

@@ -600,3 +600,14 @@ fn a_substitute_mmsi_stays_with_its_track_and_passes_to_no_other() {
         list_mmsis(encoder, &second)
     );
 }
+
+#[test]
+fn ais_omits_a_track_of_unknown_domain_that_is_too_fast_for_a_vessel() {
+    let mut picture = build_picture(Scope::Global, [10]);
+    picture.tracks[0].domain = Domain::Unknown;
+    let message_counts = [100, 2000].map(|speed_dm_s| {
+        picture.tracks[0].velocity_dm_s = [speed_dm_s, 0];
+        PlotterEncoder::new(PlotterFormat::Ais).encode_picture(&picture).len()
+    });
+    assert_eq!(message_counts, [1, 0]);
+}
