@@ -128,8 +128,12 @@ impl TrackReference {
         measure_distance_m(position, track) <= reach_m + 3.0 * f64::from(track.accuracy_m)
     }
 
-    pub fn is_contradicted_by(&self, track: &Track) -> bool {
-        track.contradicts_target(self.domain.unwrap_or(Domain::Unknown), self.address)
+    /// Returns whether `track` has another domain or address than the target, whose ID was `id`. The
+    /// domain of a track that keeps its ID and a source can change, as at a take-off.
+    pub fn is_contradicted_by(&self, id: TrackId, track: &Track) -> bool {
+        let is_continued = track.id == id && track.sources.iter().any(|s| self.sources.contains(s));
+        let domain = self.domain.filter(|_| !is_continued).unwrap_or(Domain::Unknown);
+        track.contradicts_target(domain, self.address)
     }
 
     /// Returns the only track of `picture` with the address of the target, or else the track that
@@ -139,7 +143,7 @@ impl TrackReference {
             self.address.is_some_and(|own| track.list_certain_addresses().any(|it| it == own))
         };
         let is_replacement = |track: &&Track| {
-            track.origin == Some(TrackOrigin::Replaces(id)) && !self.is_contradicted_by(track)
+            track.origin == Some(TrackOrigin::Replaces(id)) && !self.is_contradicted_by(id, track)
         };
         match picture.tracks.iter().filter(has_address).collect::<Vec<_>>()[..] {
             [track] => Some(track),
@@ -158,7 +162,7 @@ impl TrackReference {
         let is_near = |track: &&Track| {
             !track.is_stale()
                 && measure_distance_m(position, track) <= reach_m
-                && !self.is_contradicted_by(track)
+                && !self.is_contradicted_by(id, track)
         };
         let near: Vec<_> = picture.tracks.iter().filter(is_near).collect();
         let has_source = |track: &&Track| track.sources.iter().any(|s| self.sources.contains(s));
@@ -246,6 +250,14 @@ mod tests {
             edit_track(&mut second.tracks[0]);
             assert_eq!(reference.find_track(TrackId(1), &second), None);
         }
+    }
+
+    #[test]
+    fn a_reference_follows_its_own_track_into_the_air() {
+        let [first, mut second] = [0, 2].map(|cycle| build_picture(cycle, &[(1, [0.0, 0.0])]));
+        second.tracks[0].domain = Domain::Air;
+        let reference = TrackReference::new(&first, &first.tracks[0]);
+        assert_eq!(reference.find_track(TrackId(1), &second), Some(&second.tracks[0]));
     }
 
     #[test]

@@ -214,7 +214,9 @@ impl TrackCorrections {
     pub fn complete_picture(&mut self, store: &mut Store, picture: &mut Picture) {
         // The associator can merge a new track before any picture has shown it.
         if let Some(first_new_id) = self.first_new_id.take() {
-            picture.ended.retain(|ended| ended.id < first_new_id);
+            // A partition also has the IDs of other roots, which can be greater than its own.
+            let new_ids = first_new_id..store.tracks.next_id;
+            picture.ended.retain(|ended| !new_ids.contains(&ended.id));
         }
         let separated_parts = std::mem::take(&mut self.separated_parts);
         if store.scope == Scope::Global {

@@ -90,6 +90,31 @@ fn a_merge_covers_the_restart_of_each_part() {
 }
 
 #[test]
+fn a_partition_keeps_a_merge_through_a_restart_and_ends_it_when_its_parts_diverge() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::create_with_pair(seed, 900.0, 0);
+        harbour.merge_pair(seed);
+        harbour.run_cycles(3);
+        let (id, saved) = (harbour.get_pair_ids()[0], harbour.picture.annotations.clone());
+        let scope = Scope::Partial { root: NodeId(1), since: harbour.sector.cycle + 1 };
+        harbour.sector.registry = Registry::new(scope, Some(&harbour.picture), 600);
+        let run_partition = |harbour: &mut Harbour, cycle_count| {
+            for _ in 0..cycle_count {
+                harbour.picture = harbour.sector.run_cycle();
+                harbour.sector.registry.set_track_corrections(saved.corrections.clone());
+            }
+        };
+        run_partition(&mut harbour, 10);
+        harbour.sector.radars[1].reboot();
+        run_partition(&mut harbour, 20);
+        assert_eq!(harbour.get_pair_ids(), [id; 2], "seed {seed}");
+        harbour.sector.targets[1].velocity_mps[0] += 10.0;
+        run_partition(&mut harbour, 70);
+        assert!([0, 1].iter().all(|&it| harbour.find_true_track(it).is_some()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_second_merge_ends_neither_and_their_undos_restore_three_tracks() {
     for seed in SEEDS {
         // The merged track of the first two is the newer part of the second merge.

@@ -87,11 +87,11 @@ fn find_target(picture: &Picture, id: TrackId, reference: &TrackReference) -> Ta
     // Sources that have left a track whose other sources remain are the ones that were wrong.
     let has_source = |track: &&Track| track.sources.iter().any(|source| sources.contains(source));
     let holder = own.filter(has_source).or_else(|| select_main_holder(holders));
-    match (holder.filter(|track| !reference.is_contradicted_by(track)), own) {
+    match (holder.filter(|track| !reference.is_contradicted_by(id, track)), own) {
         (Some(track), _) if is_confirmed(picture, track, reference) => Target::Live(track.id),
         (Some(track), _) => Target::Unconfirmed(track.id),
         (None, Some(track))
-            if reference.is_contradicted_by(track)
+            if reference.is_contradicted_by(id, track)
                 || !reference.is_within_reach(picture, track) =>
         {
             Target::Contradicted(id)

@@ -44,3 +44,23 @@ fn the_undo_of_a_merge_returns_each_mark_to_its_own_part() {
         }
     }
 }
+
+/// A partition has no root state, which tells the part of each field.
+#[test]
+#[should_panic(expected = "the mark has stayed with the older part")]
+fn a_merge_that_lapses_in_a_partition_returns_the_mark_to_its_part() {
+    let mut log = Log::new(vec![build_track(1, 0.0), build_track(2, 900.0)]);
+    log.patch_mark(2, build_name_patch("Skiff")).unwrap();
+    let request = CorrectionRequest::Merge { track: TrackId(1), other: TrackId(2) };
+    log.apply_edit(AnnotationEdit::Correct { id: 7, request }).unwrap();
+    log.append_ends(vec![build_track(1, 450.0)], &[(2, EndReason::Merged { into: TrackId(1) })]);
+    let (mut keeper, since) = (super::super::AnnotationKeeper::default(), log.picture.cycle + 1);
+    keeper.update_picture(&mut log.picture.into());
+    let id = TrackId::first_partial(NodeId(1), since);
+    let origin = Some(TrackOrigin::SplitFrom(TrackId(1)));
+    let tracks = vec![build_track(1, 0.0), Track { origin, ..build_track(id.0, 1500.0) }];
+    let scope = Scope::Partial { root: NodeId(1), since };
+    let mut picture = Arc::new(Picture { tracks, ..Picture::create_empty(since, scope) });
+    keeper.update_picture(&mut picture);
+    assert_eq!(picture.annotations.marks[0].track, id, "the mark has stayed with the older part");
+}
