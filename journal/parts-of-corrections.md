@@ -16,8 +16,8 @@ Only the last option was built.
 | Keep the last data in memory | A new leader would lack it. |
 | A table of the root state (kept) | 11 fields for each part, of at most 500 corrections. c7adeaa skips the table. A partition on a radar has no root state, and learns the parts from its own reports. |
 
-A head fuses sources that agree, and does not state which. Such an input counts for a part with a current source, unless it is over 200 m from
-that part's recent data: a radar that was just cut off still counts as current for a few cycles.
+A head fuses sources that agree, and does not state which. Such an input counts for the part whose last data is nearer by 200 m,
+and for each part with a current source within 200 m.
 
 ## Marks
 
@@ -29,3 +29,18 @@ track stays with the ID.
 
 Applying no drop in a partition, as for masks, would have been simpler, but every cut would bring all dropped clutter back to a crew. So a node applies the
 drops that it knows to be current, and ends them by the rule of the global picture.
+
+## Found by the random test
+
+Two ships 1,500 m apart, with 40 requests or undos in each run, and random cuts, restarts and failovers. The first version failed 15 of 200 seeds.
+
+| cause | fix |
+|---|---|
+| A fused input was given to a part by the state of its radar, which lags the reports in both directions. A stricter use of that state failed 38 of 300 seeds | It goes to the nearer part |
+| The bond of a transponder stayed `confirmed` when an undo gave it far sources, so its fix replaced a stale ship | Each action measures the offset |
+| The spread of a merge stayed in `accuracy_m` after the undo, and a new leader merged the parts again | The undo clears it |
+| A new leader dates the birth of a source too late by the lists that its radar has skipped | Each part saves the last cycle in which it held the source |
+| A new leader has the position of the echo for a rebound transponder, and bound it to that echo again after the undo | It waits for a fix |
+
+Seeds 573 and 1027 of the first 1,200 still fail the test of the age: after a failover, a track at the right position is 2 or 3 cycles late.
+They were not traced. The repository runs the first 60.
