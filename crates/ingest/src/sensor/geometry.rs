@@ -119,6 +119,12 @@ pub fn locate_target(
     let is_geodetic = matches!(observation.position, Position::Geodetic(_));
     let [current, last] = surroundings.find_sensor_positions(config, time);
     let sensor = current.or(last.filter(|_| is_geodetic));
+    if let (None, Position::Geodetic(position), Motion::Unknown) =
+        (sensor, observation.position, observation.motion)
+    {
+        let covariance = config.errors.compute_covariance(position, position);
+        velocities.add_position(number, time, position, covariance);
+    }
     let sensor = sensor.ok_or_else(|| build_error("own position", FeedFault::NoOwnPosition))?;
     let find_zero_deg = |is_from_heading: bool| match is_from_heading {
         true => own_ship

@@ -132,3 +132,13 @@ fn a_radar_that_sends_several_sentences_is_read_in_the_best() {
         assert_eq!(Vec::from_iter(positions.iter().map(|p| p.1)), [[expected_east_m, 0]]);
     }
 }
+
+#[test]
+fn a_tll_position_from_before_the_first_fix_counts_for_the_velocity() {
+    let mut sensor = create_sensor(serde_json::json!({}));
+    let position = build_tll(7, [0.0, 2000.0], 'T');
+    add_sentences(&mut sensor, 0.0, &[&position]).unwrap_err();
+    add_sentences(&mut sensor, 2.0, &[FIX, &position]).unwrap();
+    add_sentences(&mut sensor, 4.0, &[&position]).unwrap();
+    assert_eq!(count_tracks(&mut sensor, 4.0), Some(1));
+}
