@@ -11,6 +11,8 @@ mod bindings;
 mod corrections;
 #[path = "transponders/descriptions.rs"]
 mod descriptions;
+#[path = "transponders/distress.rs"]
+mod distress;
 #[path = "transponders/encounters.rs"]
 mod encounters;
 #[path = "transponders/handovers.rs"]
@@ -126,7 +128,7 @@ impl Harbour {
             .collect();
         for (id, outbox) in (0..).zip(&mut self.receivers) {
             let Some(outbox) = outbox else { continue };
-            messages.iter().for_each(|message| outbox.add_self_report(message, message.time));
+            messages.iter().for_each(|message| outbox.add_self_report(0, message, message.time));
             if let Some(Some(description)) = self.statements.get(usize::from(id)).cloned()
                 && !self.sector.radars[usize::from(id)].is_silent
             {
@@ -170,7 +172,7 @@ impl Harbour {
         let mut report = self.build_report(transmitter, &self.sector.targets[0]);
         edit_report(&mut report);
         let now = report.time.max(self.sector.cycle.start_time());
-        self.receivers[receiver_index].as_mut().unwrap().add_self_report(&report, now);
+        self.receivers[receiver_index].as_mut().unwrap().add_self_report(0, &report, now);
     }
 
     fn restart_root_merge(&mut self) {
@@ -395,7 +397,7 @@ fn a_flood_of_addresses_is_bounded_and_displaces_no_ship() {
             })
             .collect();
         let outbox = harbour.receivers[0].as_mut().unwrap();
-        flood.iter().for_each(|report| outbox.add_self_report(report, report.time));
+        flood.iter().for_each(|report| outbox.add_self_report(0, report, report.time));
         assert!(outbox.count_transponders() <= 10_000);
         harbour.reports.clear();
         harbour.run_cycles(1);

@@ -54,8 +54,11 @@ pub enum Input<'a> {
     },
     /// What the radar states of its local tracks. It replaces the last such input.
     TrackDescriptions(Vec<TrackDescription>),
-    /// Messages of transponders. Any node takes them.
-    SelfReports(Vec<SelfReport>),
+    /// Messages of transponders. Any node takes them. `input_id` tells its inputs apart.
+    SelfReports {
+        input_id: u32,
+        reports: Vec<SelfReport>,
+    },
     /// The number of such messages that an input has dropped at one of its limits.
     SelfReportsDropped(u64),
     /// The beacon with this MMSI is in distress, and has stated no position.

@@ -172,7 +172,9 @@ impl Node {
             Input::UnlocatedDistress(mmsi) => {
                 roles.transponders.record_unlocated_distress(&context, mmsi)
             }
-            Input::SelfReports(reports) => roles.transponders.add_self_reports(&context, reports),
+            Input::SelfReports { input_id, reports } => {
+                roles.transponders.add_self_reports(&context, input_id, reports)
+            }
             Input::Timeout => {
                 roles.drive_feed(&mut context, |feed, network_time| {
                     feed.handle_timeout(now, network_time)

@@ -239,12 +239,15 @@ fn a_ship_is_unseen_only_10_s_after_the_first_scan_has_been_listed() {
         for step in 0..start_step + 35 {
             driver.send_input(Input::Subscribe { area: None, after: None });
             driver.send_input(Input::FeedFault((step < start_step).then_some(FeedFault::NoData)));
-            driver.send_input(Input::SelfReports(vec![SelfReport {
-                id: TransponderId::Mmsi(257_000_001),
-                time: to_now(driver.time).wall,
-                fix: Some(fix),
-                description: Description::default(),
-            }]));
+            driver.send_input(Input::SelfReports {
+                input_id: 0,
+                reports: vec![SelfReport {
+                    id: TransponderId::Mmsi(257_000_001),
+                    time: to_now(driver.time).wall,
+                    fix: Some(fix),
+                    description: Description::default(),
+                }],
+            });
             driver.run_cycle();
         }
         driver.first_unseen_cycle.map(|cycle| cycle.cycles_since(FIRST_CYCLE + start_step))

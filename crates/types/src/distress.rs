@@ -45,6 +45,17 @@ impl UnlocatedBeacon {
     pub const MAX_COUNT: usize = 100;
 }
 
+impl TransponderId {
+    /// Returns how long a statement of distress holds without a repetition. A beacon repeats its
+    /// text every four minutes, and an aircraft its flag within seconds.
+    pub fn get_distress_lifetime_s(self) -> f64 {
+        match self {
+            Self::Mmsi(_) => 300.0,
+            Self::Icao(_) => 60.0,
+        }
+    }
+}
+
 impl Description {
     pub fn find_squawk_signal(&self) -> Option<DistressSignal> {
         match self.squawk? {

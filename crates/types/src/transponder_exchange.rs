@@ -14,10 +14,8 @@ pub struct TransponderReport {
     pub dropped_count: u64,
     pub unlocated_mmsis: Vec<u32>,
     pub fixes: Vec<ReportedFix>,
-    /// The addresses that are heard although their fixes have stopped, each with the age in cycles of
-    /// its last message.
-    pub contacts: Vec<(TransponderId, u8)>,
-    /// Those that the last reply asked for.
+    pub contacts: Vec<ReportedContact>,
+    /// Those that the last reply asked for, and those of urgent contacts.
     pub descriptions: Vec<(TransponderId, DatedDescription)>,
     /// What the radar states of its local tracks. An empty description withdraws an earlier one.
     pub statements: Vec<(TrackNumber, DatedDescription)>,
@@ -28,7 +26,19 @@ pub struct TransponderReport {
 impl TransponderReport {
     pub fn is_urgent(&self) -> bool {
         self.fixes.iter().any(|reported| reported.is_urgent)
+            || self.contacts.iter().any(|contact| contact.is_urgent)
     }
+}
+
+/// An address that is heard although its fixes have stopped.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ReportedContact {
+    pub id: TransponderId,
+    /// Of its last message.
+    pub age_cycles: u8,
+    /// As in `ReportedFix`.
+    pub is_urgent: bool,
+    pub description_digest: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

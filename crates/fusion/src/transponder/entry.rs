@@ -6,6 +6,8 @@ use trackmesh_types::{
     UnixTime,
 };
 
+use super::DistressSources;
+
 /// A fix that has reached the node within this time was heard live.
 const MAX_LIVE_DELAY_S: f64 = 3.0;
 
@@ -18,6 +20,8 @@ pub struct HeldFix {
     pub due_cycle: Cycle,
     /// An earlier fix came from the same transmitter, so this is no wild position.
     is_confirmed: bool,
+    /// By the ID of the input.
+    distress_sources: DistressSources<u32>,
 }
 
 impl HeldFix {
@@ -36,6 +40,8 @@ pub struct Entry {
     pub contact_cycle: Cycle,
     pub paused_until: Cycle,
     pub label: Option<TrackId>,
+    /// Of the last message with an emergency squawk.
+    emergency_squawk_time: UnixTime,
 }
 
 /// Returns whether the transmitter of `id` is or may be in distress, by its last `fix` and `description`.
@@ -46,34 +52,50 @@ pub fn is_urgent(id: TransponderId, fix: Option<&Fix>, description: &Description
 }
 
 impl Entry {
-    /// Takes in `report`, which has reached the node at `now`.
-    pub fn add_report(&mut self, report: &SelfReport, now: UnixTime) {
+    /// Takes in `report`, which has reached the input `input_id` of the node at `now`.
+    pub fn add_report(&mut self, input_id: u32, report: &SelfReport, now: UnixTime) {
         let delay_s = now.seconds_since(report.time);
         let delay_s = if delay_s > MAX_LIVE_DELAY_S { delay_s as u32 } else { 0 };
         self.heard_time = report.time.add_seconds(delay_s.into());
         let due_cycle = self.heard_time.to_cycle();
         if let Some(fix) = report.fix {
-            self.add_fix(HeldFix {
-                time: report.time,
-                delay_s,
-                fix,
-                due_cycle,
-                is_confirmed: false,
-            });
+            self.add_fix(
+                report.id,
+                input_id,
+                HeldFix {
+                    time: report.time,
+                    delay_s,
+                    fix,
+                    due_cycle,
+                    is_confirmed: false,
+                    distress_sources: DistressSources::default(),
+                },
+            );
         }
-        self.add_description(&report.description, report.time.to_cycle(), due_cycle);
+        self.add_description(report, due_cycle);
     }
 
     pub fn is_urgent(&self, id: TransponderId) -> bool {
-        self.fixes.iter().any(|held| is_urgent(id, Some(&held.fix), &self.description.fields))
+        match self.fixes.is_empty() {
+            true => is_urgent(id, None, &self.description.fields),
+            false => self
+                .fixes
+                .iter()
+                .any(|held| is_urgent(id, Some(&held.fix), &self.description.fields)),
+        }
+    }
+
+    /// Every fix of a beacon states its distress. That of another transmitter may be known only here.
+    pub fn can_pause(&self, id: TransponderId) -> bool {
+        self.fixes.len() == 1 && (id.is_distress_beacon() || !self.is_urgent(id))
     }
 
     pub fn resume_reports(&mut self, cycle: Cycle) {
-        self.paused_until = Cycle(0);
+        (self.paused_until, self.contact_cycle) = (Cycle(0), Cycle(0));
         self.fixes.iter_mut().for_each(|held| held.due_cycle = held.due_cycle.min(cycle));
     }
 
-    fn add_fix(&mut self, new: HeldFix) {
+    fn add_fix(&mut self, id: TransponderId, input_id: u32, mut new: HeldFix) {
         let measure_distance = |held: &HeldFix| {
             held.fix.measure_reachable_distance_m(&new.fix, new.time.seconds_since(held.time))
         };
@@ -81,17 +103,22 @@ impl Entry {
             .filter_map(|held| Some((measure_distance(held)?, held)))
             .min_by(|a, b| a.0.total_cmp(&b.0));
         match nearest {
-            Some((_, held)) if held.time > new.time => {}
             Some((_, held)) => {
-                // The root expects the next fix after the old interval, and would not ask sooner.
-                if new.fix.interval_s < held.fix.interval_s || new.fix.distress != held.fix.distress
-                {
-                    self.paused_until = Cycle(0);
+                let (old_fix, due_cycle) = (held.fix, held.due_cycle.min(new.due_cycle));
+                held.distress_sources.record_state(input_id, new.fix.distress, new.time);
+                if held.time <= new.time {
+                    let distress_sources = std::mem::take(&mut held.distress_sources);
+                    *held = HeldFix { due_cycle, is_confirmed: true, distress_sources, ..new };
                 }
-                let due_cycle = held.due_cycle.min(new.due_cycle);
-                *held = HeldFix { due_cycle, is_confirmed: true, ..new }
+                held.fix.distress = held.distress_sources.combine_states(id, &held.fix, held.time);
+                // The root expects the next fix after the old interval, and would not ask sooner.
+                if held.fix.interval_s < old_fix.interval_s || held.fix.distress != old_fix.distress
+                {
+                    (self.paused_until, held.due_cycle) = (Cycle(0), due_cycle);
+                }
             }
             None => {
+                new.distress_sources.record_state(input_id, new.fix.distress, new.time);
                 if self.fixes.len() >= Fix::MAX_TRANSMITTER_COUNT {
                     let oldest = (0..self.fixes.len()).min_by_key(|&index| self.fixes[index].time);
                     self.fixes.remove(oldest.unwrap_or(0));
@@ -102,16 +129,26 @@ impl Entry {
         }
     }
 
-    fn add_description(&mut self, description: &Description, stated_cycle: Cycle, cycle: Cycle) {
+    fn add_description(&mut self, report: &SelfReport, cycle: Cycle) {
+        let SelfReport { id, time, ref description, .. } = *report;
         if description.is_empty() {
             return;
         }
         let (old, mut stated) = (self.description.fields.clone(), description.clone());
+        if description.find_squawk_signal().is_some() {
+            self.emergency_squawk_time = time;
+        }
         // A description has no position, so with two transmitters it would alternate.
         if self.fixes.iter().filter(|held| held.is_confirmed).count() > 1 {
             stated.update_from(&old);
+            // Either can be the one in distress, so an emergency squawk holds while it is repeated.
+            let has_ceased = old.find_squawk_signal().is_some()
+                && time.seconds_since(self.emergency_squawk_time) > id.get_distress_lifetime_s();
+            if has_ceased || description.find_squawk_signal().is_some() {
+                stated.squawk = description.squawk.or(old.squawk);
+            }
         }
-        self.description.merge_from(&DatedDescription::new(stated, stated_cycle));
+        self.description.merge_from(&DatedDescription::new(stated, time.to_cycle()));
         // The receiver that reports this transmitter may have missed the message.
         if self.description.fields != old {
             self.resume_reports(cycle);

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
-    Boot, Cycle, DatedDescription, NodeId, ReportedFix, SelfReport, TrackDescription, TrackNumber,
-    TransponderId, TransponderLoss, TransponderReply, TransponderReport, UnixTime, UnlocatedBeacon,
+    Boot, Cycle, DatedDescription, NodeId, ReportedContact, ReportedFix, SelfReport,
+    TrackDescription, TrackNumber, TransponderId, TransponderLoss, TransponderReply,
+    TransponderReport, UnixTime, UnlocatedBeacon,
 };
 
 use super::{
@@ -35,7 +36,7 @@ const DESCRIPTION_LIFETIME_S: f64 = 400.0;
 const TIME_STEP_S: f64 = 0.1;
 /// The typical sizes in a report.
 const FIX_BYTES: usize = 30;
-const CONTACT_BYTES: usize = 7;
+const CONTACT_BYTES: usize = 10;
 const DESCRIPTION_BYTES: usize = 70;
 const STATEMENT_BYTES: usize = 40;
 /// A report of this size fits one frame of the default size.
@@ -130,8 +131,8 @@ impl TransponderOutbox {
         self.is_active = true;
     }
 
-    /// Takes in `report`, which has reached the node at `now`.
-    pub fn add_self_report(&mut self, report: &SelfReport, now: UnixTime) {
+    /// Takes in `report`, which has reached the input `input_id` of the node at `now`.
+    pub fn add_self_report(&mut self, input_id: u32, report: &SelfReport, now: UnixTime) {
         let is_urgent = is_urgent(report.id, report.fix.as_ref(), &report.description);
         let max_count = self.max_entry_count + if is_urgent { URGENT_RESERVE_COUNT } else { 0 };
         if self.entries.len() >= max_count && !self.entries.contains_key(&report.id) {
@@ -141,7 +142,7 @@ impl TransponderOutbox {
             self.unlocated_cycles.remove(&mmsi);
             self.undelivered_mmsis.remove(&mmsi);
         }
-        self.entries.entry(report.id).or_default().add_report(report, now);
+        self.entries.entry(report.id).or_default().add_report(input_id, report, now);
     }
 
     /// Replaces the descriptions that the radar states for its local tracks.
@@ -170,7 +171,7 @@ impl TransponderOutbox {
         let is_held = |id: &&TransponderId| self.entries.contains_key(id);
         self.requested.extend(reply.requested_descriptions.iter().filter(is_held));
         for &id in &reply.paused {
-            if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.fixes.len() == 1) {
+            if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.can_pause(id)) {
                 entry.paused_until = cycle + compute_pause_cycles(id);
             }
         }
@@ -224,6 +225,7 @@ impl TransponderOutbox {
         };
         let mut packer = Packer { empty, reports: Vec::new(), report_bytes: 0, budget_bytes };
         self.pack_urgent_fixes(cycle, &mut packer);
+        self.pack_contacts(now, true, MAX_URGENT_FIX_COUNT, &mut packer);
         if cycle.0.abs_diff(self.report_cycle.0) < period_cycles {
             return packer.reports;
         }
@@ -243,7 +245,7 @@ impl TransponderOutbox {
             let description = self.statements.get(&number).cloned().unwrap_or_default();
             packer.reserve_bytes(STATEMENT_BYTES).statements.push((number, description));
         }
-        self.pack_contacts(now, budget_bytes / 8, &mut packer);
+        self.pack_contacts(now, false, (budget_bytes / 8).div_ceil(CONTACT_BYTES), &mut packer);
         self.backlog_cycles =
             self.pack_fixes(cycle, period_cycles.saturating_sub(1) as u8, &mut packer);
         self.is_active |= !self.entries.is_empty() || !self.statements.is_empty();
@@ -257,7 +259,14 @@ impl TransponderOutbox {
         packer.reports
     }
 
-    fn pack_contacts(&mut self, now: UnixTime, budget_bytes: usize, packer: &mut Packer) {
+    /// Packs up to `max_count` of the due contacts whose urgency equals `is_urgent`.
+    fn pack_contacts(
+        &mut self,
+        now: UnixTime,
+        is_urgent: bool,
+        max_count: usize,
+        packer: &mut Packer,
+    ) {
         let cycle = now.to_cycle();
         let is_due = |entry: &Entry| {
             let is_overdue = |held: &HeldFix| {
@@ -268,22 +277,31 @@ impl TransponderOutbox {
                 && now.seconds_since(entry.heard_time) <= CONTACT_LIFETIME_S
                 && cycle.0.abs_diff(entry.contact_cycle.0) >= CONTACT_PERIOD_CYCLES
         };
-        let mut due = Vec::from_iter(self.entries.iter_mut().filter(|(_, entry)| is_due(entry)));
+        let entries = self.entries.iter_mut();
+        let mut due = Vec::from_iter(
+            entries.filter(|(id, entry)| entry.is_urgent(**id) == is_urgent && is_due(entry)),
+        );
         due.sort_by_key(|(_, entry)| entry.contact_cycle);
-        for (&id, entry) in due.into_iter().take(budget_bytes.div_ceil(CONTACT_BYTES)) {
+        for (&id, entry) in due.into_iter().take(max_count) {
             entry.contact_cycle = cycle;
             let age_cycles = cycle.cycles_since(entry.heard_time.to_cycle()) as u8;
-            packer.reserve_bytes(CONTACT_BYTES).contacts.push((id, age_cycles));
+            let description_digest = compute_description_digest(&entry.description.fields);
+            let description =
+                (is_urgent && description_digest != 0).then(|| (id, entry.description.clone()));
+            let report = packer.reserve_bytes(
+                CONTACT_BYTES + description.as_ref().map_or(0, |_| DESCRIPTION_BYTES),
+            );
+            report.contacts.push(ReportedContact { id, age_cycles, is_urgent, description_digest });
+            report.descriptions.extend(description);
         }
     }
 
     /// Packs the urgent fixes that are due, and the requested descriptions of their addresses.
     fn pack_urgent_fixes(&mut self, cycle: Cycle, packer: &mut Packer) {
         let find_due_cycle = |entry: &Entry| entry.fixes.iter().map(|held| held.due_cycle).min();
-        let urgent = self
-            .entries
-            .iter_mut()
-            .filter(|(id, entry)| entry.paused_until <= cycle && entry.is_urgent(**id));
+        let urgent = self.entries.iter_mut().filter(|(id, entry)| {
+            !entry.fixes.is_empty() && entry.paused_until <= cycle && entry.is_urgent(**id)
+        });
         let mut urgent: Vec<_> = urgent.collect();
         urgent.sort_by_key(|(_, entry)| find_due_cycle(entry));
         for (&id, entry) in urgent.into_iter().take(MAX_URGENT_FIX_COUNT) {

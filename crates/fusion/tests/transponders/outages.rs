@@ -71,6 +71,7 @@ fn fixes_that_wait_for_the_radio_end_no_track() {
             let target = Target::new([80e3, 500.0 * f64::from(mmsi)], [0.0; 2]);
             let report = harbour.build_report(transmitter, &target);
             outbox.add_self_report(
+                0,
                 &SelfReport { description: Description::default(), ..report },
                 harbour.sector.cycle.start_time(),
             );
@@ -252,7 +253,7 @@ fn a_fix_with_a_long_interval_waits_no_longer_than_one_turn() {
             let transmitter = Transmitter { mmsi, offset_m: [0.0; 2], is_on: true };
             let mut report = harbour.build_report(transmitter, &Target::new([0.0; 2], [0.0; 2]));
             report.fix.as_mut().unwrap().interval_s = if mmsi == 10 { 180 } else { 1 };
-            outbox.add_self_report(&report, report.time);
+            outbox.add_self_report(0, &report, report.time);
         }
         let reports = outbox.take_reports(harbour.sector.cycle.start_time(), 1, 1, 1);
         reports[0].fixes[0].id == TransponderId::Mmsi(10)

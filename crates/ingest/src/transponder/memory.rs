@@ -7,9 +7,6 @@ use trackmesh_types::{Distress, Fix, SelfReport, TransponderId, UnixTime};
 
 /// A velocity applies to the positions of this long after it.
 const VELOCITY_LIFETIME_S: f64 = 10.0;
-/// A beacon repeats its text every four minutes. An aircraft repeats its flag within seconds.
-const BEACON_TEXT_LIFETIME_S: f64 = 300.0;
-const EMERGENCY_FLAG_LIFETIME_S: f64 = 60.0;
 const PRUNE_INTERVAL_S: f64 = 10.0;
 /// Beyond this, only an address in distress gets an entry, up to twice as many.
 const MAX_ENTRY_COUNT: usize = 20_000;
@@ -20,19 +17,15 @@ struct Entry {
     velocity_dm_s: Option<(UnixTime, [i16; 2])>,
     declaration: Option<(UnixTime, Distress)>,
     newest_fix: Option<(UnixTime, Fix)>,
+    /// Of the last message with a position.
+    fix_arrival: UnixTime,
+    has_emergency_squawk: bool,
 }
 
 #[derive(Default)]
 pub struct AddressMemory {
     entries: BTreeMap<TransponderId, Entry>,
     prune_time: UnixTime,
-}
-
-fn get_declaration_lifetime_s(id: TransponderId) -> f64 {
-    match id {
-        TransponderId::Mmsi(_) => BEACON_TEXT_LIFETIME_S,
-        TransponderId::Icao(_) => EMERGENCY_FLAG_LIFETIME_S,
-    }
 }
 
 fn get_recent<T>(value: Option<(UnixTime, T)>, time: UnixTime, lifetime_s: f64) -> Option<T> {
@@ -51,7 +44,12 @@ impl AddressMemory {
         let Transmission { id, fix, velocity_dm_s, description, distress, .. } = transmission;
         let mut report = SelfReport { id, time, fix, description };
         let mut unstored_entry = Entry::default();
-        let entry = self.find_entry(now, id, distress.is_some()).unwrap_or(&mut unstored_entry);
+        let is_emergency_squawk = report.description.find_squawk_signal().is_some();
+        let has_statement = distress.is_some() || is_emergency_squawk;
+        let entry = self.find_entry(now, id, has_statement).unwrap_or(&mut unstored_entry);
+        if report.description.squawk.is_some() {
+            entry.has_emergency_squawk = is_emergency_squawk;
+        }
         entry.velocity_dm_s =
             velocity_dm_s.map(|velocity| (time, velocity)).or(entry.velocity_dm_s);
         let is_newest = entry.declaration.is_none_or(|(declared, _)| declared <= time);
@@ -64,12 +62,13 @@ impl AddressMemory {
             Some(DistressStatement::Revoked) if is_newest => entry.declaration = None,
             _ => {}
         }
-        let declared = get_recent(entry.declaration, time, get_declaration_lifetime_s(id));
+        let declared = get_recent(entry.declaration, time, id.get_distress_lifetime_s());
         // Of two statements that disagree, the one that calls for help counts.
         let combine = |status| {
             if declared == Some(Distress::Active) { declared } else { Option::or(status, declared) }
         };
         if let Some(fix) = &mut report.fix {
+            entry.fix_arrival = now;
             // A beacon transmits only in distress or in a test, whichever message it uses.
             fix.distress = combine(status).or(id.is_distress_beacon().then_some(Distress::Active));
             fix.velocity_dm_s =
@@ -89,8 +88,17 @@ impl AddressMemory {
         report
     }
 
+    /// Returns whether a fix of `id` has arrived within its timeout before its last message. The
+    /// node holds no older one, so a root merge without its track could not create that.
     pub fn has_fix(&self, id: TransponderId) -> bool {
-        self.entries.get(&id).is_some_and(|entry| entry.newest_fix.is_some())
+        self.entries.get(&id).is_some_and(|entry| {
+            let age_s = entry.last_arrival.seconds_since(entry.fix_arrival);
+            entry.newest_fix.is_some_and(|(_, fix)| age_s <= fix.compute_timeout_s())
+        })
+    }
+
+    pub fn has_emergency_squawk(&self, id: TransponderId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.has_emergency_squawk)
     }
 
     /// A ship states all of it in one message, and so has no entry unless it is in distress.
@@ -103,7 +111,7 @@ impl AddressMemory {
         if now.seconds_since(self.prune_time) > PRUNE_INTERVAL_S {
             self.prune_time = now;
             self.entries.retain(|&id, entry| {
-                now.seconds_since(entry.last_arrival) <= get_declaration_lifetime_s(id)
+                now.seconds_since(entry.last_arrival) <= id.get_distress_lifetime_s()
             });
         }
         let max_count = match id {

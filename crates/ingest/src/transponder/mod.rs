@@ -25,7 +25,6 @@ pub const MAX_LINES_PER_SECOND: u64 = 50_000;
 /// Further lines in one second are dropped unread, so that a flood cannot stall the node.
 const MAX_READ_LINES_PER_SECOND: u64 = 4 * MAX_LINES_PER_SECOND;
 const MAX_RECEIVER_COUNT: usize = 1024;
-const EMERGENCY_SQUAWKS: [u16; 3] = [0o7500, 0o7600, 0o7700];
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum ReceiverError {
@@ -65,9 +64,12 @@ pub struct TransponderInput {
     unlocated_mmsis: Vec<u32>,
 }
 
-fn is_distress_signal(report: &SelfReport) -> bool {
+/// `statement` is that of the message behind `report`, which may have no fix to hold it.
+fn is_distress_signal(report: &SelfReport, statement: Option<DistressStatement>) -> bool {
+    use DistressStatement::{Declared, Status};
     report.fix.is_some_and(|fix| fix.distress == Some(Distress::Active))
-        || report.description.squawk.is_some_and(|code| EMERGENCY_SQUAWKS.contains(&code))
+        || matches!(statement, Some(Status(Distress::Active) | Declared(Distress::Active)))
+        || report.description.find_squawk_signal().is_some()
 }
 
 impl TransponderInput {
@@ -149,7 +151,7 @@ impl TransponderInput {
         std::mem::take(&mut self.dropped_count)
     }
 
-    /// Returns the beacons since the last call that are in distress and have stated no position.
+    /// Returns the beacons since the last call that are in distress and have no current position.
     pub fn take_unlocated_mmsis(&mut self) -> Vec<u32> {
         let lacks_fix = |&mmsi: &u32| !self.memory.has_fix(TransponderId::Mmsi(mmsi));
         self.unlocated_mmsis.drain(..).filter(lacks_fix).collect()
@@ -181,7 +183,7 @@ impl TransponderInput {
         let mut report = self.memory.build_report(now, time, transmission);
         let age_s = now.seconds_since(report.time);
         report.time = self.clock.to_wall_time(report.time);
-        if !is_distress_signal(&report) {
+        if !is_distress_signal(&report, statement) && !self.memory.has_emergency_squawk(id) {
             if is_undated {
                 return Ok(());
             }

@@ -168,3 +168,32 @@ fn an_active_beacon_is_named_until_it_has_stated_a_position() {
     });
     assert_eq!(results, [vec![], vec![970_010_808], vec![], vec![]]);
 }
+
+#[test]
+fn an_active_beacon_is_named_again_once_its_position_has_timed_out() {
+    let mut receiver = Receiver::new(Ais, TimeBase::Unknown);
+    let results = [(0.0, 63), (200.0, 91), (400.0, 91)].map(|(seconds, lat_deg)| {
+        receiver.add_text(seconds, &build_position_report(970_010_808, 14, lat_deg));
+        receiver.input.take_unlocated_mmsis()
+    });
+    assert_eq!(results, [vec![], vec![], vec![970_010_808]]);
+}
+
+#[test]
+fn a_beacon_without_a_position_is_exempt_from_the_limits() {
+    let mut receiver = Receiver::new(Ais, TimeBase::Unknown);
+    receiver.is_backlog = true;
+    receiver.add_text(0.0, &build_position_report(970_010_808, 14, 91));
+    assert_eq!(receiver.input.take_unlocated_mmsis(), [970_010_808]);
+}
+
+#[test]
+fn the_positions_after_an_emergency_squawk_are_exempt_from_the_limits() {
+    for (squawk, is_exempt) in [("7700", true), ("1234", false)] {
+        let mut receiver = Receiver::new(BaseStation, TimeBase::Unknown);
+        receiver.is_backlog = true;
+        receiver.add_text(0.0, &format!("MSG,6,1,1,4CA123,1,,,,,,,,,,,,{squawk},,,,\n"));
+        let position = "MSG,3,1,1,4CA123,1,,,,,,3000,,,63.0,4.0,,,,,,\n";
+        assert_eq!(read_fix(&mut receiver, 0.0, position).is_some(), is_exempt);
+    }
+}

@@ -28,12 +28,12 @@ impl TransponderReceiver {
         Self { boot, outbox: TransponderOutbox::new(address_count) }
     }
 
-    pub fn add_self_reports(&mut self, context: &Context, reports: Vec<SelfReport>) {
+    pub fn add_self_reports(&mut self, context: &Context, input_id: u32, reports: Vec<SelfReport>) {
         let network_time = context.mesh.get_network_time(context.now);
         self.outbox.start_heartbeats();
         for report in reports {
             let time = network_time.add_seconds(report.time.seconds_since(context.now.wall));
-            self.outbox.add_self_report(&SelfReport { time, ..report }, network_time);
+            self.outbox.add_self_report(input_id, &SelfReport { time, ..report }, network_time);
         }
     }
 

@@ -35,7 +35,7 @@ fn wait_until_readable(descriptor: std::os::fd::BorrowedFd<'_>) {
 fn count_reports(feed: &mut dyn Feed, time_ms: u64) -> usize {
     let wall = UnixTime(time_ms as i64 * 1000);
     match &feed.poll_inputs(Now { monotonic: Instant(time_ms * 1000), wall }, wall)[..] {
-        [Input::SelfReports(reports)] => reports.len(),
+        [Input::SelfReports { reports, .. }] => reports.len(),
         _ => 0,
     }
 }
@@ -173,7 +173,7 @@ fn a_node_without_a_sensor_reads_its_position_and_ais_from_one_input() {
         poll_inputs(feed, time_s)
     });
     assert!(matches!(first_inputs[2], Input::UnlocatedTracks(_)), "one fix is unconfirmed");
-    let [Input::SelfReports(reports), Input::FeedFault(None), Input::TrackList(list), _] =
+    let [Input::SelfReports { reports, .. }, Input::FeedFault(None), Input::TrackList(list), _] =
         &inputs[..]
     else {
         panic!("{inputs:?}")

@@ -1,6 +1,10 @@
 //! Receives AIS and ADS-B. Any node can have such inputs.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{
+    net::Ipv4Addr,
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
 
 use anyhow::Context;
 use serde::Deserialize;
@@ -17,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// If a poll is later than this, the process was paused. The input that waits is then backlog.
 const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
 
+static NEXT_INPUT_ID: AtomicU32 = AtomicU32::new(0);
+
 /// One `[[transponders]]` table.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +38,7 @@ pub struct TransponderConfig {
 /// The decoder of one input, which can be that of a sensor.
 pub(super) struct Receiver {
     input: InputEndpoint,
+    input_id: u32,
     pub decoder: TransponderInput,
     has_been_polled: bool,
     log_limit: LogLimit,
@@ -41,6 +48,7 @@ impl Receiver {
     pub fn new(config: &TransponderConfig) -> Self {
         Self {
             input: config.input.clone(),
+            input_id: NEXT_INPUT_ID.fetch_add(1, Ordering::Relaxed),
             decoder: TransponderInput::new(config.format, config.clock),
             has_been_polled: false,
             log_limit: LogLimit::default(),
@@ -68,7 +76,8 @@ impl Receiver {
         let is_first_poll = !std::mem::replace(&mut self.has_been_polled, true);
         let reports = self.decoder.take_reports();
         let dropped_count = self.decoder.take_dropped_count();
-        let reports = (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports));
+        let reports = (is_first_poll || !reports.is_empty())
+            .then_some(Input::SelfReports { input_id: self.input_id, reports });
         let dropped = (dropped_count > 0).then_some(Input::SelfReportsDropped(dropped_count));
         let unlocated =
             self.decoder.take_unlocated_mmsis().into_iter().map(Input::UnlocatedDistress);

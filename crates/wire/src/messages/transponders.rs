@@ -7,7 +7,7 @@ mod tests;
 
 use prost::Message;
 use trackmesh_types::{
-    Cycle, DatedDescription, Description, StatementPeriod, TrackId, TransponderId,
+    Cycle, DatedDescription, Description, ReportedContact, StatementPeriod, TrackId, TransponderId,
     TransponderReply, TransponderReport, UnixTime,
 };
 
@@ -44,6 +44,10 @@ struct ReportMessage {
     is_repeating_statements: bool,
     #[prost(uint32, repeated, tag = "11")]
     unlocated_mmsis: Vec<u32>,
+    /// For each of `contacts`, its digest shifted left by 1 bit, and `is_urgent`. Trailing zeros
+    /// are omitted.
+    #[prost(uint32, repeated, tag = "12")]
+    contact_details: Vec<u32>,
 }
 
 #[derive(Message)]
@@ -106,7 +110,11 @@ struct ReplyMessage {
 
 /// Encodes a report of up to 4,096 fixes.
 pub fn encode_transponder_report(report: &TransponderReport) -> Vec<u8> {
-    let to_contact = |&(id, age_cycles): &(_, u8)| encode_address(id) << 8 | u64::from(age_cycles);
+    let to_contact = |c: &ReportedContact| encode_address(c.id) << 8 | u64::from(c.age_cycles);
+    let to_details =
+        |c: &ReportedContact| u32::from(c.description_digest) << 1 | u32::from(c.is_urgent);
+    let mut contact_details = Vec::from_iter(report.contacts.iter().map(to_details));
+    while contact_details.pop_if(|details| *details == 0).is_some() {}
     let describe = |subject, description| encode_description(subject, description, report.cycle);
     let message = ReportMessage {
         cycle: report.cycle.0,
@@ -117,6 +125,7 @@ pub fn encode_transponder_report(report: &TransponderReport) -> Vec<u8> {
         unlocated_mmsis: report.unlocated_mmsis.clone(),
         fixes: pack_fixes(&report.fixes),
         contacts: report.contacts.iter().map(to_contact).collect(),
+        contact_details,
         descriptions: report
             .descriptions
             .iter()
@@ -132,7 +141,15 @@ pub fn decode_transponder_report(bytes: &[u8]) -> Result<TransponderReport, Deco
     let message = ReportMessage::decode(bytes)
         .map_err(|_| DecodeError::InvalidField("transponder report"))?;
     let cycle = Cycle(message.cycle);
-    let parse_contact = |code: u64| Ok((decode_address(code >> 8)?, code as u8));
+    let details = message.contact_details.into_iter().chain(std::iter::repeat(0));
+    let parse_contact = |(code, details): (u64, u32)| {
+        Ok(ReportedContact {
+            id: decode_address(code >> 8)?,
+            age_cycles: code as u8,
+            is_urgent: details & 1 == 1,
+            description_digest: narrow_integer(u64::from(details >> 1), "description digest")?,
+        })
+    };
     let parse_description =
         |d: DescriptionMessage| Ok((decode_address(d.subject)?, decode_description(d, cycle)?));
     let parse_statement = |d: DescriptionMessage| {
@@ -146,7 +163,7 @@ pub fn decode_transponder_report(bytes: &[u8]) -> Result<TransponderReport, Deco
         dropped_count: message.dropped_count,
         unlocated_mmsis: message.unlocated_mmsis,
         fixes: unpack_fixes(&message.fixes)?,
-        contacts: parse_list(message.contacts, parse_contact)?,
+        contacts: parse_list(message.contacts.into_iter().zip(details), parse_contact)?,
         descriptions: parse_list(message.descriptions, parse_description)?,
         statements: parse_list(message.statements, parse_statement)?,
         has_repeated_statements: !message.is_repeating_statements,
@@ -243,7 +260,7 @@ fn decode_description(
 }
 
 fn parse_list<W, T>(
-    values: Vec<W>,
+    values: impl IntoIterator<Item = W>,
     parse_value: impl Fn(W) -> Result<T, DecodeError>,
 ) -> Result<Vec<T>, DecodeError> {
     values.into_iter().map(parse_value).collect()

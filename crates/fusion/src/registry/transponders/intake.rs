@@ -4,12 +4,12 @@ use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use trackmesh_types::{
-    Cycle, DatedDescription, Fix, GeoPoint, NodeId, ReportedFix, Source, TrackOrigin,
-    TransponderId, TransponderLoss, UnixTime,
+    Cycle, DatedDescription, Distress, Fix, GeoPoint, NodeId, ReportedContact, ReportedFix, Source,
+    TrackOrigin, TransponderId, TransponderLoss, UnixTime,
 };
 
 use super::{
-    Transponders,
+    LastFixTimes, Transponders,
     evidence::MAX_PLAUSIBLE_COST,
     lifecycle::update_pin,
     neighbours::compute_mutual_cost,
@@ -39,7 +39,7 @@ impl Transponders {
     ) -> Option<TransponderReply> {
         let (cycle, epoch) = (report.cycle, self.observe_receiver(node, report)?);
         let mut reply = TransponderReply { epoch, ..TransponderReply::default() };
-        self.unlocated.set_beacons(node, &report.unlocated_mmsis, cycle);
+        self.unlocated.set_beacons(node, report.boot, &report.unlocated_mmsis, cycle);
         for (id, description) in &report.descriptions {
             let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
             for &key in keys {
@@ -52,11 +52,11 @@ impl Transponders {
         for reported in &report.fixes {
             self.add_fix(store, node, cycle, reported, &mut reply);
         }
-        for (id, age_cycles) in &report.contacts {
+        for &ReportedContact { id, age_cycles, description_digest, .. } in &report.contacts {
             // Such a message does not tell several transmitters of an address apart.
-            if let Some(&[key]) = self.keys.get(id).map(|keys| &keys[..]) {
-                let time = &mut self.transmitters[key].contact_time;
-                *time = (cycle - u64::from(*age_cycles)).start_time().max(*time);
+            if let Some(&[key]) = self.keys.get(&id).map(|keys| &keys[..]) {
+                self.transmitters[key].record_contact((cycle - u64::from(age_cycles)).start_time());
+                self.request_description(key, node, cycle, id, description_digest, &mut reply);
             }
         }
         for (number, description) in &report.statements {
@@ -146,10 +146,12 @@ impl Transponders {
     ) {
         let ReportedFix { id, fix, label, .. } = *reported;
         let time = reported.compute_time(cycle);
-        let is_older = |newest: UnixTime| newest.seconds_since(time) > LATE_MARGIN_S;
-        if !self.keys.contains_key(&id)
-            && self.last_fix_times.get(&id).is_some_and(|&last| is_older(last))
-        {
+        let heard_time = time.add_seconds(reported.delay_s.into());
+        let is_obsolete = |last: &LastFixTimes| {
+            last.time.seconds_since(time) > LATE_MARGIN_S
+                || heard_time.seconds_since(last.heard_time) <= LATE_MARGIN_S
+        };
+        if !self.keys.contains_key(&id) && self.last_fix_times.get(&id).is_some_and(is_obsolete) {
             return reply.superseded.push((id, time));
         }
         let Some(key) = self.find_or_create_transmitter(reported, cycle, reply) else { return };
@@ -218,6 +220,15 @@ impl Transponders {
         if !is_superseded || is_before_radars {
             transmitter.fix.distress = fix.distress;
         }
+        if fix.distress == Some(Distress::Active) {
+            // This node can end what the restored picture has stated.
+            transmitter.distress_sources.record_state(None, None, transmitter.time);
+        }
+        transmitter.distress_sources.record_state(Some(node), fix.distress, time);
+        // The time of a radar's observation says nothing of what the transmitter states.
+        let newest_time = if is_before_radars { time } else { transmitter.time };
+        transmitter.fix.distress =
+            transmitter.distress_sources.combine_states(reported.id, &transmitter.fix, newest_time);
     }
 
     /// Returns whether `heard` is the AIS of an aircraft whose ADS-B is current, and thus only tests

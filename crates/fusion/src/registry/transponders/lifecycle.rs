@@ -3,7 +3,7 @@
 use trackmesh_types::{Cycle, EndReason, Scope, TrackId};
 
 use super::{
-    Transponders,
+    LastFixTimes, Transponders,
     evidence::{Bond, MIN_MISFIT_COUNT},
     transmitter::Transmitter,
 };
@@ -51,7 +51,8 @@ impl Transponders {
                 // An upload of labels can have bound sources that send no data.
                 let has_radar_data = has_sources && track.is_some_and(|track| track.data.is_some());
                 if !has_radar_data && transmitter.has_expired(self.stale_limit_cycles) {
-                    self.last_fix_times.insert(transmitter.id, transmitter.time);
+                    let Transmitter { id, time, heard_time, .. } = *transmitter;
+                    self.last_fix_times.insert(id, LastFixTimes { time, heard_time });
                     handle.into_iter().for_each(|handle| store.release_radar_sources(handle));
                     self.remove_transmitter(store, key);
                 }

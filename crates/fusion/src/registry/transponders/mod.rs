@@ -37,13 +37,20 @@ use super::{pin::TransmitterKey, store::Store, survey::Survey};
 /// No node holds a fix for longer: six times the longest interval.
 const MAX_FIX_LIFETIME_S: f64 = 6.0 * u8::MAX as f64;
 
+/// `Transmitter::time` and `Transmitter::heard_time` at the expiry of a track.
+#[derive(Debug)]
+struct LastFixTimes {
+    time: UnixTime,
+    heard_time: UnixTime,
+}
+
 #[derive(Debug)]
 pub struct Transponders {
     transmitters: SlotMap<TransmitterKey, Transmitter>,
     /// Each list has one key, unless several transmitters send the address.
     keys: FxHashMap<TransponderId, SmallVec<[TransmitterKey; 1]>>,
-    /// For the addresses whose track has expired. Another node may still hold an older fix.
-    last_fix_times: FxHashMap<TransponderId, UnixTime>,
+    /// For the addresses whose track has expired. A node may still repeat that fix, or an older one.
+    last_fix_times: FxHashMap<TransponderId, LastFixTimes>,
     receivers: FxHashMap<NodeId, Receiver>,
     statements: Statements,
     trails: Trails,
@@ -97,8 +104,9 @@ impl Transponders {
 
     /// Associates the transmitters with the radar tracks. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, store: &mut Store, survey: &mut Survey, cycle: Cycle) {
-        self.last_fix_times
-            .retain(|_, time| cycle.start_time().seconds_since(*time) < MAX_FIX_LIFETIME_S);
+        self.last_fix_times.retain(|_, last| {
+            cycle.start_time().seconds_since(last.heard_time) < MAX_FIX_LIFETIME_S
+        });
         let oldest_cycle = self.listening_cycle - self.stale_limit_cycles;
         for (id, _) in self.receivers.extract_if(|_, receiver| receiver.heard_cycle < oldest_cycle)
         {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use trackmesh_types::{
     Cycle, Description, Domain, GeoPoint, Identity, Picture, Track, TrackId, Transponder,
-    TransponderStatus,
+    TransponderId, TransponderStatus,
 };
 
 use super::{
@@ -43,7 +43,18 @@ impl Transponders {
     /// Adds the transmitters to `picture`, which holds the tracks that have radar data.
     pub fn describe_tracks(&mut self, store: &mut Store, picture: &mut Picture) {
         self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
-        picture.unlocated_beacons = self.unlocated.list_beacons(picture.cycle);
+        let shows_distress = |&key: &TransmitterKey| {
+            let (transmitter, handle) =
+                (&self.transmitters[key], store.tracks.find_pinned_track(key));
+            transmitter.is_urgent()
+                && !transmitter.is_silent()
+                && handle.is_some_and(|handle| store.tracks[handle].is_published)
+        };
+        picture.unlocated_beacons = self.unlocated.list_beacons(picture.cycle, |mmsi| {
+            self.keys
+                .get(&TransponderId::Mmsi(mmsi))
+                .is_some_and(|keys| keys.iter().any(shows_distress))
+        });
         self.follow_tracks(store);
         let find_pinned_track = |&key: &TransmitterKey| {
             let handle = store.tracks.find_pinned_track(key)?;

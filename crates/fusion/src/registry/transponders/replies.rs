@@ -29,6 +29,29 @@ impl Transponders {
         reply: &mut TransponderReply,
     ) {
         let ReportedFix { id, description_digest, .. } = *reported;
+        let is_needed = self.request_description(key, node, cycle, id, description_digest, reply);
+        let transmitter = &self.transmitters[key];
+        // A receiver of one address of an aircraft need not hear the other.
+        let is_chosen = transmitter.receiver == Some(node) || transmitter.other_address.is_some();
+        if !is_chosen
+            && !is_needed
+            && self.keys.get(&id).is_some_and(|keys| keys.len() == 1)
+            && !self.needs_other_receiver(key, cycle)
+        {
+            reply.paused.push(id);
+        }
+    }
+
+    /// Returns whether the description of `id` that `node` holds is needed, and then asks for it.
+    pub(super) fn request_description(
+        &mut self,
+        key: TransmitterKey,
+        node: NodeId,
+        cycle: Cycle,
+        id: TransponderId,
+        description_digest: u16,
+        reply: &mut TransponderReply,
+    ) -> bool {
         let transmitter_count = self.keys.get(&id).map_or(0, |keys| keys.len());
         let transmitter = &mut self.transmitters[key];
         let is_equal =
@@ -47,15 +70,7 @@ impl Transponders {
             transmitter.request = (cycle, description_digest);
             reply.requested_descriptions.push(id);
         }
-        // A receiver of one address of an aircraft need not hear the other.
-        let is_chosen = transmitter.receiver == Some(node) || transmitter.other_address.is_some();
-        if !is_chosen
-            && !is_needed
-            && transmitter_count == 1
-            && !self.needs_other_receiver(key, cycle)
-        {
-            reply.paused.push(id);
-        }
+        is_needed
     }
 
     /// Returns the addresses that `node` has paused, and that no other node reports in time.

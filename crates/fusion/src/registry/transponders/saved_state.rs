@@ -12,7 +12,10 @@ use super::{
     statements::Statements,
     transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
 };
-use crate::registry::{store::Store, track::TrackState};
+use crate::{
+    registry::{store::Store, track::TrackState},
+    transponder::DistressSources,
+};
 
 /// The reporting intervals of ADS-B, and then of AIS. They serve a picture without control state.
 const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];
@@ -191,7 +194,10 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
         offset_m: transponder.offset_m,
         ..Bond::new((cycle + 1).start_time())
     });
+    let mut distress_sources = DistressSources::default();
+    distress_sources.record_state(None, fix.distress, time);
     Some(Transmitter {
+        distress_sources,
         other_address: transponder.other_address,
         is_time_known: track.find_known_observation_age_s().is_some(),
         radar_observation: (!is_position_shown || fix_cycle.is_some())

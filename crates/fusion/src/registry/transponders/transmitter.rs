@@ -16,6 +16,7 @@ use crate::{
     estimate::{add_scaled, split_vector, subtract},
     model::{motion::compute_max_acceleration_mps2, score::MAX_MANOEUVRE_GAP_S},
     registry::{store::Store, track::Handle},
+    transponder::{DistressSources, is_urgent},
 };
 
 /// Only a ship at rest has a longer reporting interval.
@@ -48,13 +49,16 @@ pub struct Transmitter {
     pub partner_misfit_time: Option<UnixTime>,
     pub fix: Fix,
     pub time: UnixTime,
+    /// `None` stands for the picture from which it was restored, which names no receiver.
+    pub distress_sources: DistressSources<Option<NodeId>>,
     /// Between its last fixes. It decays, since a tracker trails a turn also after its end.
     pub acceleration_mps2: f64,
     /// Otherwise every fix has been inoperative, and `time` only makes the track stale.
     pub is_time_known: bool,
     /// If set, `fix` and `time` are those of this observation, and not the transmitter's.
     pub radar_observation: Option<RadarObservation>,
-    /// When a receiver got its last fix, or the last repetition of an inoperative one.
+    /// When a receiver got its last fix, or the last repetition of an inoperative one. In distress,
+    /// any message counts, unless the radars hold the track.
     pub heard_time: UnixTime,
     /// The time of its last message without a position, if its fixes had stopped.
     pub contact_time: UnixTime,
@@ -106,6 +110,7 @@ impl Transmitter {
             partner_misfit_time: None,
             fix,
             time: fix_time.add_seconds(-age_s),
+            distress_sources: DistressSources::default(),
             acceleration_mps2: 0.0,
             is_time_known: !fix.is_inoperative && !fix.is_age_unknown,
             radar_observation: None,
@@ -165,10 +170,24 @@ impl Transmitter {
         self.fix_count += 1;
     }
 
+    /// Records a message without a position, which a receiver has heard at `time`.
+    pub fn record_contact(&mut self, time: UnixTime) {
+        self.contact_time = self.contact_time.max(time);
+        // Its stale track is all that shows the casualty, so it must not fall silent or expire.
+        if self.is_urgent() && (!self.has_echo() || self.newer_track.is_some()) {
+            self.heard_time = self.heard_time.max(time);
+        }
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        is_urgent(self.id, Some(&self.fix), &self.description.fields)
+    }
+
     /// Takes over the fixes of `successor`.
     pub fn take_fix_from(&mut self, successor: &Self) {
         (self.fix, self.time, self.receiver) = (successor.fix, successor.time, successor.receiver);
         (self.heard_time, self.radar_observation) = (successor.heard_time, None);
+        self.distress_sources = successor.distress_sources.clone();
         self.fix_count += successor.fix_count;
     }
 

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_types::{Alarm, AlarmCause, Annotations, DistressSignal, Picture, Sighting, TrackId};
+use trackmesh_types::{
+    Alarm, AlarmCause, Annotations, DistressSignal, Picture, Scope, Sighting, TrackId,
+};
 
 use super::{alarms::raise_alarm, marks::find_last_observation};
 
@@ -83,7 +85,11 @@ fn update_alarms(annotations: &mut Annotations, picture: &Picture, mut new_signa
         let Some((key, is_ongoing)) = find_signal(&mut alarm.cause, alarm.track) else { continue };
         // A signal that returns before its alarm is acknowledged continues that alarm.
         let can_continue = *is_ongoing || alarm.acknowledgement_time.is_none();
-        *is_ongoing = can_continue && new_signals.remove(&key).is_some();
+        // A partition lacks the tracks that it has not heard yet, so that does not end their signals.
+        let is_unobserved = picture.scope != Scope::Global
+            && alarm.acknowledgement_time.is_some()
+            && matches!(key, SignalKey::Track(id, _) if picture.find_track(id).is_none());
+        *is_ongoing = can_continue && (new_signals.remove(&key).is_some() || is_unobserved);
         if alarm != old_alarm {
             annotations.alarms.insert_record(alarm);
         }

@@ -50,7 +50,12 @@ fn create_report() -> TransponderReport {
             description_digest: 9,
             label,
         }],
-        contacts: vec![(AIRCRAFT, 4)],
+        contacts: vec![ReportedContact {
+            id: AIRCRAFT,
+            age_cycles: 4,
+            is_urgent: false,
+            description_digest: 0,
+        }],
         descriptions: vec![(SHIP, DatedDescription::new(name, CYCLE - 30))],
         statements: vec![(7, DatedDescription::new(squawk, CYCLE + 1))],
         has_repeated_statements: false,
@@ -130,4 +135,13 @@ proptest! {
             prop_assert_eq!(decode_transponder_reply(&encode_transponder_reply(&reply)), Ok(reply));
         }
     }
+}
+
+#[test]
+fn contacts_keep_their_digests_and_urgency() {
+    let mut report = create_report();
+    let plain = report.contacts[0];
+    let urgent = ReportedContact { is_urgent: true, description_digest: u16::MAX, ..plain };
+    report.contacts = vec![plain, urgent, plain];
+    assert_eq!(decode_transponder_report(&encode_transponder_report(&report)).unwrap(), report);
 }

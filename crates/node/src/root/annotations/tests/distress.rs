@@ -183,3 +183,43 @@ fn a_node_that_fetches_no_tile_of_a_signal_has_its_alarm_even_if_it_skips_its_pi
         }
     }
 }
+
+#[test]
+fn an_acknowledged_signal_raises_no_alarm_in_a_partition_that_hears_it_late() {
+    let beacon = build_transmitter(1, 972_010_808, None);
+    let mut log = Log::new(Vec::new());
+    log.append_tracks(vec![beacon.clone()]);
+    log.append_tracks(vec![beacon.clone()]);
+    acknowledge_all(&mut log);
+    let mut keeper = AnnotationKeeper::default();
+    keeper.record_annotations(&log.picture);
+    let scope = Scope::Partial { root: NodeId(4), since: log.picture.cycle + 1 };
+    for (index, tracks) in (1..).zip([Vec::new(), vec![beacon]]) {
+        let empty = Picture::create_empty(log.picture.cycle + index, scope);
+        let mut picture = Arc::new(Picture { tracks, ..empty });
+        keeper.add_partition_alarms(&mut picture);
+        keeper.update_picture(&mut picture);
+        let alarms = picture.annotations.alarms.iter();
+        assert_eq!(
+            Vec::from_iter(alarms.map(|alarm| alarm.acknowledgement_time.is_some())),
+            [true]
+        );
+    }
+}
+
+/// Only a client's request brings the saved annotations to a radar.
+#[test]
+#[should_panic(expected = "the acknowledged alarm is open again")]
+fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgements() {
+    let beacon = build_transmitter(1, 972_010_808, None);
+    let mut log = Log::new(Vec::new());
+    log.append_tracks(vec![beacon.clone()]);
+    log.append_tracks(vec![beacon.clone()]);
+    acknowledge_all(&mut log);
+    let cycle = log.picture.cycle + 1;
+    let empty = Picture::create_empty(cycle, Scope::Partial { root: NodeId(4), since: cycle });
+    let mut picture = Arc::new(Picture { tracks: vec![beacon], ..empty });
+    AnnotationKeeper::default().add_partition_alarms(&mut picture);
+    let alarm = picture.annotations.alarms[0];
+    assert!(alarm.acknowledgement_time.is_some(), "the acknowledged alarm is open again");
+}

@@ -1,0 +1,164 @@
+//! A distress signal reaches the picture, and only its end removes it.
+
+use super::*;
+
+const BEACON_MMSI: u32 = 970_010_001;
+const BEACON: TransponderId = TransponderId::Mmsi(BEACON_MMSI);
+const AIRCRAFT: TransponderId = TransponderId::Icao(0xA0_0001);
+const EMERGENCY: DistressSignal = DistressSignal::Emergency;
+
+impl Harbour {
+    fn create_without_echo() -> Self {
+        let mut harbour = Self::new(1, &[Target::new([0.0, 1000.0], [0.0; 2])], 0);
+        harbour.set_visible(false);
+        harbour.run_cycles(10);
+        harbour
+    }
+
+    fn build_aircraft_report(&self, distress: Option<Distress>, squawk: u16) -> SelfReport {
+        let transmitter = Transmitter { mmsi: MMSI, offset_m: [0.0; 2], is_on: true };
+        let report = self.build_report(transmitter, &self.sector.targets[0]);
+        SelfReport {
+            id: AIRCRAFT,
+            fix: report.fix.map(|fix| Fix { interval_s: 1, distress, ..fix }),
+            description: Description { squawk: Some(squawk), ..Description::default() },
+            ..report
+        }
+    }
+
+    /// `source` is the index of a receiver, and the ID of its input.
+    fn add_input_report(&mut self, source: (usize, u32), report: &SelfReport) {
+        let outbox = self.receivers[source.0].as_mut().unwrap();
+        outbox.add_self_report(source.1, report, self.sector.cycle.start_time());
+    }
+
+    fn add_beacon_message(&mut self, has_position: bool) {
+        self.add_message(0, |report| {
+            let distress = Some(Distress::Active);
+            (report.id, report.description) = (BEACON, Description::default());
+            report.fix =
+                report.fix.filter(|_| has_position).map(|f| Fix { distress, interval_s: 60, ..f });
+        });
+    }
+
+    /// Returns the signals of the picture that raise or continue an alarm.
+    fn list_signals(&self) -> Vec<DistressSignal> {
+        let identities = self.picture.tracks.iter().filter_map(|track| track.identity.as_ref());
+        let transmitting = identities.filter(|identity| identity.is_transmitting());
+        transmitting.filter_map(|identity| identity.find_distress_signal()).collect()
+    }
+}
+
+#[test]
+fn a_squawk_without_a_position_starts_and_ends_a_distress() {
+    for is_visible in [true, false] {
+        let mut harbour = Harbour::create_with_ship(1);
+        harbour.transmitters.clear();
+        harbour.set_visible(is_visible);
+        for (has_position, squawk, cycle_count, expected) in [
+            (true, 0o1234, 30, None),
+            (false, 0o1234, 40, None),
+            (false, 0o7700, 3, Some(EMERGENCY)),
+            (false, 0o7700, 60, Some(EMERGENCY)),
+            (false, 0o1234, 4, None),
+        ] {
+            for _ in 0..cycle_count {
+                let report = harbour.build_aircraft_report(None, squawk);
+                let fix = report.fix.filter(|_| has_position);
+                harbour.add_input_report((0, 0), &SelfReport { fix, ..report });
+                harbour.run_cycles(1);
+            }
+            assert_eq!(harbour.list_signals(), Vec::from_iter(expected), "{is_visible} {squawk:o}");
+        }
+    }
+}
+
+#[test]
+fn a_source_that_states_no_distress_does_not_end_that_of_another() {
+    for other_source in [(0, 1), (1, 0)] {
+        let mut harbour = Harbour::create_without_echo();
+        harbour.receivers.push(Some(create_outbox()));
+        for cycle_index in 0..170 {
+            if cycle_index == 100 {
+                harbour.restart_root_merge();
+            }
+            let distress = (20..160).contains(&cycle_index).then_some(Distress::Active);
+            let report = harbour.build_aircraft_report(distress, 0o1234);
+            let time = report.time.add_seconds(-0.6);
+            harbour.add_input_report(other_source, &harbour.build_aircraft_report(None, 0o1234));
+            harbour.add_input_report((0, 0), &SelfReport { time, ..report });
+            harbour.run_cycles(1);
+            let expected = Vec::from_iter((21..161).contains(&cycle_index).then_some(EMERGENCY));
+            assert_eq!(harbour.list_signals(), expected, "{other_source:?}, cycle {cycle_index}");
+        }
+    }
+}
+
+#[test]
+fn a_duplicate_address_does_not_hide_an_emergency_squawk() {
+    let mut harbour = Harbour::create_without_echo();
+    for cycle_index in 0..130 {
+        let squawk = if (20..60).contains(&cycle_index) { 0o7700 } else { 0o1234 };
+        for (east_m, squawk) in [(80e3, squawk), (0.0, 0o1234)] {
+            harbour.sector.targets[0].position_m[0] = east_m;
+            harbour.add_input_report((0, 0), &harbour.build_aircraft_report(None, squawk));
+        }
+        harbour.run_cycles(1);
+        if (24..60).contains(&cycle_index) {
+            assert_eq!(harbour.list_signals(), [EMERGENCY; 2], "cycle {cycle_index}");
+        }
+    }
+    assert_eq!(harbour.list_signals(), []);
+}
+
+#[test]
+fn a_beacon_that_loses_its_position_keeps_its_track_while_it_transmits() {
+    let mut harbour = Harbour::create_without_echo();
+    harbour.add_beacon_message(true);
+    let (id, ..) = harbour.run_single_track(3);
+    for burst_index in 0..15 {
+        harbour.add_beacon_message(false);
+        if burst_index > 6 {
+            let outbox = harbour.receivers[0].as_mut().unwrap();
+            outbox.record_unlocated_distress(BEACON_MMSI, harbour.sector.cycle);
+        }
+        for cycle_index in 0..60 {
+            if (burst_index, cycle_index) == (13, 30) {
+                harbour.restart_root_merge();
+            }
+            assert_eq!(harbour.run_single_track(1).0, id);
+            assert_eq!(harbour.list_signals(), [DistressSignal::Sart], "burst {burst_index}");
+            assert_eq!(harbour.picture.unlocated_beacons, []);
+        }
+    }
+    assert!(harbour.picture.tracks[0].observation_age_s.abs_diff(903) <= 1);
+    assert_eq!(harbour.run_cycles(STALE_LIMIT_CYCLES + 100), []);
+}
+
+#[test]
+fn a_beacon_that_has_expired_returns_only_with_a_new_fix() {
+    let mut harbour = Harbour::create_without_echo();
+    harbour.sector.registry = Registry::new(Scope::Global, Some(&harbour.picture), 30);
+    harbour.add_beacon_message(true);
+    let mut ids =
+        Vec::from_iter((0..200).flat_map(|_| harbour.run_cycles(1).first().map(|t| t.id)));
+    ids.dedup();
+    assert_eq!((ids.len(), harbour.picture.tracks.len()), (1, 0));
+    harbour.add_beacon_message(true);
+    assert_eq!(harbour.run_cycles(2).len(), 1);
+}
+
+#[test]
+fn a_restart_of_its_receiver_does_not_withdraw_a_beacon_without_a_position() {
+    let mut harbour = Harbour::create_without_echo();
+    harbour.receivers.clear();
+    for (boot, unlocated_mmsis, cycle_count, expected_count) in
+        [(1, vec![BEACON_MMSI], 2, 1), (2, vec![], 60, 1), (2, vec![], 100, 0)]
+    {
+        let cycle = harbour.sector.cycle;
+        let report = TransponderReport { cycle, boot, unlocated_mmsis, ..Default::default() };
+        harbour.sector.registry.handle_transponders(NodeId(0), &report);
+        harbour.run_cycles(cycle_count);
+        assert_eq!(harbour.picture.unlocated_beacons.len(), expected_count, "boot {boot}");
+    }
+}

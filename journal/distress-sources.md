@@ -1,0 +1,11 @@
+# Which receiver can end a distress
+
+A fix without distress can mean that the emergency is over, that its receiver missed the message, or that its format has no such field. With the last fix winning, a second receiver hid an emergency in 30 of 30 pictures.
+
+| option | result |
+|---|---|
+| Send "revoked" apart from "not stated" | Rejected by reading. BaseStation states 0 with every ordinary squawk, so it would revoke an emergency that only CAT021 can state. |
+| Hold every distress for a fixed time | Rejected. Each end would be 60 to 300 s late. |
+| Keep the state of each source | Chosen. A distress ends at once when the sources that stated it report its end, and needs no new field. |
+
+A source that loses the transmitter cannot report the end. Its statement then lapses as it does within one input, after 60 s of newer fixes, or 300 s for AIS. Holding it for ever would hide the next distress of that transmitter, which must be a new alarm. A new root merge treats the restored picture as one more source, until a node repeats the distress.
