@@ -12,6 +12,7 @@ import type { FeedCommand } from "./feed/worker";
 import { pollOutbox } from "./marks/outbox";
 import { fetchJson, hasStatus } from "./request";
 import * as state from "./state";
+import { browserStore } from "./storage";
 
 const CLOCK_INTERVAL_MS = 100;
 const POLL_INTERVAL_MS = 1000;
@@ -78,7 +79,8 @@ function startLiveFeed() {
     renewSubscription();
   };
   const connectToWorker = () => {
-    if (!("SharedWorker" in globalThis)) return selectPort(tabWorker);
+    // A browser that blocks site data starts no shared worker.
+    if (!("SharedWorker" in globalThis) || browserStore.isBlocked()) return selectPort(tabWorker);
     if (isConnecting) selectPort(tabWorker);
     isConnecting = true;
     const sharedPort = new SharedWorker("worker.js", { type: "module" }).port;

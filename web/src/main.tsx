@@ -14,9 +14,10 @@ import { takeTokenFromUrl } from "./marks/write";
 import { startReplay } from "./replay";
 import { followPicks } from "./selection";
 import * as state from "./state";
-import { CredentialForms } from "./ui/account";
+import { CredentialForms, startSessionCleanup } from "./ui/account";
 import { Banner, HEADLINES } from "./ui/banner";
 import { ChangeNotices } from "./ui/change";
+import { DistressBar } from "./ui/distress-bar";
 import { StatusLine } from "./ui/status-line";
 import { AbsenceNotice, Timeline } from "./ui/timeline";
 import { Panels, WatchColumn } from "./ui/panels";
@@ -40,6 +41,7 @@ render(
     <Toolbar />
     <main>
       <div class="chart" />
+      <DistressBar />
       <ChartButtons />
       <WatchColumn />
       <Panels />
@@ -74,3 +76,4 @@ connectToNodes();
 startReplay();
 startUrlSync();
 startNotifications();
+startSessionCleanup();

@@ -20,6 +20,10 @@ class Store {
     this.tryStorage((storage) => storage.removeItem(key));
   }
 
+  isBlocked(): boolean {
+    return !this.tryStorage((storage) => storage);
+  }
+
   listKeys(): string[] {
     return [...this.memory.keys(), ...(this.tryStorage(Object.keys) ?? [])];
   }

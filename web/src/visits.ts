@@ -2,7 +2,7 @@
 
 import { effect, signal } from "@preact/signals";
 
-import type { Timeline, TransponderStatus } from "./api";
+import type { Timeline, TimeRange, TransponderStatus } from "./api";
 import { normalizeText, parsePosition, parseTime } from "./parse";
 import { getNewestTime, getShownTime, seekToTime } from "./replay";
 import { fetchJson, hasStatus, requestAny, sendRequest } from "./request";
@@ -41,6 +41,8 @@ export interface VisitResult {
   visits: Visit[];
   /** The first and the last saved time that were searched. */
   times: [number, number];
+  /** The seconds of `times` that are gaps in the archive. */
+  missingS: number;
 }
 
 export const showsVisits = signal(false);
@@ -76,7 +78,10 @@ export async function searchVisits(form: VisitForm): Promise<VisitResult> {
     visits.push(await answer.catch(describeFailure));
   }
   const times = [Math.max(from, timeline.first ?? from), Math.min(to, timeline.last ?? to)];
-  return { visits: visits.flat(), times: [times[0], times[1]] };
+  const measureOverlapS = ({ first, last }: TimeRange) =>
+    Math.max(0, Math.min(last, times[1]) - Math.max(first, times[0]) + 1);
+  const missingS = timeline.gaps.reduce((sum, gap) => sum + measureOverlapS(gap), 0);
+  return { visits: visits.flat(), times: [times[0], times[1]], missingS };
 }
 
 function parseSubject({ subject, radius }: VisitForm): string {

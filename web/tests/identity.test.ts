@@ -85,7 +85,8 @@ void test("the filter leaves the tracks that are not transmitting, also after a 
   await page.getByRole("button", { name: "Not transmitting" }).click();
   await page.waitForURL(/hide=transmitting/);
   await page.reload();
-  await page.getByRole("button", { name: "4 hidden" }).click();
+  // The track that squawks 7700 stays.
+  await page.getByRole("button", { name: "3 hidden" }).click();
   // A transponder shows that the track of one radar is no clutter.
   await page.getByRole("button", { name: "Single radar" }).click();
   await page.getByRole("button", { name: "2 hidden" }).waitFor();

@@ -86,7 +86,7 @@ void test("a viewer changes only their password, and logs out", async () => {
   await page.keyboard.press("Enter");
   await page.getByText("The password is changed").waitFor();
   await page.getByRole("button", { name: "Log out" }).click();
-  await waitForHeadline(page, "FEED LOST");
+  await waitForHeadline(page, "NO PICTURE");
   await logIn(page, "vera", ZONE_NAME);
   await waitForHeadline(page, "GLOBAL");
 });
@@ -111,7 +111,15 @@ void test("a session outlasts its root, signs a change, and ends with a revocati
   assert.equal(await panel.locator("del").innerText(), "viewer");
   runCommand("user revoke anna --config root-3.toml");
   await page.getByText("The session has ended").waitFor();
-  await waitForHeadline(page, "FEED LOST");
+  await waitForHeadline(page, "NO PICTURE");
+  assert.equal(await panel.count(), 0);
+  await logIn(page, "vera", ZONE_NAME);
+  await waitForHeadline(page, "GLOBAL");
+  roots[1].kill("SIGKILL");
+  await once(roots[1], "exit");
+  await page.getByRole("button", { name: "vera (officer)" }).click();
+  await page.getByRole("button", { name: "Log out" }).click();
+  await page.getByText("The logout is not confirmed").waitFor();
 });
 
 void test("pages of the log are joined only without a gap", () => {

@@ -1,5 +1,7 @@
 /** Logs a named user in and out, and holds the token with which this tab writes. */
 
+import { signal } from "@preact/signals";
+
 import { requestAny } from "../request";
 import * as state from "../state";
 import { tabStore } from "../storage";
@@ -8,6 +10,9 @@ export const WRITE_TOKEN_NAME = "write_token";
 const TIMEOUT_MS = 20_000;
 /** Longer than a change takes, since the requests of this file are not safe to repeat. */
 const HEDGE_DELAY_MS = 10_000;
+
+/** Set after a logout that no majority has confirmed. */
+export const isLogoutUnconfirmed = signal(false);
 
 /** Returns whether `token` is a session or a personal token, and so names its user. */
 export function isPersonalToken(token: string): boolean {
@@ -21,6 +26,7 @@ export function getWriteToken(): string {
 }
 
 export function setToken(token: string) {
+  isLogoutUnconfirmed.value = false;
   tabStore.setItem("token", (state.token.value = token));
 }
 
@@ -54,7 +60,10 @@ export async function logIn(name: string, password: string): Promise<string> {
 
 /** The tab forgets the session even if no majority can end it. */
 export async function logOut() {
-  await sendToReplicas("POST", "/v1/logout").catch(() => undefined);
+  isLogoutUnconfirmed.value = await sendToReplicas("POST", "/v1/logout").then(
+    () => false,
+    () => true,
+  );
   tabStore.removeItem("token");
   tabStore.removeItem(WRITE_TOKEN_NAME);
   // The page can be reloaded only from its own node, which may be down.

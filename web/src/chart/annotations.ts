@@ -1,7 +1,7 @@
 /** Draws the zones, the marks, the alarms and the handles of a draft. */
 
 import type { Frame } from "../feed/frame";
-import { hasTrack, type MarkFields, type Zone } from "../marks/api";
+import { type Alarm, hasTrack, type MarkFields, type Sighting, type Zone } from "../marks/api";
 import * as marks from "../marks/state";
 import { listMidpoints, projectVertices } from "../marks/zone-editor";
 import * as state from "../state";
@@ -81,12 +81,21 @@ export function drawDraft(overlay: Overlay) {
   points.forEach((point, index) => drawHandle(point, HANDLE_PIXELS, index === draft.selectedIndex));
 }
 
-/** A ring is on the track of the alarm of a zone, or at the last position of a watched one. */
+/** A ring is on each track of the alarm of a zone, or at the last position of a watched one. */
 export function drawAlarms({ context, view, elapsedS }: Overlay, frame: Frame) {
   let ringCount = 0;
-  for (const { track: id, zone, sighting } of marks.openAlarms.value.filter(hasTrack).reverse()) {
+  const listPoints = ({
+    track: id,
+    other,
+    zone,
+    sighting,
+  }: Alarm & { track: string; sighting: Sighting }) => {
     const track = zone === null ? undefined : marks.findNotableTrack(frame, id);
+    const otherTrack = other && marks.findNotableTrack(frame, other);
     const point = track ? view.projectTrack(track, elapsedS) : view.project(sighting);
+    return otherTrack ? [point, view.projectTrack(otherTrack, elapsedS)] : [point];
+  };
+  for (const point of marks.openAlarms.value.filter(hasTrack).reverse().flatMap(listPoints)) {
     if (!view.contains(point, ALARM_PIXELS)) continue;
     if (ringCount++ === MAX_RING_COUNT) return;
     strokeShape(context, { color: COLOR.alarm, width: 2.5 }, (path) =>

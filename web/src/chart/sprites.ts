@@ -106,12 +106,13 @@ export class Sprites {
       const isStale = frame.rows[row + COLUMN.ageCycles] > 0;
       const isSingle = frame.rows[row + COLUMN.hasOneSensor] > 0;
       const isTransmitting = frame.rows[row + COLUMN.isTransmitting] > 0;
-      const isShown =
+      const passesFilter =
         showsDomain[DOMAINS[domainIndex]] &&
         (filter.stale || !isStale) &&
         (filter.single || !isSingle || isTransmitting) &&
         (filter.transmitting || !isTransmitting) &&
         roundToKnots(frame.rows[row + COLUMN.speedMps]) >= (filter.minSpeedKn ?? 0);
+      const isShown = passesFilter || frame.rows[row + COLUMN.isInDistress] > 0;
       this.shownFlags[index] = Number(isShown);
       const isHollow = frame.rows[row + COLUMN.hasOneWatchingSensor] > 0;
       if (isShown) members[getSymbolIndex(isStale, domainIndex, isHollow)].push(index);

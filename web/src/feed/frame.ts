@@ -36,9 +36,10 @@ export const COLUMN = {
   hasOneWatchingSensor: 17,
   /** `Track.unit`, or NaN. */
   unit: 18,
+  isInDistress: 19,
 } as const;
 export const DOMAINS = ["surface", "air", "unknown"] as const;
-export const ROW_LENGTH = 19;
+export const ROW_LENGTH = 20;
 /** Radars reuse track numbers, so sources identify a target only across a step up to this. */
 export const MAX_SOURCE_STEP_S = 15;
 
@@ -104,8 +105,9 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     if (track.unit !== undefined) unitIndexes.set(track.unit, index);
     rows[row + COLUMN.hasOneSensor] = Number(hasOneSensor(track));
     rows[row + COLUMN.hasOneWatchingSensor] = Number(hasOneSensor(track, watchingIds));
+    rows[row + COLUMN.isInDistress] = Number(isInDistress(track.identity));
     // The chart draws a limited number of warnings, from the start of the list.
-    if (isInDistress(track.identity)) warnedIndexes.unshift(index);
+    if (rows[row + COLUMN.isInDistress]) warnedIndexes.unshift(index);
     else if (findWarning(track.identity)) warnedIndexes.push(index);
   });
   const counts = { trackCount: tracks.length, staleCount };

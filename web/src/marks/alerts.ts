@@ -48,15 +48,30 @@ export const ALERTS: Record<AlertKind, { label: string; event: string; defaults:
   watch_list: { label: "listed MMSI or ICAO", event: "is listed", defaults: { addresses: [] } },
 };
 
+export const SIGNAL_TEXTS = {
+  sart: "SART",
+  man_overboard: "man overboard",
+  epirb: "EPIRB",
+  unlawful_interference: "squawk 7500",
+  radio_failure: "squawk 7600",
+  emergency: "emergency",
+};
+
 export function isAlertKind(cause: string): cause is AlertKind {
   return cause in ALERTS;
 }
 
-/** Returns the addresses of a pasted list as a replica writes them. Six characters are an ICAO one. */
+/** Returns the words of a pasted list. An MMSI can be written in groups, such as `257 999 002`. */
 export function parseAddresses(text: string): string[] {
-  const words = text
+  return text
     .toUpperCase()
+    .replace(/\b(\d{3}) (\d{3}) (\d{3})\b/g, "$1$2$3")
     .split(/[\s,;]+/)
     .filter(Boolean);
-  return words.map((word) => word.padStart(word.length > 6 ? 9 : 6, "0"));
+}
+
+/** Returns why `addresses` cannot be saved, or an empty text. Padding could name another vessel. */
+export function validateAddresses(addresses: string[]): string {
+  const invalid = addresses.find((address) => !/^(\d{9}|[\dA-F]{6})$/.test(address));
+  return invalid ? `${invalid} is neither an MMSI of 9 digits nor an ICAO address of 6` : "";
 }

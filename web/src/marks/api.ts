@@ -74,6 +74,11 @@ export function hasTrack(alarm: Alarm): alarm is Alarm & { track: string; sighti
   return alarm.track !== null;
 }
 
+/** Returns the IDs of the tracks that a mark or an alarm is about. */
+export function listTrackIds({ track, other }: { track: string | null; other?: string }): string[] {
+  return [track, other].filter((id) => typeof id === "string");
+}
+
 /** See docs/corrections.md. */
 export type CorrectionRequest = { track: string } & (
   | { action: "merge" | "accept" | "reject"; other: string }

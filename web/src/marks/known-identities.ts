@@ -6,7 +6,7 @@ import type { Identity } from "../api";
 import { fetchTrackHistory } from "../archive";
 import { type Frame, readIdentity } from "../feed/frame";
 import * as state from "../state";
-import { hasTrack } from "./api";
+import { hasTrack, listTrackIds } from "./api";
 
 /** A track is in a saved picture within this many cycles of its sighting. */
 const SIGHTING_MARGIN_CYCLES = 5;
@@ -20,7 +20,7 @@ let isFetching = false;
 export function updateKnownIdentities(frame: Frame) {
   const [old, identities] = [knownIdentities.value, new Map<string, Identity | undefined>()];
   const records = [...frame.annotations.marks, ...frame.annotations.alarms.filter(hasTrack)];
-  for (const { track } of records) {
+  for (const track of records.flatMap(listTrackIds)) {
     const index = frame.notableIndexes.get(track);
     if (index !== undefined) identities.set(track, readIdentity(frame, index));
     else if (old.has(track)) identities.set(track, old.get(track));

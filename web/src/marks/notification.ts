@@ -3,7 +3,7 @@
 import { effect, signal } from "@preact/signals";
 
 import { browserStore } from "../storage";
-import { annotations, liveOpenAlarms, openAlarms, showsWatch } from "./state";
+import { annotations, liveOpenAlarms, openAlarms, showsWatch, showWatchList } from "./state";
 
 const TONE_HZ = 880;
 const TONE_S = 0.25;
@@ -22,7 +22,8 @@ export function startNotifications() {
     const alarms = liveOpenAlarms.value.length > 0 ? liveOpenAlarms.value : openAlarms.value;
     const hasNewAlarm = alarms.some(({ id }) => !knownIds.has(id));
     const watchedCount = annotations.value.marks.filter((mark) => mark.watched).length;
-    if (hasNewAlarm || watchedCount > lastWatchedCount) showsWatch.value = true;
+    if (hasNewAlarm) showWatchList();
+    if (watchedCount > lastWatchedCount) showsWatch.value = true;
     if (hasNewAlarm && playsSound.peek()) playTone();
     if (hasNewAlarm)
       knownIds = new Set([...knownIds, ...alarms.map(({ id }) => id)].slice(-MAX_KNOWN_COUNT));

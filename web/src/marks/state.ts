@@ -25,6 +25,8 @@ export interface ZoneDraft extends Zone {
 }
 
 export const showsWatch = signal(false);
+/** A phone has room for one column of panels. Set while that is the list of alarms. */
+export const isWatchInFront = signal(false);
 export const showsZones = signal(false);
 export const showsCorrections = signal(false);
 export const appliesMasks = signal(true);
@@ -54,6 +56,10 @@ export const writeObstacle = computed(() => {
   const isLive = ["global", "mixed", "delayed"].includes(state.feedState.value);
   return isLive ? undefined : "Nothing can be saved without a live picture.";
 });
+
+export function showWatchList() {
+  showsWatch.value = isWatchInFront.value = true;
+}
 
 /** Equals `findTrack` for a track with a mark or an alarm, in constant time. */
 export function findNotableTrack(frame: Frame | undefined, id: string): Track | undefined {

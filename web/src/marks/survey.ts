@@ -2,9 +2,9 @@
 
 import type { Track } from "../api";
 import { type Point, projectToWorld } from "../chart/view";
-import { findWarning, isDark } from "../identity";
+import { findWarning, isDark, isInDistress } from "../identity";
 import { wrapLongitude } from "../units";
-import { type Annotations, isOpen, type Vertex, type Zone } from "./api";
+import { type Annotations, isOpen, listTrackIds, type Vertex, type Zone } from "./api";
 
 export interface Survey {
   /** The index of each track that has a mark or an alarm, by its ID. */
@@ -25,15 +25,18 @@ export function surveyTracks(
   { marks, zones, alarms, corrections = [] }: Annotations,
   isPartial = false,
 ): Survey {
-  const notableIds = new Set([...marks, ...alarms.filter(isOpen)].map(({ track }) => track));
+  const notableIds = new Set([...marks, ...alarms.filter(isOpen)].flatMap(listTrackIds));
   const notableIndexes = new Map<string, number>();
-  const listedIds = new Set([...marks, ...alarms].map(({ track }) => track));
+  const listedIds = new Set([...marks, ...alarms].flatMap(listTrackIds));
   tracks.forEach(({ id }, index) => listedIds.has(id) && notableIndexes.set(id, index));
   const [maskFlags, zoneCounts] = [new Uint8Array(tracks.length), new Map<number, number>()];
   const dropped = corrections.filter(({ action }) => action === "drop" && !isPartial);
   const droppedIds = new Set(dropped.map(({ tracks }) => tracks[0]));
   if (droppedIds.size > 0)
-    tracks.forEach(({ id }, index) => (maskFlags[index] = Number(droppedIds.has(id))));
+    tracks.forEach(
+      ({ id, identity }, index) =>
+        (maskFlags[index] = Number(droppedIds.has(id) && !isInDistress(identity))),
+    );
   for (const zone of zones) {
     const isInside = buildContainmentTest(zone.vertices);
     let count = 0;

@@ -43,10 +43,15 @@ export function rebaseDraft(draft: ZoneDraft, saved: Zone | undefined) {
   const ownFields = listZoneDifferences(draft.base, draft);
   const changedFields = listZoneDifferences(draft.base, base);
   const adoptedFields = changedFields.filter((name) => !ownFields.includes(name));
+  const addresses = mergeAddresses(draft.base.addresses, draft.addresses, base.addresses);
   const replacedFields = listZoneDifferences(base, draft).filter(
-    (name) => ownFields.includes(name) && changedFields.includes(name),
+    (name) =>
+      ownFields.includes(name) &&
+      changedFields.includes(name) &&
+      !(name === "addresses" && addresses),
   );
   updateDraft({
+    ...(addresses && { addresses }),
     ...Object.fromEntries(adoptedFields.map((name) => [name, base[name]])),
     base,
     revision: base.revision,
@@ -54,6 +59,13 @@ export function rebaseDraft(draft: ZoneDraft, saved: Zone | undefined) {
     awaitsRebase: false,
     conflict: { changedFields, replacedFields },
   });
+}
+
+/** Applies the additions and removals from `base` to `own` to the `saved` list. */
+function mergeAddresses(base: string[] = [], own?: string[], saved?: string[]) {
+  if (!own || !saved) return undefined;
+  const kept = saved.filter((address) => own.includes(address) || !base.includes(address));
+  return [...new Set([...kept, ...own.filter((address) => !base.includes(address))])];
 }
 
 export function updateDraft(changes: Partial<ZoneDraft>) {

@@ -1,21 +1,54 @@
 /** The login, and the panel of the user. */
 
-import { signal, useSignal } from "@preact/signals";
+import { computed, signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 
-import { changePassword, isPersonalToken, logIn, logOut, setToken } from "../account/session";
+import {
+  changePassword,
+  isLogoutUnconfirmed,
+  isPersonalToken,
+  logIn,
+  logOut,
+  setToken,
+} from "../account/session";
+import { changeNotices } from "../marks/changes";
+import { zoneDraft } from "../marks/state";
 import { tokenPrompt } from "../marks/write";
 import { fetchJson } from "../request";
+import { selectTrack } from "../selection";
 import * as state from "../state";
+import { showsVisits } from "../visits";
 import { showsAuditLog } from "./audit-panel";
+import { markDrafts } from "./mark-form";
 import { focusOnMount, Panel, TokenForm } from "./panel";
 
 const TIMEOUT_MS = 3000;
 
 const showsAccount = signal(false);
-/** Whether the node that served the page takes passwords. Unset until a form has asked it. */
+/** Whether the node that served the page, or else a replica, takes passwords. Unset until a form has asked it. */
 const hasLogin = signal<boolean>();
+
+/** Removes what a session has shown or left unsaved, once the nodes refuse it or another user logs in. */
+export function startSessionCleanup() {
+  const isRefused = computed(() => state.refusedToken.value === state.token.value);
+  isRefused.subscribe((hasEnded) => {
+    if (!hasEnded) return;
+    selectTrack(undefined);
+    showsAuditLog.value = showsVisits.value = false;
+    state.livePicture.value = state.replay.value = state.replayResult.value = undefined;
+  });
+  let lastName: string | undefined;
+  computed(() => state.settings.value?.user?.name).subscribe((name) => {
+    if (name === undefined) return;
+    if (lastName !== undefined && name !== lastName) {
+      zoneDraft.value = undefined;
+      changeNotices.value = [];
+      markDrafts.value = [];
+    }
+    lastName = name;
+  });
+}
 
 export function CredentialForms() {
   // A radar on loopback needs no token, although its replicas do.
@@ -26,7 +59,16 @@ export function CredentialForms() {
     const submit = (newToken: string) => (setToken(newToken), prompt?.resolve(newToken));
     const loginTitle = isPersonalToken(token) ? "The session has ended" : "Log in";
     const texts = { title, loginTitle, label: "API token", action: "Connect" };
-    return <CredentialForm key="read" {...texts} onSubmit={submit} />;
+    return (
+      <CredentialForm key="read" {...texts} onSubmit={submit}>
+        {isLogoutUnconfirmed.value && (
+          <p class="notice is-warning" role="alert">
+            The logout is not confirmed. This tab has forgotten the session, but it stays valid
+            until it expires or the password is changed.
+          </p>
+        )}
+      </CredentialForm>
+    );
   }
   if (!prompt) return null;
   const title = prompt.isRetry ? "The write token is wrong" : "A change needs the write token";
@@ -43,7 +85,8 @@ export function CredentialForms() {
 function CredentialForm(props: Parameters<typeof TokenForm>[0] & { loginTitle: string }) {
   const prefersToken = useSignal(false);
   useEffect(() => {
-    fetchJson<{ enabled: boolean }>({ urls: [location.origin], token: "" }, "/v1/login", TIMEOUT_MS)
+    const urls = [...new Set([location.origin, ...state.listReplicaUrls()])];
+    fetchJson<{ enabled: boolean }>({ urls, token: "" }, "/v1/login", TIMEOUT_MS)
       .then(({ enabled }) => (hasLogin.value = enabled))
       .catch(() => undefined);
   }, []);

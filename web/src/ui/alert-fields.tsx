@@ -1,6 +1,12 @@
 /** The fields of the zone form that select what an alarm zone reports. */
 
-import { ALERT_KINDS, ALERTS, type AlertRule, parseAddresses } from "../marks/alerts";
+import {
+  ALERT_KINDS,
+  ALERTS,
+  type AlertRule,
+  parseAddresses,
+  validateAddresses,
+} from "../marks/alerts";
 import { updateDraft } from "../marks/zone-editor";
 
 const NO_RULE = { distance_m: undefined, duration_s: undefined, addresses: undefined };
@@ -33,9 +39,10 @@ export function AlertFields({ rule }: { rule: AlertRule }) {
         <label>
           Addresses
           <textarea
+            ref={(element) => element?.setCustomValidity(validateAddresses(rule.addresses ?? []))}
             required
             defaultValue={rule.addresses.join("\n")}
-            onChange={({ currentTarget }) =>
+            onInput={({ currentTarget }) =>
               updateDraft({ addresses: parseAddresses(currentTarget.value) })
             }
           />

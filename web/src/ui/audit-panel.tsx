@@ -39,6 +39,7 @@ export function AuditPanel() {
       if (failure.value !== REFUSALS[404]) failure.value = undefined;
     } catch (error) {
       const refusal = Object.entries(REFUSALS).find(([status]) => hasStatus(error, Number(status)));
+      if (hasStatus(error, 401) || hasStatus(error, 403)) log.value = undefined;
       failure.value = refusal?.[1] ?? "No root answers. Newer records may exist.";
     }
   };

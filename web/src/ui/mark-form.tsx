@@ -34,7 +34,7 @@ interface MarkDraft {
 }
 
 /** They outlive the panel, so that selecting another track loses no typing. */
-const markDrafts = signal<MarkDraft[]>([]);
+export const markDrafts = signal<MarkDraft[]>([]);
 
 function setDraft(track: string, draft?: MarkDraft) {
   markDrafts.value = markDrafts.value.filter((other) => other.track !== track).concat(draft ?? []);

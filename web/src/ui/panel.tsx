@@ -1,17 +1,31 @@
 /** The parts that all panels share. */
 
 import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef } from "preact/hooks";
 
 import type { Problem } from "../diagnosis";
+import { isWatchInFront } from "../marks/state";
 
+/** It comes into view when it opens, and when its `subject` changes. */
 export function Panel(props: {
   name: string;
+  subject?: string | number;
   title: ComponentChildren;
   onClose: () => void;
   children: ComponentChildren;
 }) {
+  const section = useRef<HTMLElement>(null);
+  useLayoutEffect(() => {
+    const column = section.current?.closest("aside:not(.watch)");
+    if (!column) return;
+    isWatchInFront.value = false;
+    // A hidden column cannot scroll, and is displayed by the next render.
+    requestAnimationFrame(() => {
+      if (section.current) column.scrollTop = section.current.offsetTop;
+    });
+  }, [props.subject]);
   return (
-    <section class="panel" aria-label={props.name}>
+    <section ref={section} class="panel" aria-label={props.name}>
       <header>
         <h2>{props.title}</h2>
         <button aria-label="Close" onClick={props.onClose}>

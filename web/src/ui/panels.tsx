@@ -5,6 +5,7 @@ import { describeReplica, FULL_LOAD_RATIO, getHeadColor } from "../chart/network
 import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
 import { isHeard } from "../radar-state";
 import {
+  isWatchInFront,
   selectedSighting,
   showsCorrections,
   showsWatch,
@@ -28,7 +29,11 @@ import { ZonePanel } from "./zone-panel";
 const SEVERITY_RANKS = { alarm: 0, warning: 1, note: 2 };
 
 export function WatchColumn() {
-  return <aside class="watch">{showsWatch.value && <WatchPanel />}</aside>;
+  return (
+    <aside class={`watch ${isWatchInFront.value ? "is-in-front" : ""}`}>
+      {showsWatch.value && <WatchPanel />}
+    </aside>
+  );
 }
 
 export function Panels() {
@@ -77,7 +82,12 @@ function RadarPanel({ radar }: { radar: Radar | RadarState }) {
       "Clock offset": `${status.health.clock_offset_ms} ms`,
     };
   return (
-    <Panel name="Radar" title={`Radar ${radar.id}`} onClose={() => selectTrack(undefined)}>
+    <Panel
+      name="Radar"
+      subject={radar.id}
+      title={`Radar ${radar.id}`}
+      onClose={() => selectTrack(undefined)}
+    >
       <ProblemNotice problem={problem} />
       <Facts
         facts={{

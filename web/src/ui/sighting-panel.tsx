@@ -12,7 +12,7 @@ export function SightingPanel({ id, sighting }: { id: string; sighting: Sighting
   const mark = marksByTrack.value.get(id);
   const { name, callsign, mmsi, icao } = knownIdentities.value.get(id) ?? {};
   return (
-    <Panel name="Track" title={`Track ${id}`} onClose={() => selectTrack(undefined)}>
+    <Panel name="Track" subject={id} title={`Track ${id}`} onClose={() => selectTrack(undefined)}>
       <p class="notice is-alarm">Not in this picture{mark?.end && `: ${mark.end.reason}`}.</p>
       <MarkSection key={id} id={id} formerIds={[]} isAbsent />
       <Facts

@@ -24,12 +24,19 @@ const ACTIONS: Record<string, (() => void) | undefined> = {
   l: returnToLive,
   p: () => (showsVisits.value = !showsVisits.value),
   r: () => (state.showsRoster.value = !state.showsRoster.value),
-  w: () => (marks.showsWatch.value = !marks.showsWatch.value),
+  w: toggleWatchList,
   z: () => (marks.showsZones.value = !marks.showsZones.value),
   "+": () => (state.viewRequest.value = { zoomFactor: ZOOM_STEP }),
   "-": () => (state.viewRequest.value = { zoomFactor: 1 / ZOOM_STEP }),
   escape: () => (state.ruler.value ? (state.ruler.value = undefined) : selectTrack(undefined)),
 };
+
+/** On a phone, an open list can be hidden behind another panel. */
+function toggleWatchList() {
+  const isInView = marks.showsWatch.value && document.querySelector("aside.watch")?.clientHeight;
+  if (isInView) marks.showsWatch.value = false;
+  else marks.showWatchList();
+}
 
 export function handleKey(event: KeyboardEvent) {
   const fields = "textarea, select, input:not([type=range], [type=checkbox])";

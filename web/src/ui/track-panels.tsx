@@ -36,7 +36,12 @@ export function TrackPanel({
   const observedTime =
     track.observation_age_s !== null && units.formatTime(time - track.observation_age_s);
   return (
-    <Panel name="Track" title={title} onClose={() => selectTrack(undefined)}>
+    <Panel
+      name="Track"
+      subject={formerIds.at(0) ?? track.id}
+      title={title}
+      onClose={() => selectTrack(undefined)}
+    >
       <p>
         {DOMAIN_NAMES[track.domain]},{" "}
         {absence ? `as it was at ${units.formatTime(time)}` : describeSupport(track, frame)}

@@ -57,11 +57,16 @@ export function VisitPanel() {
   );
 }
 
-function VisitList({ visits, times }: VisitResult) {
+function VisitList({ visits, times, missingS }: VisitResult) {
   return (
     <>
       <h3>Tracks found: {units.formatCount(visits.length)}</h3>
       <p>{times.map(units.formatDateTime).join(" to ")}</p>
+      {missingS > 0 && (
+        <p class="notice is-warning">
+          No picture is saved for {units.formatDuration(missingS)} of that time.
+        </p>
+      )}
       <ul class="entries" aria-label="Tracks found">
         {visits.slice(0, MAX_ROW_COUNT).map((visit) => (
           <VisitRow key={visit} visit={visit} />

@@ -6,9 +6,10 @@
 import { useSignal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 
-import { ALERTS, isAlertKind } from "../marks/alerts";
+import { ALERTS, isAlertKind, SIGNAL_TEXTS } from "../marks/alerts";
 import { CLASSIFICATION_COLORS } from "../chart/annotations";
 import type { Frame } from "../feed/frame";
+import { isInDistress } from "../identity";
 import { type Alarm, isOpen, type Mark } from "../marks/api";
 import { runChange } from "../marks/changes";
 import { playsSound, playTone } from "../marks/notification";
@@ -19,22 +20,13 @@ import * as state from "../state";
 import * as units from "../units";
 import { Panel } from "./panel";
 
-/** An acknowledged alarm stays in its row for this long. */
+/** An acknowledged alarm stays in its row for this long, or while its distress lasts. */
 const ACKNOWLEDGED_S = 30;
 /** A finger leaves no pointer on the list, so each touch holds the rows for this long. */
 const TOUCH_HOLD_MS = 5000;
 const MAX_ROW_COUNT = 200;
 /** An alarm counts as shown this long after its row has come into view. */
 const SHOWN_DELAY_MS = 1000;
-
-const SIGNAL_TEXTS = {
-  sart: "SART",
-  man_overboard: "man overboard",
-  epirb: "EPIRB",
-  unlawful_interference: "squawk 7500",
-  radio_failure: "squawk 7600",
-  emergency: "emergency",
-};
 
 export function WatchPanel() {
   const frame = state.picture.value?.frame;
@@ -61,7 +53,7 @@ export function WatchPanel() {
           <WatchedRow key={mark.track} {...{ mark, frame }} />
         ))}
       </ul>
-      <AlarmList time={frame?.time ?? 0} />
+      <AlarmList frame={frame} />
     </Panel>
   );
 }
@@ -99,12 +91,14 @@ function WatchedRow({ mark, frame }: { mark: Mark; frame?: Frame }) {
   );
 }
 
-function AlarmList({ time }: { time: number }) {
+function AlarmList({ frame }: { frame?: Frame }) {
+  const time = frame?.time ?? 0;
   const showsAll = useSignal(false);
   const hold = useRef({ time, until: 0 }).current;
   if (performance.now() > hold.until || time < hold.time) hold.time = time;
   const isRecent = (alarm: Alarm) =>
-    (alarm.acknowledgement_time ?? Infinity) > hold.time - ACKNOWLEDGED_S;
+    (alarm.acknowledgement_time ?? Infinity) > hold.time - ACKNOWLEDGED_S ||
+    (alarm.signal && isInDistress(marks.findNotableTrack(frame, alarm.track ?? "")?.identity));
   const alarms = marks.annotations.value.alarms.filter((a) => showsAll.value || isRecent(a));
   const rows = alarms.filter(({ signal }, index) => index < MAX_ROW_COUNT || signal);
   const open = marks.openAlarms.value;
@@ -118,12 +112,15 @@ function AlarmList({ time }: { time: number }) {
   };
   const list = useRef<HTMLUListElement>(null);
   const isHeld = performance.now() <= hold.until;
-  // Acknowledged rows must not hide an open one, but no row moves under the pointer.
+  // No row may hide the newest distress, or else the first open alarm, but none moves under the pointer.
+  const urgentId = (open.findLast(({ signal }) => signal) ?? open.at(0))?.id;
   const revealedId = useRef<number>(undefined);
   useEffect(() => {
-    if (isHeld || revealedId.current === open.at(0)?.id) return;
-    revealedId.current = open.at(0)?.id;
-    list.current?.querySelector(".is-open")?.scrollIntoView({ block: "nearest" });
+    if (isHeld || revealedId.current === urgentId || !list.current?.clientHeight) return;
+    revealedId.current = urgentId;
+    list.current.children
+      .item(rows.findIndex(({ id }) => id === urgentId))
+      ?.scrollIntoView({ block: "nearest" });
   });
   const shownAtPress = useRef(shown);
   const acknowledgeShown = ({ detail: clickCount }: MouseEvent) => {
@@ -231,7 +228,9 @@ function AlarmRow({
       <button
         title={`${name} ${event}`}
         onClick={() => {
-          if (track && sighting) showTrack(track, sighting);
+          if (!track || !sighting) return;
+          marks.isWatchInFront.value = false;
+          showTrack(track, sighting);
         }}
       >
         <span>

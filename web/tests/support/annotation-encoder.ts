@@ -1,5 +1,6 @@
 /** Writes the section of the annotations of a keyframe for the mock nodes. */
 
+import { ALERT_KINDS } from "../../src/marks/alerts";
 import type { Alarm, Annotations, Mark, Sighting, Vertex, Zone } from "../../src/marks/api";
 import { CLASSIFICATIONS, DISTRESS_SIGNALS } from "../../src/marks/api";
 import { encodeVarint, encodeZigzag } from "./varint";
@@ -31,13 +32,16 @@ function encodeMark({
   ].flat();
 }
 
-/** Writes the filter that passes all tracks. */
-function encodeZone({ id, revision, name, kind, vertices }: Zone): number[] {
+/** Writes the filter that passes all tracks. A zone with `addresses` is written as a watch list of MMSIs. */
+function encodeZone({ id, revision, name, kind, vertices, addresses }: Zone): number[] {
+  const mmsis = addresses?.map((mmsi) => [0, ...encodeVarint(Number(mmsi))]);
   const header = [
     encodeVarint(id),
     encodeVarint(revision),
     encodeText(name),
-    Number(kind === "mask"),
+    mmsis
+      ? [2, ALERT_KINDS.indexOf("watch_list"), 0, 0, ...encodeList(mmsis)]
+      : Number(kind === "mask"),
   ];
   return [...header, encodeList(vertices.map(encodeVertex)), 0, 0, 0, 0, 0].flat();
 }

@@ -9,14 +9,14 @@ import { resolve } from "node:path";
 import { after } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { chromium, type Page } from "playwright-core";
+import { chromium, type Locator, type Page } from "playwright-core";
 
 import { parseColor } from "../../src/chart/paint";
 
 export const TIMEOUT_MS = 60_000;
 export const BINARY_PATH = resolve(process.env.TRACKMESH ?? "../target/debug/trackmesh");
 
-const browser = await chromium.launch({
+export const LAUNCH_OPTIONS = {
   executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim(),
   args: [
     "--disable-quic",
@@ -26,7 +26,8 @@ const browser = await chromium.launch({
     // `ignoreHTTPSErrors` does not cover the requests of a shared worker.
     "--ignore-certificate-errors",
   ],
-});
+};
+const browser = await chromium.launch(LAUNCH_OPTIONS);
 const pageErrors: string[] = [];
 
 after(async () => {
@@ -140,6 +141,24 @@ export function waitForRedraw(page: Page) {
   return page.evaluate(
     () => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))),
   );
+}
+
+/** Waits until all of `locator` is in the window and under no other element, and returns its box. */
+export function waitUntilInView(locator: Locator) {
+  return waitUntil(() =>
+    locator.evaluate((element) => {
+      const { x, y, width, height } = element.getBoundingClientRect();
+      const isOnTop = (share: number) =>
+        element.contains(document.elementFromPoint(x + share * width, y + share * height));
+      return [0.15, 0.5, 0.85].every(isOnTop) ? { x, y, width, height } : undefined;
+    }),
+  );
+}
+
+/** Unlike `Locator.click`, it does not scroll `locator` into view. */
+export async function clickInView(locator: Locator) {
+  const { x, y, width, height } = await waitUntilInView(locator);
+  await locator.page().mouse.click(x + width / 2, y + height / 2);
 }
 
 export function getPanel(page: Page, name: string) {

@@ -223,14 +223,14 @@ export class MockNetwork {
 export async function openConsole(
   context: TestContext,
   content: Partial<Picture> = {},
-  options?: { isTablet: boolean },
+  options?: { isTablet?: boolean; isPhone?: boolean },
 ) {
   const network = new MockNetwork(content);
   for (let index = 0; index < 3; index++) await network.startReplica(context);
   const page = await openPage(network.replicas[0].url, options);
   context.after(() => page.close());
   await waitForHeadline(page, "GLOBAL");
-  await page.getByText("Vectors: surface").waitFor();
+  await page.getByText("Vectors: surface").waitFor({ state: "attached" });
   // The page has learned of all replicas once the network panel lists them.
   await page.keyboard.press("n");
   await page.getByRole("link", { name: "Root" }).nth(2).waitFor();
