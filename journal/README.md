@@ -103,6 +103,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Wrong answers in the console](console-wrong-answers.md)
 - [Marks, zones and alarms](marks-and-zones.md)
 - [Distress alarms](distress-alarms.md)
+- [Which receiver can end a distress](distress-sources.md)
 - [Alarms from the pictures of a partition](late-alarms.md)
 - [Pacing the output to a display](output-pacing.md)
 - [Cursors](cursors.md)
