@@ -26,11 +26,11 @@ use crate::{
     encodings::TiledPicture,
     error::ApiError,
     job::run_job,
+    lease_state::UserLease,
     outbox_store::Outbox,
     passwords::Passwords,
     position::ServedNumbers,
     snapshot::Snapshot,
-    user_lease::UserLease,
 };
 
 /// The number of global pictures that can be the base for a client that comes from another node.

@@ -22,6 +22,7 @@ mod error;
 mod history;
 mod hub;
 mod job;
+mod lease_state;
 mod message;
 mod metrics;
 mod node_request;

@@ -4,7 +4,7 @@
 //! absence of a newer picture proves nothing: a root fetches one only on demand, and only if its
 //! link carries it.
 
-use std::{sync::Mutex, time::Duration};
+use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trackmesh_types::{BoundingBox, Scope};
@@ -20,17 +20,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A root whose users are further behind its global picture does not wait for them.
 const MAX_USER_LAG_CYCLES: u64 = 3;
-
-pub struct UserLease {
-    start_time: Instant,
-    expiry: Mutex<Instant>,
-}
-
-impl UserLease {
-    pub fn new() -> Self {
-        Self { start_time: Instant::now(), expiry: Instant::now().into() }
-    }
-}
 
 fn create_outdated_error() -> ApiError {
     ApiError::from_unavailable("this root is not saving, so its users are outdated; try another")

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use trackmesh_replication::GroupStatus;
 use trackmesh_types::{AuditRecord, Cycle, EpochId, FieldChange};
 
-use crate::{Station, pin::open_epochs};
+use crate::{Station, station::open_epochs};
 
 /// The records of these actions change nothing that a picture holds.
 const READ_ACTION_PREFIXES: [&str; 2] = ["archive.", "user.login"];

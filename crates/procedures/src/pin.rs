@@ -3,19 +3,15 @@
 use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
-use trackmesh_archive::StoredEpochs;
 use trackmesh_replication::GroupStatus;
 use trackmesh_types::{Cycle, EpochId};
 
+pub use crate::station::open_epochs;
 use crate::{
     Station,
     lost_changes::print_lost_changes,
     requests::{COMMAND_TIMEOUT, POLL_INTERVAL, count_spare_voters, fetch_status, list_voters},
 };
-
-pub fn open_epochs(station: &dyn Station) -> StoredEpochs {
-    StoredEpochs::new(station.open_archive().files)
-}
 
 /// Returns the newest cycle of each epoch in the archive directory.
 pub fn read_newest_cycles(

@@ -10,7 +10,8 @@ use crate::{
     backup::{copy_spool, describe_failure, print_summary},
     branch::{create_branch, find_time_ahead_of_clock},
     credentials::print_credentials,
-    pin::{check_pin_access, move_pin, open_epochs, print_epochs, read_newest_cycles},
+    pin::{check_pin_access, move_pin, print_epochs, read_newest_cycles},
+    station::open_epochs,
 };
 
 /// Copies the archive from `backup`, and the pictures of partitions from `backup_spool`.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use trackmesh_archive::FileSystem;
+use trackmesh_archive::{FileSystem, StoredEpochs};
 use trackmesh_replication::{AdminRequest, AdminResponse, EpochBranch, EpochPin};
 use trackmesh_types::{Cycle, NodeId, UnixTime};
 
@@ -79,4 +79,8 @@ pub trait Station {
 
     /// Prints to the standard error.
     fn print_diagnostic(&self, text: &str);
+}
+
+pub fn open_epochs(station: &dyn Station) -> StoredEpochs {
+    StoredEpochs::new(station.open_archive().files)
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, TransponderId, ZoneFilter, convert_to_cm_s};
+use crate::TransponderId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -75,34 +75,6 @@ impl AlertRule {
             AlertKind::WatchList => (None, None),
         };
         Self { kind, distance_m, duration_s, addresses: Vec::new() }
-    }
-
-    /// Refuses a `filter` that passes no track which could raise the alarm.
-    pub fn validate_filter(&self, filter: &ZoneFilter) -> Result<(), String> {
-        let name = self.kind.get_name();
-        let [min_speed_mps, max_speed_mps] = match self.kind {
-            AlertKind::ClosestApproach => {
-                [Self::MIN_APPROACH_SPEED_MPS, Self::MAX_VESSEL_SPEED_MPS]
-            }
-            AlertKind::Rendezvous => [0.0, Self::MAX_RENDEZVOUS_SPEED_MPS],
-            AlertKind::FalsePosition if filter.not_transmitting => {
-                return Err(format!(
-                    "{name} needs a transponder that is heard; omit not_transmitting"
-                ));
-            }
-            _ => return Ok(()),
-        };
-        if filter.domain == Some(Domain::Air) {
-            return Err(format!("{name} applies to vessels, and domain is air"));
-        }
-        if filter.min_speed_cm_s > Some(convert_to_cm_s(max_speed_mps))
-            || filter.max_speed_cm_s.is_some_and(|max| max < convert_to_cm_s(min_speed_mps))
-        {
-            return Err(format!(
-                "{name} applies from {min_speed_mps} to {max_speed_mps} m/s, which min_speed_mps and max_speed_mps exclude"
-            ));
-        }
-        Ok(())
     }
 
     pub fn validate(&self) -> Result<(), String> {

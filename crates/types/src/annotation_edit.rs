@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Classification, CorrectionRequest, Domain, MarkFields, Polygon, TrackId, ZoneFields, ZoneKind,
+    AlertKind, AlertRule, Classification, CorrectionRequest, Domain, MarkFields, Polygon, TrackId,
+    ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
 };
 
 const MAX_NAME_LENGTH: usize = 64;
@@ -109,7 +110,7 @@ fn check_zone(ZoneFields { name, kind, vertices, filter }: &ZoneFields) -> Resul
     check_name(name)?;
     if let ZoneKind::Alert(rule) = kind {
         rule.validate()?;
-        rule.validate_filter(filter)?;
+        validate_alert_filter(rule, filter)?;
     }
     if name.is_empty() {
         return Err("a zone needs a name".into());
@@ -139,6 +140,32 @@ fn check_text(field: &str, text: &str, max_length: usize, allowed: &[char]) -> R
 fn check_count(field: &str, count: usize, unit: &str, max_count: usize) -> Result<(), String> {
     if count > max_count {
         return Err(format!("{field} has {count} {unit}; the limit is {max_count}"));
+    }
+    Ok(())
+}
+
+/// Refuses a `filter` that passes no track which could raise the alarm of `rule`.
+fn validate_alert_filter(rule: &AlertRule, filter: &ZoneFilter) -> Result<(), String> {
+    let name = rule.kind.get_name();
+    let [min_speed_mps, max_speed_mps] = match rule.kind {
+        AlertKind::ClosestApproach => {
+            [AlertRule::MIN_APPROACH_SPEED_MPS, AlertRule::MAX_VESSEL_SPEED_MPS]
+        }
+        AlertKind::Rendezvous => [0.0, AlertRule::MAX_RENDEZVOUS_SPEED_MPS],
+        AlertKind::FalsePosition if filter.not_transmitting => {
+            return Err(format!("{name} needs a transponder that is heard; omit not_transmitting"));
+        }
+        _ => return Ok(()),
+    };
+    if filter.domain == Some(Domain::Air) {
+        return Err(format!("{name} applies to vessels, and domain is air"));
+    }
+    if filter.min_speed_cm_s > Some(convert_to_cm_s(max_speed_mps))
+        || filter.max_speed_cm_s.is_some_and(|max| max < convert_to_cm_s(min_speed_mps))
+    {
+        return Err(format!(
+            "{name} applies from {min_speed_mps} to {max_speed_mps} m/s, which min_speed_mps and max_speed_mps exclude"
+        ));
     }
     Ok(())
 }

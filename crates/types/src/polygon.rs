@@ -57,7 +57,11 @@ impl Polygon {
     pub fn new_for_points(vertices: &[FixedPoint], point_count: usize) -> Self {
         let polygon = Self::new(vertices);
         let is_worthwhile = vertices.len() * point_count >= MIN_RASTER_TEST_COUNT;
-        Self { raster: is_worthwhile.then(|| Raster::new(&polygon)), ..polygon }
+        let raster = is_worthwhile.then(|| {
+            let contains_point = |point| polygon.contains_point(point);
+            Raster::new([polygon.min, polygon.max], polygon.iterate_edges(), contains_point)
+        });
+        Self { raster, ..polygon }
     }
 
     /// Checks that the polygon has one inside. It takes time quadratic in the number of vertices.

@@ -22,9 +22,8 @@ fn get_layer(name: &str) -> Layer {
         "types" | "wire" => Layer::Vocabulary,
         "fusion" | "mesh" | "cluster" | "replication" | "fleet" => Layer::Logic,
         "node" => Layer::Roles,
-        "archive" | "index" | "spool" | "formats" | "ingest" | "api" | "client" | "runtime" => {
-            Layer::Edges
-        }
+        "archive" | "index" | "spool" | "formats" | "ingest" | "api" | "client" | "procedures"
+        | "runtime" => Layer::Edges,
         "scenario" | "sim" | "harness" | "verify" | "tier-tests" | "fuzz" => Layer::TestBed,
         "trackmesh" => Layer::Program,
         _ => panic!("the crate {name} has no layer; add it to get_layer"),

@@ -30,7 +30,7 @@ pub struct FleetDriver {
     write_retry_time: Instant,
     pub credentials: Credentials,
     /// Names the files of `credentials`, unless they have none.
-    credential_config: Option<Config>,
+    pub credential_config: Option<Config>,
     have_credentials_changed: Arc<AtomicBool>,
     /// Only on a radar that has a configuration file.
     pub settings: Option<SettingsKeeper>,
@@ -171,13 +171,6 @@ impl FleetDriver {
         let report = self.settings.as_ref()?.get_report();
         (std::mem::replace(&mut self.last_report, report.clone()) != *report)
             .then(|| Input::SettingsReport(report.clone()))
-    }
-}
-
-impl super::Daemon {
-    /// On SIGHUP, the node restarts if the unit key or the fleet key that `config` names has changed.
-    pub(crate) fn watch_credentials(&mut self, config: Config) {
-        self.services.fleet.credential_config = Some(config);
     }
 }
 

@@ -95,6 +95,11 @@ pub struct Daemon {
 }
 
 impl Daemon {
+    /// On SIGHUP, the node restarts if the unit key or the fleet key that `config` names has changed.
+    pub(crate) fn watch_credentials(&mut self, config: crate::config::Config) {
+        self.services.fleet.credential_config = Some(config);
+    }
+
     pub fn open(setup: DaemonSetup) -> anyhow::Result<Self> {
         let DaemonSetup {
             node,

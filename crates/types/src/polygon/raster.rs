@@ -1,13 +1,14 @@
 //! Which cells of the bounding box of a polygon are wholly inside or outside.
 
-use super::{ChartPoint, Polygon};
+/// Chart coordinates, east and north.
+type Point = [f64; 2];
 
 const SIDE_COUNT: usize = 64;
 /// In cells. Far above the rounding errors.
 const BORDER_MARGIN: f64 = 0.01;
 
 pub struct Raster {
-    origin: ChartPoint,
+    origin: Point,
     /// Cells for each unit of the chart.
     scales: [f64; 2],
     /// For each row, a bit for each cell that an edge touches, and for each other cell that is inside.
@@ -22,11 +23,16 @@ fn list_cells(first: f64, second: f64) -> std::ops::RangeInclusive<usize> {
 }
 
 impl Raster {
-    pub fn new(polygon: &Polygon) -> Self {
-        let scales = [0, 1].map(|axis| SIDE_COUNT as f64 / (polygon.max[axis] - polygon.min[axis]));
-        let (origin, rows) = (polygon.min, [0; SIDE_COUNT]);
+    /// `[min, max]` are the corners of the bounding box of `edges`.
+    pub fn new(
+        [min, max]: [Point; 2],
+        edges: impl Iterator<Item = [Point; 2]>,
+        contains_point: impl Fn(Point) -> bool,
+    ) -> Self {
+        let scales = [0, 1].map(|axis| SIDE_COUNT as f64 / (max[axis] - min[axis]));
+        let (origin, rows) = (min, [0; SIDE_COUNT]);
         let mut raster = Self { origin, scales, border_rows: rows, inside_rows: rows };
-        for edge in polygon.iterate_edges() {
+        for edge in edges {
             let [from, to] = edge.map(|point| raster.convert_to_cells(point));
             for row in list_cells(from[1], to[1]) {
                 let find_x = |y: f64, fallback_share| {
@@ -49,7 +55,7 @@ impl Raster {
                 let centre = [(0, column), (1, row)]
                     .map(|(axis, index)| origin[axis] + (index as f64 + 0.5) / scales[axis]);
                 side = (border_bits >> column & 1 == 0)
-                    .then(|| side.unwrap_or_else(|| polygon.contains_point(centre)));
+                    .then(|| side.unwrap_or_else(|| contains_point(centre)));
                 raster.inside_rows[row] |= u64::from(side == Some(true)) << column;
             }
         }
@@ -57,19 +63,19 @@ impl Raster {
     }
 
     /// Returns whether the line from `start` to `end` is inside, if one cell without an edge holds it.
-    pub fn classify_line(&self, start: ChartPoint, end: ChartPoint) -> Option<bool> {
+    pub fn classify_line(&self, start: Point, end: Point) -> Option<bool> {
         let [[column, row], end] = [self.find_cell(start)?, self.find_cell(end)?];
         ([column, row] == end && self.border_rows[row] >> column & 1 == 0)
             .then_some(self.inside_rows[row] >> column & 1 != 0)
     }
 
-    fn find_cell(&self, point: ChartPoint) -> Option<[usize; 2]> {
+    fn find_cell(&self, point: Point) -> Option<[usize; 2]> {
         let [x, y] = self.convert_to_cells(point);
         let range = 0.0..SIDE_COUNT as f64;
         (range.contains(&x) && range.contains(&y)).then_some([x as usize, y as usize])
     }
 
-    fn convert_to_cells(&self, point: ChartPoint) -> [f64; 2] {
+    fn convert_to_cells(&self, point: Point) -> [f64; 2] {
         [0, 1].map(|axis| (point[axis] - self.origin[axis]) * self.scales[axis])
     }
 }

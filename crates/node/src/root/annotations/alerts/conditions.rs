@@ -8,12 +8,13 @@ use trackmesh_types::{
 };
 
 use super::{
-    APPROACH_CONFIRMATION_CYCLES,
     circle::find_enclosing_circle,
     episode::{Course, Episode, Episodes, Subject},
     pairs::{Approach, find_approaches},
 };
 
+/// One prediction can be noise, so an approach needs another this much later.
+pub const APPROACH_CONFIRMATION_CYCLES: u64 = 5;
 /// The velocity of a moored ship reaches 2 m/s of noise, so only this distance shows that a track moves.
 const MIN_MOVE_DISTANCE_M: f64 = 100.0;
 /// A track that takes longer for that distance is at rest.

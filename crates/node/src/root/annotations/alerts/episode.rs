@@ -11,6 +11,12 @@ const MAX_FIELD_COUNT: usize = 12;
 const PAIR_FLAG: u64 = 1 << 63;
 /// Of each episode in a record of `StateTableId::AlertEpisodes`.
 const RELEASED_FIELD_COUNT: usize = 11;
+/// The zones share it equally. It keeps their tables below half of the limit of a log entry.
+const MAX_EPISODE_COUNT: usize = 600_000;
+
+pub fn compute_max_episode_count(zone_count: usize) -> usize {
+    MAX_EPISODE_COUNT / zone_count.max(1)
+}
 
 /// A track, or a pair of tracks in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,29 +15,23 @@ use trackmesh_types::{
 
 pub use self::state::AlertState;
 use self::{
-    conditions::{Condition, Conditions, ZoneTest},
-    episode::{Course, Episode, Episodes, Subject, build_table, read_episodes},
+    conditions::{APPROACH_CONFIRMATION_CYCLES, Condition, Conditions, ZoneTest},
+    episode::{
+        Course, Episode, Episodes, Subject, build_table, compute_max_episode_count, read_episodes,
+    },
 };
 use super::alarms::raise_alarm;
 
 pub const MAX_ALERT_ZONE_COUNT: usize =
     (StateTableId::ZONE_EPISODE_CODES.end - StateTableId::ZONE_EPISODE_CODES.start) as usize;
-/// The zones share it equally. It keeps their tables below half of the limit of a log entry.
-pub const MAX_EPISODE_COUNT: usize = 600_000;
 /// Each zone is tested at least this often, and the zones take turns.
 const TEST_INTERVAL_CYCLES: u64 = 5;
 /// A picture tests further zones than that needs, while these cover at most this many tracks in all.
 const MAX_PROMPT_TRACK_COUNT: usize = 100_000;
-/// One prediction can be noise, so an approach needs another this much later.
-const APPROACH_CONFIRMATION_CYCLES: u64 = 5;
 /// A behaviour that returns within this time after its alarm is the same episode. So is an overload.
 const MAX_ABSENCE_CYCLES: u64 = 120;
 /// Before its alarm, an episode outlasts an absence of its duration divided by this.
 const ABSENCE_DIVISOR: u64 = 10;
-
-fn compute_max_episode_count(zone_count: usize) -> usize {
-    MAX_EPISODE_COUNT / zone_count.max(1)
-}
 
 /// Returns the state that the successor of `picture` saves.
 pub fn detect_alerts(annotations: &mut Annotations, picture: &Picture) -> AlertState {

@@ -8,7 +8,7 @@ use trackmesh_types::{
     AlertKind, Cycle, EndReason, Picture, RootState, StateTable, StateTableId, TrackId,
 };
 
-use super::episode::{build_table, migrate_episodes};
+use super::episode::{build_table, compute_max_episode_count, migrate_episodes};
 
 #[derive(Clone)]
 pub struct ZoneState {
@@ -64,7 +64,7 @@ impl AlertState {
             let Some(table_code) = free_code else { break };
             state.zones.entry(id).or_insert_with(|| {
                 let mut episodes = released.remove(&[id as i64, kind as i64]).unwrap_or_default();
-                episodes.truncate(super::compute_max_episode_count(kinds.len()));
+                episodes.truncate(compute_max_episode_count(kinds.len()));
                 let (episodes, never) = (build_table(episodes).into(), Cycle(0));
                 let (test_cycle, overload_cycle) = (never, never);
                 ZoneState {
