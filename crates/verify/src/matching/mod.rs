@@ -19,9 +19,11 @@ use crate::truth::Truth;
 const SETTLING_PICTURE_COUNT: u32 = 4;
 
 /// The criteria of the matching, in lexicographic order: each weight exceeds the sum of all lower
-/// ones over 2²⁰ pairs. The lowest, the rank of the track by ID, prefers the older of equal tracks.
+/// ones over 2¹⁹ pairs. The lowest, the rank of the track by ID, prefers the older of equal tracks.
 const PAIR_WEIGHT: i128 = 1 << 108;
 const SETTLED_PAIR_WEIGHT: i128 = 1 << 87;
+/// Outweighs a settled pair, which a stale track of another target may have to give up.
+const UNOBSERVED_PAIR_PENALTY: i128 = 2 * SETTLED_PAIR_WEIGHT;
 const AGREEING_SOURCE_WEIGHT: i128 = 1 << 61;
 const PREVIOUS_PAIR_WEIGHT: i128 = 1 << 40;
 
@@ -102,7 +104,11 @@ impl Matching {
                     let state = history.states.get(&track.id).copied().unwrap_or_default();
                     let rank = (picture.tracks.len() - track_index) as i128;
                     let to_edge = |&index: &usize| {
-                        (index, state.compute_weight(&resolved, get_target_id(index)) + rank)
+                        let target = get_target_id(index);
+                        let is_unobserved =
+                            resolved.observes_only_other_targets(track, truth, target);
+                        let penalty = UNOBSERVED_PAIR_PENALTY * i128::from(is_unobserved);
+                        (index, state.compute_weight(&resolved, target) + rank - penalty)
                     };
                     let edges = resolved.allowed.iter().map(to_edge).collect();
                     (resolved, (state, edges))
@@ -119,7 +125,10 @@ impl Matching {
             history.states.insert(picture.tracks[track_index].id, state);
             is_settled.push(state.is_settled);
             if paired_target.is_none() {
-                for target_index in track.targets.iter().filter_map(|&id| frame.find_index(id)) {
+                let targets = track.targets.iter().filter(|&&id| {
+                    !track.observes_only_other_targets(&picture.tracks[track_index], truth, id)
+                });
+                for target_index in targets.filter_map(|&id| frame.find_index(id)) {
                     extras.entry(target_index).or_default().push(track_index);
                 }
             }

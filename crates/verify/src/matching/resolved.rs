@@ -70,6 +70,19 @@ impl ResolvedTrack {
         })
     }
 
+    /// Returns whether `track` is fresh, and has held sources, none of which is `target`.
+    pub fn observes_only_other_targets(
+        &self,
+        track: &Track,
+        truth: &Truth,
+        target: TargetId,
+    ) -> bool {
+        let mut observations = self.list_observations(track, truth).peekable();
+        !track.is_stale()
+            && observations.peek().is_some()
+            && observations.all(|observation| observation.target != target)
+    }
+
     /// Tests the distance to the target, and to where each live source of the track plots it.
     fn is_within_gate(&self, track: &Track, truth: &Truth, target_index: usize) -> bool {
         let frame = truth.get_frame();

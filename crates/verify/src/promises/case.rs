@@ -29,6 +29,7 @@ pub enum ViolationKind {
 
     IdChanged,
     IdMoved,
+    IdReassigned,
     IdReused,
 
     SourceUnlisted,

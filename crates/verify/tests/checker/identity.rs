@@ -309,3 +309,42 @@ fn of_two_partition_ids_the_one_with_the_lower_sequence_must_survive() {
         assert_eq!(run.verify().promises.stable_ids.kinds.contains_key(&IdChanged), is_violation);
     }
 }
+
+/// The first ship vanishes in step 20, and the second appears 8 km away in step 22.
+#[test]
+fn a_stale_track_may_not_take_another_target_after_its_sources_have_ended() {
+    let ship = "domain = 'surface', count = 1, speed_mps = [0, 0]";
+    let targets = format!(
+        "{{ {ship}, area_km = [2, 2, 3, 3], end_s = 20 }}, {{ {ship}, area_km = [8, 8, 9, 9], start_s = 22 }}"
+    );
+    let mut run =
+        Run::new(&describe_still_sector(&targets).replace("duration_s = 20", "duration_s = 30"));
+    assert_eq!(run.clone().verify().promises.stable_ids.kinds.len(), 0);
+    for picture in &mut run.pictures[22..] {
+        let track = picture.tracks.pop().unwrap();
+        (picture.tracks, picture.ended) = (vec![Track { id: TrackId(1), ..track }], Vec::new());
+    }
+    let kinds = run.verify().promises.stable_ids.kinds;
+    assert!(kinds.keys().eq(&[IdReassigned]) && kinds[&IdReassigned].by_step.keys().eq(&[22]));
+}
+
+/// Radar 4 dies in step 15. From step 16, track 1 keeps its source of the first ship and follows the
+/// second, whose own track is stale. The first ship has a new track.
+#[test]
+fn a_fresh_track_is_paired_by_its_held_sources() {
+    let mut run = mix_sources(0..0, 0);
+    run.events.push((14.5, Entry::NodeDied { node: NodeId(4), is_crash: false }));
+    for (picture, age_cycles) in run.pictures[16..].iter_mut().zip(1..) {
+        let [first, second] = [0, 1].map(|index| picture.tracks[index].clone());
+        let sources = [&first.sources[..1], &second.sources[1..]].concat().into();
+        picture.tracks = vec![
+            Track { id: first.id, sources, ..second.clone() },
+            Track { sources: second.sources[..1].into(), age_cycles, ..second },
+            Track { id: UNUSED_ID, sources: first.sources[1..].into(), ..first },
+        ];
+    }
+    let promises = run.verify().promises;
+    assert_eq!(promises.stable_ids.kinds[&IdChanged].ambiguous, 1);
+    let doubles = promises.exactly_once.examples.iter().filter(|it| it.case.kind == DuplicateTrack);
+    assert_eq!(Vec::from_iter(doubles.map(|it| it.case.subject)), [1], "the doubled targets");
+}
