@@ -14,6 +14,8 @@ use crate::child_channel::{ChildMessage, NodeReport};
 /// Above this mean wait of a node for a core in one cycle, the host adds noticeably to track age.
 const SATURATED_RUN_QUEUE_MS: f64 = 20.0;
 const SATURATED_HANDOVER_MS: f64 = 50.0;
+/// One wait or handover above this can make tracks stale, although it barely moves the mean.
+const SATURATED_MAX_DELAY_MS: f64 = 100.0;
 
 pub struct ReportBoard(Arc<Mutex<Board>>);
 
@@ -69,16 +71,20 @@ impl ReportBoard {
 
     pub fn describe_host_load(&self) -> String {
         let board = self.lock_board();
-        let wait_ms = board.run_queue_ms.compute_mean();
+        let (wait_ms, max_wait_ms) = (board.run_queue_ms.compute_mean(), board.run_queue_ms.max);
         let (handover_ms, worst_ms) = (board.handover_ms.compute_mean(), board.handover_ms.max);
-        let verdict = if wait_ms > SATURATED_RUN_QUEUE_MS || handover_ms > SATURATED_HANDOVER_MS {
+        let is_saturated = wait_ms > SATURATED_RUN_QUEUE_MS
+            || handover_ms > SATURATED_HANDOVER_MS
+            || max_wait_ms.max(worst_ms) > SATURATED_MAX_DELAY_MS;
+        let verdict = if is_saturated {
             "The host was SATURATED, which inflates the track ages"
         } else {
             "The host was not saturated"
         };
         format!(
-            "{verdict}: a node waited {wait_ms:.1} ms a cycle for a core, and the last track list \
-             left {handover_ms:.1} ms after the boundary (worst {worst_ms:.1} ms)."
+            "{verdict}: a node waited {wait_ms:.1} ms a cycle for a core (worst {max_wait_ms:.1} ms), \
+             and the last track list left {handover_ms:.1} ms after the boundary \
+             (worst {worst_ms:.1} ms)."
         )
     }
 
@@ -96,6 +102,28 @@ impl Board {
                 self.reports.insert(report.id, report);
             }
             ChildMessage::Handover { delay_ms } => self.handover_ms.add_sample(delay_ms),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_long_delay_among_many_short_ones_counts_as_saturation() {
+        for (wait_ms, handover_ms, expected) in
+            [(90.0, 90.0, false), (400.0, 1.0, true), (1.0, 400.0, true)]
+        {
+            let mut board = Board::default();
+            for _ in 0..1000 {
+                board.run_queue_ms.add_sample(1.0);
+                board.handover_ms.add_sample(1.0);
+            }
+            board.run_queue_ms.add_sample(wait_ms);
+            board.handover_ms.add_sample(handover_ms);
+            let text = ReportBoard(Arc::new(Mutex::new(board))).describe_host_load();
+            assert_eq!(text.contains("SATURATED"), expected, "{text}");
         }
     }
 }
