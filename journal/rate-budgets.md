@@ -58,3 +58,28 @@ So a change that aims at one expensive scenario needs `--seeds`. The model's mea
 | `HYSTERESIS` of the association from 1.5 to 15 | `double` in `saturated_corridor` and `any_kind` in `harsh_sensors` exceeded their budgets, which they did not without it. |
 | `GATE_SIGMA_COUNT` from 7 to 2.5 (31 scenarios), `RENUMBERING_COST` from 7 to 14 (74) | The budgets held. Whether either makes the picture worse was not measured. |
 | The first version of `possibly` | Eight scenarios failed, on hints that named absent tracks or exceeded 2% of the tracks. |
+
+## A test of the rates
+
+**Problem.** c7adeaa exceeded several budgets, and passed. More seeds alone do not help: Fisher's test allows for the sampling error of the budget, so at
+p < 0.00002 it cannot detect the doubling of 2 in 20, or of 11 in 72, with any number of seeds.
+
+**Decision.** `--rates` takes the budgeted share of seeds as exact, and fails at p < 0.001. A count such as 1 of 902 is mostly noise, so each kind is expected in at least 5 seeds.
+CI applies it to four scenarios. Those samples take about 115 CPU-minutes on a loaded host, so `cargo test` does not run them.
+
+| option | why not |
+|---|---|
+| Measure the budgets again on more seeds | It would raise them to the rates of today's code |
+| An expected failure that must fail | It would fail whenever a change of timing moves a rate across the threshold |
+| One list of expected failures | A kind that exceeds its budget only in a large sample would lose the limits that it still meets |
+
+| scenario | failing seeds | budget | expected failures, with their seeds |
+|---|---|---|---|
+| `air-raid` | 39 of 200 | 2 of 20 | Under `--rates`: `double` 28, `missing_target` 9 |
+| `radio_roots` | 25 of 122 | 11 of 72 | Under `--rates`: `source_unlisted` 13, `not_watching` 9, the median of `track_age_p99_ms` 86 |
+| `one_way_radio_cut` | 46 of 104 | 49 of 104 | `not_watching` 17. Under `--rates`: `source_unlisted` 16 |
+| generated | 27 of 714 | 23 of 902 | Under `--rates`: `headless_tracks` 5, `hinted_share` 4, `stable_ids/ambiguous` 4, `id_reassigned` 3 |
+| `cold_start` | 8 of 8 | 40 of 40 | `track_too_old` 8, against 20 of 40 |
+
+`cold_start` passed only while nothing made it run more than its first two seeds. None of these causes is fixed.
+A kind that is left out no longer counts in `any_kind`, whose limit stays, so the remaining kinds have that much slack.

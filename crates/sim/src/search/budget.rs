@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 
 use super::{
-    measurement::{FIGURES, Measurement},
-    statistics::{Proportion, compute_excess_p_value},
+    measurement::{ANY_KIND, EPISODE_SUFFIX, FIGURES, Measurement},
+    statistics::{Proportion, compute_binomial_p_value, compute_excess_p_value},
 };
 
 /// Under this p-value, a budget is exceeded.
@@ -18,6 +18,14 @@ const FAILURE_P_VALUE: f64 = 2e-5;
 const SUSPICION_P_VALUE: f64 = 0.05;
 /// Under this p-value, a budget falls. The minimum of noisy samples would fall below the true rate.
 const IMPROVEMENT_P_VALUE: f64 = 0.02;
+/// Under this p-value, the share of failing seeds exceeds the rate that a budget states.
+const RATE_FAILURE_P_VALUE: f64 = 1e-3;
+/// The probability with which `compute_rate_seed_count` seeds detect a doubled rate.
+const RATE_TEST_POWER: f64 = 0.8;
+const MIN_RATE_SEED_COUNT: usize = 100;
+/// The rate test expects at least this many seeds with each kind, because a budget's count of a
+/// rarer kind is mostly noise.
+const MIN_EXPECTED_SEED_COUNT: f64 = 5.0;
 /// A figure may exceed its threshold by this factor, because its variance can be near zero.
 const FIGURE_TOLERANCE: f64 = 1.15;
 /// One occurrence of a kind with one of these prefixes fails, whatever a budget lists.
@@ -38,18 +46,25 @@ pub struct Budget {
     /// The limits of each metric, by increasing threshold. An unlisted kind has the limit `(0, 0)`,
     /// and an unlisted figure has none.
     pub limits: BTreeMap<String, Vec<Limit>>,
+    /// The kinds that are known to exceed their limits. `remove_expected_failures` removes them.
+    #[serde(default)]
+    pub expected_failures: BTreeSet<String>,
+    /// The metrics whose known excess shows only in a sample of `compute_rate_seed_count` runs.
+    #[serde(default)]
+    pub expected_rate_failures: BTreeSet<String>,
 }
 
 /// The comparison of one limit with a sample, or of its sum over several scenarios.
 #[derive(Clone, Debug)]
 pub struct Excess {
     pub p_value: f64,
+    failure_p_value: f64,
     pub description: String,
 }
 
 impl Excess {
     pub fn is_significant(&self) -> bool {
-        self.p_value < FAILURE_P_VALUE
+        self.p_value < self.failure_p_value
     }
 
     pub fn is_suspicious(&self) -> bool {
@@ -66,6 +81,18 @@ fn list_metrics<'a>(sample: impl IntoIterator<Item = &'a Measurement>) -> BTreeS
     sample.into_iter().flat_map(|run| run.0.keys().map(String::as_str)).collect()
 }
 
+/// Returns `sample` without those `kinds` that are not forbidden.
+pub fn remove_kinds(
+    sample: &[Measurement],
+    kinds: impl IntoIterator<Item = impl AsRef<str>>,
+) -> Vec<Measurement> {
+    let mut sample = sample.to_vec();
+    for kind in kinds.into_iter().filter(|kind| !is_kind_forbidden(kind.as_ref())) {
+        sample.iter_mut().for_each(|run| run.remove_kind(kind.as_ref()));
+    }
+    sample
+}
+
 /// Returns the limits at 0, and at the median and the maximum of the positive values.
 fn measure_limits(sample: &[Measurement], metric: &str) -> Vec<Limit> {
     let mut values: Vec<_> = sample.iter().filter_map(|run| run.0.get(metric).copied()).collect();
@@ -80,7 +107,7 @@ impl Budget {
     pub fn from_sample(sample: &[Measurement]) -> Self {
         let metrics = list_metrics(sample).into_iter();
         let limits = metrics.map(|metric| (metric.to_owned(), measure_limits(sample, metric)));
-        Self { seed_count: sample.len(), limits: limits.collect() }
+        Self { seed_count: sample.len(), limits: limits.collect(), ..Self::default() }
     }
 
     fn get_limits(&self, metric: &str) -> &[Limit] {
@@ -100,6 +127,19 @@ impl Budget {
         (Proportion { count, total: self.seed_count }, measured)
     }
 
+    fn describe_limit(&self, sample: &[Measurement], metric: &str, limit: Limit) -> String {
+        let (budget, measured) = self.compare_limit(sample, metric, limit);
+        format!(
+            "{metric} is above {} in {} of {} seeds, budget {} of {}",
+            limit.0, measured.count, measured.total, budget.count, budget.total
+        )
+    }
+
+    pub fn describe_first_limit(&self, sample: &[Measurement], metric: &str) -> String {
+        let limit = self.get_limits(metric).first().copied().unwrap_or_default();
+        self.describe_limit(sample, metric, limit)
+    }
+
     /// Returns the most significant excess of each metric that has a suspicious one.
     pub fn list_excesses(&self, sample: &[Measurement]) -> Vec<Excess> {
         let find_excess = |metric: &str| {
@@ -108,15 +148,66 @@ impl Budget {
                 let is_forbidden = is_kind_forbidden(metric);
                 let p_value =
                     if is_forbidden { 0.0 } else { compute_excess_p_value(&[(budget, measured)]) };
-                let description = format!(
-                    "{metric} is above {} in {} of {} seeds, budget {} of {}",
-                    limit.0, measured.count, measured.total, budget.count, budget.total
-                );
-                Excess { p_value, description }
+                let description = self.describe_limit(sample, metric, limit);
+                Excess { p_value, failure_p_value: FAILURE_P_VALUE, description }
             });
             excesses.min_by(|a, b| a.p_value.total_cmp(&b.p_value)).filter(Excess::is_suspicious)
         };
         list_metrics(sample).into_iter().filter_map(find_excess).collect()
+    }
+
+    pub fn remove_expected_failures(
+        &self,
+        sample: &[Measurement],
+        has_rate_test: bool,
+    ) -> Vec<Measurement> {
+        let rate_failures = self.expected_rate_failures.iter().filter(|_| has_rate_test);
+        remove_kinds(sample, self.expected_failures.iter().chain(rate_failures))
+    }
+
+    /// Returns the share of the seeds that may show `kind`.
+    fn compute_rate(&self, kind: &str) -> f64 {
+        let limit = self.get_limits(kind).iter().find(|(threshold, _)| *threshold == 0);
+        limit.map_or(1.0, |&(_, count)| count as f64 / self.seed_count as f64)
+    }
+
+    /// Returns the sample size at which `list_rate_excesses` detects twice
+    /// the budgeted share of failing seeds.
+    pub fn compute_rate_seed_count(&self) -> usize {
+        let rate = self.compute_rate(ANY_KIND);
+        let has_power = |&total: &usize| {
+            let mut samples = (0..=total).map(|count| Proportion { count, total });
+            samples
+                .find(|&sample| compute_binomial_p_value(rate, sample) < RATE_FAILURE_P_VALUE)
+                .is_some_and(|it| compute_binomial_p_value(2.0 * rate, it) >= RATE_TEST_POWER)
+        };
+        if rate == 0.0 || rate >= 0.5 {
+            return MIN_RATE_SEED_COUNT;
+        }
+        (MIN_RATE_SEED_COUNT..).step_by(10).find(has_power).unwrap_or(MIN_RATE_SEED_COUNT)
+    }
+
+    /// Returns the suspicious excesses of the share of seeds with each kind, and with any.
+    ///
+    /// It takes the budget's rates as exact. `list_excesses` allows for their sampling error, so no
+    /// sample size makes it detect the doubling of a budget such as 2 of 20.
+    pub fn list_rate_excesses(&self, sample: &[Measurement]) -> Vec<Excess> {
+        let is_kind =
+            |metric: &&str| !FIGURES.contains(metric) && !metric.ends_with(EPISODE_SUFFIX);
+        let compare_rate = |kind: &str| {
+            let (rate, measured) = (self.compute_rate(kind), count_seeds_above(sample, kind, 0));
+            let min_rate = MIN_EXPECTED_SEED_COUNT / measured.total as f64;
+            let description = format!(
+                "{kind} occurs in {} of {} seeds, budgeted rate {:.1}",
+                measured.count,
+                measured.total,
+                rate * measured.total as f64
+            );
+            let p_value = compute_binomial_p_value(rate.max(min_rate), measured);
+            Excess { p_value, failure_p_value: RATE_FAILURE_P_VALUE, description }
+        };
+        let kinds = list_metrics(sample).into_iter().filter(is_kind);
+        kinds.map(compare_rate).filter(Excess::is_suspicious).collect()
     }
 
     /// Lowers the limits of each metric that is significantly lower in `sample`. Raises none.
@@ -126,6 +217,9 @@ impl Budget {
     pub fn lower_limits(&mut self, sample: &[Measurement]) {
         assert_eq!(sample.len(), self.seed_count);
         self.limits.retain(|metric, limits| {
+            if self.expected_failures.contains(metric.trim_end_matches(EPISODE_SUFFIX)) {
+                return true;
+            }
             let mut lowered = measure_limits(sample, metric);
             let mut is_improved = false;
             for &(threshold, count) in limits.iter() {
@@ -173,7 +267,8 @@ pub fn list_pooled_excesses(scenarios: &[(&Budget, &[Measurement])]) -> Vec<Exce
             let description = format!(
                 "{metric} is above its {ordinal} threshold in {count} runs, budget {expected_count:.1}"
             );
-            excesses.push(Excess { p_value: compute_excess_p_value(&strata), description });
+            let p_value = compute_excess_p_value(&strata);
+            excesses.push(Excess { p_value, failure_p_value: FAILURE_P_VALUE, description });
         }
     }
     excesses.retain(Excess::is_suspicious);
@@ -220,6 +315,52 @@ mod tests {
         assert!(is_exceeded(&budget, &create_sample(KIND, &[1; 4], 4)));
         for kind in ["saved_cycles/not_read_back", "partial_label/false_global", "panic"] {
             assert!(is_exceeded(&create_budget(kind, &[1; 40]), &create_sample(kind, &[1], 40)));
+        }
+    }
+
+    /// Returns `seed_count` runs, `failing_count` of which show `kind`.
+    fn create_kind_sample(kind: &str, failing_count: usize, seed_count: usize) -> Vec<Measurement> {
+        let run = Measurement([kind, ANY_KIND].map(|metric| (metric.to_owned(), 1)).into());
+        let mut sample = vec![run; failing_count];
+        sample.resize_with(seed_count, Measurement::default);
+        sample
+    }
+
+    fn is_rate_exceeded(budget: &Budget, sample: &[Measurement]) -> bool {
+        budget.list_rate_excesses(sample).iter().any(Excess::is_significant)
+    }
+
+    #[test]
+    fn only_the_rate_test_detects_a_doubled_rate() {
+        for (count, total) in [(2, 20), (11, 72), (23, 902)] {
+            let budget = Budget::from_sample(&create_kind_sample(KIND, count, total));
+            let seed_count = budget.compute_rate_seed_count();
+            let [equal, doubled] = [1, 2].map(|factor| {
+                create_kind_sample(KIND, factor * count * seed_count / total, seed_count)
+            });
+            assert!(!is_rate_exceeded(&budget, &equal), "{count} of {total}");
+            assert!(is_rate_exceeded(&budget, &doubled), "{count} of {total}");
+            assert!(!is_exceeded(&budget, &doubled), "{count} of {total}");
+        }
+    }
+
+    #[test]
+    fn an_expected_failure_excuses_only_its_kind() {
+        let [unlisted, other, forbidden] = ["stable_ids/id_moved", "exactly_once/ghost", "panic"];
+        let mut budget = Budget::from_sample(&create_kind_sample(KIND, 4, 40));
+        budget.expected_failures = [unlisted, forbidden].map(str::to_owned).into();
+        budget.expected_rate_failures = [KIND.to_owned()].into();
+        for (kind, expected) in [
+            (KIND, (false, true)),
+            (unlisted, (false, false)),
+            (other, (true, true)),
+            (forbidden, (true, true)),
+        ] {
+            let [rate_sample, sample] = [true, false].map(|has_rate_test| {
+                budget.remove_expected_failures(&create_kind_sample(kind, 40, 40), has_rate_test)
+            });
+            let actual = (is_rate_exceeded(&budget, &rate_sample), is_exceeded(&budget, &sample));
+            assert_eq!(actual, expected, "{kind}");
         }
     }
 

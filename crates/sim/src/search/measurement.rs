@@ -43,6 +43,14 @@ impl Measurement {
         self.0.get(metric).copied().unwrap_or(0)
     }
 
+    /// Removes the metrics of `kind`, and its share of `ANY_KIND` unless it is one of `FIGURES`.
+    pub fn remove_kind(&mut self, kind: &str) {
+        let rate = self.0.remove(kind).filter(|_| !FIGURES.contains(&kind)).unwrap_or(0);
+        self.0.remove(&format!("{kind}{EPISODE_SUFFIX}"));
+        self.0.entry(ANY_KIND.to_owned()).and_modify(|sum| *sum -= rate);
+        self.0.retain(|_, value| *value > 0);
+    }
+
     fn add_promise(&mut self, promise: &str, tally: &Tally) {
         for (kind, KindTally { violations, by_step, .. }) in &tally.kinds {
             self.add_rate(format!("{promise}/{kind}"), *violations, tally.checked);

@@ -49,6 +49,17 @@ pub fn compute_excess_p_value(strata: &[(Proportion, Proportion)]) -> f64 {
     masses[strata.iter().map(|(_, sample)| sample.count).sum::<usize>()..].iter().sum()
 }
 
+/// Returns the probability that `sample.count` or more of `sample.total` seeds fail at `rate`.
+pub fn compute_binomial_p_value(rate: f64, sample: Proportion) -> f64 {
+    let compute_mass = |count: usize| {
+        let log_mass = compute_log_binomial(sample.total, count)
+            + count as f64 * rate.ln()
+            + (sample.total - count) as f64 * (1.0 - rate).ln();
+        log_mass.exp()
+    };
+    if rate >= 1.0 { 1.0 } else { (sample.count..=sample.total).map(compute_mass).sum() }
+}
+
 /// Returns the two-sided p-value for "both `counts` are equally likely to be the higher one".
 pub fn compute_sign_p_value(counts: [usize; 2]) -> f64 {
     let total = counts[0] + counts[1];
@@ -63,6 +74,14 @@ mod tests {
     fn create_stratum(counts: [usize; 4]) -> (Proportion, Proportion) {
         let [reference_count, reference_total, count, total] = counts;
         (Proportion { count: reference_count, total: reference_total }, Proportion { count, total })
+    }
+
+    #[test]
+    fn a_binomial_p_value_is_the_upper_tail() {
+        for (rate, count, expected) in [(0.5, 3, 5.0 / 16.0), (0.1, 4, 1e-4), (0.3, 0, 1.0)] {
+            let p_value = compute_binomial_p_value(rate, Proportion { count, total: 4 });
+            assert!((p_value - expected).abs() < 1e-12, "rate={rate}, count={count}");
+        }
     }
 
     #[test]

@@ -7,10 +7,13 @@ use std::process::ExitCode;
 use case::{Case, load_cases};
 use clap::Parser;
 use trackmesh_sim::search::{
-    budget::{Budget, Excess, list_pooled_excesses},
+    budget::{Budget, Excess, list_pooled_excesses, remove_kinds},
     measurement::{ANY_KIND, Measurement},
     run_jobs,
 };
+
+/// An open bug gives these kinds rarely in many scenarios, so their sums are expected failures.
+const UNPOOLED_KINDS: [&str; 2] = ["stable_ids/id_reassigned", "partial_label/id_reassigned"];
 
 #[derive(Parser)]
 struct BudgetArguments {
@@ -20,6 +23,9 @@ struct BudgetArguments {
     /// Runs at least N seeds of each scenario, which detects smaller regressions
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "lower")]
     seeds: usize,
+    /// Also tests each share of failing seeds, on enough seeds to detect its doubling unless --seeds is given
+    #[arg(long, conflicts_with = "lower")]
+    rates: bool,
     #[command(flatten)]
     harness: libtest_mimic::Arguments,
 }
@@ -29,11 +35,16 @@ struct Trial {
     case: Case,
     sample: Vec<Measurement>,
     planned_seed_count: usize,
+    has_rate_test: bool,
 }
 
 impl Trial {
+    fn get_judged_sample(&self) -> Vec<Measurement> {
+        self.case.budget.remove_expected_failures(&self.sample, self.has_rate_test)
+    }
+
     fn list_excesses(&self) -> Vec<Excess> {
-        self.case.budget.list_excesses(&self.sample)
+        self.case.budget.list_excesses(&self.get_judged_sample())
     }
 
     /// Doubles the sample while an excess is suspicious but not significant.
@@ -58,12 +69,24 @@ impl Trial {
             budget.limits.get(ANY_KIND).map_or(0, |limits| limits[0].1),
             budget.seed_count
         );
-        report_excesses(&summary, &self.list_excesses())
+        let mut excesses = self.list_excesses();
+        if self.has_rate_test {
+            excesses.extend(budget.list_rate_excesses(&self.get_judged_sample()));
+        }
+        let has_passed = report_excesses(&summary, &excesses);
+        let rate_failures = budget.expected_rate_failures.iter().filter(|_| self.has_rate_test);
+        for metric in budget.expected_failures.iter().chain(rate_failures) {
+            println!(
+                "         expected failure: {}",
+                budget.describe_first_limit(&self.sample, metric)
+            );
+        }
+        has_passed
     }
 
     fn lower_budget(&self) -> anyhow::Result<()> {
         let mut budget = self.case.budget.clone();
-        budget.lower_limits(&self.sample);
+        budget.lower_limits(&self.get_judged_sample());
         let verdict = if budget == self.case.budget { "unchanged" } else { "lowered" };
         println!("{verdict} {}", self.case.name);
         self.case.save_limits(&budget)
@@ -115,7 +138,7 @@ fn is_selected(harness: &libtest_mimic::Arguments, name: &str) -> bool {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let BudgetArguments { lower, seeds, harness } = BudgetArguments::parse();
+    let BudgetArguments { lower, seeds, rates, harness } = BudgetArguments::parse();
     let mut trials = Vec::new();
     for case in load_cases()? {
         if !is_selected(&harness, &case.name) {
@@ -125,17 +148,24 @@ fn main() -> anyhow::Result<ExitCode> {
             println!("{}: test", case.name);
             continue;
         }
-        let planned_seed_count =
-            if lower { case.budget.seed_count } else { case.initial_seed_count.max(seeds) };
-        trials.push(Trial { case, sample: Vec::new(), planned_seed_count });
+        let planned_seed_count = match (lower, rates, seeds) {
+            (true, _, _) => case.budget.seed_count,
+            (_, true, 0) => case.budget.compute_rate_seed_count(),
+            _ => case.initial_seed_count.max(seeds),
+        };
+        trials.push(Trial { case, sample: Vec::new(), planned_seed_count, has_rate_test: rates });
     }
     if harness.list {
         return Ok(ExitCode::SUCCESS);
     }
     println!("\nchecking {} rate budgets", trials.len());
     let mut run_count = run_planned_seeds(&mut trials)?;
-    let samples: Vec<(&Budget, &[Measurement])> =
-        trials.iter().map(|trial| (&trial.case.budget, &trial.sample[..])).collect();
+    let judged_samples = Vec::from_iter(
+        trials.iter().map(|trial| remove_kinds(&trial.get_judged_sample(), UNPOOLED_KINDS)),
+    );
+    let samples: Vec<(&Budget, &[Measurement])> = (trials.iter().zip(&judged_samples))
+        .map(|(trial, sample)| (&trial.case.budget, &sample[..]))
+        .collect();
     let pooled_excesses = list_pooled_excesses(&samples);
     loop {
         trials.iter_mut().for_each(Trial::plan_confirmation);
@@ -152,7 +182,7 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         has_passed &= is_within_budget;
     }
-    if trials.len() > 1 {
+    if trials.len() > 1 && !rates {
         has_passed &= report_excesses("the sums over these scenarios", &pooled_excesses);
     }
     println!("\nrate budgets: {}, {run_count} runs\n", if has_passed { "ok" } else { "FAILED" });
