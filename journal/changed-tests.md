@@ -3,6 +3,28 @@
 A reader who wrote none of these changes compared each test with its predecessor. *Weaker* means that a
 product which failed the old test can pass the new one. The reader wrote only the two restorations.
 
+## Repairs of the checks after c7adeaa
+
+Their author wrote this table, and no other reader has checked it yet.
+
+| test | change | reason |
+|---|---|---|
+| `every_picture_passes_radios_that_drop_long_frames` | Also asserts that each relay still broadcasts 3/4 of the usual bytes | Without the relay's `FrameLimit`, the pictures arrive as routed unicasts. It now fails then, with 2,928 of 223,459 bytes |
+| `backlogged_senders_keep_the_target_load_…` | The margin is 25% again for two cases. The third keeps 41%, and has the expected failure `the_load_is_within_25_percent_…` | The load is 0.41 |
+| `a_random_heading_error_of_one_of_two_radars_widens_the_errors` | Unchanged, beside the expected failure `…_gives_no_false_accuracy` | The promise allows no false accuracy |
+| `a_restore_after_a_loss_with_clocks_ahead_…` | Unchanged. Its old case is again an expected failure, `restored_replicas_continue_the_cycles_of_restarted_radars` | That case was never fixed |
+| `the_profile_of_a_version_1_feed_is_observed` | The same assertions, in a helper. Its old form is the expected failure `no_track_coasts_in_the_first_scans_…` | The first scans were skipped |
+| `a_clock_error_of_under_two_seconds_spreads_to_no_unconfirmed_node` | Also bounds the cycle offset by the clock's error, rounded up to a second | The old bound of 0.5 s fails, since the cycles continue and only the time is corrected |
+| `a_fast_group_leaves_without_unbalancing_…` | Forbids each kind that the budget of `rejoin` lacks | Its six kinds are among the 26 that 4375386 allowed. `assert_balanced` and `coasting_tracks_…` already forbid all |
+| `a_run_applies_its_faults_…` in `up.rs` | Also forbids nine kinds that no delay can cause, and requires a track for over half of the due targets | It asserted only `saved_cycles` |
+| `has_ended` in `up.rs` | A process with another working directory counts as ended | The host can reuse a process ID |
+| The checker's matching and `extra` | [A fresh track is not paired with, or extra for, a target that it does not observe](bugs/checker-pairs-through-dead-radar.md) | Looser for `double`: it reported doubles of a ship with one track |
+| The checker's `id_reassigned` | [New](bugs/checker-misses-reassigned-ids.md) | Stricter |
+| Budgets | No limit changed. [Some kinds are expected failures](rate-budgets.md#a-test-of-the-rates) | They exceed their limits |
+
+The checker's excuses of the table under "The checker since 4375386" are kept, and `docs/promises.md` now states each with its reason. So is one more: an end in a picture that no client got.
+`two_radars_with_one_wrong_compass_…` stays as it is, since the data cannot show which side is wrong. So does `radars_that_restart_without_the_roots_…`: its pictures are renumbered, and it asserts every promise.
+
 ## From 35e80780 to the final code
 
 No budget and no rule of the checker changed, and no test became an expected failure.

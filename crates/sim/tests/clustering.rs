@@ -5,7 +5,10 @@ mod common;
 use std::path::Path;
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, search::list_broken_promises};
+use trackmesh_sim::{
+    Options,
+    search::{budget::Budget, list_broken_promises},
+};
 use trackmesh_types::ClusteringPolicy;
 use trackmesh_verify::Report;
 
@@ -109,8 +112,9 @@ fn a_fast_group_leaves_without_unbalancing_the_heads_ashore() {
     let scenario =
         Scenario { seed: 116, duration_s: 50, ..Scenario::load(Path::new("rejoin")).unwrap() };
     let directory = tempfile::tempdir().unwrap();
-    // The budget of `rejoin` limits the violations of the other promises.
-    let (report, _) = common::check_run(&scenario, Options::default(), directory.path());
+    let (report, failures) = common::check_run(&scenario, Options::default(), directory.path());
+    let budget: Budget = toml::from_str(include_str!("budgets/shipped/rejoin.toml")).unwrap();
+    assert!(failures.iter().all(|it| budget.limits.contains_key(&it.kind)), "{failures:?}");
     assert_eq!(report.promises.balance.violations, 0, "{:#?}", report.promises.balance);
 }
 

@@ -1,5 +1,5 @@
 //! `trackmesh up` on a tiny scenario. A busy host may break the promises that have deadlines, so
-//! these tests check the machinery, and leave the promises to the simulated tests.
+//! these tests check the machinery and the other promises, and leave deadlines to the simulated tests.
 
 mod common;
 
@@ -32,6 +32,19 @@ faults = [
 /// No root tier forms unless the launchers are set up 1 s before `--start-time`.
 const START_DELAY_S: u64 = 10;
 
+/// The kinds of violation that no delay of a process can cause or excuse.
+const TIMING_INDEPENDENT_KINDS: [&str; 9] = [
+    "picture_early",
+    "id_reused",
+    "source_listed_twice",
+    "id_left_without_end",
+    "end_not_delivered",
+    "missing_reset",
+    "false_global",
+    "wrong_domain",
+    "invalid_hint",
+];
+
 fn create_directory(scenario: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("tiny.toml"), scenario).unwrap();
@@ -49,9 +62,17 @@ fn list_pids(run_directory: &Path) -> Vec<u64> {
 
 /// A zombie counts as ended, because the init process of a container may never reap it.
 /// Its other threads must have exited too, since they keep its sockets open.
-fn has_ended(pid: u64) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/status"))
-        .map_or(true, |status| status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
+/// A process whose working directory is not `directory` has only reused the `pid`.
+fn has_ended(directory: &Path, pid: u64) -> bool {
+    let is_zombie =
+        |status: String| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    fs::read_link(format!("/proc/{pid}/cwd"))
+        .is_ok_and(|it| it != directory.canonicalize().unwrap())
+        || fs::read_to_string(format!("/proc/{pid}/status")).map_or(true, is_zombie)
+}
+
+fn have_all_ended(directory: &Path, pids: &[u64]) -> bool {
+    pids.iter().all(|&pid| has_ended(directory, pid))
 }
 
 fn list_entries(run_directory: &Path) -> Vec<Entry> {
@@ -87,6 +108,20 @@ fn assert_read_back(entries: &[Entry]) {
     assert!(picture_count > 0);
 }
 
+/// Also asserts that the pictures hold most due targets. A late track still matches its target.
+fn assert_timing_independent_promises(report: &Value) {
+    let promises = &report["promises"];
+    assert_eq!(promises["saved_cycles"]["violations"], 0, "{promises:#}");
+    for tally in promises.as_object().unwrap().values() {
+        for kind in TIMING_INDEPENDENT_KINDS {
+            assert!(tally["kinds"].as_object().unwrap().get(kind).is_none(), "{kind}: {tally:#}");
+        }
+    }
+    let tally = &promises["exactly_once"];
+    let missing_count = tally["kinds"]["missing_target"]["violations"].as_u64().unwrap_or(0);
+    assert!(2 * missing_count < tally["checked"].as_u64().unwrap(), "{tally:#}");
+}
+
 #[test]
 fn a_run_applies_its_faults_reads_back_and_stops_every_process() {
     let directory = create_directory(&format!("{SCENARIO}{FAULTS}"));
@@ -98,7 +133,7 @@ fn a_run_applies_its_faults_reads_back_and_stops_every_process() {
     let second_launcher = Program::start(directory.path(), "up tiny.toml --out run");
     assert_eq!(second_launcher.wait_for_exit_code(), Some(2));
     assert!(matches!(launcher.wait_for_exit_code(), Some(0 | 1)));
-    assert!(pids.into_iter().chain(list_pids(&run_directory)).all(has_ended));
+    assert!(have_all_ended(directory.path(), &[pids, list_pids(&run_directory)].concat()));
     assert!(fs::read_to_string(run_directory.join("nodes.log")).unwrap().contains("DEBUG"));
 
     let entries = list_entries(&run_directory);
@@ -108,7 +143,7 @@ fn a_run_applies_its_faults_reads_back_and_stops_every_process() {
     assert_read_back(&entries);
     let report = read_json(&run_directory.join("report.json")).unwrap();
     assert_eq!(report["mode"], "processes");
-    assert_eq!(report["promises"]["saved_cycles"]["violations"], 0);
+    assert_timing_independent_promises(&report);
 }
 
 #[test]
@@ -116,9 +151,9 @@ fn the_nodes_die_with_their_launcher() {
     let directory = create_directory(SCENARIO);
     let launcher = Program::start(directory.path(), "up tiny.toml --out run --forever");
     let pids = list_pids(&directory.path().join("run"));
-    assert!(!pids.iter().copied().any(has_ended));
+    assert!(!pids.iter().any(|&pid| has_ended(directory.path(), pid)));
     launcher.send_signal(Signal::SIGKILL);
-    wait_until("every node has ended", || pids.iter().copied().all(has_ended).then_some(()));
+    wait_until("every node has ended", || have_all_ended(directory.path(), &pids).then_some(()));
 }
 
 #[test]
@@ -144,7 +179,7 @@ fn three_launchers_share_a_run_and_one_resumes_after_its_death() {
     let now = clock::read_wall_clock();
     let feed_time = wait_until("a cycle is fed", || find_feed_time().filter(|&time| time > now));
     drop(second);
-    wait_until("its nodes have ended", || pids.iter().copied().all(has_ended).then_some(()));
+    wait_until("its nodes have ended", || have_all_ended(path, &pids).then_some(()));
     for launcher in [start_launcher(1), first, third] {
         assert_eq!(launcher.wait_for_exit_code(), Some(0));
     }

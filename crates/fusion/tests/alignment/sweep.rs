@@ -237,15 +237,24 @@ fn a_random_position_error_of_one_of_two_radars_never_rotates_the_other() {
     });
 }
 
+fn create_pair_with_heading_error(seed: u64, rng: &mut Pcg64) -> Sector {
+    let mut sector = create_compact_pair(seed, rng);
+    sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
+    sector
+}
+
 #[test]
 fn a_random_heading_error_of_one_of_two_radars_widens_the_errors() {
     // The rest are the chance bindings of `chance_bindings_displace_no_healthy_radar`.
-    let false_share = run_sweep(20, Outcome::FalseAccuracy, |seed, rng| {
-        let mut sector = create_compact_pair(seed, rng);
-        sector.radars[0].true_bias.heading_deg = rng.random_range(3.0..15.0);
-        sector
-    });
+    let false_share = run_sweep(20, Outcome::FalseAccuracy, create_pair_with_heading_error);
     assert!(false_share <= 0.15, "false_share={false_share}");
+}
+
+#[test]
+#[should_panic(expected = "false_share")]
+fn a_heading_error_of_one_of_two_radars_gives_no_false_accuracy() {
+    let false_share = run_sweep(20, Outcome::FalseAccuracy, create_pair_with_heading_error);
+    assert!(false_share == 0.0, "false_share={false_share}");
 }
 
 #[test]

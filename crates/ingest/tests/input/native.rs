@@ -94,6 +94,17 @@ fn receive_version_1(receiver: &mut ListReceiver, list: &TrackList) -> TrackList
 
 #[test]
 fn the_profile_of_a_version_1_feed_is_observed() {
+    assert_observed_profile(|scan_period_s, latency_s| 4 * scan_period_s + latency_s);
+}
+
+#[test]
+#[should_panic(expected = "the track is coasting")]
+fn no_track_coasts_in_the_first_scans_of_a_version_1_feed() {
+    assert_observed_profile(|_, _| 0);
+}
+
+/// `get_warmup_s` maps the scan period and the latency to the time in which a track may be coasting.
+fn assert_observed_profile(get_warmup_s: fn(i64, i64) -> i64) {
     for (scan_period_s, latency_s) in [(1, 0), (1, 2), (10, 0), (4, 3)] {
         let mut receiver = ListReceiver::default();
         let mut profile = SensorProfile::default();
@@ -105,8 +116,9 @@ fn the_profile_of_a_version_1_feed_is_observed() {
             assert_eq!(received.tracks, list.tracks);
             profile = received.profile;
             assert!(
-                time_s < 100 + 4 * scan_period_s + latency_s
-                    || (time_s - observation_s) as f64 <= profile.compute_coasting_age_s()
+                time_s < 100 + get_warmup_s(scan_period_s, latency_s)
+                    || (time_s - observation_s) as f64 <= profile.compute_coasting_age_s(),
+                "the track is coasting at time_s={time_s}, scan_period_s={scan_period_s}"
             );
         }
         assert_eq!(profile.scan_period_s, scan_period_s as f64);

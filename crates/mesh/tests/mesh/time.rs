@@ -637,8 +637,12 @@ fn a_clock_error_of_under_two_seconds_spreads_to_no_unconfirmed_node() {
             // Two right clocks also correct the faulty node.
             for index in (0..station_count).filter(|&i| i != faulty_index || station_count > 2) {
                 let errors = get_errors(&network, index);
+                // The cycles continue those of the wrong clock, so their offset keeps its error.
+                let max_offset_us =
+                    (error_ms.unsigned_abs() * MILLISECOND).next_multiple_of(SECOND);
                 assert!(
-                    errors[0].unsigned_abs() <= SECOND / 2,
+                    errors[0].unsigned_abs() <= SECOND / 2
+                        && errors[1].abs_diff(errors[0]) <= max_offset_us,
                     "{error_ms} ms on {faulty_index} of {station_count}: {index} is off by {errors:?} µs"
                 );
             }
@@ -696,6 +700,17 @@ fn a_restore_after_a_loss_with_clocks_ahead_keeps_the_cycles_increasing() {
     (0..3).for_each(|index| network.start(index));
     network.run_for(8 * SECOND);
     assert_eq!(get_errors_s(&network, 0), [0, 3600]);
+}
+
+#[test]
+#[should_panic(expected = "the cycle offset has fallen")]
+fn restored_replicas_continue_the_cycles_of_restarted_radars() {
+    let mut network = create_stopped_network(3, 5);
+    (3..5).for_each(|index| start_radar_with_cycle_lead(&mut network, index));
+    network.run_for(5 * SECOND);
+    (0..3).for_each(|index| network.start(index));
+    network.run_for(8 * SECOND);
+    assert!(get_errors_s(&network, 0)[1] >= 3600, "the cycle offset has fallen");
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub struct Station {
     pub publications: Vec<Publication>,
     pub ready_reads: Vec<u64>,
     pub sent_picture_bytes: usize,
+    /// The part of `sent_picture_bytes` in broadcasts of at most `max_frame_bytes`.
+    pub broadcast_picture_bytes: usize,
 }
 
 /// The first `replica_count` stations are replicas.
@@ -79,6 +81,7 @@ impl Network {
                 publications: Vec::new(),
                 ready_reads: Vec::new(),
                 sent_picture_bytes: 0,
+                broadcast_picture_bytes: 0,
             });
         }
         network.run_for(4_000_000);
@@ -157,6 +160,9 @@ impl Network {
         while let Some(frame) = self.stations[index].mesh.poll_transmit(now, SendQueue::default()) {
             if frame.kind == FrameKind::Picture {
                 self.stations[index].sent_picture_bytes += frame.bytes.len();
+                if frame.receiver.is_none() && frame.bytes.len() <= self.max_frame_bytes {
+                    self.stations[index].broadcast_picture_bytes += frame.bytes.len();
+                }
             }
             for listener in self.stations[index].listeners.clone() {
                 self.frame_count += 1;

@@ -267,6 +267,19 @@ fn every_picture_passes_radios_that_drop_long_frames() {
         assert_eq!(network.get_last_publication(3).picture.cycle, picture[0].cycle);
     }
     assert!(list_published_indexes(&network, 3, None, &pictures).ends_with(&[14, 15]));
+
+    // Routed unicasts would also deliver the pictures, but once for each child.
+    let mut unlimited = Network::new(LINE);
+    unlimited.stations[3].clients = vec![(None, None)];
+    unlimited.run_cycles(&pictures);
+    for index in 0..3 {
+        let [byte_count, expected_count] =
+            [&network, &unlimited].map(|it| it.stations[index].broadcast_picture_bytes);
+        assert!(
+            byte_count >= expected_count * 3 / 4,
+            "station {index} broadcast {byte_count} bytes, and {expected_count} without the limit"
+        );
+    }
 }
 
 #[test]
