@@ -1,7 +1,7 @@
 //! The order in which the parts act on a hello, and on the timer of the beacons.
 
 use trackmesh_types::Interface;
-use trackmesh_wire::messages::frame::{Candidacy, CandidacyRecord, Hello};
+use trackmesh_wire::messages::frame::{Candidacy, CandidacyRecord, Hello, HelloKind};
 
 use super::Mesh;
 use crate::{
@@ -64,6 +64,19 @@ impl Mesh {
             self.transport.arrivals.finish_cycle();
         }
         self.borrow_routing().rotate_echo();
+        self.refresh_foreign_roots();
+    }
+
+    /// Asks the roots of another saving epoch for their state. On the backbone only members exchange
+    /// hellos regularly, so `Peer::foreign_interface` would outlast the retirement of that epoch.
+    fn refresh_foreign_roots(&mut self) {
+        let foreign_peers = self.peers.iter().filter(|(_, peer)| {
+            peer.foreign_interface == Some(Interface::Backbone)
+                && peer.has_working_backbone(self.now)
+        });
+        for key in Vec::from_iter(foreign_peers.map(|(&key, _)| key)) {
+            self.run_routing(|routing| routing.greet_peer(key, HelloKind::Request));
+        }
     }
 
     pub(super) fn handle_hello(&mut self, arrival: Arrival, hello: Hello) {

@@ -96,3 +96,33 @@ fn an_epoch_that_follows_a_retirement_has_no_rival() {
         (1..STATION_COUNT).all(|index| is_following(network, index, EPOCHS[1]))
     });
 }
+
+#[test]
+fn a_root_accepts_all_packets_of_another_epoch_once_that_has_stopped_saving() {
+    let mut network = Network::new(Conditions::default(), 2, &[[0.0, 0.0], [500.0, 0.0]]);
+    let ids = [0, 1].map(|index| network.stations[index].id);
+    for (index, epoch) in EPOCHS.into_iter().enumerate() {
+        network.call(index, |mesh, _| {
+            mesh.pin_epoch(epoch);
+            mesh.set_replicas(&[ids[index]]);
+        });
+    }
+    network.run_for(6 * SECOND);
+    for is_saving in [true, false] {
+        if !is_saving {
+            network.call(1, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 }));
+        }
+        // The statuses of the replicas keep the link working, so discovery sends no further hello.
+        for _ in 0..300 {
+            for (index, other) in [(0, ids[1]), (1, ids[0])] {
+                network.send(index, Destination::Node(other), Priority::Control, vec![0]);
+                network.call(index, |mesh, _| mesh.discover_backbone_peer(other));
+            }
+            network.run_for(20 * MILLISECOND);
+        }
+        network.send(1, Destination::Node(ids[0]), Priority::Background, vec![1]);
+        network.run_for(50 * MILLISECOND);
+        let is_delivered = network.take_deliveries(0).iter().any(|(_, payload)| payload == &[1]);
+        assert_eq!(is_delivered, !is_saving);
+    }
+}
