@@ -13,8 +13,8 @@ use trackmesh_wire::{decode_picture, encode_log_entry};
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
     backup::read_newest_log,
-    catalog::{MARKER_PATH, format_log_path},
-    file_system::Subdirectory,
+    catalog::{MARKER_PATH, format_log_path, list_history_files},
+    file_system::{Subdirectory, join_paths},
     inheritance::{list_segments_up_to, share_segments},
     layout::{
         ArchiveDirectory, format_epoch_directory, list_archive_directories, open_epoch_directory,
@@ -150,6 +150,28 @@ impl StoredEpochs {
     /// Fails if no epoch could begin from the log of `epoch`.
     pub fn verify_log(&self, epoch: EpochId) -> Result<(), ArchiveError> {
         self.read_intact_log(epoch).map(drop)
+    }
+
+    pub fn is_retired(&self, epoch: EpochId) -> Result<bool, ArchiveError> {
+        Ok(self.read_intact_log(epoch)?.compute_group_state().epoch.is_retired)
+    }
+
+    /// Reads all sealed segments of `epoch`, and returns the path of one that lacks entries of its
+    /// name. An unreadable one counts only if `includes_unreadable`. The replica may run.
+    pub fn find_damaged_segment(
+        &self,
+        epoch: EpochId,
+        includes_unreadable: bool,
+    ) -> io::Result<Option<String>> {
+        let files = open_epoch_directory(&self.root, epoch);
+        let mut segments = list_history_files(files.as_ref())?.into_iter();
+        let damaged = segments.find(|file| match files.read_file(&file.path) {
+            Ok(bytes) => !Segment::parse(&file.path, &bytes)
+                .is_ok_and(|it| it.compute_span().last_index >= file.span.last_index),
+            // A refill renames a segment, and retention deletes it.
+            Err(error) => includes_unreadable && error.kind() != io::ErrorKind::NotFound,
+        });
+        Ok(damaged.map(|file| join_paths(&format_epoch_directory(epoch), &file.path)))
     }
 
     fn read_intact_log(&self, epoch: EpochId) -> Result<Segment, ArchiveError> {

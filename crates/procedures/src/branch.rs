@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use trackmesh_archive::ArchiveReader;
 use trackmesh_replication::{AdminRequest, EpochBranch, GroupStatus, MAX_MEMBER_COUNT};
 use trackmesh_types::{Cycle, EpochId, ForeignReplica, NodeId};
 
 use crate::{
     Station,
-    pin::{move_pin, read_newest_cycles, restart_in_epoch},
+    pin::{move_pin, open_epochs, read_newest_cycles, restart_in_epoch},
     requests::{join_ids, repeat_request},
 };
 
@@ -70,6 +70,28 @@ pub fn is_epoch_starting(status: &GroupStatus) -> bool {
     let epoch = &status.replica.epoch;
     epoch.id != EpochId::RELEASED
         && !(epoch.is_retired || status.has_saved_in_epoch || status.is_log_restored)
+}
+
+/// Fails if a segment is damaged, and a reachable replica that `branch` leaves out may have it. A
+/// running replica notices damage only when it reads that segment, and no refill crosses epochs.
+pub fn verify_history(
+    station: &dyn Station,
+    status: &GroupStatus,
+    branch: &EpochBranch,
+) -> anyhow::Result<()> {
+    let replica = &status.replica;
+    if status.reachable.iter().all(|id| branch.members.contains(id)) {
+        return Ok(());
+    }
+    // A replica with a gap may know an unreadable file, which no other replica can replace.
+    match open_epochs(station).find_damaged_segment(replica.epoch.id, replica.history_complete)? {
+        Some(path) => bail!(
+            "nothing was changed: {}/{path} is damaged. Restart this replica, so that it fetches \
+             those cycles again, and repeat the command",
+            station.open_archive().name
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Begins the epoch of `branch` and restarts the replica in it. `status` is the one that has

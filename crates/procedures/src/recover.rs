@@ -10,7 +10,7 @@ use crate::{
     Station,
     branch::{
         create_branch, find_time_ahead_of_clock, is_epoch_starting, list_unjoined,
-        print_instructions, start_epoch, wait_for_first_cycle,
+        print_instructions, start_epoch, verify_history, wait_for_first_cycle,
     },
     credentials::print_credentials,
     pin::{check_pin_access, enter_pinned_epoch, format_cycle, open_epochs, read_newest_cycles},
@@ -71,6 +71,7 @@ pub fn recover_tier(station: &dyn Station, options: &RecoverOptions) -> anyhow::
     ensure!(options.accept_data_loss, "nothing was changed; pass --accept-data-loss to recover");
     check_pin_access(station)?;
     fetch_history(station, &status, &branch)?;
+    verify_history(station, &status, &branch)?;
     let status =
         repeat_request(station, &AdminRequest::PrepareBranch, |status| status.is_command_complete)?;
     start_epoch(station, &status, &branch)?;

@@ -10,7 +10,7 @@ use crate::{
     Station,
     branch::{
         create_branch, is_epoch_starting, list_unjoined, print_instructions, start_epoch,
-        wait_for_first_cycle,
+        verify_history, wait_for_first_cycle,
     },
     pin::{check_pin_access, enter_pinned_epoch, open_epochs},
     requests::{
@@ -78,6 +78,9 @@ impl Resize<'_> {
             self.wait_for_former_members()?;
         }
         let status = self.wait_for_history().context("the resize has not begun")?;
+        verify_history(station, &status, &self.branch)?;
+        // The verification can take minutes.
+        let status = fetch_status(station)?;
         if !status.replica.epoch.is_retired && self.needs_early_retirement(&status)? {
             self.retire_epoch(|_| true)?;
         }

@@ -80,7 +80,8 @@ pub fn set_retention(station: &dyn Station, days: Option<u32>) -> anyhow::Result
 fn wait_until_committing(station: &dyn Station, cycle_count: Option<u64>) -> anyhow::Result<()> {
     let mut saved_cycles = Vec::new();
     let is_committing = |status: &GroupStatus| {
-        saved_cycles.push(status.newest_heard_cycle);
+        // A replica of c7adeaa states only its own.
+        saved_cycles.push(status.newest_heard_cycle.or(status.replica.newest_saved_cycle));
         saved_cycles.dedup();
         let is_lowered =
             cycle_count.unwrap_or(u64::MAX) < status.retention_cycles.unwrap_or(u64::MAX);

@@ -51,7 +51,12 @@ enum Operation {
     Edit(Author, Edit),
     GetSetup,
     MarkResize,
-    BeginEpoch(EpochBranch, Option<Cycle>),
+    /// Without `saved_cycle` it is the request of c7adeaa, which sends it after the retirement.
+    BeginEpoch {
+        #[serde(flatten)]
+        branch: EpochBranch,
+        saved_cycle: Option<Cycle>,
+    },
     Restart,
     #[serde(untagged)]
     Replica(AdminRequest),
@@ -147,7 +152,7 @@ pub fn begin_epoch(
 ) -> anyhow::Result<()> {
     send_operation::<Result<(), String>>(
         data_directory,
-        &Operation::BeginEpoch(branch.clone(), saved_cycle),
+        &Operation::BeginEpoch { branch: branch.clone(), saved_cycle },
     )?
     .map_err(|reason| anyhow::anyhow!("cannot begin epoch {}: {reason}", branch.id))
 }
@@ -165,7 +170,7 @@ fn send_operation<T: DeserializeOwned>(
     let exchange = || {
         let stream = connect_socket(data_directory)?;
         // A new epoch links every segment of the history.
-        let is_unbounded = matches!(request, Operation::BeginEpoch(..));
+        let is_unbounded = matches!(request, Operation::BeginEpoch { .. });
         stream.set_read_timeout((!is_unbounded).then_some(ANSWER_TIMEOUT * 2))?;
         writeln!(&stream, "{}", serde_json::to_string(request)?)?;
         anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
@@ -269,7 +274,7 @@ fn serve_stream(
         }
         Operation::GetSetup => Ok(serde_json::to_string(&control.describe_setup())?),
         Operation::MarkResize => Ok(serde_json::to_string(&control.mark_resize())?),
-        Operation::BeginEpoch(branch, saved_cycle) => {
+        Operation::BeginEpoch { branch, saved_cycle } => {
             Ok(serde_json::to_string(&control.begin_epoch(&branch, saved_cycle))?)
         }
         Operation::Restart => {
@@ -319,6 +324,19 @@ mod tests {
         thread::spawn(move || drop(fetch_roster(&path)));
         let mut descriptors = [PollFd::new(queue.get_descriptor(), PollFlags::POLLIN)];
         assert_eq!(poll(&mut descriptors, 30_000u16), Ok(1));
+    }
+
+    #[test]
+    fn a_request_of_c7adeaa_for_an_epoch_is_read_and_needs_a_retired_log() {
+        let branch = r#"{"id":"0000000000000007","min_cycle":5,"members":[1],"omitted":[]}"#;
+        let operation = serde_json::from_str(&format!(r#"{{"BeginEpoch":{branch}}}"#)).unwrap();
+        let Operation::BeginEpoch { branch, saved_cycle } = operation else { panic!("{branch}") };
+        let archive = Archive::create(Arc::new(MemoryFileSystem::new())).unwrap();
+        let control = EpochControl::new(&archive, PathBuf::new(), false, Arc::default());
+        let error = control.begin_epoch(&branch, saved_cycle).unwrap_err();
+        assert!(error.contains("is not retired"), "{error}");
+        let branch = EpochBranch { id: branch.id.into_recovered(), ..branch };
+        assert_eq!(control.begin_epoch(&branch, saved_cycle), Ok(()));
     }
 
     #[test]

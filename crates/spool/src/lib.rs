@@ -17,4 +17,5 @@ mod store;
 mod verifier;
 
 pub use files::{copy_segments, iterate_pictures, list_segments, read_segment};
+pub use peers::MAX_MISSED_CYCLE_COUNT;
 pub use spool::{Spool, SpoolRole};

@@ -13,13 +13,19 @@ use trackmesh_types::{NodeId, SegmentId, SpoolContact};
 
 use crate::{markers::MarkerSet, reconciler::Reconciler};
 
+/// A root that has missed more saved cycles may have missed an upload too.
+pub const MAX_MISSED_CYCLE_COUNT: u64 = 5;
+
 pub struct Peers {
     pub reconcilers: BTreeMap<NodeId, Reconciler>,
-    /// After a start or a loss: the peers with which a comparison must finish before this root is
+    /// After a start, a loss or an absence: the peers with which a comparison must finish before this root is
     /// complete. Afterwards only an overdue segment makes it incomplete.
     required_nodes: Option<BTreeSet<NodeId>>,
     /// The former members whose segments an only member is copying. No restart ends that wait.
     predecessors: MarkerSet<u16>,
+    /// That of the previous contact, and the cycles since it last changed.
+    saved_time: Option<u64>,
+    unsaved_cycle_count: u64,
 }
 
 impl Peers {
@@ -28,6 +34,8 @@ impl Peers {
             reconcilers: BTreeMap::new(),
             required_nodes: Some(BTreeSet::new()),
             predecessors: MarkerSet::open(files, "predecessors")?,
+            saved_time: None,
+            unsaved_cycle_count: 0,
         })
     }
 
@@ -37,7 +45,20 @@ impl Peers {
         self.required_nodes.get_or_insert_default();
     }
 
+    /// Restarts the comparisons when this root gets saved cycles again, after a cut or a pause.
+    fn detect_absence(&mut self, saved_time: Option<u64>) {
+        self.unsaved_cycle_count += 1;
+        let previous = std::mem::replace(&mut self.saved_time, saved_time);
+        if let Some(step_s) = previous.zip(saved_time).map(|(old, new)| old.abs_diff(new))
+            && step_s > 0
+            && step_s.max(std::mem::take(&mut self.unsaved_cycle_count)) > MAX_MISSED_CYCLE_COUNT
+        {
+            self.restart_comparisons();
+        }
+    }
+
     pub fn begin_cycle(&mut self, contact: &SpoolContact) {
+        self.detect_absence(contact.saved_time);
         let predecessors = self.predecessors.get_values().iter().map(|&id| NodeId(id));
         let present_nodes =
             BTreeSet::from_iter(contact.heard_roots.iter().copied().chain(predecessors));

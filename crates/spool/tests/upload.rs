@@ -21,6 +21,7 @@ struct Network {
     cut_indexes: Vec<usize>,
     member_indexes: Range<usize>,
     replica_budget_bytes: usize,
+    saved_time: u64,
     /// The leader saves the alarms of each segment at once.
     is_reporting: bool,
     loss: f64,
@@ -58,6 +59,7 @@ impl Network {
             cut_indexes: Vec::new(),
             member_indexes: 0..ROOT_COUNT,
             replica_budget_bytes: 1 << 20,
+            saved_time: SAVED_TIME,
             is_reporting: true,
             loss: 0.0,
             peak_radio_bytes: 0,
@@ -112,7 +114,7 @@ impl Network {
                         .map(|it| (NodeId(it as u16), self.replica_budget_bytes)))
                     .collect(),
                     radio_budget_bytes: RADIO_BUDGET_BYTES,
-                    saved_time: Some(SAVED_TIME),
+                    saved_time: Some(self.saved_time),
                     cycle_offset_s: 0,
                 });
                 packets.extend(spool.take_packets().into_iter().map(|packet| (index, packet)));
@@ -308,6 +310,18 @@ fn a_restarted_root_is_complete_without_a_dead_member_and_not_while_it_cannot_st
     assert_eq!([0, 1].map(|index| network.is_complete(index)), [false, true]);
     network.disks[0].set_full(false);
     network.run_until_complete(0);
+}
+
+#[test]
+fn a_root_that_has_missed_saved_cycles_is_complete_once_it_has_the_segments_of_that_time() {
+    let mut network = Network::new(1, 1);
+    network.run_until_complete(0);
+    network.cut_indexes = vec![0];
+    let expected = network.upload_partition();
+    (network.cut_indexes, network.replica_budget_bytes) = (Vec::new(), 1000);
+    network.saved_time += 60;
+    network.run_until_complete(0);
+    network.expect_pictures(0..1, &expected);
 }
 
 #[test]

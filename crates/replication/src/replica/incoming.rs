@@ -19,9 +19,13 @@ use crate::{
 };
 
 impl Replica {
-    /// Returns the other replicas that this one has lately heard, of any epoch and membership.
+    /// Returns the other replicas that this one has lately heard, of any epoch and membership. While
+    /// two epochs save, it omits those of the other, with which the mesh exchanges only statuses.
     pub fn list_heard_nodes(&self, now: Instant) -> Vec<NodeId> {
-        let peers = self.peers.iterate_heard(now).chain(self.foreign_peers.iterate_heard(now));
+        let has_conflict = self.find_conflicting_epoch(now).is_some();
+        let foreign_peers = self.foreign_peers.iterate_heard(now);
+        let foreign_peers = foreign_peers.filter(|peer| !(has_conflict && peer.status.is_saving));
+        let peers = self.peers.iterate_heard(now).chain(foreign_peers);
         peers.map(|peer| peer.status.standing.get_node()).collect()
     }
 

@@ -100,6 +100,15 @@ impl EpochControl {
         saved_cycle: Option<Cycle>,
     ) -> Result<(), String> {
         let mut branched_epoch = self.branched_epoch.lock().unwrap_or_else(PoisonError::into_inner);
+        // Only the ID of a recovered epoch suspends the users, and c7adeaa chooses no such ID.
+        if !branch.id.is_recovered()
+            && !self.stored_epochs.is_retired(self.epoch).map_err(|error| error.to_string())?
+        {
+            return Err(format!(
+                "epoch {} is not retired; run `root recover` of the replica's release",
+                self.epoch
+            ));
+        }
         self.stored_epochs
             .begin_epoch(self.epoch, branch, saved_cycle)
             .map_err(|error| error.to_string())?;

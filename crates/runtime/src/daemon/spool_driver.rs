@@ -13,7 +13,7 @@ use std::{
 use trackmesh_archive::{ArchiveReader, DiskFileSystem};
 use trackmesh_node::{Input, SpoolInput};
 use trackmesh_replication::GroupStatus;
-use trackmesh_spool::{Spool, SpoolRole};
+use trackmesh_spool::{MAX_MISSED_CYCLE_COUNT, Spool, SpoolRole};
 use trackmesh_types::{NodeId, SegmentId, SpoolContact, SpoolStatus};
 
 use super::late_alarms::LateAlarmReporter;
@@ -67,6 +67,8 @@ pub struct SpoolDriver {
     picture_token: Arc<()>,
     is_idle: AtomicBool,
     status: Mutex<SpoolStatus>,
+    /// The newest saved cycle that `status` accounts for.
+    saved_cycle: AtomicU64,
     /// The pictures that did not reach `spool`.
     dropped_count: AtomicU64,
 }
@@ -83,6 +85,7 @@ impl SpoolDriver {
             role: if root.is_some() { SpoolRole::Root } else { SpoolRole::Radar { limit_bytes } },
             is_idle: (root.is_none() && !directory.exists()).into(),
             status: SpoolStatus { is_incomplete: root.is_some(), ..Default::default() }.into(),
+            saved_cycle: AtomicU64::default(),
             directory,
             root: root.map(Mutex::new),
             spool: Mutex::default(),
@@ -134,6 +137,7 @@ impl SpoolDriver {
             self.dropped_count.fetch_add(matches!(input, SpoolInput::Picture(_)).into(), Relaxed);
             return None;
         };
+        let mut saved_cycle = None;
         match input {
             SpoolInput::Picture(picture) => spool.record_picture(&picture),
             SpoolInput::Packet { origin, bytes } => spool.handle_message(origin, &bytes),
@@ -143,18 +147,26 @@ impl SpoolDriver {
                         .unwrap_or_else(PoisonError::into_inner)
                         .prepare_cycle(spool, &contact);
                 }
+                saved_cycle =
+                    contact.saved_time.map(|it| it.saturating_add_signed(contact.cycle_offset_s));
                 spool.begin_cycle(contact);
             }
         }
         let packets = spool.take_packets();
         self.is_idle.store(spool.is_idle(), Relaxed);
         *self.status.lock().unwrap_or_else(PoisonError::into_inner) = spool.get_status();
+        saved_cycle.inspect(|&cycle| self.saved_cycle.store(cycle, Relaxed));
         (!packets.is_empty()).then_some(Input::SpoolPackets(packets))
     }
 
     /// Makes the roots whose segments this one awaits sources of its history.
     pub fn extend_group_status(&self, status: &mut GroupStatus) {
-        let spool = self.get_status();
+        let last_cycle = self.saved_cycle.load(Relaxed).saturating_add(MAX_MISSED_CYCLE_COUNT);
+        let mut spool = self.get_status();
+        // The replica has returned from an absence, which the spool notices only in its next cycle.
+        if status.replica.newest_saved_cycle.is_some_and(|cycle| cycle.0 > last_cycle) {
+            spool.awaited_roots.extend(&status.reachable);
+        }
         spool.extend_replica_status(&mut status.replica);
         if !spool.awaited_roots.is_empty() {
             status.replica.is_only_checking = false;

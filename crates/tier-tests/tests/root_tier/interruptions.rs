@@ -173,12 +173,14 @@ fn invert_middle_byte(disk: &MemoryFileSystem, path: &str) {
     disk.write_file_atomically(path, &bytes).unwrap();
 }
 
+pub fn damage_first_segment(tier: &Tier, index: usize) {
+    let disk = &tier.cluster.stations[index].drive.file_system;
+    invert_middle_byte(disk, &list_files(disk, "history")[0]);
+}
+
 /// Damages the sealed segment of each of `indexes`, and forgets the cycles that no replica has left.
 pub fn damage_history(tier: &mut Tier, indexes: &[usize]) {
-    for &index in indexes {
-        let disk = &tier.cluster.stations[index].drive.file_system;
-        invert_middle_byte(disk, &list_files(disk, "history")[0]);
-    }
+    indexes.iter().for_each(|&index| damage_first_segment(tier, index));
     indexes.iter().for_each(|&index| tier.power_cycle(index));
     tier.run_for(seconds(3));
     let running = tier.cluster.list_running();

@@ -9,7 +9,7 @@ use trackmesh_types::EpochId;
 
 use crate::{
     cluster::{millis, seconds},
-    interruptions::damage_history,
+    interruptions::{damage_first_segment, damage_history},
     operator::list_node_ids,
     virtual_station::{CYCLE_LENGTH, SEGMENT_DURATION, Tier, VirtualStation},
 };
@@ -154,6 +154,63 @@ fn a_resize_does_not_leave_behind_history_that_only_a_dead_member_holds() {
     tier.cluster.kill_station(2);
     expect_error(run_resize(&mut tier, 0, &[0]), "replicas 2 may hold history");
     tier.cluster.expect_saving(&[0, 1]);
+}
+
+#[test]
+fn no_epoch_begins_from_undetected_damage_that_a_departing_replica_can_repair() {
+    for is_recovery in [false, true] {
+        let mut tier = Tier::new(&[0, 1, 2], 1);
+        tier.run_for(seconds(3));
+        if is_recovery {
+            tier.cluster.retire_epoch(0);
+        }
+        tier.configured = vec![0];
+        let run_command = if is_recovery { run_recovery } else { run_resize };
+        damage_first_segment(&tier, 0);
+        expect_error(run_command(&mut tier, 0, &[0]), "is damaged");
+        assert_eq!(tier.cluster.get_status(0).epoch.is_retired, is_recovery);
+        tier.power_cycle(0);
+        tier.run_for(seconds(3));
+        run_command(&mut tier, 0, &[0]).unwrap();
+        assert_eq!(tier.list_missing_cycles(0), []);
+    }
+}
+
+/// The retirement does not name the station that is to continue the epoch.
+#[test]
+#[should_panic(expected = "both resizes have begun an epoch")]
+fn only_one_of_two_overlapping_resizes_begins_an_epoch() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    tier.schedule_action(millis(100), |tier| {
+        tier.run_procedure(1, |station| resize_tier(station, &list_node_ids(&[1]))).0.unwrap();
+        tier.cluster.isolate_station(1);
+        tier.run_for(seconds(20));
+    });
+    let (result, _) = tier.run_procedure(0, |station| resize_tier(station, &list_node_ids(&[0])));
+    assert!(result.is_err(), "both resizes have begun an epoch");
+}
+
+#[test]
+fn a_saving_root_compares_no_segments_with_another_saving_epoch() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    tier.cluster.isolate_station(0);
+    tier.run_for(seconds(3));
+    run_recovery(&mut tier, 0, &[0]).unwrap();
+    tier.cluster.cuts.clear();
+    tier.run_for(seconds(3));
+    let list_heard = |tier: &Tier| tier.cluster.get_replica(0).list_heard_nodes(tier.cluster.now);
+    assert_eq!(list_heard(&tier), []);
+    tier.cluster.retire_epoch(1);
+    tier.run_for(seconds(3));
+    assert_eq!(list_heard(&tier), list_node_ids(&[1, 2]));
+}
+
+#[test]
+fn a_retention_limit_is_set_on_a_replica_that_states_no_heard_cycle() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    let station = VirtualStation::new(&mut tier, 0, usize::MAX);
+    station.omits_heard_cycle.set(true);
+    assert_eq!(set_retention(&station, Some(1)).unwrap(), Completion::Complete);
 }
 
 #[test]

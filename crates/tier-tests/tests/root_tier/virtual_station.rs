@@ -244,6 +244,8 @@ pub struct VirtualStation<'a> {
     pub output: RefCell<String>,
     /// Interrupts the command after the first change of the pin to another epoch.
     pub stops_after_pin: Cell<bool>,
+    /// Omits `GroupStatus::newest_heard_cycle`, as a replica of c7adeaa does.
+    pub omits_heard_cycle: Cell<bool>,
 }
 
 impl<'a> VirtualStation<'a> {
@@ -256,6 +258,7 @@ impl<'a> VirtualStation<'a> {
             poll_count: Cell::new(0),
             output: RefCell::default(),
             stops_after_pin: Cell::new(false),
+            omits_heard_cycle: Cell::new(false),
         }
     }
 
@@ -357,7 +360,12 @@ impl Station for VirtualStation<'_> {
             false => self.limit.check_limit()?,
         }
         anyhow::ensure!(!self.is_stopped(), "no running replica answers");
-        Ok(self.tier.borrow_mut().cluster.send_admin_request(self.index, request.clone()))
+        let mut response =
+            self.tier.borrow_mut().cluster.send_admin_request(self.index, request.clone());
+        if let AdminResponse::Accepted(status) = &mut response {
+            status.newest_heard_cycle.take_if(|_| self.omits_heard_cycle.get());
+        }
+        Ok(response)
     }
 
     fn mark_resize(&self) -> anyhow::Result<()> {
