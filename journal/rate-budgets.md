@@ -65,7 +65,7 @@ So a change that aims at one expensive scenario needs `--seeds`. The model's mea
 p < 0.00002 it cannot detect the doubling of 2 in 20, or of 11 in 72, with any number of seeds.
 
 **Decision.** `--rates` takes the budgeted share of seeds as exact, and fails at p < 0.001. A count such as 1 of 902 is mostly noise, so each kind is expected in at least 5 seeds.
-CI applies it to four scenarios. Those samples take about 115 CPU-minutes on a loaded host, so `cargo test` does not run them.
+The samples of the first four scenarios below take about 115 CPU-minutes on a loaded host, so `cargo test` does not run them.
 
 | option | why not |
 |---|---|
@@ -83,3 +83,7 @@ CI applies it to four scenarios. Those samples take about 115 CPU-minutes on a l
 
 `cold_start` passed only while nothing made it run more than its first two seeds. None of these causes is fixed.
 A kind that is left out no longer counts in `any_kind`, whose limit stays, so the remaining kinds have that much slack.
+
+These passed `--rates --seeds 100`: `brief_restarts`, `briefly_cut_only_head`, `crowd_beside_partition`, `cut_off_after_reboot`, `cut_off_during_track_break`, `few_biased_radars`,
+`jammed_only_head`, `lone_radar`, `radar_outages`, `resigned_only_head`, `silent_transponders`, `subsecond_clock_error`, `known_issues/turn_beside_slow_scans`, `turn_during_link_outage` and `unsaved_ends`.
+That detects a doubling only of a share of about a sixth or more. The other 80 budgets ran on at most 24 seeds, for lack of cores.
