@@ -215,7 +215,7 @@ async function searchHistory(
   return reportStatus(
     id.length < MIN_IDENTITY_LENGTH
       ? "Not in this picture, nor in the hour before it"
-      : "Not in this picture, and no track ID of the hour before it. The archive cannot be searched for an MMSI or a squawk",
+      : "Not in this picture, and no track ID of the hour before it. Past searches the archive for an MMSI",
   );
 }
 

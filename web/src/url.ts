@@ -2,6 +2,7 @@
 
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
 
+import { containsPosition } from "./feed/area";
 import { appliesMasks } from "./marks/state";
 import { parseFragment, parseTime } from "./parse";
 import { returnToLive, seekToTime } from "./replay";
@@ -88,7 +89,14 @@ function applyFragment() {
 
 async function restoreSelection(parameters: URLSearchParams) {
   if (state.replayPendingSince.value !== undefined) return;
+  // Afloat, the box of the view arrives after the surroundings.
+  const [areas, center] = [state.picture.value?.frame.areas, state.chosenView.value?.center];
+  const isViewMissing = center && areas?.every(({ box }) => !containsPosition(box, center));
+  const hasSelection =
+    state.selection.value !== undefined || state.selectedRadarId.value !== undefined;
+  if (parameters.has("track") && parameters.has("at") && isViewMissing && !hasSelection) return;
   pendingParameters.value = undefined;
+  if (hasSelection) return;
   const kind = ["track", "radar"].find((name) => parameters.has(name));
   if (!kind) return;
   const query = `${kind} ${parameters.get(kind) ?? ""}`;

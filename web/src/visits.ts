@@ -81,7 +81,21 @@ export async function searchVisits(form: VisitForm): Promise<VisitResult> {
   const measureOverlapS = ({ first, last }: TimeRange) =>
     Math.max(0, Math.min(last, times[1]) - Math.max(first, times[0]) + 1);
   const missingS = timeline.gaps.reduce((sum, gap) => sum + measureOverlapS(gap), 0);
-  return { visits: visits.flat(), times: [times[0], times[1]], missingS };
+  return { visits: mergeVisits(visits.flat()), times: [times[0], times[1]], missingS };
+}
+
+/** A replica lists a track once more for its time without an address. */
+function mergeVisits(visits: Visit[]): Visit[] {
+  const hasAddress = ({ mmsi, icao }: Visit) => (mmsi ?? icao) !== null;
+  const named = new Map(visits.filter(hasAddress).map((visit) => [visit.id, visit]));
+  const merged = visits.filter((visit) => {
+    const other = hasAddress(visit) ? undefined : named.get(visit.id);
+    if (!other) return true;
+    other.first_time = Math.min(other.first_time, visit.first_time);
+    other.last_time = Math.max(other.last_time, visit.last_time);
+    return false;
+  });
+  return merged.sort((a, b) => a.first_time - b.first_time);
 }
 
 function parseSubject({ subject, radius }: VisitForm): string {

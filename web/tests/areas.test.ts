@@ -6,7 +6,15 @@ import { test } from "node:test";
 import { COLOR } from "../src/chart/paint";
 import { type Box, containsBox, containsPosition, createSquare, scaleBox } from "../src/feed/area";
 import { combinePictures, removeEndedTracks } from "../src/feed/combination";
-import { countPixels, openPage, readFigure, waitForHeadline, waitUntil } from "./support/browser";
+import { advanceTrack } from "../src/units";
+import {
+  countPixels,
+  getPanel,
+  openPage,
+  readFigure,
+  waitForHeadline,
+  waitUntil,
+} from "./support/browser";
 import { MockNetwork } from "./support/mock-network";
 import { buildPicture, buildTrack } from "./support/pictures";
 
@@ -69,4 +77,26 @@ void test("a view that is missing or older says so, and is never labelled global
   assert.equal(await page.getByRole("heading", { level: 1 }).innerText(), "MIXED");
   network.isBoxStarved = () => false;
   await waitForHeadline(page, "GLOBAL");
+});
+
+void test("a distant track is followed after a reload, and again after its box was missing", async (t) => {
+  const track = buildTrack("7", { lat: 63, lon: 5, speed_mps: 250, course_deg: 90 });
+  const network = new MockNetwork({});
+  const startTime = network.getTime();
+  const listTracks = () => [{ ...track, ...advanceTrack(track, network.getTime() - startTime) }];
+  Object.defineProperty(network.content, "tracks", { get: listTracks, enumerable: true });
+  const isView = (box: Box) => !containsPosition(box, OWN_POSITION);
+  Object.assign(network, { radar: { id: 17, ...OWN_POSITION }, isBoxStarved: isView });
+  await network.startReplica(t);
+  const page = await openPage(`${network.replicas[0].url}/#at=63,5&scale=30&track=7&follow=on`);
+  t.after(() => page.close());
+  await waitForHeadline(page, "GLOBAL");
+  network.isBoxStarved = () => false;
+  await page.getByRole("heading", { name: "Track 7" }).waitFor();
+  await page.waitForURL(/follow=on/);
+  network.isBoxStarved = isView;
+  network.shiftClock(200);
+  await getPanel(page, "Track").getByText("Not in this picture").waitFor();
+  network.isBoxStarved = () => false;
+  await getPanel(page, "Track").getByText("Not in this picture").waitFor({ state: "detached" });
 });

@@ -142,7 +142,7 @@ void test("a partition's ID leads to its global track after a healing during a r
 void test("search says what the archive cannot be searched for", async (t) => {
   const { page } = await openConsole(t);
   await searchFor(page, IDENTITY.mmsi);
-  await page.getByText("cannot be searched for an MMSI").waitFor();
+  await page.getByText("Past searches the archive for an MMSI").waitFor();
   await searchFor(page, "p17-048211");
   await page.getByText("cannot be searched for a partition's ID").waitFor();
 });

@@ -10,7 +10,7 @@ import { after, before, test } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { type AuditRecord, joinPages } from "../src/account/audit-log";
+import { type AuditRecord, isMatch, joinPages } from "../src/account/audit-log";
 import { BINARY_PATH, openPage, waitForHeadline, waitUntil } from "./support/browser";
 
 /** The process ID keeps these loopback addresses apart from those of other test runs. */
@@ -130,4 +130,12 @@ void test("pages of the log are joined only without a gap", () => {
   });
   assert.deepEqual(joinPages(createPage(6, 5), createPage(5, 4, 3)), createPage(6, 5, 4, 3));
   assert.deepEqual(joinPages(createPage(6, 5), createPage(3, 2)), createPage(6, 5));
+});
+
+void test("a number in the filter of the log matches no part of another number", () => {
+  const createRecord = (subject: string) => ({ subject, fields: [] }) as unknown as AuditRecord;
+  const matches = ["track 1", "track 17"].map((subject) =>
+    isMatch(createRecord(subject), "track 1"),
+  );
+  assert.deepEqual(matches, [true, false]);
 });

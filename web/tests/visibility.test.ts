@@ -58,8 +58,17 @@ for (const isPhone of [false, true]) {
 
   void test(`the form of Past is usable beside a track's panel: ${screen}`, async (t) => {
     const { page, network } = await openConsole(t, {}, { isPhone });
+    const unnamed = {
+      id: "5",
+      first_time: 10,
+      last_time: 20,
+      mmsi: null,
+      icao: null,
+      transponder: [],
+    };
+    const visits = [unnamed, { ...unnamed, first_time: 21, last_time: 90, mmsi: "257000001" }];
     await page.route("**/v1/visits?*", (route) =>
-      route.fulfill({ json: { visits: [] }, headers: { "access-control-allow-origin": "*" } }),
+      route.fulfill({ json: { visits }, headers: { "access-control-allow-origin": "*" } }),
     );
     await searchFor(page, "63");
     if (isPhone) await clickInView(getButton(page, "More"));
@@ -80,6 +89,11 @@ for (const isPhone of [false, true]) {
     await clickInView(getPanel(page, "Past").getByRole("button", { name: "Search" }));
     await request;
     await page.getByText(/No picture is saved for 10 min/).waitFor();
+    const rows = await page.getByLabel("Tracks found").getByRole("listitem").allTextContents();
+    assert.match(
+      rows.join("|"),
+      /^Track 5first [^|]*00:00:10[^|]*last [^|]*00:01:30[^|]*257000001$/,
+    );
   });
 }
 
@@ -103,7 +117,7 @@ void test("all controls of a small phone leave the banner, a distress and some c
   ]) {
     await page.setViewportSize(size);
     await waitUntil(async () => ((await page.locator("main").boundingBox())?.height ?? 0) > 90);
-    for (const selector of [".banner h1", ".distress-bar", ".toolbar .more"])
+    for (const selector of [".banner h1", ".distress-bar", ".toolbar .more", ".status"])
       await waitUntilInView(page.locator(selector));
   }
 });
@@ -159,6 +173,7 @@ void test("a conflict in a watch list keeps the additions and removals of both o
   await clickInView(page.getByLabel("Addresses"));
   await page.keyboard.press("ControlOrMeta+End");
   await page.keyboard.type("\n257 000 003");
+  for (const kind of ["entry", "watch_list"]) await page.getByLabel("Reports").selectOption(kind);
   await pressButton(page, "Save");
   const first = await network.waitForChange();
   network.setAnnotations({

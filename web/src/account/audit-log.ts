@@ -36,10 +36,13 @@ export function describeAuthor({ author, author_kind, node }: AuditRecord): stri
   return author_kind === "operator" ? `${author}, operator of root ${node}` : author;
 }
 
-/** Every word of `filter` must occur in some text of `record`. */
+/** Every word of `filter` must occur in some text of `record`, and a number as a whole. */
 export function isMatch(record: AuditRecord, filter: string): boolean {
   const fields = record.fields.flatMap((field) => [field.name, field.old, field.new]);
   const text = [describeAuthor(record), record.action, record.subject, ...fields].join(" ");
   const words = filter.toLowerCase().split(/\s+/);
-  return words.every((word) => text.toLowerCase().includes(word));
+  const numbers = new Set(text.match(/\d+/g));
+  const hasWord = (word: string) =>
+    /^\d+$/.test(word) ? numbers.has(word) : text.toLowerCase().includes(word);
+  return words.every(hasWord);
 }

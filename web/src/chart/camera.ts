@@ -9,6 +9,7 @@ import type { Position } from "../api";
 import { getCenter } from "../feed/area";
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
 import { showsWatch } from "../marks/state";
+import { NOT_IN_PICTURE } from "../selection";
 import * as state from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
 import { type Box, LabelSpace, measureObstacles, OBSTACLE_SELECTOR } from "./label-space";
@@ -112,8 +113,16 @@ export class Camera {
   }
 
   private projectSelection(): Point | undefined {
-    const { track, absence } = state.selection.value ?? {};
-    return track && this.getView().projectTrack(track, absence ? 0 : this.elapsedS);
+    const [selection, frame] = [state.selection.value, state.picture.value?.frame];
+    if (!selection?.absence)
+      return selection && this.getView().projectTrack(selection.track, this.elapsedS);
+    // Afloat only the box of the view is received, so that must stay where the track will return.
+    const isAwaited =
+      selection.absence === NOT_IN_PICTURE && frame?.areas && state.isFollowing.value;
+    return this.getView().projectTrack(
+      selection.track,
+      isAwaited ? frame.time - selection.time : 0,
+    );
   }
 
   private findClearPoint([x, y]: Point): Point {

@@ -1,5 +1,7 @@
 /** The fields of the zone form that select what an alarm zone reports. */
 
+import { useRef } from "preact/hooks";
+
 import {
   ALERT_KINDS,
   ALERTS,
@@ -12,9 +14,12 @@ import { updateDraft } from "../marks/zone-editor";
 const NO_RULE = { distance_m: undefined, duration_s: undefined, addresses: undefined };
 
 export function AlertFields({ rule }: { rule: AlertRule }) {
+  const lastAddresses = useRef(rule.addresses);
+  lastAddresses.current = rule.addresses ?? lastAddresses.current;
   const selectTrigger = (text: string) => {
     const trigger = ALERT_KINDS.find((kind) => kind === text);
     updateDraft({ ...NO_RULE, trigger, ...(trigger && ALERTS[trigger].defaults) });
+    if (trigger === "watch_list") updateDraft({ addresses: lastAddresses.current ?? [] });
   };
   const durationLabel = rule.trigger === "closest_approach" ? "Seconds ahead" : "For seconds";
   return (

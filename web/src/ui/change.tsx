@@ -14,8 +14,9 @@ export function ChangeNotices() {
     outbox.value?.filter(({ state }) => state === "refused" || state === "unmatched") ?? [];
   const pendingCount = pendingEntries.value.length;
   if (changeNotices.value.length + failed.length + pendingCount === 0) return null;
+  const isOnlyCount = changeNotices.value.length + failed.length === 0;
   return (
-    <section class="panel change-notices" aria-label="Changes">
+    <section class={`panel change-notices ${isOnlyCount ? "is-count" : ""}`} aria-label="Changes">
       {changeNotices.value.toReversed().map((notice) => (
         <NoticeRow key={notice} notice={notice} />
       ))}

@@ -36,6 +36,11 @@ interface MarkDraft {
 /** They outlive the panel, so that selecting another track loses no typing. */
 export const markDrafts = signal<MarkDraft[]>([]);
 
+addEventListener("beforeunload", (event) => {
+  if (markDrafts.value.some(({ changes }) => Object.keys(changes).length > 0))
+    event.preventDefault();
+});
+
 function setDraft(track: string, draft?: MarkDraft) {
   markDrafts.value = markDrafts.value.filter((other) => other.track !== track).concat(draft ?? []);
 }

@@ -60,7 +60,7 @@ export function VisitPanel() {
 function VisitList({ visits, times, missingS }: VisitResult) {
   return (
     <>
-      <h3>Tracks found: {units.formatCount(visits.length)}</h3>
+      <h3>Tracks found: {units.formatCount(new Set(visits.map(({ id }) => id)).size)}</h3>
       <p>{times.map(units.formatDateTime).join(" to ")}</p>
       {missingS > 0 && (
         <p class="notice is-warning">
@@ -88,9 +88,8 @@ function VisitRow({ visit }: { visit: Visit }) {
     <li>
       <button onClick={() => showVisit(visit)}>
         <bdi>{name || callsign || `Track ${units.formatTrackId(id)}`}</bdi>
-        <small>
-          {units.formatDateTime(first_time)}, for {units.formatDuration(last_time - first_time)}
-        </small>
+        <small>first {units.formatDateTime(first_time)}</small>
+        <small>last {units.formatDateTime(last_time)}</small>
         <small>{details.filter(Boolean).join(", ")}</small>
       </button>
     </li>
