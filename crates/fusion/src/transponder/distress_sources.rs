@@ -25,6 +25,10 @@ impl<S: PartialEq> DistressSources<S> {
         }
     }
 
+    pub fn retain_sources(&mut self, predicate: impl Fn(&S) -> bool) {
+        self.0.retain(|entry| predicate(&entry.0));
+    }
+
     /// Returns the state of the transmitter `id`, whose newest `fix` is of `time`.
     pub fn combine_states(
         &mut self,

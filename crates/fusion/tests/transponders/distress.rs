@@ -162,3 +162,35 @@ fn a_restart_of_its_receiver_does_not_withdraw_a_beacon_without_a_position() {
         assert_eq!(harbour.picture.unlocated_beacons.len(), expected_count, "boot {boot}");
     }
 }
+
+#[test]
+fn a_restarted_receiver_ends_a_distress_only_after_it_has_stated_it() {
+    let mut harbour = Harbour::create_without_echo();
+    harbour.receivers.clear();
+    let active = Some(Distress::Active);
+    for (boot, distress, expected_count) in
+        [(1, active, 1), (2, None, 1), (2, active, 1), (2, None, 0)]
+    {
+        let (mut outbox, report) =
+            (create_outbox(), harbour.build_aircraft_report(distress, 0o1234));
+        outbox.add_self_report(0, &report, report.time);
+        for report in outbox.take_reports(report.time, boot, 10_000, 1) {
+            harbour.sector.registry.handle_transponders(NodeId(0), &report);
+        }
+        harbour.run_cycles(2);
+        assert_eq!(harbour.list_signals().len(), expected_count, "boot {boot}, {distress:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the picture has no signal")]
+fn an_aircraft_that_has_never_stated_a_position_is_in_distress_by_its_squawk() {
+    let mut harbour = Harbour::create_without_echo();
+    for _ in 0..10 {
+        let report = harbour.build_aircraft_report(None, 0o7700);
+        harbour.add_input_report((0, 0), &SelfReport { fix: None, ..report });
+        harbour.run_cycles(1);
+    }
+    let signal_count = harbour.list_signals().len() + harbour.picture.unlocated_beacons.len();
+    assert!(signal_count > 0, "the picture has no signal");
+}

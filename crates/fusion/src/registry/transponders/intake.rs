@@ -182,6 +182,7 @@ impl Transponders {
         let heard_time = time.add_seconds(reported.delay_s.into());
         let is_older = |newest: UnixTime| newest.seconds_since(time) > LATE_MARGIN_S;
         let needs_receiver = self.needs_other_receiver(key, cycle);
+        let boot = self.receivers[&node].boot;
         let transmitter = &mut self.transmitters[key];
         let is_first = transmitter.fix_count == 0;
         // A fix that was restored from a radar track has the time of the radars.
@@ -221,10 +222,12 @@ impl Transponders {
             transmitter.fix.distress = fix.distress;
         }
         if fix.distress == Some(Distress::Active) {
-            // This node can end what the restored picture has stated.
-            transmitter.distress_sources.record_state(None, None, transmitter.time);
+            // This boot can now end what the restored picture or an earlier boot has stated.
+            transmitter
+                .distress_sources
+                .retain_sources(|other| other.is_some_and(|it| it.0 != node || it.1 == boot));
         }
-        transmitter.distress_sources.record_state(Some(node), fix.distress, time);
+        transmitter.distress_sources.record_state(Some((node, boot)), fix.distress, time);
         // The time of a radar's observation says nothing of what the transmitter states.
         let newest_time = if is_before_radars { time } else { transmitter.time };
         transmitter.fix.distress =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, DatedDescription, Fix, GeoPoint, Identity, LocalPlane, NodeId, Track, TrackId,
+    Boot, Cycle, DatedDescription, Fix, GeoPoint, Identity, LocalPlane, NodeId, Track, TrackId,
     TrackOrigin, TransponderId, UnixTime,
 };
 
@@ -50,7 +50,7 @@ pub struct Transmitter {
     pub fix: Fix,
     pub time: UnixTime,
     /// `None` stands for the picture from which it was restored, which names no receiver.
-    pub distress_sources: DistressSources<Option<NodeId>>,
+    pub distress_sources: DistressSources<Option<(NodeId, Boot)>>,
     /// Between its last fixes. It decays, since a tracker trails a turn also after its end.
     pub acceleration_mps2: f64,
     /// Otherwise every fix has been inoperative, and `time` only makes the track stale.
