@@ -6,7 +6,7 @@
 
 **Cause.** The last fix replaced the state, although a fix without distress says only that its receiver knows of none. The root also paused the receiver that knew.
 
-**Fix.** The node keeps the state for each input, and the root for each node. A node ignores a pause while it holds the distress of a ship or an aircraft. See [the design](../distress-sources.md).
+**Fix.** The node keeps the state for each input, and the root for each boot of a node. A node ignores a pause while it holds the distress of a ship or an aircraft. See [the design](../distress-sources.md).
 
 **Test.** `a_source_that_states_no_distress_does_not_end_that_of_another`.
 

@@ -20,6 +20,9 @@ const DEFAULT_INTERVAL_S: u8 = 4;
 /// The priority statuses of a general emergency, no communications, unlawful interference and a
 /// downed aircraft.
 const DISTRESS_STATUSES: [u8; 4] = [1, 4, 5, 6];
+/// The flag ME of I021/200, and the surveillance status of an emergency.
+const MILITARY_EMERGENCY: u8 = 0x20;
+const PERMANENT_ALERT: u8 = 1;
 /// The flag of I021/160 for a speed that is out of range.
 const RE: Flag = (0, 0x80);
 /// The value of I021/140 for a height that is out of range.
@@ -42,8 +45,8 @@ pub struct Cat021Edition {
     identification_170: usize,
     mode_3a_070: usize,
     period_016: Option<usize>,
-    /// I021/200, and the shift of the priority status in it.
-    status_200: (usize, u8),
+    /// I021/200, and the test of whether its value states an emergency.
+    status_200: (usize, fn(u8) -> bool),
     /// The byte index of ATP in I021/040, and its values for an ICAO address.
     icao_address_types: (usize, &'static [u8]),
     /// SIM, TST and RAB.
@@ -84,7 +87,7 @@ impl Cat021Edition {
         identification_170: 29,
         mode_3a_070: 19,
         period_016: Some(35),
-        status_200: (23, 2),
+        status_200: (23, |status| DISTRESS_STATUSES.contains(&(status >> 2 & 7)) || status & MILITARY_EMERGENCY != 0 || status & 3 == PERMANENT_ALERT),
         icao_address_types: (0, &[0, 1]),
         simulation_flags: [(0, 0x02), (1, 0x30)],
         ground_flag: (1, 0x40),
@@ -115,7 +118,7 @@ impl Cat021Edition {
         identification_170: 18,
         mode_3a_070: 27,
         period_016: None,
-        status_200: (21, 0),
+        status_200: (21, |status| DISTRESS_STATUSES.contains(&(status & 7))),
         icao_address_types: (1, &[0, 1]),
         simulation_flags: [(0, 0x08), (0, 0x30)],
         ground_flag: (0, 0x40),
@@ -146,7 +149,7 @@ impl Cat021Edition {
             .map(|bytes| Fix::quantize_velocity(read_ground_vector_mps(bytes)));
         let time = self.times.iter().find_map(|&number| fields.get_slice(number));
         let callsign = fields.get_slice(self.identification_170).map(decode_text);
-        let (status_number, status_shift) = self.status_200;
+        let (status_number, is_emergency) = self.status_200;
         Ok(Some(Transmission {
             id: TransponderId::Icao(address),
             stamp: time.map(|bytes| ReceiverStamp::TimeOfDay(read_time_of_day_s(bytes))),
@@ -157,11 +160,9 @@ impl Cat021Edition {
                 squawk: fields.get_array(self.mode_3a_070).and_then(read_squawk),
                 ..Description::default()
             },
-            distress: fields.get_array(status_number).map(|[status]| {
-                match DISTRESS_STATUSES.contains(&(status >> status_shift & 7)) {
-                    true => DistressStatement::Declared(Distress::Active),
-                    false => DistressStatement::Revoked,
-                }
+            distress: fields.get_array(status_number).map(|[status]| match is_emergency(status) {
+                true => DistressStatement::Declared(Distress::Active),
+                false => DistressStatement::Revoked,
             }),
         }))
     }

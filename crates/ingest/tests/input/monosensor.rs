@@ -249,6 +249,14 @@ fn cat021_gives_the_dated_fixes_of_real_aircraft() {
         decode_report(&[(23, &[0x04])]).unwrap().fix.unwrap().distress,
         Some(Distress::Active)
     );
+    // A military emergency, a permanent alert, a temporary alert and SPI.
+    let states = [0x20, 1, 2, 3].map(|status| {
+        decode_cat021(TransponderFormat::Cat021, &build_cat021(&[(23, &[status])]))[0]
+            .fix
+            .unwrap()
+            .distress
+    });
+    assert_eq!(states, [Some(Distress::Active), Some(Distress::Active), None, None]);
     // Minimum fuel is no distress, and a failed range check leaves no position.
     assert_eq!(decode_report(&[(23, &[0x0c])]).unwrap().fix.unwrap().distress, None);
     assert_eq!(decode_report(&[(2, &[1, 1, 0x02])]).unwrap().fix, None);
