@@ -13,15 +13,17 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until, timeout},
+};
 use trackmesh_types::{AuditEvent, Author, Cycle};
 
 use crate::{
-    audit::record_event,
+    audit::{SLOW_WRITE_DURATION, record_event, run_write_job},
     backlog::lock_mutex,
     error::ApiError,
     hub::Hub,
-    job::run_job,
     pending_events::{PendingEvent, close_summary_file},
 };
 
@@ -103,11 +105,7 @@ impl ArchiveReads {
             let (summary, path) = reads.open_summary.clone().unzip();
             let (summary, is_new) = (summary.unwrap_or_default().add_read(&read), path.is_none());
             let event = PendingEvent::new(author.clone(), summary.to_event());
-            let write_summary = move || match path {
-                Some(path) => event.overwrite_summary_file(&path).map(|()| path),
-                None => event.create_summary_file(&directory),
-            };
-            if let Ok(path) = run_job(write_summary).await {
+            if let Some(path) = write_summary(&self.hub, event, directory, path).await {
                 reads.open_summary = Some((summary, path));
                 if is_new {
                     tokio::spawn(close_summary(shared.clone(), end));
@@ -119,6 +117,23 @@ impl ArchiveReads {
         reads.interval_end = open_interval_end.or(Some(Instant::now() + SUMMARY_INTERVAL));
         Ok(())
     }
+}
+
+/// Overwrites `path`, or creates a file in `directory`. Returns `None` if that fails or is slow.
+async fn write_summary(
+    hub: &Hub,
+    event: PendingEvent,
+    directory: PathBuf,
+    path: Option<PathBuf>,
+) -> Option<PathBuf> {
+    let (sender, receiver) = oneshot::channel();
+    let write_file = move || match path {
+        Some(path) => event.overwrite_summary_file(&path).map(|()| drop(sender.send(path))),
+        // After the timeout, the read has a record of its own.
+        None => sender.send(event.create_summary_file(&directory)?).or_else(std::fs::remove_file),
+    };
+    timeout(SLOW_WRITE_DURATION, run_write_job(hub, write_file)).await.ok()?.ok()?;
+    receiver.await.ok()
 }
 
 async fn close_summary(shared: SharedReads, time: Instant) {

@@ -32,6 +32,8 @@ const MAX_SELECTION_LENGTH: usize = 2000;
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves most of the edits of a picture to officers.
 const MAX_SUBMISSION_COUNT: usize = 32;
+/// An event whose write takes longer is also submitted to the majority.
+pub const SLOW_WRITE_DURATION: Duration = Duration::from_millis(500);
 
 pub fn build_router() -> Router<Arc<Hub>> {
     let exports = Router::new().route("/v1/exports", post(post_export));
@@ -135,7 +137,16 @@ async fn store_event(hub: Arc<Hub>, event: PendingEvent) -> Result<Option<Cycle>
 /// Returns once `event` is on the disk, or else saved by a majority. Its answer must wait for that.
 pub async fn record_event(hub: &Hub, author: Author, event: AuditEvent) -> Result<(), ApiError> {
     let event = PendingEvent::new(author, event);
-    match write_event(hub, event.clone()).await {
+    let save_after_delay = async {
+        tokio::time::sleep(SLOW_WRITE_DURATION).await;
+        save_event(hub, &event).await
+    };
+    // If both succeed, the leader ignores the later submission of the file.
+    let write_result = tokio::select! {
+        result = write_event(hub, event.clone()) => result,
+        Ok(_) = save_after_delay => Ok(()),
+    };
+    match write_result {
         Err(error) => save_event(hub, &event).await.map(drop).map_err(|_| error),
         written => written,
     }
@@ -145,10 +156,23 @@ async fn save_event(hub: &Hub, event: &PendingEvent) -> EditResult {
     send_edit(hub, event.author.clone(), None, event.to_edit()).await
 }
 
+/// Runs `job` after the earlier writes of audit events. If dropped before that, it never runs it.
+pub async fn run_write_job<T: Send + 'static>(
+    hub: &Hub,
+    job: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+) -> Result<T, ApiError> {
+    let guard = hub.event_write_lock.clone().lock_owned().await;
+    run_job(move || {
+        let _guard = guard;
+        job()
+    })
+    .await
+}
+
 async fn write_event(hub: &Hub, event: PendingEvent) -> Result<(), ApiError> {
     let directory = hub.config.audit_directory.clone();
     let write_file = move || event.write_file(&directory.ok_or(std::io::ErrorKind::NotFound)?);
-    run_job(write_file).await.map_err(|error| {
+    run_write_job(hub, write_file).await.map_err(|error| {
         tracing::debug!(?error, "cannot write an event for the audit log");
         ApiError::from_unavailable("this root has no majority, and its disk takes no audit event")
     })?;

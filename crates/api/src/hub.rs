@@ -66,6 +66,8 @@ pub struct Hub {
     pub user_lease: UserLease,
     /// Wakes the task that submits the pending audit events.
     pub event_written: Notify,
+    /// Lets a stalled disk block only one thread with the writes of audit events.
+    pub event_write_lock: Arc<tokio::sync::Mutex<()>>,
     pub history: Option<Arc<dyn History>>,
     pub outbox: Option<Arc<Outbox>>,
     pub served_numbers: Mutex<ServedNumbers>,
@@ -102,6 +104,7 @@ impl Hub {
             accounts: Accounts::default(),
             user_lease: UserLease::new(),
             event_written: Notify::new(),
+            event_write_lock: Arc::default(),
             passwords: Passwords::new(&config),
             config,
             history,

@@ -68,10 +68,13 @@ async fn renew_lease(hub: &Hub) -> Result<(), ApiError> {
 /// A node also serves a partial picture, its own, while the global one is late.
 async fn is_leading_or_cut_off(hub: &Hub) -> Result<bool, ApiError> {
     let status = hub.fetch_status().await?;
-    Ok(match (status.scope, status.replica.and_then(|replica| replica.leader)) {
+    let Some(replica) = status.replica else { return Ok(false) };
+    Ok(match (status.scope, replica.leader) {
         (Some(Scope::Global), leader) => leader == Some(status.id),
         (Some(Scope::Partial { .. }), None) => {
-            hub.user_lease.start_time.elapsed() >= DISCOVERY_TIMEOUT
+            // A replica that awaits `root join` has no leader, although it reaches the majority.
+            !replica.epoch.foreign_replicas.iter().any(|other| other.is_saving)
+                && hub.user_lease.start_time.elapsed() >= DISCOVERY_TIMEOUT
         }
         _ => false,
     })

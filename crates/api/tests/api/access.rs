@@ -1,8 +1,10 @@
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use trackmesh_api::{ApiConfig, NodeRequest, StartError, TlsConfig, UserKey};
 use trackmesh_client::{ClientConfig, NodeClient};
-use trackmesh_types::{AccessState, Edit, Picture, User, UserRole};
+use trackmesh_types::{
+    AccessState, Edit, EpochId, ForeignReplica, NodeId, Picture, User, UserRole,
+};
 
 use crate::support::*;
 
@@ -185,6 +187,24 @@ fn a_partial_picture_admits_users_only_in_a_partition_where_sessions_expire() {
 }
 
 #[test]
+fn a_root_without_a_leader_admits_no_user_while_it_hears_another_epoch_save() {
+    let (pictures, directory) = (generate_pictures(2, 1), tempfile::tempdir().unwrap());
+    let node = start_root_with_user(&pictures, directory.path());
+    node.start_confirming_reads();
+    let partial_picture = convert_to_partial(&pictures[1]);
+    node.publish_picture(&partial_picture);
+    for (is_saving, expected) in [(true, 503), (false, 200)] {
+        let (id, epoch) = (NodeId(8), EpochId(1));
+        let mut status = node.status.lock().unwrap();
+        status.scope = Some(partial_picture.scope);
+        status.replica.as_mut().unwrap().epoch.foreign_replicas =
+            vec![ForeignReplica { id, epoch, is_saving, newest_saved_cycle: None }];
+        drop(status);
+        assert_eq!(send_login(&node).status(), expected);
+    }
+}
+
+#[test]
 fn a_login_and_each_read_of_the_archive_are_on_the_disk_before_their_answers() {
     let (pictures, directory) = (generate_pictures(1, 5), tempfile::tempdir().unwrap());
     let node = start_root_with_user(&pictures, directory.path());
@@ -206,4 +226,65 @@ fn a_login_and_each_read_of_the_archive_are_on_the_disk_before_their_answers() {
     let mut events = [(); 3].map(|()| receive_event());
     events.sort();
     assert_eq!(events, ["/v1/tracks/1", "/v1/tracks/2 /v1/tracks/3", "user.login"]);
+}
+
+#[test]
+fn the_majority_records_logins_and_reads_of_the_archive_while_the_disk_is_stalled() {
+    let (pictures, directory) = (generate_pictures(1, 5), tempfile::tempdir().unwrap());
+    let node = start_root_with_user(&pictures, directory.path());
+    let (server, cycle) = (&node.server, pictures[0].cycle);
+    let send_with_majority = |send_request: &(dyn Fn() -> u16 + Sync)| {
+        std::thread::scope(|scope| {
+            let request = scope.spawn(send_request);
+            while !request.is_finished() {
+                match node.receive_request(Duration::from_millis(10)) {
+                    Some(NodeRequest::Read { request_id, .. }) => server.confirm_read(request_id),
+                    Some(NodeRequest::Edit(.., reply)) => reply.send_result(Ok(cycle)),
+                    _ => {}
+                }
+            }
+            request.join().unwrap()
+        })
+    };
+    let read_archive = || fetch_status_code(&node, "/v1/tracks/1", TOKEN);
+    let summary_path = loop {
+        assert_eq!(send_with_majority(&read_archive), 200);
+        let mut paths = fs::read_dir(directory.path()).unwrap().map(|it| it.unwrap().path());
+        if let Some(path) = paths.find(|path| path.extension() == Some("summary".as_ref())) {
+            break path;
+        }
+    };
+    // The next write of the summary blocks until this FIFO has a reader.
+    fs::remove_file(&summary_path).unwrap();
+    nix::unistd::mkfifo(&summary_path, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    assert_eq!(send_with_majority(&read_archive), 200);
+    assert_eq!(send_with_majority(&|| send_login(&node).status().as_u16()), 200);
+    fs::File::options().read(true).write(true).open(&summary_path).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the root has just heard its leader")]
+fn a_root_that_alternates_between_its_leader_and_a_partition_admits_no_user() {
+    let (pictures, directory) = (generate_pictures(2, 1), tempfile::tempdir().unwrap());
+    let node = start_root_with_user(&pictures, directory.path());
+    node.start_confirming_reads();
+    let partial_picture = convert_to_partial(&pictures[1]);
+    node.publish_picture(&partial_picture);
+    node.status.lock().unwrap().replica.as_mut().unwrap().leader = Some(NodeId(8));
+    assert_eq!(send_login(&node).status(), 503);
+    node.status.lock().unwrap().replica.as_mut().unwrap().leader = None;
+    node.status.lock().unwrap().scope = Some(partial_picture.scope);
+    assert_eq!(send_login(&node).status(), 503, "the root has just heard its leader");
+}
+
+#[test]
+#[should_panic(expected = "the login is refused")]
+fn a_root_without_a_majority_or_room_for_audit_events_takes_a_login() {
+    let (pictures, directory) = (generate_pictures(1, 1), tempfile::tempdir().unwrap());
+    let file_path = directory.path().join("file");
+    fs::write(&file_path, "").unwrap();
+    let node = start_root_with_user(&pictures, &file_path);
+    // It drops each edit, which is therefore unconfirmed.
+    node.start_confirming_reads();
+    assert_eq!(send_login(&node).status(), 200, "the login is refused");
 }

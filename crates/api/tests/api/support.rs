@@ -177,6 +177,10 @@ impl TestNode {
         pictures.iter().for_each(|picture| self.publish_picture(picture));
     }
 
+    pub fn receive_request(&self, timeout: Duration) -> Option<NodeRequest> {
+        self.requests.lock().unwrap().recv_timeout(timeout).ok()
+    }
+
     /// Skips requests until `select` returns a value.
     pub fn wait_for_request<T>(&self, select: impl Fn(NodeRequest) -> Option<T>) -> T {
         let requests = self.requests.lock().unwrap();
