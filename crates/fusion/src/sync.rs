@@ -115,7 +115,8 @@ pub struct SensorState {
     pub domains: DomainSet,
     pub track_count: u32,
     /// The radar has had only its first few lists, and they were empty, or it has yet to report the first
-    /// one after a pause. Its next may hold many more tracks.
+    /// one after a pause. Its next may hold many more tracks. It is also set while the radar rejects too many
+    /// tracks to be shown as watching, since `track_count` omits those.
     pub is_starting: bool,
     /// The percentage of its coverage that a sensor which has just started has yet to scan.
     pub unscanned_percent: u8,

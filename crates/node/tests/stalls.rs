@@ -23,6 +23,8 @@ struct Driver {
     failing_job_count: usize,
     /// Those of the last picture.
     track_ids: Vec<TrackId>,
+    /// Of the last picture, also if it shows no radar as watching.
+    listed_track_count: usize,
     profile: SensorProfile,
     /// The cycle of the first picture with an `unseen` transponder.
     first_unseen_cycle: Option<Cycle>,
@@ -66,6 +68,7 @@ impl Driver {
             invalid_track_count: 0,
             failing_job_count: 0,
             track_ids: Vec::new(),
+            listed_track_count: 0,
             profile: SensorProfile::default(),
             first_unseen_cycle: None,
             watching_cycles: Vec::new(),
@@ -85,6 +88,9 @@ impl Driver {
         self.node.handle_input(to_now(self.time), input);
         while self.node.poll_transmit(to_now(self.time), Default::default()).is_some() {}
         while let Some(output) = self.node.poll_output() {
+            if let Output::Picture(Publication { picture, .. }) = &output {
+                self.listed_track_count = picture.tracks.len();
+            }
             match output {
                 Output::Event(event) => self.events.push(event),
                 Output::Job(job) => self.running_job = Some((self.time + self.job_duration, job)),
@@ -283,7 +289,17 @@ fn rejected_tracks_do_not_count_as_a_backlog() {
     run_subscribed_cycles(&mut driver, START_STEP + 5);
     let status = driver.node.get_status(to_now(driver.time));
     assert_eq!(status.radars[0].track_count, 1500);
-    assert_eq!(driver.track_ids.len(), 1500);
+    assert_eq!(driver.listed_track_count, 1500);
+}
+
+#[test]
+fn a_radar_that_rejects_over_a_tenth_of_its_tracks_is_not_watching() {
+    for (invalid_track_count, is_watching) in [(5, true), (11, false)] {
+        let mut driver = Driver { track_count: 100, invalid_track_count, ..Driver::create_radar() };
+        run_subscribed_cycles(&mut driver, START_STEP);
+        assert_eq!(driver.listed_track_count, usize::from(100 - invalid_track_count));
+        assert_eq!(!driver.watching_cycles.is_empty(), is_watching, "{:?}", driver.watching_cycles);
+    }
 }
 
 #[test]

@@ -141,6 +141,15 @@ pub struct RadarState {
     pub alignment: AlignmentState,
 }
 
+impl SensorState {
+    /// Returns whether a radar is not watching if the picture lacks `unlisted_count` of its
+    /// `track_count` tracks.
+    pub fn exceeds_unlisted_limit(unlisted_count: usize, track_count: u32) -> bool {
+        unlisted_count > MAX_UNLISTED_COUNT
+            && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count)
+    }
+}
+
 impl RadarState {
     pub fn new(boot: Boot, heard_cycle: Cycle) -> Self {
         Self { boot, heard_cycle, ..Self::default() }
@@ -280,8 +289,7 @@ impl RadarState {
         // The tolerance is for new tracks. What a partition lacks of a radar that has just joined is old.
         let has_just_joined = scope != Scope::Global && cycle <= self.synced_since + 1;
         let is_incomplete = (has_just_joined && unlisted_count > 0)
-            || (unlisted_count > MAX_UNLISTED_COUNT
-                && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count));
+            || SensorState::exceeds_unlisted_limit(unlisted_count, track_count);
         Some(RadarCoverage {
             age_cycles: self.compute_age_cycles(cycle).max(
                 (is_incomplete

@@ -152,6 +152,11 @@ impl Radar {
         self.last_list.as_ref().map_or(0, |(_, list)| list.tracks.len() as u32)
     }
 
+    /// Returns whether the rejected tracks alone keep this radar from being shown as watching.
+    fn has_too_many_rejections(&self) -> bool {
+        SensorState::exceeds_unlisted_limit(self.rejected_count, self.count_tracks())
+    }
+
     /// Returns why the feed is unusable, or `None` while it works.
     pub fn get_feed_fault(&self, now: Now) -> Option<FeedFault> {
         let is_rejected = self.rejected_count >= self.count_tracks().max(1) as usize;
@@ -426,7 +431,10 @@ impl Radar {
         let report = self.create_report(context, *cycle, list);
         let range_m = list.sensor_range_m as u32;
         let mut picture = build_own_picture(&report, range_m, &self.labels);
-        picture.radars.iter_mut().for_each(|radar| radar.has_unit_track = self.has_unit_track());
+        for radar in &mut picture.radars {
+            radar.has_unit_track = self.has_unit_track();
+            radar.age_cycles = self.has_too_many_rejections().into();
+        }
         Some(picture)
     }
 
@@ -582,7 +590,7 @@ impl Radar {
             track_count: self.count_tracks().saturating_sub(self.rejected_count as u32),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
             is_starting: (!is_for_open_picture && self.is_awaiting_tracks())
-                || (feed_fault.is_none() && is_list_old),
+                || (feed_fault.is_none() && (is_list_old || self.has_too_many_rejections())),
             unscanned_percent: list.map_or(0, |list| {
                 let elapsed_s = self.count_sensor_lists() as f64;
                 (100.0 * (1.0 - list.profile.compute_scanned_share(elapsed_s))) as u8
