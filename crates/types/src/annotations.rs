@@ -28,7 +28,7 @@ pub struct Annotations {
 impl Annotations {
     /// Revisions start from the cycle, so those that a restore has lost are not issued again.
     /// They stay below 2^53.
-    const REVISIONS_PER_CYCLE: u64 = 1 << 14;
+    pub const REVISIONS_PER_CYCLE: u64 = 1 << 14;
 
     /// Returns the new revision, for a change in `cycle`.
     pub fn advance_revision(&mut self, cycle: Cycle) -> u64 {

@@ -3,17 +3,20 @@
 //! A root replays each segment against the zones and alarms that were saved at its time. The leader
 //! saves the result, except what the global pictures or an earlier replay have raised.
 
+mod track_aliases;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use trackmesh_types::{
-    Alarm, AlarmCause, Annotations, LateAlarm, Occupant, Picture, Table, Track, TrackId,
-    TransponderId,
+    Alarm, AlarmCause, Annotations, LateAlarm, Occupant, Picture, Table, Track, TrackId, Zone,
+    ZoneFields, ZoneKind,
 };
 
-use super::{alarms, distress, zones};
+use self::track_aliases::{TrackAliases, find_address};
+use super::{alarms, distress, partition_drops::has_lapsed, zones};
 
 /// Two sides of a partition that see one event raise their alarms at most this far apart.
 const MAX_TIME_DIFFERENCE_S: i64 = 10;
@@ -21,11 +24,46 @@ const MAX_TIME_DIFFERENCE_S: i64 = 10;
 struct Replay {
     annotations: Annotations,
     previous: Option<Picture>,
+    aliases: TrackAliases,
+    /// The alarm zones that an officer has drawn or changed in a cycle that the replay has not reached.
+    pending_zones: Vec<Arc<Zone>>,
 }
 
 impl Replay {
-    fn evaluate_picture(&mut self, picture: &Picture) {
+    fn new(saved: Option<&Picture>, last_saved: Option<&Picture>) -> Self {
+        let mut annotations = saved.map(|saved| saved.annotations.clone()).unwrap_or_default();
+        let mut pending_zones = Vec::new();
+        if let Some(zones) = last_saved.map(|last| &last.annotations.zones) {
+            let is_alarm_zone = |zone: &&Arc<Zone>| zone.fields.kind == ZoneKind::Alarm;
+            let is_changed = |zone: &&Arc<Zone>| {
+                annotations.zones.find_record(zone.id).is_none_or(|old| {
+                    ZoneFields { name: zone.fields.name.clone(), ..old.fields.clone() }
+                        != zone.fields
+                })
+            };
+            pending_zones.extend(zones.iter().filter(is_alarm_zone).filter(is_changed).cloned());
+            // This frees the bits of the zones that raise no entry any more.
+            annotations
+                .zones
+                .retain_records(|old| zones.find_record(old.id).filter(is_alarm_zone).is_some());
+        }
+        Self { annotations, previous: None, aliases: TrackAliases::default(), pending_zones }
+    }
+
+    /// Returns `picture` with the IDs that its alarms have.
+    fn evaluate_picture(&mut self, picture: &Picture) -> (&Picture, &Annotations) {
         let (annotations, mut picture) = (&mut self.annotations, picture.clone());
+        if let Some(previous) = self.previous.as_ref().filter(|it| it.scope != picture.scope) {
+            self.aliases.record_tracks(previous);
+        }
+        self.aliases.restore_ids(&mut picture);
+        annotations.corrections.retain_records(|drop| !has_lapsed(drop, &picture));
+        let is_due = |zone: &mut Arc<Zone>| {
+            zone.revision / Annotations::REVISIONS_PER_CYCLE <= picture.cycle.0
+        };
+        for zone in self.pending_zones.extract_if(.., is_due) {
+            annotations.zones.insert_record(Zone { bit_index: None, ..Zone::clone(&zone) }.into());
+        }
         if let Some(previous) = self.previous.as_ref().filter(|it| it.cycle < picture.cycle) {
             zones::record_crossings(annotations, previous, &mut picture);
         }
@@ -40,7 +78,7 @@ impl Replay {
         let occupants = BTreeMap::from_iter(occupants.map(|&it| (it.track, it)));
         annotations.occupants =
             Table::from_sorted(occupants.into_values().collect()).unwrap_or_default();
-        self.previous = Some(picture);
+        (self.previous.insert(picture), annotations)
     }
 
     /// A signal that returns after this raises a new alarm, and one that lasts raises none.
@@ -53,22 +91,22 @@ impl Replay {
 }
 
 /// Returns the alarms of `pictures`. `saved` is the last global picture before them, and
-/// `earlier_pictures` are those of the partition that precede them.
+/// `earlier_pictures` are those of the partition that precede them. `last_saved` is the last global
+/// picture up to their end, or `None` if their time is unknown.
 pub fn find_late_alarms(
     saved: Option<&Picture>,
+    last_saved: Option<&Picture>,
     earlier_pictures: impl Iterator<Item = Arc<Picture>>,
     pictures: impl Iterator<Item = Arc<Picture>>,
 ) -> Vec<LateAlarm> {
-    let annotations = saved.map(|saved| saved.annotations.clone()).unwrap_or_default();
-    let mut replay = Replay { annotations, previous: None };
-    saved.into_iter().for_each(|picture| replay.evaluate_picture(picture));
-    earlier_pictures.for_each(|picture| replay.evaluate_picture(&picture));
+    let mut replay = Replay::new(saved, last_saved);
+    saved.into_iter().for_each(|picture| _ = replay.evaluate_picture(picture));
+    earlier_pictures.for_each(|picture| _ = replay.evaluate_picture(&picture));
     replay.close_ceased_alarms();
     let mut late_alarms = BTreeMap::<u64, LateAlarm>::new();
     for picture in pictures {
         let old_revision = replay.annotations.revision;
-        replay.evaluate_picture(&picture);
-        let alarms = &replay.annotations.alarms;
+        let (picture, Annotations { alarms, .. }) = replay.evaluate_picture(&picture);
         late_alarms.retain(|&id, _| alarms.find_record(id).is_some());
         for &alarm in alarms.iter().filter(|alarm| alarm.id > old_revision) {
             let track = picture.find_track(alarm.track);
@@ -80,7 +118,9 @@ pub fn find_late_alarms(
                     && source.is_some()
                     && picture.find_track(it.alarm.track).is_none()
             };
-            if !late_alarms.values().any(is_repetition) {
+            if !late_alarms.values().any(is_repetition)
+                && !last_saved.is_some_and(|last| is_heard_elsewhere(last, alarm))
+            {
                 late_alarms
                     .insert(alarm.id, LateAlarm { alarm, address, source, is_lasting: false });
             }
@@ -89,13 +129,22 @@ pub fn find_late_alarms(
     for late in late_alarms.values_mut() {
         late.alarm =
             replay.annotations.alarms.find_record(late.alarm.id).copied().unwrap_or(late.alarm);
-        late.is_lasting = late.alarm.is_ongoing() || is_occupant(&replay.annotations, late.alarm);
+        // The global picture has missed the exit too, so it raises no alarm for the return.
+        let has_returned =
+            last_saved.and(saved).is_some_and(|it| is_occupant(&it.annotations, late.alarm));
+        late.is_lasting = late.alarm.is_ongoing()
+            || is_occupant(&replay.annotations, late.alarm) && !has_returned;
     }
     late_alarms.into_values().collect()
 }
 
-fn find_address(track: &Track) -> Option<TransponderId> {
-    Some(track.identity.as_ref()?.transponder?.id)
+/// Returns whether `alarm` is an entry into a `not_transmitting` zone, and the receivers of the
+/// global picture `last_saved` still heard the transmitter of its track afterwards.
+fn is_heard_elsewhere(last_saved: &Picture, alarm: Alarm) -> bool {
+    let zone = alarm.cause.get_zone().and_then(|id| last_saved.annotations.zones.find_record(id));
+    zone.is_some_and(|zone| zone.fields.filter.not_transmitting)
+        && last_saved.time.to_seconds() + MAX_TIME_DIFFERENCE_S >= alarm.time
+        && last_saved.find_track(alarm.track).is_some_and(Track::is_transmitting)
 }
 
 /// Returns whether `alarm` is an entry whose track is still in its zone.

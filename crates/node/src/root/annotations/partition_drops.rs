@@ -55,6 +55,6 @@ impl PartitionDrops {
     }
 }
 
-fn has_lapsed(drop: &TrackCorrection, picture: &Picture) -> bool {
+pub fn has_lapsed(drop: &TrackCorrection, picture: &Picture) -> bool {
     has_drop_lapsed(drop, picture, |source| !drop.parts[0].sources.contains(&source))
 }

@@ -21,7 +21,7 @@ fn replay_segment(
     first_index: usize,
 ) -> Vec<LateAlarm> {
     let (earlier, own) = pictures.split_at(first_index);
-    find_late_alarms(Some(saved), earlier.iter().cloned(), own.iter().cloned())
+    find_late_alarms(Some(saved), Some(saved), earlier.iter().cloned(), own.iter().cloned())
 }
 
 /// Returns the cause, the track and the time of each alarm.
@@ -91,4 +91,80 @@ fn a_partition_that_starts_from_an_old_picture_repeats_no_alarm() {
     let late_alarms = replay_segment(&log.picture, &pictures, 0);
     raise_late_alarms(&mut log.picture, &late_alarms);
     assert_eq!(describe_alarms(&log).len(), 1);
+}
+
+/// Replays `track_lists` between the global pictures `saved` and that of `log`, and returns the tracks
+/// of the alarms that `log` then has.
+fn save_late_alarms(saved: &Picture, log: &mut Log, track_lists: Vec<Vec<Track>>) -> Vec<u64> {
+    let pictures = build_partition(track_lists).into_iter();
+    let late_alarms = find_late_alarms(Some(saved), Some(&log.picture), [].into_iter(), pictures);
+    raise_late_alarms(&mut log.picture, &late_alarms);
+    describe_alarms(log).iter().map(|alarm| alarm.1).collect()
+}
+
+fn create_occupied_log(tracks: Vec<Track>, filter: ZoneFilter) -> Log {
+    let mut log = Log::create_with_zone(tracks.clone(), build_zone(1000.0, filter));
+    log.append_tracks(tracks);
+    log
+}
+
+fn build_radar_track(id: u64, east_m: f64, boot: Boot, number: TrackNumber) -> Track {
+    Track { sources: [Source { radar: NodeId(4), boot, number }].into(), ..build_track(id, east_m) }
+}
+
+#[test]
+fn a_ship_that_only_the_global_picture_hears_is_no_dark_ship() {
+    let filter = ZoneFilter { not_transmitting: true, ..ZoneFilter::default() };
+    let mut log = create_occupied_log(vec![build_transmitter(1, 257_000_001, None)], filter);
+    log.picture.cycle = Cycle(FIRST_CYCLE);
+    log.picture.time = Cycle(FIRST_CYCLE).start_time();
+    let tracks = vec![build_track(1, 0.0), build_track(2, 500.0)];
+    assert_eq!(save_late_alarms(&log.picture.clone(), &mut log, vec![tracks]), [2]);
+}
+
+/// Replays an occupant that leaves its zone, and has `number` in the second boot of its node.
+fn list_alarms_after_restart(east_m: f64, number: TrackNumber) -> Vec<u64> {
+    let mut log = create_occupied_log(vec![build_radar_track(1, 0.0, 1, 5)], ZoneFilter::default());
+    let track_lists = [east_m, 2000.0].map(|it| vec![build_radar_track(7, it, 2, number)]);
+    save_late_alarms(&log.picture.clone(), &mut log, track_lists.into())
+}
+
+#[test]
+fn a_restart_in_a_partition_raises_an_entry_only_for_another_target() {
+    assert_eq!(list_alarms_after_restart(20.0, 5), [0u64; 0]);
+    assert_eq!(list_alarms_after_restart(900.0, 5), [7]);
+}
+
+#[test]
+#[should_panic(expected = "false entry")]
+fn a_sensor_that_renumbers_its_tracks_in_a_partition_raises_no_entry() {
+    assert!(list_alarms_after_restart(20.0, 6).is_empty(), "false entry");
+}
+
+#[test]
+fn an_occupant_that_leaves_and_returns_in_a_partition_raises_an_entry() {
+    let mut log = create_occupied_log(vec![build_track(1, 0.0)], ZoneFilter::default());
+    let track_lists = [0.0, 2000.0, 0.0].map(|east_m| vec![build_track(1, east_m)]);
+    assert_eq!(save_late_alarms(&log.picture.clone(), &mut log, track_lists.into()), [1]);
+}
+
+#[test]
+fn a_zone_that_is_drawn_during_a_segment_applies_from_its_cycle() {
+    let mut log = Log::new(Vec::new());
+    let saved = log.picture.clone();
+    log.picture.cycle = Cycle(FIRST_CYCLE + 2);
+    log.put_zone(1, Some(build_zone(1000.0, ZoneFilter::default())), None).unwrap();
+    let track_lists = [[2000.0, 2000.0], [0.0, 2000.0], [0.0, 2000.0], [0.0, 0.0]]
+        .map(|[first_m, second_m]| vec![build_track(1, first_m), build_track(2, second_m)]);
+    assert_eq!(save_late_alarms(&saved, &mut log, track_lists.into()), [2]);
+}
+
+#[test]
+fn a_dropped_track_that_departs_in_a_partition_raises_its_entry() {
+    let resting = Track { velocity_dm_s: [0; 2], ..build_track(1, 2000.0) };
+    let mut log = create_occupied_log(vec![resting], ZoneFilter::default());
+    let request = CorrectionRequest::Drop { track: TrackId(1) };
+    log.apply_edit(AnnotationEdit::Correct { id: 7, request }).unwrap();
+    let track_lists = [1500.0, 0.0, -1500.0].map(|east_m| vec![build_track(1, east_m)]);
+    assert_eq!(save_late_alarms(&log.picture.clone(), &mut log, track_lists.into()), [1]);
 }
