@@ -12,7 +12,7 @@ A declared alignment and a learned correction belong to a radar ID, so the ID mu
 | A setting that lists the senders | Released configurations would stay wrong. |
 | IDs in the sorted order of the senders | The order changes when one is absent. |
 | Store the IDs, and never pass one on | A radar with a new address would leave the ID of its node failed for good. |
-| Store the IDs, and pass one on after 13 s of silence, as before | Kept. The silence of a stored sender counts from the start of the node. The ID with a declared alignment never passes on. |
+| Store the IDs, and pass one on after 13 s of silence, as before | Kept. The silence of a stored sender counts from the start of the node. The ID with a declared alignment passes only to [a sender of the same name](bugs/new-address-loses-alignment-and-ids.md). |
 
 A learned correction still passes on with its ID, until the root has learned the new one.
 

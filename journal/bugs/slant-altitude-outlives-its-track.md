@@ -6,7 +6,7 @@
 
 **Cause.** The decoder kept altitudes by number for 40 s, and did not know when a track ends. A reset flag that no status had cleared also hid the next reset.
 
-**Fix.** The altitude is part of the entry in `TrackTable`, and applies only if the corrected position continues that track. For three scans the list has that altitude and the corrected range. Then it has the slant plot, which the root corrects, under the same generation. A reset flag is a repetition only within 13 s.
+**Fix.** The altitude is part of the entry in `TrackTable`, and applies only if the corrected position continues that track. For three scans the list has that altitude and the corrected range. Then it has the slant plot, which the root corrects, under the same generation. A reset flag is a repetition only within 13 s or three scans.
 
 **Test.** `the_altitude_of_a_track_does_not_pass_to_the_next_one_with_its_number`, `a_track_that_loses_its_altitude_continues_as_a_slant_plot_until_that_returns`, `a_second_reset_counts_although_no_status_has_cleared_the_first`.
 

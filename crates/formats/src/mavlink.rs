@@ -15,6 +15,8 @@ const MAX_PAYLOAD_BYTES: usize = 57;
 const MAX_FRAME_BYTES: usize = 10 + MAX_PAYLOAD_BYTES + CHECKSUM_BYTES;
 /// GPS_FIX_TYPE_2D_FIX.
 const MIN_FIX_TYPE: u8 = 2;
+/// The fix of a receiver that has been silent for longer does not outweigh another that has none.
+const RECEIVER_TIMEOUT_MS: u32 = 5000;
 /// A position has a resolution of 1 cm, so one that outlasts this much stated travel is frozen.
 const MAX_FROZEN_DISTANCE_M: f64 = 30.0;
 const MIN_FROZEN_SPEED_MPS: f64 = 1.0;
@@ -45,9 +47,8 @@ struct Frame {
 /// An autopilot streams its last position also without a fix.
 #[derive(Default)]
 struct FixState {
-    /// The successive GNSS messages without a fix.
-    no_fix_count: u8,
-    has_second_receiver: bool,
+    /// By receiver: whether its last message had a fix, and the `time_boot_ms` of the next position.
+    receivers: [Option<(bool, Option<u32>)>; 2],
     /// The last position, and the `time_boot_ms` since which it has been stated with a speed.
     last_position: Option<(GeoPoint, u32)>,
 }
@@ -62,8 +63,18 @@ impl FixState {
         let start_ms = repeated.map_or(boot_time_ms, |(_, start_ms)| start_ms);
         self.last_position = navigation.position.map(|position| (position, start_ms));
         let distance_m = speed_mps * f64::from(boot_time_ms.saturating_sub(start_ms)) / 1e3;
-        self.no_fix_count <= u8::from(self.has_second_receiver)
-            && distance_m <= MAX_FROZEN_DISTANCE_M
+        self.check_receivers(boot_time_ms) && distance_m <= MAX_FROZEN_DISTANCE_M
+    }
+
+    /// Returns whether a receiver has a recent fix, or none has stated that it lacks one.
+    fn check_receivers(&mut self, boot_time_ms: u32) -> bool {
+        let (mut has_recent_fix, mut lacks_fix) = (false, false);
+        for (has_fix, time_ms) in self.receivers.iter_mut().flatten() {
+            let age_ms = boot_time_ms.abs_diff(*time_ms.get_or_insert(boot_time_ms));
+            has_recent_fix |= *has_fix && age_ms <= RECEIVER_TIMEOUT_MS;
+            lacks_fix |= !*has_fix;
+        }
+        has_recent_fix || !lacks_fix
     }
 }
 
@@ -107,9 +118,8 @@ impl MavlinkScanner {
         let &Frame { system_id, message_type, ref payload, .. } = frame;
         let state = self.fix_states.entry(system_id).or_default();
         if let Some(index) = message_type.fix_type_index {
-            state.has_second_receiver |= message_type == GPS2_RAW;
             let has_fix = payload[index] >= MIN_FIX_TYPE;
-            state.no_fix_count = if has_fix { 0 } else { state.no_fix_count.saturating_add(1) };
+            state.receivers[usize::from(message_type == GPS2_RAW)] = Some((has_fix, None));
             return None;
         }
         let mut navigation = decode_position(payload)?;

@@ -316,6 +316,12 @@ impl TrackFeed {
             None => self.assign_sensor(now, &key, is_observation)?,
         };
         let Some(index) = index else {
+            // Without its numbers in the lists, the root would end the tracks of a waiting sender.
+            if let Content::Observation(observation) = &content
+                && let Some(index) = self.senders.find_unheard_sensor(self.is_first_sender_pinned)
+            {
+                self.sensors[index].tracks.hold_track(now, observation.number);
+            }
             return if let Content::Invalid { error, .. } = content { Err(error) } else { Ok(()) };
         };
         if let Content::Observation(observation) = &content {
@@ -346,7 +352,13 @@ impl TrackFeed {
         may_add: bool,
     ) -> Result<Option<usize>, SensorError> {
         let timeout_s = self.sensors[0].compute_feed_timeout_s().max(MAX_SCAN_INTERVAL_S);
-        let index = self.senders.select_sensor(now, key, timeout_s, self.is_first_sender_pinned);
+        let index = self.senders.select_sensor(
+            &self.config,
+            now,
+            key,
+            timeout_s,
+            self.is_first_sender_pinned,
+        );
         let Some(index) = index.filter(|&index| may_add || index < self.sensors.len()) else {
             return Ok(None);
         };
@@ -355,8 +367,10 @@ impl TrackFeed {
             return Err(SensorError::Capacity);
         }
         self.add_sensors(index + 1);
+        if self.senders.find_heard_owner(index).is_some() {
+            self.sensors[index].tracks.end_all_tracks();
+        }
         self.senders.assign_sensor(key, index);
-        self.sensors[index].tracks.end_all_tracks();
         Ok(Some(index))
     }
 

@@ -195,6 +195,15 @@ impl SenderKey {
         self != other && *self == Self::Nmea { host: *host, names: untagged }
     }
 
+    /// Returns whether this is `other` at another address, as a tag block source or `sensor.sender` shows.
+    pub(crate) fn has_same_name(&self, other: &Self, config: &SensorConfig) -> bool {
+        let (Self::Nmea { names, .. }, Self::Nmea { names: other_names, .. }) = (self, other)
+        else {
+            return false;
+        };
+        names == other_names && (config.sender.is_some() || !names.source.is_empty())
+    }
+
     /// One radar can send its status under another talker than its targets.
     pub(crate) fn is_same_device(&self, other: &Self) -> bool {
         match (self, other) {

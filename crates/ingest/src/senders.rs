@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use trackmesh_formats::nmea::WaterMotion;
 use trackmesh_types::UnixTime;
 
-use crate::{message::SenderKey, site::Site};
+use crate::{config::SensorConfig, message::SenderKey, site::Site};
 
 /// The most senders of targets on one feed.
 pub const MAX_SENSOR_COUNT: usize = 8;
@@ -111,8 +111,10 @@ impl Senders {
     /// it must wait. An index of `MAX_SENSOR_COUNT` means that all are in use.
     ///
     /// A sensor passes on after a silence of `timeout_s`, unless it is the first and `is_first_pinned`.
+    /// One whose sender has the name of `key` always does, and at once after a restart.
     pub fn select_sensor(
         &self,
+        config: &SensorConfig,
         now: UnixTime,
         key: &SenderKey,
         timeout_s: f64,
@@ -130,12 +132,25 @@ impl Senders {
         if let Some(index) = owners.iter().position(is_replaced) {
             return Some(index);
         }
+        let is_silent = |it: &Sender| now.seconds_since(it.last_message_time) > timeout_s;
+        if let [owner] =
+            Vec::from_iter(owners.iter().filter(|it| it.key.has_same_name(key, config)))[..]
+            && (owner.first_message_time.is_none() || is_silent(owner))
+        {
+            return owner.sensor_index;
+        }
         let mut candidates = owners.iter().skip(is_first_pinned.into());
-        match candidates.clone().find(|it| now.seconds_since(it.last_message_time) > timeout_s) {
+        match candidates.clone().find(|it| is_silent(it)) {
             Some(owner) => owner.sensor_index,
             // `key` may be the new address of a sender that has not been heard since the start.
             None => candidates.all(|it| it.first_message_time.is_some()).then_some(owners.len()),
         }
+    }
+
+    /// Returns the sensor for which `select_sensor` makes a new sender wait after a restart.
+    pub fn find_unheard_sensor(&self, is_first_pinned: bool) -> Option<usize> {
+        let mut owners = (usize::from(is_first_pinned)..).map_while(|index| self.find_owner(index));
+        owners.find(|owner| owner.first_message_time.is_none())?.sensor_index
     }
 
     fn insert_sender(&mut self, now: UnixTime, key: SenderKey) -> usize {

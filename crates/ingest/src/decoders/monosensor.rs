@@ -35,6 +35,8 @@ pub struct MonosensorDecoder {
     decode_datagram: DatagramDecoder,
     target_category: u8,
     height_m: Option<f64>,
+    /// A flag of a reset that follows another within this time repeats it.
+    reset_timeout_s: f64,
     /// Its size is bounded by the 16 bits of a source.
     senders: BTreeMap<DataSource, SenderState>,
 }
@@ -53,6 +55,7 @@ impl MonosensorDecoder {
             decode_datagram,
             target_category,
             height_m: config.height_m,
+            reset_timeout_s: config.compute_track_timeout_s().max(MAX_SCAN_INTERVAL_S),
             senders: BTreeMap::new(),
         }
     }
@@ -65,7 +68,7 @@ impl MonosensorDecoder {
     ) {
         let sender = self.senders.entry(status.source).or_default();
         let is_repeat =
-            sender.reset_time.is_some_and(|time| now.seconds_since(time) <= MAX_SCAN_INTERVAL_S);
+            sender.reset_time.is_some_and(|time| now.seconds_since(time) <= self.reset_timeout_s);
         // The first message of a sender can be the one with the reset.
         emit(Content::Status { is_nogo: None, renumbering_bit: Some(sender.renumbering_bit) });
         if let Some(is_reset) = status.is_reset {

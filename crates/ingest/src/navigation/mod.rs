@@ -86,10 +86,10 @@ impl OwnShip {
         origin: Origin<'_>,
         navigation: &Navigation,
     ) {
-        self.add_variation(config, origin, navigation);
         if origin.sender.matches_name(config.heading_sender.as_deref()) {
             self.add_heading(origin, navigation);
         }
+        self.add_variation(config, origin, navigation);
         if !origin.sender.matches_name(config.position_sender.as_deref()) {
             return;
         }
@@ -136,7 +136,7 @@ impl OwnShip {
         }
     }
 
-    /// Prefers the variation of the receiver whose position is in use.
+    /// Prefers the variation of the compass in use, and then that of the receiver in use.
     fn add_variation(
         &mut self,
         config: &SensorConfig,
@@ -148,8 +148,11 @@ impl OwnShip {
         if let Some(variation_deg) = navigation.variation_deg
             && origin.sender.matches_name(name.as_deref())
         {
-            let origin =
-                Origin { rank: self.positions_m.is_selected(origin.sender).into(), ..origin };
+            let rank = match !is_receiver && self.headings_deg.is_selected(origin.sender) {
+                true => 2,
+                false => self.positions_m.is_selected(origin.sender).into(),
+            };
+            let origin = Origin { rank, ..origin };
             self.variations_deg.add_value(origin, origin.arrival, [variation_deg]);
         }
     }

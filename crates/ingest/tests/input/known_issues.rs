@@ -1,9 +1,11 @@
 //! The expected failures of `docs/known-issues.md`.
 
 use serde_json::json;
+use trackmesh_formats::transponder::TransponderFormat;
+use trackmesh_ingest::clock::TimeBase;
 use trackmesh_types::FeedFault;
 
-use crate::support::*;
+use crate::{monosensor::*, senders::restart_sensor, support::*};
 
 #[test]
 #[should_panic(expected = "the frozen fix is in use")]
@@ -47,4 +49,33 @@ fn a_standby_under_another_sic_leaves_no_failed_radar() {
         sensor.add_asterix_datagram(get_time(seconds), &datagram).unwrap();
     }
     assert_eq!(find_fault(&mut sensor, 58.0), None, "the first radar has a fault");
+}
+
+#[test]
+#[should_panic(expected = "the sender is a further radar")]
+fn an_unnamed_sender_keeps_its_alignment_at_a_new_address() {
+    let mut sensor = restart_sensor(json!({}), &build_line(TARGET), true);
+    add_bytes(&mut sensor, 20.0, "127.0.0.3:1", &build_line(TARGET)).unwrap();
+    assert_eq!(sensor.feed.count_sensors(), 1, "the sender is a further radar");
+}
+
+#[test]
+#[should_panic(expected = "the description is unchanged")]
+fn a_military_emergency_changes_the_description_of_its_track() {
+    let [normal, emergency] = [0, 0x10].map(|flags| {
+        let mut sensor = create_located_radar();
+        add_blocks(&mut sensor, 0.0, &[build_cat048(&[(3, &[0xa1, flags])])]).unwrap();
+        sensor.take_output(get_time(0.0)).descriptions
+    });
+    assert_ne!(normal, emergency, "the description is unchanged");
+}
+
+#[test]
+#[should_panic(expected = "the damaged time stamp counts")]
+fn an_ais_tag_block_with_a_wrong_checksum_dates_no_fix() {
+    let [plain, damaged] = ["", "\\c:1800057000*00\\"].map(|tag| {
+        let mut receiver = Receiver::new(TransponderFormat::Ais, TimeBase::Utc);
+        receiver.add_text(0.0, &format!("{tag}{}", build_position_report(257_000_001, 0, 63))).0
+    });
+    assert_eq!(plain, damaged, "the damaged time stamp counts");
 }

@@ -116,3 +116,16 @@ fn a_position_that_stays_unchanged_at_a_stated_speed_is_frozen() {
     });
     assert_eq!(positions, [Some(SITE), Some(SITE), None]);
 }
+
+#[test]
+fn the_fix_of_one_receiver_counts_at_any_rate_of_the_other_until_it_is_silent() {
+    let mut scanner = MavlinkScanner::default();
+    scanner.add_bytes(&build_frame(124, 87, &[&[1; 32][..], &[3, 9]].concat()));
+    let no_fix = build_frame(24, 24, &[&[1; 28][..], &[1, 0]].concat());
+    let positions = [1000u32, 2000, 4000, 7000].map(|boot_time_ms| {
+        let payload = [&boot_time_ms.to_le_bytes(), &decode_hex(VERSION_2)[14..22]].concat();
+        let bytes = [no_fix.repeat(5), build_frame(33, 104, &payload)].concat();
+        scanner.add_bytes(&bytes)[0].navigation.position
+    });
+    assert_eq!(positions, [Some(SITE), Some(SITE), Some(SITE), None]);
+}

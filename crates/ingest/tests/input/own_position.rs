@@ -113,3 +113,14 @@ fn the_dead_reckoning_of_a_receiver_widens_the_error_of_its_targets() {
     }
     assert!(list_tracks(&mut sensor, 300.0)[0].position_covariance.yy.sqrt() > 150.0);
 }
+
+#[test]
+fn the_variation_of_the_compass_in_use_outranks_that_of_the_receiver() {
+    let mut sensor = create_sensor(json!({"position": [SITE.lat_deg, SITE.lon_deg]}));
+    for seconds in (0..=6).map(|tick| f64::from(tick) / 2.0) {
+        let fix = FIX.replace(",,,A", ",0.0,E,A");
+        let bodies = [&fix, "HCHDG,40.0,,,10.0,W", "HCHDM,40.0,M", "RATTM,1,9,60,R,0,0,T,,,K,,T"];
+        add_sentences(&mut sensor, seconds, &bodies).unwrap();
+    }
+    assert_state(&mut sensor, [9000.0, 0.0], [0.0; 2]);
+}

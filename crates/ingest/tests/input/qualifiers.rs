@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use trackmesh_formats::transponder::TransponderFormat;
-use trackmesh_ingest::clock::TimeBase;
+use trackmesh_ingest::{TrackFeed, clock::TimeBase, decoders::MonosensorDecoder};
 use trackmesh_types::Domain;
 
 use crate::{monosensor::*, support::*, target_sentences::*};
@@ -152,4 +152,17 @@ fn padding_after_a_sentence_does_not_date_the_next_one() {
         }
         assert_eq!(list_tracks(&mut sensor, 2.0)[0].time, get_time(2.0), "{padding:?}");
     }
+}
+
+#[test]
+fn a_lost_north_marker_makes_no_second_reset_of_a_repeated_flag() {
+    let settings = json!({"range_km": 40, "scan_period_s": 8});
+    let config = serde_json::from_value(settings).unwrap();
+    let decoder = Box::new(MonosensorDecoder::for_cat048(&config));
+    let mut sensor = Sensor { feed: TrackFeed::new(config, decoder), descriptions: Vec::new() };
+    for seconds in [0.0, 8.0, 16.0, 24.0] {
+        let marker = if seconds == 16.0 { Vec::new() } else { build_cat034(1, SITE, 0x20) };
+        add_blocks(&mut sensor, seconds, &[marker, build_cat048(MOTIONLESS)]).unwrap();
+    }
+    assert_eq!(list_generations(&mut sensor, 24.0), [(7, 0)]);
 }

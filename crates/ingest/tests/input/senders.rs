@@ -1,5 +1,6 @@
 //! Each sender of targets on one feed is a sensor of its own.
 
+use serde_json::{Value, json};
 use trackmesh_ingest::{MAX_SENSOR_COUNT, SensorError};
 use trackmesh_types::{FeedFault, LocalPlane};
 
@@ -170,4 +171,41 @@ fn a_cut_or_damaged_tag_block_is_no_sender() {
             assert_eq!(list_sensors(&mut sensor, 1.0), [(vec![107], None)], "{text}");
         }
     }
+}
+
+/// Returns a sensor that has restarted at 0 s, after it had heard `line` from 127.0.0.2.
+pub fn restart_sensor(mut settings: Value, line: &[u8], has_alignment: bool) -> Sensor {
+    settings["position"] = json!([SITE.lat_deg, SITE.lon_deg]);
+    let [mut first, mut second] = [(); 2].map(|()| create_sensor(settings.clone()));
+    add_bytes(&mut first, -10.0, "127.0.0.2:1", line).unwrap();
+    second.feed.restore_senders(get_time(0.0), &first.feed.list_sender_keys(), has_alignment);
+    second
+}
+
+#[test]
+fn a_named_sender_keeps_its_sensor_at_a_new_address() {
+    for (settings, tag) in [(json!({"sender": "RA"}), ""), (json!({}), "\\s:RA0001*5B\\")] {
+        let line = [tag.as_bytes(), &build_line(TARGET)].concat();
+        let mut sensor = restart_sensor(settings, &line, true);
+        for (seconds, address) in [(1.0, "127.0.0.3:1"), (20.0, "127.0.0.4:1")] {
+            add_bytes(&mut sensor, seconds, address, &line).unwrap();
+            assert_eq!(list_sensors(&mut sensor, seconds), [(vec![107], None)], "{address}");
+        }
+        add_bytes(&mut sensor, 21.0, "127.0.0.5:1", &line).unwrap();
+        assert_eq!(list_sensors(&mut sensor, 21.0), [(vec![107], None), (vec![107], None)]);
+    }
+}
+
+#[test]
+fn the_numbers_of_a_sender_are_held_while_it_waits_for_a_sensor() {
+    let lines = [1, 2].map(|number| build_line(&build_target(number, number.into(), 0.0)));
+    let mut sensor = restart_sensor(json!({}), &lines[0], false);
+    for seconds in 0..16 {
+        add_bytes(&mut sensor, seconds.into(), "127.0.0.3:1", &lines[seconds as usize % 2])
+            .unwrap();
+        let list = sensor.take_list(get_time(seconds.into())).unwrap();
+        let expected = if seconds == 0 { 1 } else { 2 };
+        assert_eq!(list.tracks.len() + list.unobserved_numbers.len(), expected, "at {seconds} s");
+    }
+    assert_eq!(list_sensors(&mut sensor, 15.0), [(vec![1, 2], None)]);
 }
