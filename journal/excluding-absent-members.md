@@ -35,6 +35,7 @@ The exclusion is a reserved incarnation in an ordinary membership. To c7adeaa th
 | All lose power and one does not return, or the second fault precedes the exclusion | waits | waits |
 | C is paused or cut off for under 30 s, and returns as B fails | saves | saves |
 | C is paused or cut off for longer, and returns after B has failed | saves | **waits for B** |
+| C returns, and fails again before its readmission is in the logs; then a survivor restarts before the next exclusion | waits | waits |
 | C is killed, and returns after B has failed | waits for B | waits for B |
 | C is killed, and returns after B's disk has filled up, or B has got a conflicting log or an old pin | saves | **waits for B** |
 
@@ -54,6 +55,8 @@ The bold rows are the price, and they decide the timeout. With 2 s, a cut that m
 | C is excluded | 4, 2, 4 | 5,430,978 | none |
 | C is excluded | 2, 2, 6 | 1,987,473 | none |
 | C is excluded | 2, 1, 8 (a second exclusion) | 936,464 | none |
+
+In those runs only a follower could coordinate, which hid [a loss](bugs/joint-membership-undone-after-saving.md) that needed two restarts and five entries. A leader now may too.
 
 Two simpler rules fail in it:
 

@@ -1,5 +1,7 @@
 //! Changes of the voters: how they reach the Raft library, and when a leader proposes one.
 
+use std::collections::BTreeSet;
+
 use raft::{
     Raft,
     eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState},
@@ -94,13 +96,17 @@ pub fn list_recovery_members(membership: &Membership) -> Vec<NodeId> {
     members
 }
 
-/// The members that a log has excluded.
+/// The members that a log has excluded, and the nodes that a recovery needs beside the others.
 #[derive(Clone, Debug, Default)]
 pub struct Exclusions {
     /// By its newest membership, committed or not. A recovery gives them no vote.
     pub newest: Vec<NodeId>,
-    /// By its last committed membership and by each later one. A recovery does not wait for them.
+    /// By its last committed membership and by each later one, in both lists of a joint one. A
+    /// recovery does not wait for them.
     pub committed: Vec<NodeId>,
+    /// The other nodes of the joint memberships among those. Another log may hold the end of such a
+    /// change, so a recovery must hear them, even if they are no members.
+    pub joint_nodes: BTreeSet<NodeId>,
 }
 
 impl Exclusions {
@@ -111,13 +117,18 @@ impl Exclusions {
             let settled = if outgoing_voters.is_empty() { voters } else { outgoing_voters };
             Vec::from_iter(settled.iter().filter(|it| it.is_excluded()).map(|it| it.get_node()))
         };
-        let mut committed = list_excluded(committed);
-        let mut newest = committed.clone();
-        for membership in later {
-            newest = list_excluded(&membership);
-            committed.retain(|node| newest.contains(node));
+        let mut exclusions = Self { committed: list_excluded(committed), ..Self::default() };
+        for membership in [committed.clone()].into_iter().chain(later) {
+            exclusions.newest = list_excluded(&membership);
+            let voters = membership.voters.iter().chain(&membership.outgoing_voters);
+            let nodes =
+                Vec::from_iter(voters.filter(|it| !it.is_excluded()).map(|it| it.get_node()));
+            exclusions.committed.retain(|id| exclusions.newest.contains(id) && !nodes.contains(id));
+            if !membership.outgoing_voters.is_empty() {
+                exclusions.joint_nodes.extend(nodes);
+            }
         }
-        Self { newest, committed }
+        exclusions
     }
 }
 

@@ -18,9 +18,11 @@
 //!
 //! Neither need a member that the best log has **excluded**: a committed membership has given its
 //! vote to `Incarnation::excluded`. Each commit since then is on a majority of all members that omits
-//! it, and so on an intact participant. That holds for the joint membership that readmits it too, so
-//! the best log shows whether the exclusion has ended. A round must therefore not end it: its own
-//! membership takes effect at once, and could commit without that participant.
+//! it, and so on an intact participant. That holds for the joint membership that readmits or replaces
+//! it too, so the best log shows whether the exclusion may have ended. The end of a joint membership
+//! can be in one log only, so the joint one already makes a round wait for its incoming voters. A
+//! round must not end an exclusion itself: its own membership takes effect at once, and could commit
+//! without that participant.
 
 use trackmesh_types::{EpochId, NodeId};
 

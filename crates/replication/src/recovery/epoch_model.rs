@@ -215,6 +215,7 @@ impl EpochModel {
                 is_saving: false,
                 is_excluded: false,
                 supports_exclusion: true,
+                is_confirmed: true,
             }
         };
         let (others, foreign): (Vec<usize>, Vec<usize>) =

@@ -256,7 +256,8 @@ impl RecoveryModel {
         index: usize,
         absent: Option<usize>,
     ) -> Option<()> {
-        matches!(nodes[index].role, Role::Follower).then_some(())?;
+        // A leader steps down if it cannot commit, and then needs no restart to coordinate.
+        matches!(nodes[index].role, Role::Follower | Role::Leader(..)).then_some(())?;
         let member_count = if self.rule == Rule::CompareMajority { 2 } else { 3 };
         let members = &NODES[..member_count];
         let create_candidate = |index: usize| Candidate {
@@ -267,6 +268,7 @@ impl RecoveryModel {
             is_saving: false,
             is_excluded: nodes[index].get_exclusions().newest.contains(&NODES[index]),
             supports_exclusion: true,
+            is_confirmed: true,
         };
         let is_reachable = |&other: &usize| other != index && Some(other) != absent;
         let others = (0..3).filter(is_reachable).map(create_candidate).collect();

@@ -20,6 +20,8 @@ pub struct Candidate<'a> {
     pub is_excluded: bool,
     /// False for a release that would end an exclusion in a round that it coordinates.
     pub supports_exclusion: bool,
+    /// It has answered since the start of every incarnation in the survey.
+    pub is_confirmed: bool,
 }
 
 impl Candidate<'_> {
@@ -108,7 +110,10 @@ impl Survey<'_> {
         };
         let source = self.find_log_source(is_eligible, is_member)?;
         let unwritable = list_nodes(&participants, |other| !other.standing.can_write);
-        if !own.can_write || participants.len() - unwritable.len() <= members.len() / 2 {
+        let can_vote = |c: &&Candidate| {
+            c.standing.can_write && !self.exclusions.newest.contains(&c.get_node())
+        };
+        if !own.can_write || participants.iter().filter(can_vote).count() <= members.len() / 2 {
             return Err(Obstacle::DiskFull(unwritable));
         }
         if let Some(node) = source {
@@ -166,6 +171,15 @@ impl Survey<'_> {
         self.exclusions.committed.contains(&node)
     }
 
+    /// Returns the nonmembers that may have saved under a membership which the own log lacks.
+    /// See `Exclusions::joint_nodes`.
+    fn list_unconfirmed_joint_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.exclusions.joint_nodes.iter().copied().filter(|&node| {
+            !self.own.members.contains(&node)
+                && !self.iterate_all().any(|c| c.get_node() == node && c.is_confirmed)
+        })
+    }
+
     fn keeps_exclusions(&self, coordinator: &Candidate) -> bool {
         coordinator.supports_exclusion || self.exclusions.newest.is_empty()
     }
@@ -205,11 +219,12 @@ impl Survey<'_> {
         let absent = self.list_unreachable(members);
         let find_epoch = |&node: &NodeId| self.foreign.iter().find(|(id, _)| *id == node).copied();
         let foreign: Vec<(NodeId, EpochId)> = absent.iter().filter_map(find_epoch).collect();
-        let unreachable: Vec<NodeId> = absent
+        let mut unreachable: Vec<NodeId> = absent
             .iter()
             .copied()
             .filter(|node| find_epoch(node).is_none() && !self.is_omitted(*node))
             .collect();
+        unreachable.extend(self.list_unconfirmed_joint_nodes());
         let conflicting =
             list_nodes(&self.others, |c| c.is_conflicting() && members.contains(&c.get_node()));
         // An initialized empty archive is a prefix of both sides of a conflict, so it supports neither.

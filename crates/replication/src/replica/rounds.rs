@@ -90,16 +90,18 @@ impl Recovery<'_> {
 
     fn create_survey<'a>(&'a self, now: Instant, members: &'a [NodeId]) -> Survey<'a> {
         let history = &self.state.history;
-        let others = self.peers.iterate_reachable(now).map(|Peer { status, .. }| Candidate {
-            standing: status.standing,
-            relation: history.compute_relation(self.consensus, status),
-            members: &status.history.members,
-            is_restored: status.history.is_restored,
-            is_saving: status.is_saving,
-            is_excluded: status.extension.is_excluded,
-            supports_exclusion: status.extension.supports_exclusion,
-        });
         let first_time = self.peers.last_arrival_at.max(self.state.renewed_at);
+        let others =
+            self.peers.iterate_reachable(now).map(|peer @ Peer { status, .. }| Candidate {
+                standing: status.standing,
+                relation: history.compute_relation(self.consensus, status),
+                members: &status.history.members,
+                is_restored: status.history.is_restored,
+                is_saving: status.is_saving,
+                is_excluded: status.extension.is_excluded,
+                supports_exclusion: status.extension.supports_exclusion,
+                is_confirmed: peer.confirmed_at >= Some(first_time),
+            });
         let foreign = (self.foreign_peers.iterate_reachable(now))
             .filter(|peer| peer.confirmed_at >= Some(first_time))
             .map(|peer| (peer.status.standing.get_node(), peer.status.epoch));
@@ -113,6 +115,7 @@ impl Recovery<'_> {
                 is_saving: false,
                 is_excluded: exclusions.newest.contains(&standing.get_node()),
                 supports_exclusion: true,
+                is_confirmed: true,
             },
             others: others.collect(),
             foreign: foreign.collect(),

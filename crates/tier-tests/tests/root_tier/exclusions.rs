@@ -141,3 +141,38 @@ fn an_excluded_member_returns_beside_a_slow_disk() {
         (0..5).for_each(|_| cluster.expect_progress(millis(1100)));
     }
 }
+
+/// With some delays, only the leader stores the membership that ends the exclusion. It then saves
+/// with the `joining` station, and the log of the follower ends with the joint membership.
+#[test]
+fn a_log_that_ends_in_a_joint_membership_does_not_revive_an_exclusion() {
+    for (delay_ms, joining) in (0..600).step_by(60).flat_map(|ms| [(ms, 2), (ms, 3)]) {
+        let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+        cluster.kill_station(2);
+        cluster.wait_for_exclusion();
+        let leader = cluster.find_leader().unwrap();
+        let follower = 1 - leader;
+        cluster.stations[follower].drive.set_sync_delay(cluster.now, millis(100));
+        if joining == 2 {
+            cluster.restart_station(2);
+        } else {
+            cluster.start_with_configuration(3, &[0, 1, 3]);
+            cluster.run_for(seconds(1));
+            request_replacement(&mut cluster, leader, 2, 3);
+        }
+        cluster.run_for(millis(delay_ms));
+        cluster.stations[follower].drive.file_system.set_full(true);
+        cluster.run_for(seconds(5));
+        cluster.kill_station(joining);
+        cluster.stations[follower].drive.file_system.set_full(false);
+        cluster.erase_disk(leader);
+        cluster.power_cycle(&[0, 1]);
+        cluster.run_for(seconds(5));
+        cluster.restart_station(joining);
+        if joining == 3 {
+            cluster.expect_progress(seconds(3));
+            cluster.replace_member(2, 3);
+        }
+        cluster.expect_one_history(&[0, 1, joining]);
+    }
+}

@@ -160,7 +160,8 @@ fn a_slow_disk_of_a_remaining_member_does_not_undo_a_replacement() {
 #[test]
 fn a_station_whose_replacement_was_undone_does_not_report_a_complete_history() {
     let mut undone_count = 0;
-    for crash_ms in (0..400).step_by(8) {
+    // `None` is the moment of the first vote, at which no log has the end of the joint membership.
+    for crash_ms in (0..400).step_by(8).map(Some).chain([None]) {
         let mut cluster = Cluster::new(3, BACKBONE, 1);
         let new = start_new_station(&mut cluster, 2);
         for station in &mut cluster.stations {
@@ -168,15 +169,19 @@ fn a_station_whose_replacement_was_undone_does_not_report_a_complete_history() {
         }
         cluster.run_for(millis(800));
         request_replacement(&mut cluster, 0, 2, new);
-        cluster.run_for(millis(crash_ms));
-        let has_voted = cluster.get_status(new).state != ReplicaState::Recovering;
+        let is_voter = |c: &Cluster| c.get_status(new).state != ReplicaState::Recovering;
+        match crash_ms {
+            Some(crash_ms) => cluster.run_for(millis(crash_ms)),
+            None => assert!(cluster.run_until(seconds(1), is_voter).is_some()),
+        }
+        let has_voted = is_voter(&cluster);
         cluster.isolate_station(new);
         cluster.power_cycle(&[0, 1, 2]);
         cluster.run_for(seconds(1));
         cluster.cuts.clear();
         cluster.run_for(seconds(3));
         let is_member = cluster.get_status(0).members != cluster.members;
-        assert_eq!(cluster.get_status(new).history_complete, is_member, "{crash_ms} ms");
+        assert_eq!(cluster.get_status(new).history_complete, is_member, "{crash_ms:?} ms");
         undone_count += usize::from(has_voted && !is_member);
     }
     assert!(undone_count > 0);
@@ -217,5 +222,33 @@ fn a_new_station_that_a_forced_recovery_left_out_does_not_report_a_complete_hist
             }
         }
         assert!(undone_count > 0);
+    }
+}
+
+/// With some delays, only the leader stores the end of the joint membership, and saves with the new
+/// station. The logs of the two other stations cannot show that.
+#[test]
+fn no_recovery_undoes_a_replacement_while_its_new_station_is_absent() {
+    for delay_ms in (0..600).step_by(60) {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        let (follower, old) = (followers[0], followers[1]);
+        let new = start_new_station(&mut cluster, old);
+        cluster.kill_station(old);
+        cluster.stations[follower].drive.set_sync_delay(cluster.now, millis(100));
+        cluster.run_for(seconds(1));
+        request_replacement(&mut cluster, leader, old, new);
+        cluster.run_for(millis(delay_ms));
+        cluster.stations[follower].drive.file_system.set_full(true);
+        cluster.run_for(seconds(5));
+        cluster.kill_station(new);
+        cluster.stations[follower].drive.file_system.set_full(false);
+        cluster.erase_disk(leader);
+        cluster.power_cycle(&[0, 1, 2]);
+        cluster.run_for(seconds(5));
+        restart_new_station(&mut cluster, old, new);
+        cluster.expect_progress(seconds(3));
+        assert!(run_replacement(&mut cluster, follower, old, new), "{delay_ms} ms");
+        cluster.expect_convergence(&[leader, follower, new], seconds(10));
     }
 }
