@@ -93,6 +93,16 @@ fn a_tier_starts_and_saves_on_a_backbone_with_a_delay_of_300_ms() {
     assert_no_picture_gap(scenario, delayed, 0..3);
 }
 
+#[test]
+#[should_panic(expected = "exactly_once/picture_gap")]
+fn a_backbone_whose_delay_rises_to_350_ms_causes_no_picture_gap() {
+    let mut scenario = create_scenario(50, BackboneConfig::default());
+    // No radio joins the roots.
+    scenario.roots.iter_mut().for_each(|root| root.position_km[0] *= 40.0);
+    let delayed = BackboneConfig { delay_ms: 350.0, ..Default::default() };
+    assert_no_picture_gap(scenario, delayed, 0..3);
+}
+
 /// Three seeds in ten have a gap if only retries are sent twice.
 #[test]
 fn a_lossy_backbone_with_a_long_delay_rarely_causes_a_picture_gap() {
