@@ -227,12 +227,15 @@ impl Survey<'_> {
         unreachable.extend(self.list_unconfirmed_joint_nodes());
         let conflicting =
             list_nodes(&self.others, |c| c.is_conflicting() && members.contains(&c.get_node()));
+        let has_backup =
+            participants.iter().any(|c| c.is_restored && c.standing.position.index > 0);
         // An initialized empty archive is a prefix of both sides of a conflict, so it supports neither.
+        // Beside a backup, it has replaced a lost disk.
         let lost = list_nodes(participants, |Candidate { standing, is_restored, .. }| {
             (standing.is_blank
                 && (self.phase == EpochPhase::Established || standing.position.index > 0))
                 || *is_restored
-                || (standing.position.index == 0 && !conflicting.is_empty())
+                || (standing.position.index == 0 && (has_backup || !conflicting.is_empty()))
         });
         let missing_count = members.len() - participants.len();
         let has_majority = 2 * (lost.len() + missing_count) < members.len();

@@ -255,3 +255,18 @@ fn a_machine_image_of_a_former_only_member_saves_and_answers_nothing_beside_its_
         }
     }
 }
+
+/// Only a recovery suspends the users, whose revocations the backup may lack.
+#[test]
+fn a_backup_beside_newly_initialized_archives_waits_for_a_recovery() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    ALL.iter().for_each(|&index| cluster.erase_disk(index));
+    cluster.restore_backup(0, &backup);
+    (1..3).for_each(|index| cluster.create_station(index));
+    cluster.power_cycle(&ALL);
+    assert_eq!(cluster.run_until(seconds(10), |c| c.find_leader().is_some()), None);
+    cluster.expect_wait(0, "`root recover`");
+    cluster.recover_tier(0, &ALL);
+    cluster.expect_one_history(&ALL);
+}
