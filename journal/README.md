@@ -20,6 +20,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Passing an ID on, or stating the doubt](resumption-and-doubt.md)
 - [A domain that no source knows](unknown-domain.md)
 - [Grouping new sources at the heads](grouping-at-heads.md)
+- [Late rows, and late tracks](late-rows.md)
 - [Corrections by hand](corrections-by-hand.md)
 - [The parts of a correction](parts-of-corrections.md)
 

@@ -30,9 +30,25 @@ fn a_reboot_merges_no_two_ids_of_a_dense_grid() {
 
 #[test]
 fn a_reboot_of_all_radars_moves_no_id_in_a_harbour() {
+    assert_reboots_move_no_id(0..10);
+}
+
+/// In these seeds, a track that never ends takes new sources of two boats.
+#[test]
+fn a_track_whose_sources_are_replaced_one_by_one_stays_with_its_boat() {
+    assert_reboots_move_no_id([20, 64, 77, 114]);
+}
+
+#[test]
+#[should_panic(expected = "is the ID of another boat")]
+fn a_reboot_of_all_radars_moves_no_id_in_any_harbour() {
+    assert_reboots_move_no_id([123, 143, 217].into_iter().chain(240..600));
+}
+
+fn assert_reboots_move_no_id(seeds: impl IntoIterator<Item = u64>) {
     let create_boat =
         |index: i32| Target::new([index % 10, index / 10].map(|n| 150.0 * f64::from(n)), [0.0; 2]);
-    for seed in 0..10 {
+    for seed in seeds {
         let mut sector = Sector::new(seed, 12, (0..100).map(create_boat).collect());
         let before = sector.run_cycles(12);
         let old_ids = sector.get_pure_ids(&before);

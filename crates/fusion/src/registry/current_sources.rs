@@ -49,6 +49,12 @@ impl Store {
         sources.filter_map(|&source| Some((source.radar, self.find_current_radar(source)?)))
     }
 
+    /// Returns the last cycle in which a working radar has logged a source of `track` as current.
+    pub fn find_observed_cycle(&self, track: &TrackState) -> Option<Cycle> {
+        let radars = track.get_live_sources().iter().filter_map(|&it| self.find_current_radar(it));
+        radars.map(RadarState::get_logged_cycle).max()
+    }
+
     /// Returns whether a radar other than `id` supplies data to `track`.
     pub fn is_shared(&self, track: &TrackState, id: NodeId) -> bool {
         self.list_other_radars(track, id).next().is_some()

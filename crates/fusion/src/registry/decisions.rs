@@ -15,7 +15,7 @@ use super::{
     retests::RETEST_MARGIN,
     store::Store,
     survey::Survey,
-    track::{Handle, Input, MeasuredAltitude},
+    track::{Handle, Input, KeptRow, MeasuredAltitude},
 };
 use crate::association::{associator::CONFIRMATION_MARGIN, choice::Choice, row::Row};
 use crate::model::domain::get_model_domain;
@@ -160,6 +160,7 @@ struct Move {
     destination: Handle,
     sources: SmallVec<[Source; 2]>,
     inputs: SmallVec<[Input; 1]>,
+    kept_rows: Vec<KeptRow>,
     cycle: Cycle,
     altitude: Option<MeasuredAltitude>,
 }
@@ -186,14 +187,20 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     };
     let mut inputs: SmallVec<[Input; 1]> = track.inputs.iter().copied().filter(is_own).collect();
     track.inputs.retain(|input| !is_own(input));
-    if inputs.is_empty() {
+    let is_own_row = |row: &mut KeptRow| origin.sources.contains(&row.source);
+    let kept_rows = Vec::from_iter(track.kept_rows.extract_if(.., is_own_row));
+    let has_lost_data = !inputs.is_empty() && track.inputs.is_empty();
+    if inputs.is_empty() && (kept_rows.is_empty() || !is_single) {
         // A restored track has no inputs.
         inputs.extend(track.data.map(|data| Input { source: None, measurement: data.fused }));
     }
     track.remove_sources(&origin.sources);
+    if has_lost_data {
+        track.restore_kept_row();
+    }
     store.mark_changed(origin.track);
     let sources = origin.sources.clone();
-    Move { destination, sources, inputs, cycle, altitude }
+    Move { destination, sources, inputs, kept_rows, cycle, altitude }
 }
 
 fn attach_element(store: &mut Store, change: &Move) {
@@ -210,6 +217,10 @@ fn attach_element(store: &mut Store, change: &Move) {
         .inputs
         .iter()
         .for_each(|&input| store.add_input(change.destination, change.cycle, input));
+    for &KeptRow { source, data, .. } in &change.kept_rows {
+        let input = Input { source: Some(source), measurement: data.fused };
+        store.add_input(change.destination, data.cycle, input);
+    }
 }
 
 /// Confirms the source of `row` or keeps its evidence, and reopens the sources that block it.
@@ -231,7 +242,10 @@ fn record_evidence(
     let is_doubtful = row.margin < CONFIRMATION_MARGIN;
     let state = &mut store.tracks[track];
     state.is_doubtful = is_doubtful && state.sources.len() == origin.sources.len();
+    let kept_row = state.kept_rows.iter_mut().find(|row| Some(row.source) == origin.tentative);
+    let is_repeated = kept_row.is_some_and(|row| std::mem::replace(&mut row.is_counted, true));
     match origin.tentative {
+        Some(_) if is_repeated => {}
         Some(source)
             if row.lasting_margin < CONFIRMATION_MARGIN
                 || row.is_misfit()

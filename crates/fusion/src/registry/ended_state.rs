@@ -5,7 +5,7 @@
 
 use trackmesh_types::Cycle;
 
-use super::track::{EndedState, TrackState};
+use super::track::{EndedState, TrackData, TrackState};
 use crate::association::group::MAX_BREAK_CYCLES;
 
 impl TrackState {
@@ -24,6 +24,20 @@ impl TrackState {
         state.filter(|state| cycle < state.resumed_cycle + MAX_BREAK_CYCLES)
     }
 
+    /// Call it before a reboot ends one of its sources in `cycle`.
+    pub fn keep_data_before_reboot(&mut self, cycle: Cycle) {
+        if self.find_data_before_reboot(cycle).is_none() {
+            self.before_reboot = self.data.map(|data| Box::new((cycle, data)));
+        }
+    }
+
+    /// Returns `before_reboot`, while further sources can still restart.
+    pub fn find_data_before_reboot(&self, cycle: Cycle) -> Option<&(Cycle, TrackData)> {
+        self.before_reboot
+            .as_deref()
+            .filter(|(first_cycle, _)| cycle < *first_cycle + MAX_BREAK_CYCLES)
+    }
+
     /// Returns whether both have just resumed, and one radar held both until it rebooted.
     pub fn was_distinct_from(&self, other: &Self, cycle: Cycle) -> bool {
         let mut reboots = self.vacancies.iter().filter(|vacancy| vacancy.is_reboot);
@@ -37,6 +51,6 @@ impl TrackState {
         let Some(state) = self.ended_state.take() else { return };
         (self.data, self.sources, self.has_ended) = (Some(state.data), state.sources, true);
         (self.fresh_since, self.absent_since) = (state.fresh_since, state.absent_since);
-        (self.first_data, self.geodetic, self.inputs) = Default::default();
+        (self.first_data, self.geodetic, self.inputs, self.kept_rows) = Default::default();
     }
 }

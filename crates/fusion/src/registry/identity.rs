@@ -44,7 +44,7 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
             }
         }
         for (track, vote_count) in votes {
-            let gain = compute_prediction_gain(problem, members, &store.tracks[track])
+            let gain = compute_prediction_gain(store, problem, members, &store.tracks[track])
                 .unwrap_or(vote_count);
             let row = *rows.entry(track).or_insert(contenders.len());
             contenders.extend((row == contenders.len()).then_some((track, group, gain)));
@@ -78,7 +78,7 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
         // Two tracks that were distinct before a reboot are not one, so one resumption was wrong.
         for index in 1..tracks.len() {
             let [first, other] = [tracks[0], tracks[index]].map(|handle| &store.tracks[handle]);
-            let compute_gain = |track| compute_prediction_gain(problem, group, track);
+            let compute_gain = |track| compute_prediction_gain(store, problem, group, track);
             if other.was_distinct_from(first, problem.cycle)
                 && compute_gain(other) > compute_gain(first)
             {
@@ -89,14 +89,20 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
     owners
 }
 
-/// Returns how well `group` fits the prediction of `track`, if that has just resumed. Its sources are
-/// then all equally new, so they cannot vote by their ages.
+/// Returns how well `group` fits the prediction of `track`, if that has just resumed, or reboots have
+/// replaced its sources one by one. They are then all equally new, so they cannot vote by their ages.
 fn compute_prediction_gain(
+    store: &Store,
     problem: &Problem,
     group: &Group<Handle>,
     track: &TrackState,
 ) -> Option<f64> {
-    let predicted = track.find_ended_state(problem.cycle)?.data.predict_to(problem.cycle);
+    let before_reboot = track.find_data_before_reboot(problem.cycle).filter(|(cycle, _)| {
+        let mut bindings = track.sources.iter().filter_map(|&source| store.find_binding(source));
+        !track.has_ended && track.pin.is_none() && bindings.all(|it| it.bound_cycle >= *cycle)
+    });
+    let ended_data = track.find_ended_state(problem.cycle).map(|state| &state.data);
+    let predicted = ended_data.or(before_reboot.map(|(_, data)| data))?.predict_to(problem.cycle);
     let members = group.elements.iter().map(|&index| &problem.associator.elements[index]);
     let distance = compute_rough_distance(&Summary::compute(members)?.fused, &predicted);
     Some(MAX_PREDICTION_GAIN / (1.0 + distance))

@@ -68,6 +68,7 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
         }
         for &input in singles {
             if precedes_responsible_sources(radars, track, cycle, input.source) {
+                track.keep_row(cycle, input, false);
                 continue;
             }
             match input.source.is_some_and(|s| is_jump(&radars[&s.radar], track, cycle, &input)) {
@@ -91,9 +92,9 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
 }
 
 fn add_tested_input(store: &mut Store, track: Handle, cycle: Cycle, input: Input) {
-    if !precedes_responsible_sources(&store.radars, &store.tracks[track], cycle, input.source)
-        && !defer_jump(store, track, cycle, &input)
-    {
+    if precedes_responsible_sources(&store.radars, &store.tracks[track], cycle, input.source) {
+        store.tracks[track].keep_row(cycle, input, false);
+    } else if !defer_jump(store, track, cycle, &input) {
         store.add_input(track, cycle, input);
     }
 }
@@ -284,11 +285,11 @@ impl Row<'_> {
             .map(|source| self.add_input(store, track, source))
     }
 
-    /// Returns the track of `label`, if it has current data that fits this row.
+    /// Returns the track of `label`, if it is not lost and fits this row.
     fn find_proposed_track(&self, store: &Store, label: TrackId) -> Option<Handle> {
         let handle = store.tracks.resolve_label(label)?;
         let track = &store.tracks[handle];
-        let data = track.data.filter(|_| track.is_published && !track.is_coasting(self.cycle))?;
+        let data = track.data.filter(|_| track.is_published && !track.is_lost(self.cycle))?;
         let distance = compute_rough_distance(&data.predict_to(self.cycle), &self.measurement);
         (distance < REASSOCIATION_GATE).then_some(handle)
     }

@@ -13,7 +13,7 @@ use super::{
     resumption::resume_tracks,
     store::Store,
     survey::{Survey, select_turn},
-    track::Handle,
+    track::{Handle, KeptRow},
     track_table::MIN_PARALLEL_COUNT,
 };
 use crate::prefetch::prefetch_value;
@@ -63,7 +63,13 @@ fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
         let select_track = |&(handle, number): &(Handle, TrackNumber)| {
             let (track, source) =
                 (&store.tracks[handle], Source { radar: id, boot: radar.boot, number });
-            let has_estimate = track.inputs.iter().any(|input| input.source == Some(source));
+            // A row that has been scored matters again only as the rival of another source.
+            let is_of_use = |row: &KeptRow| {
+                let conflict = radar.tentative[&number].conflict;
+                !row.is_counted || conflict.is_some_and(|(last, _)| last > row.data.cycle)
+            };
+            let has_estimate = track.inputs.iter().any(|input| input.source == Some(source))
+                || track.find_kept_row(source, cycle).is_some_and(is_of_use);
             (has_estimate && !track.is_coasting(cycle)).then_some((handle, false))
         };
         Vec::from_iter(iterate_in_batches(&sources, prefetch).filter_map(select_track))

@@ -10,7 +10,7 @@ use super::{
     regions::{Region, Selection},
     store::Store,
     survey::Survey,
-    track::{Handle, Input, TrackData, TrackState},
+    track::{Handle, TrackData, TrackState},
 };
 use crate::{
     association::{
@@ -282,7 +282,7 @@ fn create_element(
     let radars: SmallVec<_> =
         sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
     let is_whole_track = track.id.is_some() && sources.len() == track.sources.len();
-    let is_coasting = track.is_coasting(cycle);
+    let is_coasting = track.is_lost(cycle);
     let (position_m, domain) =
         (measurement.estimate.position_m, get_model_domain(&measurement.estimate));
     let mut element = Element {
@@ -330,8 +330,8 @@ fn split_track(
 ) -> SmallVec<[(Origin, TrackData); 2]> {
     let track: &TrackState = &store.tracks[handle];
     let Some(data) = track.data.filter(|_| track.is_associable(cycle)) else { return smallvec![] };
-    let find_tentative = |input: &Input| {
-        let source = input.source.filter(|source| track.sources.contains(source))?;
+    let find_tentative = |source: Option<Source>| {
+        let source = source.filter(|source| track.sources.contains(source))?;
         let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number)
             && !store.is_locked(source);
         (is_tentative && granularity == Granularity::Sources && !track.is_coasting(cycle))
@@ -341,7 +341,7 @@ fn split_track(
     let mut rest = Origin { track: handle, sources: track.sources[..].into(), tentative: None };
     let mut rest_inputs = Measurements::new();
     for input in &track.inputs {
-        let Some(source) = find_tentative(input) else {
+        let Some(source) = find_tentative(input.source) else {
             rest_inputs.push(input.measurement);
             continue;
         };
@@ -349,13 +349,27 @@ fn split_track(
         let origin = Origin { track: handle, sources: smallvec![source], tentative: Some(source) };
         parts.push((origin, TrackData { fused: input.measurement, ..data }));
     }
-    if parts.is_empty() {
+    let current_count = parts.len();
+    for &source in track.sources.iter().take_while(|_| !track.kept_rows.is_empty()) {
+        let row = track.find_kept_row(source, cycle);
+        // The data of a track without inputs needs a source to stand for.
+        let has_other = current_count > 0 || rest.sources.len() > 1;
+        let row = row.filter(|_| has_other && rest.sources.contains(&source));
+        if let Some(row) = row.filter(|_| find_tentative(Some(source)).is_some()) {
+            rest.sources.retain(|other| *other != source);
+            let origin =
+                Origin { track: handle, sources: smallvec![source], tentative: Some(source) };
+            parts.push((origin, TrackData { fused: row.data.predict_to(data.cycle), ..data }));
+        }
+    }
+    if parts.is_empty() || (current_count == 0 && rest_inputs.is_empty()) {
         parts.push((rest, data));
     } else if rest_inputs.is_empty() {
         // Sources without data of this cycle stay with the one that has been with them longest.
         let get_bound_cycle =
             |origin: &Origin| store.find_binding(origin.sources[0]).map(|b| b.bound_cycle);
-        let oldest = parts.iter_mut().min_by_key(|(origin, _)| get_bound_cycle(origin));
+        let oldest =
+            parts[..current_count].iter_mut().min_by_key(|(origin, _)| get_bound_cycle(origin));
         oldest.into_iter().for_each(|(origin, _)| origin.sources.extend_from_slice(&rest.sources));
     } else if !rest.sources.is_empty() {
         parts.push((rest, TrackData { fused: fuse_measurements(&rest_inputs).fused, ..data }));

@@ -65,6 +65,7 @@ impl Store {
         for track in self.tracks.states.values_mut() {
             track.data.iter_mut().for_each(|data| convert(&mut data.fused));
             track.inputs.iter_mut().for_each(|input| convert(&mut input.measurement));
+            track.kept_rows.iter_mut().for_each(|row| convert(&mut row.data.fused));
         }
         for radar in self.radars.values_mut() {
             radar.alignment.jumps.values_mut().for_each(|j| convert(&mut j.input.measurement));

@@ -202,6 +202,9 @@ impl Store {
         self.get_radar_mut(source).alignment.keep_earlier_track(data);
         self.remove_outside_sources(handle, source);
         let track = &mut self.tracks[handle];
+        if !ended.is_reusable {
+            track.keep_data_before_reboot(cycle);
+        }
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
         // With a more recent source, the track has to stand even if the number of `source` is in use.
         let may_be_reused = |ended: &EndedSource| {

@@ -91,6 +91,10 @@ struct Findings {
     recent_tracks: Vec<Handle>,
     /// Like `targets`, each with the age of its track in cycles.
     clutter: Vec<(u64, Estimate)>,
+    /// The sources whose late rows do not fit their tracks.
+    misfits: Vec<Source>,
+    /// Of the tracks without data of the cycle.
+    observed_cycles: Vec<(Handle, Cycle)>,
     targets: Vec<(u64, Domain)>,
     suspects: Vec<Handle>,
     proposed_suspects: Vec<Handle>,
@@ -164,6 +168,10 @@ impl Survey {
             for &(age_cycles, domain) in &findings.targets {
                 self.clutter[get_domain_index(domain)].count_target(age_cycles);
             }
+            findings.misfits.iter().for_each(|&source| store.reopen_confirmed(source));
+            for &(handle, observed_cycle) in &findings.observed_cycles {
+                store.tracks[handle].observed_cycle = observed_cycle;
+            }
             for &(handle, variance_m2) in &findings.min_variances_m2 {
                 store.tracks[handle].min_variance_m2 = variance_m2;
             }
@@ -199,6 +207,9 @@ impl Survey {
             let track = &store.tracks[handle];
             if track.data.is_none_or(|data| data.cycle < cycle) {
                 findings.stale_sources.extend_from_slice(track.get_live_sources());
+                findings
+                    .observed_cycles
+                    .extend(store.find_observed_cycle(track).map(|it| (handle, it)));
             }
             let Some(data) = &track.data else { continue };
             let measurement = data.predict_to(cycle);
@@ -216,6 +227,7 @@ impl Survey {
                     findings.reach_gates.push_gate(Gate::create_reach(&measurement, 1.0), handle);
                 }
                 let is_suspect = !track.is_predecessor(cycle)
+                    && track.is_lost(cycle)
                     && !track.has_ended
                     && age_s <= MAX_MANOEUVRE_GAP_S;
                 findings.suspects.extend(is_suspect.then_some(handle));
@@ -229,6 +241,7 @@ impl Survey {
                 continue;
             }
             if track.sources.len() > 1 {
+                findings.misfits.extend(track.list_kept_misfits());
                 findings.shared_source_count += track.sources.len();
             }
             let variance_m2 = self.compute_min_variance_m2(store, track, &measurement.estimate);

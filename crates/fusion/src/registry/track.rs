@@ -25,6 +25,7 @@ use crate::{
             project_plot,
         },
         motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
+        score::compute_rough_distance,
         slant::SquaredAltitude,
     },
     prefetch::{CACHE_LINE_BYTES, prefetch_value},
@@ -32,6 +33,10 @@ use crate::{
 
 /// A track coasts once it has had no data for more cycles than a lost report explains.
 pub const MAX_LATE_CYCLES: u64 = 2;
+/// A track whose radars state that they still observe its target is late for at most this long.
+const MAX_DELAYED_CYCLES: u64 = 10;
+/// A `KeptRow` is evidence for this many cycles.
+const MAX_KEPT_CYCLES: u64 = 5;
 /// An input with a larger chi-square from the others does not count in the picture.
 const EXCLUSION_GATE: f64 = 60.0;
 
@@ -46,6 +51,16 @@ pub struct Input {
     /// `None` if the head has fused it from several sources.
     pub source: Option<Source>,
     pub measurement: Measurement,
+}
+
+/// The newest estimate of one source, if that is no part of the data of its track. Pacing spreads the
+/// rows of one target over several cycles, and the repair of a binding needs those of both rivals.
+#[derive(Clone, Copy, Debug)]
+pub struct KeptRow {
+    pub source: Source,
+    pub data: TrackData,
+    /// It has been scored, so it is no new evidence for the binding.
+    pub is_counted: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -155,6 +170,8 @@ pub struct TrackState {
     pub first_data: Option<Arc<BoundaryData>>,
     /// What it was before it last resumed after the end of its sources.
     pub ended_state: Option<Box<EndedState>>,
+    /// The cycle in which reboots began to end its sources, and its data until then.
+    pub before_reboot: Option<Box<(Cycle, TrackData)>>,
     /// The first picture after its resumption was undone, which must show it as stale.
     pub undo_cycle: Cycle,
     pub domain_evidence: DomainEvidence,
@@ -162,6 +179,10 @@ pub struct TrackState {
     pub earlier_altitude: Option<MeasuredAltitude>,
     /// What `data` is fused from.
     pub inputs: SmallVec<[Input; 1]>,
+    /// At most one for each source, and none that is older than its entry in `inputs`.
+    pub kept_rows: Vec<KeptRow>,
+    /// The last cycle after that of `data` in which a source log has had one of its sources as current.
+    pub observed_cycle: Cycle,
     /// The conversion of `data`, made on arrival so that closing the cycle is quick.
     pub geodetic: Option<GeodeticState>,
     /// The root merge had none of its data before this cycle, which is 0 if unknown. The data of a
@@ -212,8 +233,61 @@ impl TrackState {
         if self.absent_since == Cycle(0) { self.fresh_since } else { Cycle(0) }
     }
 
+    /// Returns whether it has no recent data, because it is lost or late.
     pub fn is_coasting(&self, cycle: Cycle) -> bool {
         self.has_ended || self.data.is_none_or(|data| data.cycle + MAX_LATE_CYCLES < cycle)
+    }
+
+    /// Returns whether its radars may have lost the target. Otherwise its rows are at most late, and
+    /// it is associated like a current track.
+    pub fn is_lost(&self, cycle: Cycle) -> bool {
+        // The request of the last cycle can still be under way.
+        let is_late = |data: &TrackData| {
+            data.cycle < self.observed_cycle
+                && cycle <= self.observed_cycle + MAX_LATE_CYCLES + 1
+                && cycle <= data.cycle + MAX_DELAYED_CYCLES
+        };
+        self.is_coasting(cycle) && (self.has_ended || !self.data.as_ref().is_some_and(is_late))
+    }
+
+    pub fn find_kept_row(&self, source: Source, cycle: Cycle) -> Option<&KeptRow> {
+        let mut rows = self.kept_rows.iter();
+        rows.find(|row| row.source == source && cycle <= row.data.cycle + MAX_KEPT_CYCLES)
+    }
+
+    /// Returns the sources whose kept rows have yet to be scored, and do not fit its data.
+    pub fn list_kept_misfits(&self) -> impl Iterator<Item = Source> {
+        let is_misfit = |row: &&KeptRow| {
+            self.data.as_ref().filter(|_| !row.is_counted).is_some_and(|data| {
+                let [own, other] =
+                    [&row.data, data].map(|it| it.predict_to(data.cycle.max(row.data.cycle)));
+                compute_rough_distance(&own, &other) > REASSOCIATION_GATE
+            })
+        };
+        self.kept_rows.iter().filter(is_misfit).map(|row| row.source)
+    }
+
+    /// Keeps `input` of `cycle`, if it is the newest estimate of a single source.
+    pub fn keep_row(&mut self, cycle: Cycle, input: Input, is_counted: bool) {
+        let Some(source) = input.source else { return };
+        let is_newer = |row: &KeptRow| row.source == source && row.data.cycle >= cycle;
+        if self.kept_rows.iter().any(is_newer) {
+            return;
+        }
+        self.kept_rows.retain(|row| row.source != source);
+        let data = TrackData { cycle, fused: input.measurement };
+        self.kept_rows.push(KeptRow { source, data, is_counted });
+    }
+
+    /// Replaces data whose sources have all left by the newest kept row of the others.
+    pub fn restore_kept_row(&mut self) {
+        let indices = 0..self.kept_rows.len();
+        let listed = indices.filter(|&index| self.sources.contains(&self.kept_rows[index].source));
+        if let Some(index) = listed.max_by_key(|&index| self.kept_rows[index].data.cycle) {
+            let KeptRow { source, data, .. } = self.kept_rows.remove(index);
+            self.data = Some(data);
+            self.inputs.push(Input { source: Some(source), measurement: data.fused });
+        }
     }
 
     /// Returns whether it has an ID, and its data has stopped. A track whose first report was already
@@ -221,7 +295,7 @@ impl TrackState {
     pub fn is_predecessor(&self, cycle: Cycle) -> bool {
         let was_current =
             self.data.is_some_and(|data| self.has_ended || data.cycle >= self.known_since);
-        self.id.is_some() && self.is_coasting(cycle) && was_current && self.is_associable(cycle)
+        self.id.is_some() && self.is_lost(cycle) && was_current && self.is_associable(cycle)
     }
 
     pub fn add_sources(&mut self, added: &[Source]) {
@@ -281,15 +355,27 @@ impl TrackState {
         let last_cycle = self.data.map(|data| data.cycle);
         if last_cycle > Some(cycle) {
             self.keep_altitude(MeasuredAltitude::find(cycle, &input.measurement));
+            if self.inputs.iter().all(|other| other.source != input.source) {
+                self.keep_row(cycle, input, false);
+            }
             return false;
         }
         if last_cycle < Some(cycle) {
             self.earlier_altitude = self.find_altitude();
-            if last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle) {
+            let has_gap = last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle);
+            if has_gap && self.is_lost(cycle - 1) {
                 (self.fresh_since, self.history) = (cycle, History::default());
                 (self.absent_since, self.first_data) = (last_cycle.unwrap_or_default(), None);
             } else if last_cycle == Some(self.fresh_since) {
                 self.first_data = self.data.map(TrackData::to_boundary_data);
+            }
+            self.kept_rows.retain(|row| cycle <= row.data.cycle + MAX_KEPT_CYCLES);
+            if let Some(last_cycle) = last_cycle.filter(|_| self.sources.len() > 1) {
+                for index in 0..self.inputs.len() {
+                    if self.inputs[index].source != input.source {
+                        self.keep_row(last_cycle, self.inputs[index], true);
+                    }
+                }
             }
             // A heap buffer costs each later row a cache miss.
             match self.inputs.len() {
@@ -301,6 +387,9 @@ impl TrackState {
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
         self.inputs.push(input);
+        if input.source.is_some() {
+            self.kept_rows.retain(|row| Some(row.source) != input.source);
+        }
         self.geodetic = None;
         true
     }

@@ -57,6 +57,8 @@ pub struct Radar {
     pub is_silent: bool,
     /// Otherwise it has no new list, and its requests go on.
     pub is_feed_ok: bool,
+    /// Its reports are lost, and its requests are not.
+    pub loses_reports: bool,
     pub azimuth_sigma_deg: f64,
     boot: Boot,
     labels: LabelTable,
@@ -170,6 +172,12 @@ pub struct Sector {
     /// The correction that the next picture saves, or undoes if it has no request, and the last result.
     pub correction_edit: Option<(u64, Option<CorrectionRequest>)>,
     pub correction_result: Result<(), EditError>,
+    /// The reports of the heads in the next cycle arrive this many cycles later.
+    pub delay_cycles: u64,
+    /// The single rows of this radar arrive a cycle late, after the other rows of that cycle.
+    pub late_radar: Option<u16>,
+    /// Each with the cycle of its arrival.
+    delayed_reports: Vec<(Cycle, ClusterReport)>,
     heads: [Combiner; 2],
     pub registry: Registry,
     pub plane: LocalPlane,
@@ -195,6 +203,7 @@ impl Sector {
                 hidden_targets: BTreeSet::new(),
                 is_silent: false,
                 is_feed_ok: true,
+                loses_reports: false,
                 azimuth_sigma_deg: AZIMUTH_SIGMA_DEG,
                 filter: Box::new(|_| {}),
                 boot: 1,
@@ -212,6 +221,9 @@ impl Sector {
             is_east_head_late: false,
             correction_edit: None,
             correction_result: Ok(()),
+            delay_cycles: 0,
+            late_radar: None,
+            delayed_reports: Vec::new(),
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
             // On the equator the axes of the plane point east and north everywhere nearby.
@@ -237,11 +249,20 @@ impl Sector {
         self.registry.begin_cycle(cycle);
         let late_report = self.is_east_head_late.then(|| self.heads[1].flush(cycle)).flatten();
         for head in &mut self.heads {
-            while let Some(report) = head.flush(cycle) {
-                self.registry.add_report(&report);
-                self.registry.associate_early();
+            while let Some(mut report) = head.flush(cycle) {
+                let is_late = |row: &mut ClusterTrack| matches!(row.members[..], [it] if Some(it.reporter.radar.0) == self.late_radar);
+                let tracks = Vec::from_iter(report.tracks.extract_if(.., is_late));
+                let late_rows = (!tracks.is_empty()).then_some(ClusterReport { tracks, ..report });
+                self.delayed_reports.push((cycle + self.delay_cycles, report));
+                self.delayed_reports.extend(late_rows.map(|report| (cycle + 1, report)));
             }
             self.solver.add_statistics(&head.take_bias_statistics(cycle));
+        }
+        // The newest reports come first.
+        self.delayed_reports.sort_by_key(|(_, report)| std::cmp::Reverse(report.cycle));
+        for (_, report) in self.delayed_reports.extract_if(.., |it| it.0 <= cycle) {
+            self.registry.add_report(&report);
+            self.registry.associate_early();
         }
         let mut picture = self.registry.build_picture(cycle);
         if let Some((id, request)) = self.correction_edit.take() {
@@ -316,6 +337,9 @@ impl Sector {
         report.tracks.extend(direct_tracks);
         let is_tentative = |track: &&ReportedTrack| matches!(track.key, TrackKey::Tentative(..));
         self.tentative_count += report.tracks.iter().filter(is_tentative).count();
+        if radar.loses_reports {
+            return list;
+        }
         let (west, east) = (report.tracks.iter())
             .partition(|track| track.position_m[0] + radar.position_m[0] < 0.0);
         for (head, tracks) in self.heads.iter_mut().zip([west, east]) {
