@@ -11,14 +11,15 @@ The reviewer of the checks wrote the replacements, so no other reader has checke
 | test | failing seeds: c7adeaa, f82627fe | replacement | planted regression |
 |---|---|---|---|
 | `one_way_links_change_no_head` | 14, 16 of 20, all by a root input over 1.15. Its mean is 1.190 in both, and no head changes | Seeds 15 to 18, each without a change of heads or a broken promise. The mean root input is at most 1.205. That is 1.3% over c7adeaa; the old limit was 0.4% over it, and the builds differ by up to 2.3% on one seed | A `CONFIRMATION_MARGIN` of 7.5 for sources gives 1.23. A `MIN_RECEPTION` of 0.999 changes heads |
-| `heads_group_a_crowd_…` | 2, 4 of 220 runs, all by `stable_ids/ambiguous` | 8 runs instead of 2, with the old limits for formation and rows in each. One run may have up to 4 ambiguous cases. If one run in 10 had them, both forms would fail equally often | |
-| `a_root_that_needs_seconds_…` | 4, 4 of 20, by skipped cycles. The picture forms in cycle 36.2 and 35.2 on average | Seeds 1 to 6. Each forms, is only late, and has nothing but gaps afterwards. Three meet the old assertions, and the mean formation is at most 43 (it was 55). It detects a moderate rise of late relapses less often than one seed did | An overdue close without the queued reports gives `track_too_old` |
+| `heads_group_a_crowd_…` | 2, 4 of 220 runs, all by `stable_ids/ambiguous` | 8 runs instead of 2, with the old limits for formation and rows in each. The runs of one seed may have up to 4 ambiguous cases each. That is weaker for ambiguous cases. The layout of seed 1 gives them in 5 of 14 runs over seven radio rates | An election that ends at once delays the formation. Without `latency_list_count` the test passes, so the old one did not test that fix either |
+| `a_root_that_needs_seconds_…` | 4, 4 of 20, by skipped cycles. The picture forms in cycle 36.2 and 35.2 on average | Seeds 1 to 6. Each is only late, and has nothing but gaps afterwards. Three meet the old assertions, and the mean formation is at most 43 (it was 55). It detects a moderate rise of late relapses less often than one seed did | An overdue close without the queued reports gives `track_too_old` |
 
 The strict forms of the last two are the expected failures `no_start_in_a_crowd_exchanges_ids` and `every_slow_root_recovers_within_55_cycles`. No promise limits the root input.
+The reports of six radio rates from 9.7 to 10.3 Mbit/s meet all three replacements. A first form allowed one ambiguous run and required every formation; these rates showed that both were marginal.
 
 ## Repairs of the checks after c7adeaa
 
-Their author wrote this table, and no other reader has checked it yet.
+Their author wrote this table. [Another reader's verdicts](#verdicts-on-these-repairs) follow it.
 
 | test | change | reason |
 |---|---|---|
@@ -37,6 +38,25 @@ Their author wrote this table, and no other reader has checked it yet.
 
 The checker's excuses of the table under "The checker since 4375386" are kept, and `docs/promises.md` now states each with its reason. So is one more: an end in a picture that no client got.
 `two_radars_with_one_wrong_compass_…` stays as it is, since the data cannot show which side is wrong. So does `radars_that_restart_without_the_roots_…`: its pictures are renumbered, and it asserts every promise.
+
+### Verdicts on these repairs
+
+A verdict without a planted violation rests on reading alone.
+
+| change | verdict | planted violation |
+|---|---|---|
+| `every_picture_passes_radios_…`, `backlogged_senders_…`, `a_clock_error_…`, `a_fast_group_…`, the new assertions of `up.rs` | Stricter than c7adeaa: each only adds assertions or lowers a limit | |
+| The three tests that gained an expected failure | As strict. Their helpers keep the old values | |
+| `has_ended` | As strict. A node that changed its directory would count as ended, but `the_nodes_die_with_their_launcher` asserts that running nodes do not | |
+| `id_reassigned` | Stricter. Its budgets are nearly powerless: it is left out of the sums, and of `--rates` for the generated scenarios | |
+| Matching and `extra` | Weaker, sound. The extra track is still a double of the target that it observes. It escapes only while that target is not due, or changes within 4 pictures | `an_extra_track_is_a_double_of_the_target_that_it_observes` is new, and fails if no track observes any target |
+| `missing_altitude` | Weaker, sound: only a frozen altitude met the old rule. The excuse had no test | `a_missing_altitude_is_excused_only_…` is new. An outage of 7 cycles excuses nothing, and a longer one from its 8th cycle until 3 after it |
+| Saturation in `up` | It changes a message and no verdict. Its limit applies to the sum of a node's waits in one cycle | |
+| `--rates` and `expected_rate_failures` | As strict: the default check still judges those kinds. `--rates` omits the sums, so it cannot replace that check. No expected failure of a budget notices its own fix | |
+| `track_too_old` in `cold_start` | Was **weaker, no reason**: any number of old tracks passed, for any time. **Restored** to its highest thresholds by `expected_frequency_failures`, which 40 seeds meet. It occurs in 11 of 12 seeds, and in 10 at c7adeaa | `an_expected_frequency_failure_keeps_its_highest_threshold` |
+| `not_watching` in `one_way_radio_cut` | **Weaker**: the kind has no limit. It occurs in 17 of 104 seeds, and in 15 at c7adeaa. 13 exceed the highest threshold, so that cannot be kept without raising it | |
+| `a_flood_is_withheld_until_it_ends_…` | Weaker, sound. 20 to 149 of 2,001 tracks pass instead of one, since that sample is what releases the filter. The old test required the latch that was the bug | A sample of 1 cell in 8 fails |
+| The tags of `LaterFields` | As strict. The test needs tags that this build lacks, and 1 and 2 are now in use | |
 
 ## From 35e80780 to the final code
 

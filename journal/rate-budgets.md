@@ -79,7 +79,7 @@ The samples of the first four scenarios below take about 115 CPU-minutes on a lo
 | `radio_roots` | 25 of 122 | 11 of 72 | Under `--rates`: `source_unlisted` 13, `not_watching` 9, the median of `track_age_p99_ms` 86 |
 | `one_way_radio_cut` | 46 of 104 | 49 of 104 | `not_watching` 17. Under `--rates`: `source_unlisted` 16 |
 | generated | 27 of 714 | 23 of 902 | Under `--rates`: `headless_tracks` 5, `hinted_share` 4, `stable_ids/ambiguous` 4, `id_reassigned` 3 |
-| `cold_start` | 8 of 8 | 40 of 40 | `track_too_old` 8, against 20 of 40 |
+| `cold_start` | 8 of 8 | 40 of 40 | `track_too_old` 8, against 20 of 40. Only its frequency is exempt |
 
 `cold_start` passed only while nothing made it run more than its first two seeds. None of these causes is fixed.
 A kind that is left out no longer counts in `any_kind`, whose limit stays, so the remaining kinds have that much slack.

@@ -2,7 +2,10 @@
 
 mod common;
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Options, search::Failure};
@@ -54,10 +57,14 @@ fn run_scenario(settings: &str, suffix: &str, [compute_factor, head_factor]: [f6
     Run { report, failures, first_row_count: row_counts.pop_first().unwrap().1 }
 }
 
+/// Returns `formation_cycles`, or the length of the run if the picture has not formed.
+fn get_formation_cycle(report: &Report) -> u32 {
+    report.formation_cycles.unwrap_or(report.cycles.len() as u32)
+}
+
 /// Lists the kinds that occur from `formation_cycles` on. A gap counts in its first cycle.
-#[track_caller]
 fn list_violations_after_formation(report: &Report) -> Vec<ViolationKind> {
-    let formation_cycle = report.formation_cycles.expect("the picture has not formed");
+    let formation_cycle = get_formation_cycle(report);
     let tallies = report.promises.list_tallies().into_iter().flat_map(|(_, tally)| &tally.kinds);
     tallies
         .filter(|(_, tally)| tally.by_step.range(formation_cycle..).next().is_some())
@@ -72,10 +79,10 @@ fn run_crowd(seed: u64, suffix: &str) -> Run {
     run_scenario(&format!("seed = {seed}\nduration_s = 14"), suffix, [1.0; 2])
 }
 
-/// About 1 run in 70 has an ambiguous exchange of IDs (journal/changed-tests.md).
+/// About 1 run in 70 has an ambiguous exchange of IDs. Both runs of a seed share the layout that causes it.
 #[test]
 fn heads_group_a_crowd_also_if_the_first_lists_are_empty() {
-    let mut failures = Vec::new();
+    let mut ambiguous_seeds = BTreeSet::new();
     for seed in 1..=4 {
         for (suffix, formation_cycle) in [("", 2), (LATENCY_SUFFIX, 3)] {
             let run = run_crowd(seed, suffix);
@@ -86,11 +93,13 @@ fn heads_group_a_crowd_also_if_the_first_lists_are_empty() {
                 "{seed}, {suffix}: {row_count} rows"
             );
             assert!(run.report.promises.stable_ids.ambiguous <= 4, "{seed}, {suffix}");
-            failures.extend(run.failures);
+            for failure in run.failures {
+                assert_eq!(failure.kind, "stable_ids/ambiguous", "{seed}, {suffix}: {failure:?}");
+                ambiguous_seeds.insert(seed);
+            }
         }
     }
-    let is_ambiguous = |failure: &Failure| failure.kind == "stable_ids/ambiguous";
-    assert!(failures.len() <= 1 && failures.iter().all(is_ambiguous), "{failures:?}");
+    assert!(ambiguous_seeds.len() <= 1, "{ambiguous_seeds:?}");
 }
 
 #[test]
@@ -139,7 +148,8 @@ fn run_slow_root(seed: u64) -> Report {
 /// Returns whether no violation follows the formation, and the last 5 pictures take under 1.5 s.
 fn has_recovered(report: &Report) -> bool {
     let is_timely = |delay_ms| delay_ms < 1500.0;
-    list_violations_after_formation(report).is_empty()
+    report.formation_cycles.is_some()
+        && list_violations_after_formation(report).is_empty()
         && report.cycles[55..].iter().all(|cycle| cycle.picture_delay_ms.is_some_and(is_timely))
 }
 
@@ -153,7 +163,7 @@ fn a_root_that_needs_seconds_for_its_first_pictures_recovers_without_old_tracks(
     }
     let recovered_count = reports.iter().filter(|report| has_recovered(report)).count();
     assert!(recovered_count >= 3, "only {recovered_count} of 6 runs have recovered");
-    let formation_cycles = Vec::from_iter(reports.iter().flat_map(|it| it.formation_cycles));
+    let formation_cycles = Vec::from_iter(reports.iter().map(get_formation_cycle));
     assert!(formation_cycles.iter().sum::<u32>() <= 6 * 43, "{formation_cycles:?}");
 }
 

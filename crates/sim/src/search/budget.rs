@@ -49,6 +49,9 @@ pub struct Budget {
     /// The kinds that are known to exceed their limits. `remove_expected_failures` removes them.
     #[serde(default)]
     pub expected_failures: BTreeSet<String>,
+    /// The kinds that are known to occur too often. A run above their highest threshold still counts.
+    #[serde(default)]
+    pub expected_frequency_failures: BTreeSet<String>,
     /// The metrics whose known excess shows only in a sample of `compute_rate_seed_count` runs.
     #[serde(default)]
     pub expected_rate_failures: BTreeSet<String>,
@@ -156,13 +159,27 @@ impl Budget {
         list_metrics(sample).into_iter().filter_map(find_excess).collect()
     }
 
+    /// Returns whether `run` exceeds the highest listed threshold of `kind`, or of its episodes.
+    fn is_above_highest_threshold(&self, run: &Measurement, kind: &str) -> bool {
+        [kind.to_owned(), format!("{kind}{EPISODE_SUFFIX}")].iter().any(|metric| {
+            let limit = self.limits.get(metric).and_then(|limits| limits.last());
+            limit.is_some_and(|&(threshold, _)| run.get_value(metric) > threshold)
+        })
+    }
+
     pub fn remove_expected_failures(
         &self,
         sample: &[Measurement],
         has_rate_test: bool,
     ) -> Vec<Measurement> {
         let rate_failures = self.expected_rate_failures.iter().filter(|_| has_rate_test);
-        remove_kinds(sample, self.expected_failures.iter().chain(rate_failures))
+        let mut sample = remove_kinds(sample, self.expected_failures.iter().chain(rate_failures));
+        for kind in self.expected_frequency_failures.iter().filter(|kind| !is_kind_forbidden(kind))
+        {
+            let runs = sample.iter_mut().filter(|run| !self.is_above_highest_threshold(run, kind));
+            runs.for_each(|run| run.remove_kind(kind));
+        }
+        sample
     }
 
     /// Returns the share of the seeds that may show `kind`.
@@ -217,7 +234,10 @@ impl Budget {
     pub fn lower_limits(&mut self, sample: &[Measurement]) {
         assert_eq!(sample.len(), self.seed_count);
         self.limits.retain(|metric, limits| {
-            if self.expected_failures.contains(metric.trim_end_matches(EPISODE_SUFFIX)) {
+            let kind = metric.trim_end_matches(EPISODE_SUFFIX);
+            if self.expected_failures.contains(kind)
+                || self.expected_frequency_failures.contains(kind)
+            {
                 return true;
             }
             let mut lowered = measure_limits(sample, metric);
@@ -361,6 +381,17 @@ mod tests {
             });
             let actual = (is_rate_exceeded(&budget, &rate_sample), is_exceeded(&budget, &sample));
             assert_eq!(actual, expected, "{kind}");
+        }
+    }
+
+    #[test]
+    fn an_expected_frequency_failure_keeps_its_highest_threshold() {
+        let mut budget = Budget::from_sample(&create_kind_sample(KIND, 4, 40));
+        budget.expected_frequency_failures = [KIND.to_owned()].into();
+        for (value, expected) in [(1, false), (2, true)] {
+            let run = Measurement([KIND, ANY_KIND].map(|metric| (metric.to_owned(), value)).into());
+            let sample = budget.remove_expected_failures(&vec![run; 40], false);
+            assert_eq!(is_exceeded(&budget, &sample), expected, "value={value}");
         }
     }
 

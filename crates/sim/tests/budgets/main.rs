@@ -75,7 +75,8 @@ impl Trial {
         }
         let has_passed = report_excesses(&summary, &excesses);
         let rate_failures = budget.expected_rate_failures.iter().filter(|_| self.has_rate_test);
-        for metric in budget.expected_failures.iter().chain(rate_failures) {
+        let kinds = budget.expected_failures.iter().chain(&budget.expected_frequency_failures);
+        for metric in kinds.chain(rate_failures) {
             println!(
                 "         expected failure: {}",
                 budget.describe_first_limit(&self.sample, metric)

@@ -69,7 +69,7 @@ fn a_renewed_id_is_a_change() {
 }
 
 /// Radar 4 is cut off in `steps`, and is the only one until radar 5 starts at `second_start_s`.
-fn make_two_radar_run(targets: &str, second_start_s: u32, steps: Range<usize>) -> Run {
+pub fn make_two_radar_run(targets: &str, second_start_s: u32, steps: Range<usize>) -> Run {
     let radar = "kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], \
         sensor_range_km = 40, track_break_rate = 0, false_track_rate = 0";
     let scenario = format!(
@@ -347,4 +347,26 @@ fn a_fresh_track_is_paired_by_its_held_sources() {
     assert_eq!(promises.stable_ids.kinds[&IdChanged].ambiguous, 1);
     let doubles = promises.exactly_once.examples.iter().filter(|it| it.case.kind == DuplicateTrack);
     assert_eq!(Vec::from_iter(doubles.map(|it| it.case.subject)), [1], "the doubled targets");
+}
+
+/// Radar 4 dies in step 15.
+#[test]
+fn an_extra_track_is_a_double_of_the_target_that_it_observes() {
+    let ship = "domain = 'surface', count = 1, speed_mps = [0, 0]";
+    let mut run = Run::new(&describe_still_sector(&format!(
+        "{{ {ship}, area_km = [2, 2, 3, 3] }}, {{ {ship}, area_km = [8, 8, 9, 9] }}"
+    )));
+    run.events.push((14.5, Entry::NodeDied { node: NodeId(4), is_crash: false }));
+    for picture in &mut run.pictures[16..] {
+        // The extra track lies on the first ship, and lists the dead radar's source of it.
+        let [first, second] = [0, 1].map(|index| picture.tracks[index].clone());
+        let sources = [first.sources[0], second.sources[1]].into();
+        picture.tracks = vec![
+            Track { sources: first.sources[1..].into(), ..first.clone() },
+            Track { sources: second.sources[2..].into(), ..second },
+            Track { id: UNUSED_ID, sources, ..first },
+        ];
+    }
+    let tally = run.verify().promises.exactly_once;
+    assert_eq!(tally.kinds[&DuplicateTrack].violations, 1, "{:?}", tally.kinds);
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use trackmesh_types::{NodeId, Picture, Track};
+use trackmesh_types::{NodeId, Picture, Track, TrackId};
 use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
-use crate::{ideal::*, partitions::make_partitioned_run};
+use crate::{ideal::*, identity::make_two_radar_run, partitions::make_partitioned_run};
 
 pub const RADAR: NodeId = NodeId(8);
 
@@ -88,6 +88,22 @@ fn wrong_velocities_altitudes_and_accuracies_are_caught() {
         let mut run = Run::new(BUSY_SECTOR);
         run.pictures.iter_mut().flat_map(|picture| &mut picture.tracks).for_each(mutate);
         assert_violations(&run.verify(), &[("true_picture", kind)]);
+    }
+}
+
+#[test]
+fn a_missing_altitude_is_excused_only_from_a_long_outage_until_the_radar_is_established() {
+    let aircraft = "{ domain = 'air', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0] }";
+    for (outage, expected_steps) in [(20..27, 0..0), (20..40, 27..43)] {
+        let mut run = make_two_radar_run(aircraft, 0, outage);
+        let source = run.pictures[15].tracks[0].sources[0];
+        assert_eq!(source.radar, NodeId(4));
+        run.edit_track(TrackId(1), 15..60, |track| {
+            (track.sources, track.altitude_m, track.age_cycles) = ([source].into(), None, 0);
+        });
+        let violations = &run.verify().promises.true_picture.kinds[&MissingAltitude].by_step;
+        let excused_steps = Vec::from_iter((15..60).filter(|step| !violations.contains_key(step)));
+        assert_eq!(excused_steps, Vec::from_iter(expected_steps));
     }
 }
 
