@@ -136,11 +136,12 @@ impl TrackReference {
         track.contradicts_target(domain, self.address)
     }
 
-    /// Returns the only track of `picture` with the address of the target, or else the track that
-    /// replaces `id`.
+    /// Returns the only track of `picture` with the address of the target and within its reach, or
+    /// else the track that replaces `id`. A distant vessel can send the same address.
     pub fn find_named_track<'a>(&self, id: TrackId, picture: &'a Picture) -> Option<&'a Track> {
         let has_address = |track: &&Track| {
             self.address.is_some_and(|own| track.list_certain_addresses().any(|it| it == own))
+                && (self.is_within_reach(picture, track) || track.id == id && track.is_stale())
         };
         let is_replacement = |track: &&Track| {
             track.origin == Some(TrackOrigin::Replaces(id)) && !self.is_contradicted_by(id, track)
@@ -250,6 +251,27 @@ mod tests {
             edit_track(&mut second.tracks[0]);
             assert_eq!(reference.find_track(TrackId(1), &second), None);
         }
+    }
+
+    #[test]
+    fn a_reference_ignores_its_address_on_a_track_beyond_its_reach() {
+        let mut first = build_picture(0, &[(1, [0.0, 0.0])]);
+        let mut second = build_picture(2, &[(2, [30_000.0, 0.0])]);
+        for picture in [&mut first, &mut second] {
+            add_mmsi(&mut picture.tracks[0], 257_000_001);
+        }
+        let reference = TrackReference::new(&first, &first.tracks[0]);
+        assert_eq!(reference.find_named_track(TrackId(1), &second), None);
+    }
+
+    /// The second track is another vessel, which nothing in the picture tells from a restart.
+    #[test]
+    #[should_panic(expected = "another vessel has taken the change")]
+    fn a_lone_new_vessel_at_the_dead_reckoning_takes_no_change() {
+        let first = build_picture(0, &[(1, [0.0, 0.0])]);
+        let second = build_picture(40, &[(7, [200.0, 200.0])]);
+        let track = TrackReference::new(&first, &first.tracks[0]).find_track(TrackId(1), &second);
+        assert_eq!(track, None, "another vessel has taken the change");
     }
 
     #[test]

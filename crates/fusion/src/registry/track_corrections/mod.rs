@@ -181,7 +181,13 @@ impl TrackCorrections {
         }
         for &id in &ids {
             let record = self.records.find_record(id).filter(|it| it.request.is_merge()).cloned();
-            if let Some(merge) = record
+            // The marks follow one separation of a track in each picture.
+            let is_separated = |merge: &Arc<TrackCorrection>| {
+                let parts = self.separated_parts.iter();
+                let mut ids = parts.flat_map(|(part, id)| [Some(part.track), *id]).flatten();
+                ids.any(|id| merge.has_track(id))
+            };
+            if let Some(merge) = record.filter(|merge| !is_separated(merge))
                 && let Some(handle) = find_track(editor.store, &merge)
                 && editor.have_parts_diverged(&merge, handle, &self.records)
             {

@@ -139,6 +139,34 @@ fn a_second_merge_ends_neither_and_their_undos_restore_three_tracks() {
     }
 }
 
+/// The marks follow only one separation of a track in each picture.
+#[test]
+fn the_merges_of_one_track_lapse_in_separate_pictures() {
+    let positions_m = [[500.0, 0.0], [-250.0, 433.0], [-250.0, -433.0]];
+    let targets = positions_m.map(|position_m| Target::new(position_m, [0.0; 2]));
+    let mut harbour = Harbour::new(0, &targets, 0);
+    harbour.sector = Sector::new(0, 3, targets.into());
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.hidden_targets = [0, 1, 2].into());
+    for index in 0..3 {
+        harbour.sector.radars[index].hidden_targets.remove(&index);
+        harbour.run_cycles(12);
+    }
+    for (id, pair) in [(1, [1, 2]), (2, [0, 1])] {
+        let [track, other] = pair.map(|target| harbour.get_radar_track(target).id);
+        harbour.sector.correction_edit = Some((id, Some(Merge { track, other })));
+        harbour.run_cycles(4);
+    }
+    harbour.sector.targets[0].position_m[1] -= 3000.0;
+    harbour.sector.targets[1].position_m[1] += 3000.0;
+    let mut counts = Vec::new();
+    for _ in 0..10 {
+        counts.push(harbour.count_corrections());
+        harbour.run_cycles(1);
+    }
+    counts.dedup();
+    assert_eq!(counts, [2, 1, 0]);
+}
+
 #[test]
 fn a_split_lasts_when_both_radars_restart() {
     for seed in SEEDS {

@@ -1,7 +1,8 @@
 //! Returns a mark that a correction has merged to its own target, when that correction ends.
 //!
 //! `StateTableId::MergedMarks` has a record for each such mark, whose key is the ID of the merged track.
-//! Its two fields are the results of `compute_field_mask` for that mark and for the survivor's.
+//! Its two fields are the results of `compute_field_mask` for that mark, without the fields that the
+//! survivor's contradicts, and for the survivor's.
 
 use std::sync::Arc;
 
@@ -12,10 +13,21 @@ use trackmesh_types::{
 
 use super::marks::merge_mark;
 
+const FIELD_BITS: [i64; 4] = [1, 2, 4, 8];
+
 /// Returns a bit for each field that `fields` states.
 fn compute_field_mask(fields: &MarkFields) -> i64 {
     let is_stated = |bit: &i64| select_fields(fields, *bit) != MarkFields::default();
-    [1, 2, 4, 8].into_iter().filter(is_stated).sum()
+    FIELD_BITS.into_iter().filter(is_stated).sum()
+}
+
+/// Returns the fields of a record of `MergedMarks`. The merged mark has no value of `own` that
+/// contradicts `survivor`.
+fn compute_merge_masks(own: &MarkFields, survivor: &MarkFields) -> [i64; 2] {
+    let survivor_mask = compute_field_mask(survivor);
+    let differs = |bit: &i64| select_fields(own, *bit) != select_fields(survivor, *bit);
+    let differing_mask: i64 = FIELD_BITS.into_iter().filter(differs).sum();
+    [compute_field_mask(own) & !(survivor_mask & differing_mask), survivor_mask]
 }
 
 fn select_fields(fields: &MarkFields, mask: i64) -> MarkFields {
@@ -31,9 +43,7 @@ fn select_fields(fields: &MarkFields, mask: i64) -> MarkFields {
 /// Notes the marks of `annotations` that the corrections of `picture` are about to merge.
 pub fn record_merged_marks(annotations: &Annotations, previous: &Picture, picture: &mut Picture) {
     let saved = previous.root_state.get_table(StateTableId::MergedMarks);
-    let find_mask = |id: TrackId| {
-        annotations.marks.find_record(id.0).map(|mark| compute_field_mask(&mark.fields))
-    };
+    let find_fields = |id: TrackId| annotations.marks.find_record(id.0).map(|it| it.fields.clone());
     let mut records = Vec::new();
     for correction in annotations.corrections.iter() {
         let old = previous.annotations.corrections.find_record(correction.id);
@@ -42,9 +52,11 @@ pub fn record_merged_marks(annotations: &Annotations, previous: &Picture, pictur
         for part in parts.filter(|part| part.first_track != part.track) {
             let fields = match saved.find_record(part.first_track.0) {
                 Some(record) => Some(record.to_array()),
-                None => find_mask(part.first_track)
+                None => find_fields(part.first_track)
                     .filter(|_| is_new && picture.find_end(part.first_track).is_some())
-                    .map(|mask| [mask, find_mask(part.track).unwrap_or(0)]),
+                    .map(|own| {
+                        compute_merge_masks(&own, &find_fields(part.track).unwrap_or_default())
+                    }),
             };
             records.extend(fields.map(|fields| (part.first_track.0, fields)));
         }

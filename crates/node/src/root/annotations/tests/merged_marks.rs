@@ -2,7 +2,12 @@ use super::*;
 
 /// Merges tracks 1 and 2 with the marks `patches` by a correction, and undoes that. The newer part
 /// then has `new_id`, or no track if that is 0. Returns each mark, and whether it has ended.
-fn merge_and_undo(patches: [MarkPatch; 2], new_id: u64) -> Vec<(u64, MarkFields, bool)> {
+/// The mark of `removed_id` is removed before the undo.
+fn merge_and_undo(
+    patches: [MarkPatch; 2],
+    new_id: u64,
+    removed_id: Option<u64>,
+) -> Vec<(u64, MarkFields, bool)> {
     let mut log = Log::new(vec![build_track(1, 0.0), build_track(2, 900.0)]);
     (1..).zip(patches).for_each(|(id, patch)| log.patch_mark(id, patch).unwrap());
     let request = CorrectionRequest::Merge { track: TrackId(1), other: TrackId(2) };
@@ -17,6 +22,7 @@ fn merge_and_undo(patches: [MarkPatch; 2], new_id: u64) -> Vec<(u64, MarkFields,
         if index < 2 {
             picture.annotations.corrections.insert_record(merge.clone().into());
         } else {
+            log.picture.annotations.marks.retain_records(|mark| Some(mark.track.0) != removed_id);
             picture.tracks.extend((new_id > 0).then(|| build_track(new_id, 900.0)));
             let parts = [(1, [1, 1]), (2, [1, new_id as i64])].into_iter().collect();
             picture.root_state.set_table(StateTableId::SeparatedParts, parts);
@@ -38,11 +44,18 @@ fn the_undo_of_a_merge_returns_each_mark_to_its_own_part() {
         let skiff = MarkPatch { name, classification, watched, note: None };
         for (new_id, expected_id, has_ended) in [(3, 3, false), (0, 2, true)] {
             assert_eq!(
-                merge_and_undo([ferry.clone(), skiff.clone()], new_id),
+                merge_and_undo([ferry.clone(), skiff.clone()], new_id, None),
                 [(1, get_fields(&ferry), false), (expected_id, get_fields(&skiff), has_ended)]
             );
         }
     }
+}
+
+#[test]
+fn the_undo_of_a_merge_copies_no_contradicting_field_after_the_removal_of_the_remaining_mark() {
+    let patches = ["Ferry", "Skiff"].map(build_name_patch);
+    let expected = [(1, patches[0].apply_to(&MarkFields::default()), false)];
+    assert_eq!(merge_and_undo(patches, 3, Some(2)), expected);
 }
 
 /// A partition has no root state, which tells the part of each field.
