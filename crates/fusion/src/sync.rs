@@ -324,6 +324,8 @@ pub struct LabelUpdate {
     pub are_claims_redundant: bool,
     /// No other radar confirms very many of its sources.
     pub is_uncorroborated: bool,
+    /// It withholds tracks as clutter, but other radars confirm most of their sample.
+    pub is_sample_confirmed: bool,
     /// Set if the request had `has_next_page`, or its log page left a gap. The reply then changes no label.
     pub page_receipt: Option<PageReceipt>,
     /// Set if more changes follow the last one in `changes`.

@@ -9,8 +9,9 @@ use trackmesh_types::{Cycle, EpochId, ForeignReplica, NodeId};
 
 use crate::{
     Station,
-    pin::{move_pin, open_epochs, read_newest_cycles, restart_in_epoch},
+    pin::{move_pin, read_newest_cycles, restart_in_epoch},
     requests::{join_ids, repeat_request},
+    station::open_epochs,
 };
 
 /// The wall clocks of two correct stations differ by at most this.

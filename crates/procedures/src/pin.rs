@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use trackmesh_replication::GroupStatus;
 use trackmesh_types::{Cycle, EpochId};
 
-pub use crate::station::open_epochs;
+use crate::station::open_epochs;
 use crate::{
     Station,
     lost_changes::print_lost_changes,

@@ -13,10 +13,11 @@ use crate::{
         print_instructions, start_epoch, verify_history, wait_for_first_cycle,
     },
     credentials::print_credentials,
-    pin::{check_pin_access, enter_pinned_epoch, format_cycle, open_epochs, read_newest_cycles},
+    pin::{check_pin_access, enter_pinned_epoch, format_cycle, read_newest_cycles},
     requests::{
         DISCOVERY_TIMEOUT, fetch_status, is_heard, join_ids, repeat_request, request_status,
     },
+    station::open_epochs,
 };
 
 /// The cycle offset never falls, so a `--min-cycle` that is further ahead counts as mistyped.

@@ -12,11 +12,12 @@ use crate::{
         create_branch, is_epoch_starting, list_unjoined, print_instructions, start_epoch,
         verify_history, wait_for_first_cycle,
     },
-    pin::{check_pin_access, enter_pinned_epoch, open_epochs},
+    pin::{check_pin_access, enter_pinned_epoch},
     requests::{
         COMMAND_TIMEOUT, DISCOVERY_TIMEOUT, POLL_INTERVAL, count_spare_voters, describe_wait,
         fetch_status, is_heard, join_ids, list_voters, repeat_request, request_status,
     },
+    station::open_epochs,
 };
 
 /// An operator runs `root join` on the other stations within this time.

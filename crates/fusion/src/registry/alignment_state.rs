@@ -389,16 +389,13 @@ impl AlignmentState {
     }
 
     /// Forgets what a partition has restored from a picture that is older than the knowledge of `boot`.
-    /// If that `has_restarted` since, it cannot state its correction, and the old one is only suspected.
-    pub fn discard_inherited_state(&mut self, boot: Boot, has_restarted: bool) {
-        let correction = self.commanded.or(self.get_total_correction());
-        let suspected_error =
-            correction.filter(|&it| has_restarted && is_gross_correction(it, 1.0));
-        let declared = self.declared;
+    /// A displacement remains, since the position that the radar states next tests it.
+    pub fn discard_inherited_state(&mut self, boot: Boot) {
         *self = Self {
-            declared,
+            declared: self.declared,
             boot,
-            suspected_error,
+            displaced_from: self.displaced_from,
+            last_position: self.displaced_from.and(self.last_position),
             has_outdated_estimate: true,
             ..Self::default()
         };

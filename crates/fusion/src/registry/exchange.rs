@@ -62,13 +62,8 @@ pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) ->
     let has_newer_labels =
         is_base_outdated || (store.has_partial_base && request.scope == Some(Scope::Global));
     let base_cycle = store.base_cycle;
-    let has_newer_alignment = match store.scope {
-        // A new boot does not know until when the last one was connected.
-        Scope::Partial { since, .. } if request.cursor.is_none() => {
-            since > base_cycle + SAVED_PICTURE_LAG_CYCLES
-        }
-        _ => is_base_outdated,
-    };
+    // A new boot has lost its correction, so the picture is all that is known of it.
+    let has_newer_alignment = is_base_outdated && request.cursor.is_some();
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
@@ -108,7 +103,7 @@ pub fn record_request(
     let lacks_labels = has_newer_labels || state.bindings.len() < track_count * 9 / 10;
     state.has_all_labels &= !(state.is_inherited && lacks_labels && request.cursor.is_some());
     if std::mem::take(&mut state.is_inherited) && has_newer_alignment {
-        state.alignment.discard_inherited_state(request.boot, request.cursor.is_none());
+        state.alignment.discard_inherited_state(request.boot);
     }
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
@@ -292,6 +287,7 @@ pub fn create_update(
         rejected_numbers: None,
         are_claims_redundant: request.sheds_spare_sources(),
         is_uncorroborated: state.is_uncorroborated(),
+        is_sample_confirmed: state.is_sample_confirmed,
         page_receipt: None,
         continuation: None,
         digest: None,

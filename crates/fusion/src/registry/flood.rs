@@ -17,9 +17,7 @@ impl RadarState {
     }
 
     pub fn is_uncorroborated(&self) -> bool {
-        let withheld_count =
-            if self.is_sample_confirmed { 0 } else { self.count_withheld_tracks() };
-        self.unconfirmed_count + withheld_count as usize > MAX_UNCONFIRMED_COUNT
+        self.unconfirmed_count > MAX_UNCONFIRMED_COUNT
     }
 }
 

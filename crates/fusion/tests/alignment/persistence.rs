@@ -190,24 +190,33 @@ fn a_correction_is_in_doubt_after_the_late_repair_of_a_changed_fault() {
 
 #[test]
 fn a_partition_from_an_old_picture_reapplies_no_removed_correction() {
-    for restarts_in_partition in [false, true] {
-        let mut sector = Sector::new(1, 3, create_ships(1, 16));
-        sector.radars[0].true_bias = HEADING_ERROR;
-        let old_picture = sector.run_cycles(20);
-        assert_only_first_radar_corrected(&sector);
-        sector.radars[0].true_bias = Bias::default();
-        restart_first_radar(&mut sector);
-        assert_accurate_tracks(&mut sector, false);
-        sector.radars[1..].iter_mut().for_each(|radar| radar.is_silent = true);
-        let scope = Scope::Partial { root: trackmesh_types::NodeId(0), since: sector.cycle };
-        sector.registry = Registry::new(scope, Some(&old_picture), 600);
-        sector.solver = Default::default();
-        if restarts_in_partition {
-            restart_first_radar(&mut sector);
-        }
-        run_without_correction(&mut sector, 10);
-        assert_accurate_tracks(&mut sector, false);
-        // Only a new boot cannot state that its correction was removed.
-        assert_eq!(list_alarms(&sector)[0], restarts_in_partition);
-    }
+    let mut sector = Sector::new(1, 3, create_ships(1, 16));
+    sector.radars[0].true_bias = HEADING_ERROR;
+    let old_picture = sector.run_cycles(20);
+    assert_only_first_radar_corrected(&sector);
+    sector.radars[0].true_bias = Bias::default();
+    restart_first_radar(&mut sector);
+    assert_accurate_tracks(&mut sector, false);
+    isolate_first_radar(&mut sector, &old_picture);
+    run_without_correction(&mut sector, 10);
+    assert_accurate_tracks(&mut sector, false);
+    assert!(!list_alarms(&sector)[0]);
+}
+
+#[test]
+fn a_partition_from_an_old_picture_corrects_a_radar_that_restarts_in_it() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 16));
+    sector.radars[0].true_bias = HEADING_ERROR;
+    let old_picture = sector.run_cycles(20);
+    sector.run_cycles(30);
+    isolate_first_radar(&mut sector, &old_picture);
+    restart_first_radar(&mut sector);
+    assert_accurate_tracks(&mut sector, true);
+}
+
+fn isolate_first_radar(sector: &mut Sector, base: &trackmesh_types::Picture) {
+    sector.radars[1..].iter_mut().for_each(|radar| radar.is_silent = true);
+    let scope = Scope::Partial { root: trackmesh_types::NodeId(0), since: sector.cycle };
+    sector.registry = Registry::new(scope, Some(base), 600);
+    sector.solver = Default::default();
 }

@@ -29,6 +29,8 @@ const SAMPLE_PERIOD_CYCLES: u64 = 8;
 pub struct ClutterFilter {
     /// The root merge has found that no other radar confirms very many of the tracks.
     pub is_uncorroborated: bool,
+    /// The root merge has found that other radars confirm most of the sample.
+    pub is_sample_confirmed: bool,
     is_flooded: bool,
     /// The cycle of the first list since the start of this node or of its sensor.
     start_cycle: Cycle,
@@ -48,7 +50,9 @@ struct Entry {
 impl ClutterFilter {
     /// Removes the tracks that are too young from the list of `cycle`, and returns their count.
     pub fn filter_list(&mut self, cycle: Cycle, list: &mut TrackList) -> u32 {
-        self.is_flooded &= self.is_uncorroborated;
+        // Withholding makes `is_uncorroborated` false, so that alone ends no flood.
+        self.is_flooded &= self.is_uncorroborated || !self.is_sample_confirmed;
+        let needs_positions = self.is_uncorroborated || self.is_flooded;
         let lifetimes = self.recent_lifetimes.iter().flatten().filter(|_| self.is_flooded);
         let min_age_cycles = lifetimes.max().map_or(0, |longest| longest + 1);
         let (radar, track_count) = (list.sensor_position.to_ecef(), list.tracks.len());
@@ -57,7 +61,7 @@ impl ClutterFilter {
             let create_entry = || Entry { first_cycle: cycle, ..Entry::default() };
             let entry = self.tracks.entry(track.number).or_insert_with(create_entry);
             entry.last_cycle = cycle;
-            let position = self.is_uncorroborated.then(|| track.position.to_ecef());
+            let position = needs_positions.then(|| track.position.to_ecef());
             entry.is_near_edge = position.is_some_and(|it| it.distance_m(radar) > inner_range_m);
             entry.is_reported = entry.is_reported
                 || cycle.cycles_since(entry.first_cycle) >= min_age_cycles
@@ -152,6 +156,7 @@ mod tests {
     fn a_flood_is_withheld_until_it_ends_and_a_lasting_track_is_not() {
         let mut filter = ClutterFilter { is_uncorroborated: true, ..ClutterFilter::default() };
         (1..16).for_each(|cycle| _ = filter_numbers(&mut filter, cycle, 500));
+        filter.is_uncorroborated = false;
         let numbers = filter_numbers(&mut filter, 16, 500);
         assert!(numbers.contains(&0) && (20..150).contains(&numbers.len()), "{numbers:?}");
         (17..24).for_each(|cycle| _ = filter_numbers(&mut filter, cycle, 2));
@@ -167,7 +172,7 @@ mod tests {
             let [first, second] = filters.each_mut().map(|it| filter_numbers(it, cycle, 500));
             assert!(cycle < 25 || (first == second && first.len() > 20), "cycle {cycle}");
         }
-        filters[0].is_uncorroborated = false;
+        (filters[0].is_uncorroborated, filters[0].is_sample_confirmed) = (false, true);
         assert_eq!(filter_numbers(&mut filters[0], 30, 500).len(), 2001);
     }
 

@@ -643,6 +643,7 @@ impl Radar {
     pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
         let Ok(labels) = reply.unpack_labels() else { return };
         self.clutter_filter.is_uncorroborated = labels.is_uncorroborated;
+        self.clutter_filter.is_sample_confirmed = labels.is_sample_confirmed;
         if let Some(alignment) = labels.alignment.filter(|_| self.declared_alignment.is_none()) {
             let correction = (alignment != Alignment::default()).then_some(alignment);
             if std::mem::replace(&mut self.alignment, correction) != correction {

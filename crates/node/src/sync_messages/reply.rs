@@ -65,6 +65,7 @@ impl SyncReply {
             continuation: labels.continuation.map(|cursor| encode_cursor(version, cursor)),
             needs_all_labels: labels.needs_all_labels,
             is_uncorroborated: labels.is_uncorroborated,
+            is_sample_confirmed: labels.is_sample_confirmed,
             alignment: labels.alignment.map(encode_alignment),
             range_sigma_m: labels.range_sigma_m.into(),
         };
@@ -117,6 +118,7 @@ impl SyncReply {
             changes: [decode_label_changes(&message.changed_labels)?, redundant_changes].concat(),
             tentative_numbers: decode_track_numbers(&message.tentative_numbers)?,
             is_uncorroborated: message.is_uncorroborated,
+            is_sample_confirmed: message.is_sample_confirmed,
             page_receipt: message.is_page_receipt.then_some(PageReceipt { last_uploaded_number }),
             continuation: (message.continuation.as_ref())
                 .map(|cursor| decode_cursor(version, cursor))

@@ -267,7 +267,7 @@ fn describe_member_fault(fault: &MemberFault) -> String {
 
 fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
     type Condition = fn(&RadarStatus) -> bool;
-    let conditions: [(&str, Condition); 7] = [
+    let conditions: [(&str, Condition); 8] = [
         ("duplicate ID, used by two running nodes", |radar| radar.duplicate_id),
         ("declared radar that was never heard", |r| r.is_on_duty() && !r.was_heard()),
         ("silent radar", |r| r.is_on_duty() && r.was_heard() && r.is_silent()),
@@ -276,6 +276,7 @@ fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
         }),
         ("misaligned radar, corrected until its sensor is repaired", |r| r.misalignment.is_some()),
         ("radar that the others contradict", |r| r.is_on_duty() && r.contradicted),
+        ("radar that withholds new tracks as clutter", |r| !r.is_silent() && r.clutter_count > 0),
         ("wrong clock", |r| {
             !r.is_silent() && r.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
         }),
@@ -465,7 +466,7 @@ mod tests {
         (radars[6].duty, radars[7].duty, radars[7].age_cycles) = (Duty::OffDuty, Duty::OffDuty, 9);
         radars[3].health.clock_offset_ms = i32::MIN;
         radars[4].misalignment = Some(Alignment { heading_deg: 90.0, offset_m: [2000.0, -30.0] });
-        radars[3].contradicted = true;
+        (radars[3].contradicted, radars[0].clutter_count) = (true, 1600);
         let expected = [
             "duplicate ID, used by two running nodes: 1",
             "declared radar that was never heard: 6",
@@ -474,6 +475,7 @@ mod tests {
             "misaligned radar, corrected until its sensor is repaired: \
              5 (90.0°, 2000 m east, -30 m north)",
             "radar that the others contradict: 4",
+            "radar that withholds new tracks as clutter: 1",
             "wrong clock: 4",
         ];
         assert_eq!(list_fleet_alarms(&radars), expected);

@@ -172,6 +172,8 @@ pub struct ReplyMessage {
     pub alignment: Option<AlignmentMessage>,
     #[prost(uint32, tag = "22")]
     pub range_sigma_m: u32,
+    #[prost(bool, tag = "23")]
+    pub is_sample_confirmed: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
