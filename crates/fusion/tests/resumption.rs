@@ -220,3 +220,27 @@ fn an_outage_of_the_root_passes_no_id_to_a_ship_that_is_out_of_reach() {
         assert_ne!(list_ids(&sector, &picture, 1), old_ids, "seed {seed}");
     }
 }
+
+/// Returns in how many of 10 seeds an aircraft has two tracks, 4 cycles after 78 s without data.
+fn count_doubles_after_descent(descent_m: f64) -> usize {
+    let has_double = |&seed: &u64| {
+        let aircraft =
+            Target { altitude_m: Some(4000.0), ..Target::new([-8000.0, 15e3], [150.0, 0.0]) };
+        let mut sector = Sector::new(seed, 2, vec![aircraft]);
+        sector.radars[1].hidden_targets.insert(0);
+        sector.run_cycles(20);
+        sector.radars[0].is_silent = true;
+        sector.run_cycles(78);
+        sector.targets[0].altitude_m = Some(4000.0 - descent_m);
+        sector.radars[1].hidden_targets.clear();
+        sector.run_cycles(4).tracks.len() > 1
+    };
+    (0..10).filter(has_double).count()
+}
+
+#[test]
+#[should_panic(expected = "seeds with a double after the descent")]
+fn an_aircraft_that_descends_during_an_outage_resumes_its_id() {
+    assert_eq!(count_doubles_after_descent(0.0), 0);
+    assert_eq!(count_doubles_after_descent(3000.0), 0, "seeds with a double after the descent");
+}

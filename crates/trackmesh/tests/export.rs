@@ -230,3 +230,38 @@ fn each_root_exports_the_ship_of_a_partition_apart_from_the_saved_cycles() {
     let saved = run_command(path, &format!("export {}", urls[0])).unwrap();
     assert_eq!(saved.lines().count(), 1, "{saved}");
 }
+
+#[test]
+#[should_panic(expected = "rows for one track")]
+fn find_lists_a_track_once_across_a_corrected_clock_error() {
+    // The clocks were an hour ahead in cycles 3721 to 3728.
+    let timeline = r#"{"spans": [{"first_cycle": 60, "last_cycle": 120, "first_time": 60},
+        {"first_cycle": 3721, "last_cycle": 3728, "first_time": 3721},
+        {"first_cycle": 3729, "last_cycle": 3800, "first_time": 129}]}"#;
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", server.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut connection in server.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&connection).lines().map(Result::unwrap);
+            let request: String = lines.take_while(|line| !line.is_empty()).collect();
+            let ([first_cycle, last_cycle], [first_time, last_time]) =
+                match (request.contains("from=3729"), request.contains("to=120")) {
+                    (true, _) => ([3729, 3780], [129, 180]),
+                    (_, true) => ([60, 120], [60, 120]),
+                    _ => ([60, 3780], [60, 180]),
+                };
+            let visits = serde_json::json!({"from": first_cycle, "to": last_cycle, "visits": [{
+                "id": "1", "domain": "surface", "first_cycle": first_cycle, "last_cycle": last_cycle,
+                "first_time": first_time, "last_time": last_time, "mmsi": "257000001",
+                "transponder": [], "name": "", "callsign": "", "points": [],
+            }]});
+            let is_search = request.contains("/v1/visits");
+            let body = if is_search { visits.to_string() } else { timeline.to_owned() };
+            write!(connection, "HTTP/1.0 200 \r\n\r\n{body}").unwrap();
+        }
+    });
+    let arguments =
+        format!("find {url} --mmsi 257000001 --from 1970-01-01T00:01 --to 1970-01-01T00:03");
+    let table = run_command(tempfile::tempdir().unwrap().path(), &arguments).unwrap();
+    assert_eq!(table.lines().skip(1).count(), 1, "rows for one track: {table}");
+}

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use trackmesh_client::{Client, ClientConfig, NodeClient, Update};
-use trackmesh_types::{Cycle, Picture, Scope, TrackId};
+use trackmesh_types::{Cycle, EpochId, Picture, Scope, TrackId};
 use trackmesh_wire::encode_picture;
 
 use crate::support::*;
@@ -153,4 +153,19 @@ fn corrections_are_read_from_a_node_with_a_global_picture() {
     };
     assert_eq!(fetch_cycle(&[&cut_off, &connected]), Some(pictures[1].cycle));
     assert_eq!(fetch_cycle(&[&cut_off]), None);
+}
+
+/// `export --id` and `--mmsi` write the `epoch` of these pictures.
+#[test]
+#[should_panic(expected = "epoch of a track's history")]
+fn the_history_of_a_track_states_the_epoch_of_its_pictures() {
+    let mut pictures = generate_pictures(3, 5);
+    pictures.iter_mut().for_each(|picture| Arc::make_mut(picture).epoch = EpochId(7));
+    let node = TestNode::start_root(&pictures);
+    node.start_confirming_reads();
+    let mut client = NodeClient::new(&build_config(&[&node]), TIMEOUT).unwrap();
+    let (id, cycle) = (pictures[1].tracks[0].id, pictures[1].cycle);
+    assert_eq!(client.fetch_picture(cycle).unwrap().unwrap().epoch, EpochId(7));
+    let points = client.fetch_track(id, cycle..=cycle).unwrap();
+    assert_eq!(points[0].epoch, EpochId(7), "epoch of a track's history");
 }

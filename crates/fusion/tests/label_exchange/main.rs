@@ -5,6 +5,7 @@ mod claims;
 mod expiry;
 mod fast_path;
 mod floods;
+mod known_issues;
 mod network;
 mod observation_ages;
 mod outages;

@@ -27,6 +27,7 @@ pub struct Radar {
     pub coasting_cycles: u32,
     /// Of all its sources.
     pub state: SourceState,
+    pub generation: u16,
     /// The targets are aircraft, whose altitude the radar measures if `altitude_m` is set.
     pub has_air_targets: bool,
     pub altitude_m: Option<f64>,
@@ -78,8 +79,8 @@ impl Network {
         let mut combiner = Combiner::default();
         self.reported_count = 0;
         for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.has_no_list) {
-            let state = radar.state;
-            let to_source = |&number| ListedSource { number, generation: 0, state };
+            let (state, generation) = (radar.state, radar.generation);
+            let to_source = |&number| ListedSource { number, generation, state };
             radar.labels.record_list(cycle, radar.number_by_target.values().map(to_source));
             if state != SourceState::Unlocated
                 && !radar.is_cut_off

@@ -174,6 +174,26 @@ fn a_vessel_that_is_moored_on_the_edge_of_the_circle_is_decided_by_its_saved_pos
 }
 
 #[test]
+#[should_panic(expected = "squawk of the searched cycles")]
+fn a_search_states_no_squawk_from_before_its_cycles() {
+    let mut station = Station::create(NORWAY, 0);
+    let sector = Sector { center: NORWAY, size_m: [1000.0; 2], target_count: 2, change_rate: 0.0 };
+    station.traffic = Traffic::new(sector, 1);
+    for picture_index in 0..130 {
+        station.traffic.set_squawks(if picture_index < 20 { 0o1234 } else { 0o7700 });
+        station.traffic.save_picture(&mut station.archive, 1);
+    }
+    let query = VisitQuery {
+        cycles: FIRST_CYCLE + 30..=FIRST_CYCLE + 40,
+        address: Some(TransponderId::Mmsi(FIRST_MMSI + 1)),
+        ..select_whole_sector()
+    };
+    let visits = station.open_index().find_visits(&query).unwrap();
+    assert_eq!(visits.len(), 1);
+    assert_eq!(visits[0].description.squawk, Some(0o7700), "squawk of the searched cycles");
+}
+
+#[test]
 fn damaged_and_missing_files_are_built_again_and_others_are_removed() {
     let station = Station::create(NORWAY, 200);
     station.update_files();

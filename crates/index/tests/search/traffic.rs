@@ -81,6 +81,14 @@ impl Traffic {
         &self.sector
     }
 
+    /// Sets the squawk of each target that has an identity.
+    #[allow(dead_code, reason = "the benchmark shares this file")]
+    pub fn set_squawks(&mut self, squawk: u16) {
+        for identity in self.targets.iter_mut().filter_map(|it| it.track.identity.as_mut()) {
+            Arc::make_mut(identity).description.squawk = Some(squawk);
+        }
+    }
+
     /// Saves the picture that is `elapsed_cycles` after the last.
     pub fn save_picture(&mut self, archive: &mut Archive, elapsed_cycles: u64) -> &Picture {
         let picture = self.generate_picture(elapsed_cycles);

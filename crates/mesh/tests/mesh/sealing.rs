@@ -148,6 +148,23 @@ fn two_neighbours_with_one_id_notice_it() {
 }
 
 #[test]
+#[should_panic(expected = "false duplicate ID")]
+fn a_late_frame_of_the_previous_boot_raises_no_duplicate_id() {
+    let mut network = start_pair();
+    network.recorded_frames = Some(Vec::new());
+    // Station 0 receives the frames of this interval only after the restart of station 1.
+    network.broken_links = vec![(0, 1)];
+    network.run_for(SECOND);
+    let late_frames = take_frames(&mut network);
+    network.broken_links.clear();
+    network.start(1);
+    network.run_for(SECOND);
+    assert!(!network.get_mesh(0).is_duplicate_id(NodeId(1)));
+    late_frames.iter().for_each(|frame| inject(&mut network, &frame.bytes));
+    assert!(!network.get_mesh(0).is_duplicate_id(NodeId(1)), "false duplicate ID");
+}
+
+#[test]
 fn the_sink_tells_distant_nodes_with_one_id_from_a_restart() {
     let positions = [0.0, -18.0, -36.0, 18.0, 36.0].map(|x_km| [x_km, 0.0]);
     let mut network =

@@ -47,6 +47,20 @@ fn correct_wall_clocks_give_the_exact_time() {
 }
 
 #[test]
+#[should_panic(expected = "time error after the wall clock was corrected")]
+fn an_isolated_radar_follows_its_corrected_wall_clock() {
+    let mut network = Network::new_chain(Conditions::default(), 1, 2);
+    network.run_for(5 * SECOND);
+    (network.stations[1].group, network.stations[1].wall_error) = (1, 2_500_000);
+    network.start(1);
+    network.run_for(1600 * MILLISECOND);
+    network.stations[1].wall_error = 0;
+    network.run_for(30 * SECOND);
+    let [error, _] = get_errors(&network, 1);
+    assert!(error.abs() < 100_000, "time error after the wall clock was corrected: {error} µs");
+}
+
+#[test]
 fn stepped_wall_clocks_do_not_move_the_network_time() {
     let mut network = Network::new_grid(Conditions::default());
     network.run_for(3 * SECOND);

@@ -339,3 +339,67 @@ fn a_late_partial_picture_is_not_requested_as_a_unicast_below_an_intact_path() {
     let relayed_bytes = network.stations[2].sent_picture_bytes;
     assert!(relayed_bytes > 500, "relayed_bytes is {relayed_bytes}, so the client left the tree");
 }
+
+/// The radar serves pictures 0 to 2, and the epoch changes at `new_epoch_index`. Returns the
+/// number of ends that the radar then has for a client that resumes after picture 10.
+fn count_ends_after_resumption(new_epoch_index: usize) -> Option<usize> {
+    let mut pictures = generate_pictures(28);
+    pictures[new_epoch_index..].iter_mut().for_each(|picture| picture.epoch = EpochId(7));
+    let (mut network, after) = (Network::new(&[[0, 1]]), pictures[10].cycle);
+    network.stations[1].clients = vec![(None, None)];
+    network.run_cycles(&pictures[..3]);
+    network.stations[1].clients.clear();
+    network.run_cycles(&pictures[3..25]);
+    network.stations[1].publications.clear();
+    network.stations[1].clients = vec![(None, Some(after))];
+    network.run_cycles(&pictures[25..]);
+    let mut publications = network.stations[1].publications.iter();
+    let first = publications.find(|it| it.picture.cycle > after && !it.needs_pull(after)).unwrap();
+    first.change_log.collect_changes(after, &first.picture).map(|changes| changes.ended.len())
+}
+
+#[test]
+#[should_panic(expected = "ends since a cursor of the new epoch")]
+fn a_radar_that_last_served_the_previous_epoch_has_the_ends_since_a_cursor() {
+    let expected = count_ends_after_resumption(0);
+    assert!(expected.is_some());
+    assert_eq!(count_ends_after_resumption(8), expected, "ends since a cursor of the new epoch");
+}
+
+/// The changes after cycle 100 arrive as one chunk per second for `duration_s`. Returns the cycle
+/// after which the fetcher then has all changes up to cycle 120.
+fn fetch_changes_slowly(duration_s: u32) -> Cycle {
+    use trackmesh_wire::messages::pictures::{Chunk, Directory, ObjectVersion};
+    let (mut fetcher, mut relay) =
+        (super::changes::ChangeFetcher::default(), super::Relay::new(Scope::Global));
+    let directory = Directory {
+        cycle: Cycle(120),
+        previous_cycle: Some(Cycle(119)),
+        kept_cycles: vec![Cycle(120)],
+        starts_with_keyframes: false,
+        inherited_cycle: None,
+        tiles: Default::default(),
+        ambiguous_cycles: Default::default(),
+    };
+    relay.directories.insert(directory.cycle, directory.into());
+    let mut view = super::view::View::new(None, Instant::NEVER);
+    let fetch = view.start_fetch(Instant(0), (&relay, 1e7), &Default::default()).unwrap();
+    let mut change_log = ChangeLog::default();
+    fetcher.after = Some(Cycle(100));
+    fetcher.request_changes(Instant(0), &mut relay, &change_log, fetch, None);
+    let name = relay.list_demands()[0];
+    let version = ObjectVersion::from_bytes(&vec![0; duration_s as usize]);
+    for offset in 0..duration_s {
+        let now = Instant(u64::from(offset + 1) * 1_000_000);
+        relay.cache.insert_chunk(now, &Chunk { name, version, offset, bytes: vec![0] }, true, true);
+        fetcher.receive_changes(now, &mut relay, &mut change_log);
+    }
+    fetcher.get_pulled_after(&change_log, &Picture::create_empty(Cycle(120), Scope::Global))
+}
+
+#[test]
+#[should_panic(expected = "a transfer of 6 s was abandoned")]
+fn a_transfer_of_changes_that_makes_progress_has_no_timeout() {
+    assert_eq!(fetch_changes_slowly(2), Cycle(100));
+    assert_eq!(fetch_changes_slowly(6), Cycle(100), "a transfer of 6 s was abandoned");
+}
