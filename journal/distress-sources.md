@@ -9,3 +9,5 @@ A fix without distress can mean that the emergency is over, that its receiver mi
 | Keep the state of each source | Chosen. A distress ends at once when the sources that stated it report its end, and needs no new field. |
 
 A source that loses the transmitter cannot report the end. Its statement then lapses as it does within one input, after 60 s of newer fixes, or 300 s for AIS. Holding it for ever would hide the next distress of that transmitter, which must be a new alarm. A new root merge treats the restored picture as one more source, until a node repeats the distress. So it does with the earlier boot of a restarted node, which has forgotten the text of a ship.
+
+**Cost.** The squawk is the newest of any source, but the flag is held by each. When 7500 or 7600 ends, a source that lags or has lost the aircraft therefore raises a false `emergency`. Letting the old alarm absorb it was rejected, since that also hides a true emergency that follows a radio failure. The flag should state that it only accompanies a squawk.

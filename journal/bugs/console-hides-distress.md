@@ -6,6 +6,6 @@
 
 **Cause.** The list was the only place of an alarm, and its tests asked whether a row existed, not whether it was in view. Filters had no exemption, and masks ignored `other`.
 
-**Fix.** A bar above all panels shows the open distress alarms of the live picture. The list scrolls to the newest, and comes to the front on a phone. Sorting distress first was rejected, since rows must not move under the pointer.
+**Fix.** A bar above all panels shows the open distress alarms of the live picture. The list scrolls to the newest, and comes to the front on a phone, unless a form has the focus: the first version cut a note short. Sorting distress first was rejected, since rows must not move under the pointer.
 
 **Test.** `web/tests/visibility.test.ts`, which clicks at screen coordinates and asks which element is on top.

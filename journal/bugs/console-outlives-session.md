@@ -6,6 +6,6 @@
 
 **Cause.** A refusal only opened the form, the error of a logout was dropped, and only one node was asked for its login.
 
-**Fix.** A refusal removes the picture and closes the log, and another user gets no drafts. The form reports an unconfirmed logout, and asks all replicas.
+**Fix.** A refusal removes the picture and closes the log, and another user gets no drafts. The form reports an unconfirmed logout, and asks all replicas. The first version also cleared the tokenless console of a radar that had died, so only a console that has had a token is cleared.
 
 **Test.** `web/tests/users.test.ts`. No test covers the drafts.

@@ -187,3 +187,25 @@ void test("a conflict in a watch list keeps the additions and removals of both o
   await pressButton(page, "Save");
   assert.deepEqual(((await network.waitForChange()).body as Zone).addresses, expected);
 });
+
+void test("a new alarm leaves the form in which a phone's user is typing", async (t) => {
+  const { page, network } = await openConsole(t, { tracks: [buildTrack("63")] }, { isPhone: true });
+  await searchFor(page, "63");
+  await getButton(page, "Name or classify").click();
+  await page.getByLabel("Note").click();
+  network.setAnnotations({ alarms: [buildAlarm(1)] });
+  await page.locator("[aria-label=Watch]").waitFor({ state: "attached" });
+  await page.keyboard.type("nets out");
+  assert.equal(await page.getByLabel("Note").inputValue(), "nets out");
+  await waitUntilInView(page.getByLabel("Note"));
+});
+
+void test("a console that never had a token keeps its picture when a node refuses it", async (t) => {
+  const { page, network } = await openConsole(t, { tracks: [BEACON] });
+  await page.route("**/v1/**", (route) =>
+    route.fulfill({ status: 401, headers: { "access-control-allow-origin": "*" } }),
+  );
+  for (const stream of network.openStreams) stream.end();
+  await page.getByLabel("API token").waitFor();
+  assert.doesNotMatch(await page.locator(".banner h1").innerText(), /NO PICTURE/);
+});

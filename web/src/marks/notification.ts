@@ -22,8 +22,9 @@ export function startNotifications() {
     const alarms = liveOpenAlarms.value.length > 0 ? liveOpenAlarms.value : openAlarms.value;
     const hasNewAlarm = alarms.some(({ id }) => !knownIds.has(id));
     const watchedCount = annotations.value.marks.filter((mark) => mark.watched).length;
-    if (hasNewAlarm) showWatchList();
-    if (watchedCount > lastWatchedCount) showsWatch.value = true;
+    // On a phone, the watch list would replace the form that has the focus.
+    if (hasNewAlarm && !document.activeElement?.closest("aside form")) showWatchList();
+    if (hasNewAlarm || watchedCount > lastWatchedCount) showsWatch.value = true;
     if (hasNewAlarm && playsSound.peek()) playTone();
     if (hasNewAlarm)
       knownIds = new Set([...knownIds, ...alarms.map(({ id }) => id)].slice(-MAX_KNOWN_COUNT));

@@ -32,8 +32,11 @@ const hasLogin = signal<boolean>();
 /** Removes what a session has shown or left unsaved, once the nodes refuse it or another user logs in. */
 export function startSessionCleanup() {
   const isRefused = computed(() => state.refusedToken.value === state.token.value);
+  // A radar on loopback needs no token, so the refusal of its replicas ends no session.
+  let hasHadToken = false;
+  state.token.subscribe((token) => (hasHadToken ||= token !== ""));
   isRefused.subscribe((hasEnded) => {
-    if (!hasEnded) return;
+    if (!hasEnded || !hasHadToken) return;
     selectTrack(undefined);
     showsAuditLog.value = showsVisits.value = false;
     state.livePicture.value = state.replay.value = state.replayResult.value = undefined;

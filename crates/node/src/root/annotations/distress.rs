@@ -56,7 +56,7 @@ fn list_signals(picture: &Picture) -> Signals {
 
 /// `picture` has all tracks of its scope.
 pub fn detect_distress_signals(annotations: &mut Annotations, picture: &Picture) {
-    update_alarms(annotations, picture, list_signals(picture));
+    update_alarms(annotations, picture, list_signals(picture), &BTreeSet::new());
 }
 
 /// The partial `picture` has the tracks of some area, and its root's alarms for all areas. Those
@@ -75,10 +75,18 @@ pub fn follow_partition_alarms(annotations: &mut Annotations, picture: &Picture)
             signals.entry(key).or_insert((alarm.cause, alarm.track, alarm.sighting));
         }
     }
-    update_alarms(annotations, picture, signals);
+    let root_keys =
+        picture.annotations.alarms.iter().copied().filter_map(find_signal_key).collect();
+    update_alarms(annotations, picture, signals, &root_keys);
 }
 
-fn update_alarms(annotations: &mut Annotations, picture: &Picture, mut new_signals: Signals) {
+/// The root of the partition has stated whether the signals of `root_keys` are ongoing.
+fn update_alarms(
+    annotations: &mut Annotations,
+    picture: &Picture,
+    mut new_signals: Signals,
+    root_keys: &BTreeSet<SignalKey>,
+) {
     let signal_count = new_signals.len();
     for &old_alarm in annotations.alarms.clone().iter().rev() {
         let mut alarm = old_alarm;
@@ -88,6 +96,7 @@ fn update_alarms(annotations: &mut Annotations, picture: &Picture, mut new_signa
         // A partition lacks the tracks that it has not heard yet, so that does not end their signals.
         let is_unobserved = picture.scope != Scope::Global
             && alarm.acknowledgement_time.is_some()
+            && !root_keys.contains(&key)
             && matches!(key, SignalKey::Track(id, _) if picture.find_track(id).is_none());
         *is_ongoing = can_continue && (new_signals.remove(&key).is_some() || is_unobserved);
         if alarm != old_alarm {

@@ -223,3 +223,23 @@ fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgements() {
     let alarm = picture.annotations.alarms[0];
     assert!(alarm.acknowledgement_time.is_some(), "the acknowledged alarm is open again");
 }
+
+#[test]
+fn a_node_that_fetches_no_tile_of_an_acknowledged_signal_has_an_alarm_for_its_return() {
+    let mut log = Log::new(Vec::new());
+    (0..2).for_each(|_| log.append_tracks(vec![build_aircraft(1, 0o7700)]));
+    acknowledge_all(&mut log);
+    let [mut root, mut subscriber] = [(); 2].map(|()| AnnotationKeeper::default());
+    root.record_annotations(&log.picture);
+    subscriber.record_annotations(&log.picture);
+    let scope = Scope::Partial { root: NodeId(4), since: log.picture.cycle + 1 };
+    for (index, squawk, expected_count) in [(1, 0o7700, 0), (2, 0o7000, 0), (3, 0o7700, 1)] {
+        let empty = Picture::create_empty(log.picture.cycle + index, scope);
+        let mut picture = Arc::new(Picture { tracks: vec![build_aircraft(1, squawk)], ..empty });
+        root.add_partition_alarms(&mut picture);
+        let mut outline = Arc::new(picture.filter_tracks(|_| false));
+        subscriber.update_picture(&mut outline);
+        let alarms = outline.annotations.alarms.iter();
+        assert_eq!(alarms.filter(|it| it.acknowledgement_time.is_none()).count(), expected_count);
+    }
+}
