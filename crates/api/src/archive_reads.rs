@@ -14,7 +14,7 @@ use axum::{
     response::Response,
 };
 use tokio::{
-    sync::oneshot,
+    sync::{OwnedMutexGuard, oneshot},
     time::{Instant, sleep_until, timeout},
 };
 use trackmesh_types::{AuditEvent, Author, Cycle};
@@ -28,6 +28,8 @@ use crate::{
 };
 
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(60);
+/// The creation of a summary file takes two syncs, and saves them for all further reads.
+const SUMMARY_CREATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A live client fetches a picture of up to this age if its own node is late.
 const MAX_LIVE_CYCLES: u64 = 2;
 const MAX_LISTED_COUNT: usize = 10;
@@ -75,6 +77,8 @@ struct AccountReads {
     interval_end: Option<Instant>,
     /// With its file, which outlasts the process.
     open_summary: Option<(Summary, PathBuf)>,
+    /// Held by a write of the summary also after its timeout, so that it overwrites no later one.
+    write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 type SharedReads = Arc<tokio::sync::Mutex<AccountReads>>;
@@ -101,11 +105,14 @@ impl ArchiveReads {
         let mut reads = shared.lock().await;
         let open_interval_end =
             reads.interval_end.filter(|&end| end > Instant::now() || reads.open_summary.is_some());
-        if let Some(end) = open_interval_end {
+        if let Some(end) = open_interval_end
+            && let Ok(guard) = reads.write_lock.clone().try_lock_owned()
+        {
             let (summary, path) = reads.open_summary.clone().unzip();
             let (summary, is_new) = (summary.unwrap_or_default().add_read(&read), path.is_none());
             let event = PendingEvent::new(author.clone(), summary.to_event());
-            if let Some(path) = write_summary(&self.hub, event, directory, path).await {
+            if let Some(path) = write_summary(self.hub.clone(), guard, event, directory, path).await
+            {
                 reads.open_summary = Some((summary, path));
                 if is_new {
                     tokio::spawn(close_summary(shared.clone(), end));
@@ -113,26 +120,38 @@ impl ArchiveReads {
                 return Ok(());
             }
         }
-        record_event(&self.hub, author, Summary::default().add_read(&read).to_event()).await?;
         reads.interval_end = open_interval_end.or(Some(Instant::now() + SUMMARY_INTERVAL));
-        Ok(())
+        drop(reads);
+        let result =
+            record_event(&self.hub, author, Summary::default().add_read(&read).to_event()).await;
+        if result.is_err() && open_interval_end.is_none() {
+            let mut reads = shared.lock().await;
+            reads.interval_end = reads.interval_end.filter(|_| reads.open_summary.is_some());
+        }
+        result
     }
 }
 
 /// Overwrites `path`, or creates a file in `directory`. Returns `None` if that fails or is slow.
 async fn write_summary(
-    hub: &Hub,
+    hub: Arc<Hub>,
+    guard: OwnedMutexGuard<()>,
     event: PendingEvent,
     directory: PathBuf,
     path: Option<PathBuf>,
 ) -> Option<PathBuf> {
     let (sender, receiver) = oneshot::channel();
+    let duration = if path.is_some() { SLOW_WRITE_DURATION } else { SUMMARY_CREATION_TIMEOUT };
     let write_file = move || match path {
         Some(path) => event.overwrite_summary_file(&path).map(|()| drop(sender.send(path))),
         // After the timeout, the read has a record of its own.
         None => sender.send(event.create_summary_file(&directory)?).or_else(std::fs::remove_file),
     };
-    timeout(SLOW_WRITE_DURATION, run_write_job(hub, write_file)).await.ok()?.ok()?;
+    let task = tokio::spawn(async move {
+        let _guard = guard;
+        run_write_job(&hub, write_file).await
+    });
+    timeout(duration, task).await.ok()?.ok()?.ok()?;
     receiver.await.ok()
 }
 

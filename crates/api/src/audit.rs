@@ -28,6 +28,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_EXPORTS: usize = 16;
+/// Half of `MAX_BLOCKING_THREADS`, so that a stalled disk leaves threads for other jobs.
+pub const MAX_CONCURRENT_WRITES: usize = 8;
 const MAX_SELECTION_LENGTH: usize = 2000;
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves most of the edits of a picture to officers.
@@ -156,14 +158,15 @@ async fn save_event(hub: &Hub, event: &PendingEvent) -> EditResult {
     send_edit(hub, event.author.clone(), None, event.to_edit()).await
 }
 
-/// Runs `job` after the earlier writes of audit events. If dropped before that, it never runs it.
+/// Runs `job` as one of `MAX_CONCURRENT_WRITES`. If dropped while it waits, it never runs it.
 pub async fn run_write_job<T: Send + 'static>(
     hub: &Hub,
     job: impl FnOnce() -> std::io::Result<T> + Send + 'static,
 ) -> Result<T, ApiError> {
-    let guard = hub.event_write_lock.clone().lock_owned().await;
+    let permits = hub.event_write_permits.clone();
+    let permit = permits.acquire_owned().await.map_err(std::io::Error::other)?;
     run_job(move || {
-        let _guard = guard;
+        let _permit = permit;
         job()
     })
     .await

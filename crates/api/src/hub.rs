@@ -66,8 +66,8 @@ pub struct Hub {
     pub user_lease: UserLease,
     /// Wakes the task that submits the pending audit events.
     pub event_written: Notify,
-    /// Lets a stalled disk block only one thread with the writes of audit events.
-    pub event_write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Limits the threads that a stalled disk blocks with the writes of audit events.
+    pub event_write_permits: Arc<Semaphore>,
     pub history: Option<Arc<dyn History>>,
     pub outbox: Option<Arc<Outbox>>,
     pub served_numbers: Mutex<ServedNumbers>,
@@ -104,7 +104,7 @@ impl Hub {
             accounts: Accounts::default(),
             user_lease: UserLease::new(),
             event_written: Notify::new(),
-            event_write_lock: Arc::default(),
+            event_write_permits: Arc::new(Semaphore::new(crate::audit::MAX_CONCURRENT_WRITES)),
             passwords: Passwords::new(&config),
             config,
             history,

@@ -1,14 +1,21 @@
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use trackmesh_api::{ApiConfig, NodeRequest, StartError, TlsConfig, UserKey};
 use trackmesh_client::{ClientConfig, NodeClient};
 use trackmesh_types::{
-    AccessState, Edit, EpochId, ForeignReplica, NodeId, Picture, User, UserRole,
+    AccessState, Cycle, Edit, EpochId, ForeignReplica, NodeId, Picture, User, UserRole,
 };
 
 use crate::support::*;
 
 const TOKEN: &str = "correct-horse-battery";
+/// As many as there are concurrent writes of audit events.
+const USER_NAMES: [&str; 8] = ["anna", "bo", "cleo", "dan", "eva", "finn", "gus", "hal"];
 
 #[test]
 fn an_address_beyond_loopback_requires_a_strong_token_and_tls() {
@@ -126,15 +133,22 @@ fn start_root_with_user(pictures: &[Arc<Picture>], audit_directory: &Path) -> Te
         ..ApiConfig::default()
     };
     let (node, mut state) = (TestNode::start(config, Some(pictures)), AccessState::default());
-    state.users.insert_record(User { password, ..User::new(1, "anna", UserRole::Viewer) }.into());
+    for (id, name) in (1..).zip(USER_NAMES) {
+        let user = User { password: password.clone(), ..User::new(id, name, UserRole::Viewer) };
+        state.users.insert_record(user.into());
+    }
     node.server.set_access_state(pictures[0].cycle, state, false);
     node.publish_picture(&pictures[0]);
     node
 }
 
 fn send_login(node: &TestNode) -> reqwest::blocking::Response {
+    send_user_login(node, "anna")
+}
+
+fn send_user_login(node: &TestNode, name: &str) -> reqwest::blocking::Response {
     let (client, request) = node.build_request("/v1/login").build_split();
-    let body = serde_json::json!({ "name": "anna", "password": TOKEN }).to_string();
+    let body = serde_json::json!({ "name": name, "password": TOKEN }).to_string();
     let request = client.post(request.unwrap().url().clone());
     request.header("content-type", "application/json").body(body).send().unwrap()
 }
@@ -228,38 +242,102 @@ fn a_login_and_each_read_of_the_archive_are_on_the_disk_before_their_answers() {
     assert_eq!(events, ["/v1/tracks/1", "/v1/tracks/2 /v1/tracks/3", "user.login"]);
 }
 
+/// Runs `send_requests` while the majority saves edits, or with a `batch_size` of 0 drops them.
+/// It saves the reads of `/v1/tracks/2` only in batches of `batch_size`.
+fn run_with_majority<T: Send>(
+    node: &TestNode,
+    cycle: Cycle,
+    batch_size: usize,
+    send_requests: impl FnOnce() -> T + Send,
+) -> T {
+    std::thread::scope(|scope| {
+        let (requests, mut replies) = (scope.spawn(send_requests), Vec::new());
+        while !requests.is_finished() {
+            match node.receive_request(Duration::from_millis(10)) {
+                Some(NodeRequest::Read { request_id, .. }) => node.server.confirm_read(request_id),
+                Some(NodeRequest::Edit(_, _, edit, reply)) if batch_size > 0 => {
+                    match format!("{edit:?}").contains("/v1/tracks/2") {
+                        true => replies.push(reply),
+                        false => reply.send_result(Ok(cycle)),
+                    }
+                }
+                _ => {}
+            }
+            if replies.len() >= batch_size {
+                replies.drain(..).for_each(|reply| reply.send_result(Ok(cycle)));
+            }
+        }
+        requests.join().unwrap()
+    })
+}
+
+/// Summary files on which writes block until this is dropped.
+struct StalledSummaries(Vec<PathBuf>);
+
+impl Drop for StalledSummaries {
+    fn drop(&mut self) {
+        for path in &self.0 {
+            let _fifo = fs::File::options().read(true).write(true).open(path);
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// Blocks one write of a summary for each of `tokens`. It needs a majority.
+fn stall_summaries(node: &TestNode, directory: &Path, tokens: &[String]) -> StalledSummaries {
+    let read_archive = || {
+        std::thread::scope(|scope| {
+            for token in tokens {
+                scope.spawn(|| assert_eq!(fetch_status_code(node, "/v1/tracks/1", token), 200));
+            }
+        })
+    };
+    let mut paths = Vec::new();
+    while paths.len() < tokens.len() {
+        read_archive();
+        paths = fs::read_dir(directory).unwrap().map(|it| it.unwrap().path()).collect();
+        paths.retain(|path| path.extension() == Some("summary".as_ref()));
+    }
+    for path in &paths {
+        fs::remove_file(path).unwrap();
+        nix::unistd::mkfifo(path, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    }
+    let summaries = StalledSummaries(paths);
+    read_archive();
+    summaries
+}
+
 #[test]
 fn the_majority_records_logins_and_reads_of_the_archive_while_the_disk_is_stalled() {
     let (pictures, directory) = (generate_pictures(1, 5), tempfile::tempdir().unwrap());
-    let node = start_root_with_user(&pictures, directory.path());
-    let (server, cycle) = (&node.server, pictures[0].cycle);
-    let send_with_majority = |send_request: &(dyn Fn() -> u16 + Sync)| {
+    let (node, cycle) = (start_root_with_user(&pictures, directory.path()), pictures[0].cycle);
+    let log_in = |name| {
+        let answer: serde_json::Value =
+            serde_json::from_reader(send_user_login(&node, name)).unwrap();
+        answer["token"].as_str().unwrap().to_owned()
+    };
+    let _summaries = run_with_majority(&node, cycle, 1, || {
+        let summaries = stall_summaries(&node, directory.path(), &USER_NAMES.map(log_in));
+        assert_eq!(send_login(&node).status(), 200);
+        summaries
+    });
+    // The reads of one account must wait for the majority concurrently.
+    let read_archive = || fetch_status_code(&node, "/v1/tracks/2", TOKEN);
+    let status_codes = run_with_majority(&node, cycle, 2, || {
         std::thread::scope(|scope| {
-            let request = scope.spawn(send_request);
-            while !request.is_finished() {
-                match node.receive_request(Duration::from_millis(10)) {
-                    Some(NodeRequest::Read { request_id, .. }) => server.confirm_read(request_id),
-                    Some(NodeRequest::Edit(.., reply)) => reply.send_result(Ok(cycle)),
-                    _ => {}
-                }
-            }
-            request.join().unwrap()
+            [(); 2].map(|()| scope.spawn(read_archive)).map(|it| it.join().unwrap())
         })
-    };
-    let read_archive = || fetch_status_code(&node, "/v1/tracks/1", TOKEN);
-    let summary_path = loop {
-        assert_eq!(send_with_majority(&read_archive), 200);
-        let mut paths = fs::read_dir(directory.path()).unwrap().map(|it| it.unwrap().path());
-        if let Some(path) = paths.find(|path| path.extension() == Some("summary".as_ref())) {
-            break path;
-        }
-    };
-    // The next write of the summary blocks until this FIFO has a reader.
-    fs::remove_file(&summary_path).unwrap();
-    nix::unistd::mkfifo(&summary_path, nix::sys::stat::Mode::S_IRWXU).unwrap();
-    assert_eq!(send_with_majority(&read_archive), 200);
-    assert_eq!(send_with_majority(&|| send_login(&node).status().as_u16()), 200);
-    fs::File::options().read(true).write(true).open(&summary_path).unwrap();
+    });
+    assert_eq!(status_codes, [200; 2]);
+}
+
+#[test]
+fn a_stalled_write_blocks_no_login_without_a_majority() {
+    let (pictures, directory) = (generate_pictures(1, 5), tempfile::tempdir().unwrap());
+    let (node, cycle) = (start_root_with_user(&pictures, directory.path()), pictures[0].cycle);
+    let stall_summary = || stall_summaries(&node, directory.path(), &[TOKEN.to_owned()]);
+    let _summaries = run_with_majority(&node, cycle, 1, stall_summary);
+    assert_eq!(run_with_majority(&node, cycle, 0, || send_login(&node).status()), 200);
 }
 
 #[test]
