@@ -1,7 +1,7 @@
 //! All epochs that a station or a backup holds.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
@@ -158,16 +158,23 @@ impl StoredEpochs {
 
     /// Reads all sealed segments of `epoch`, and returns the path of one that lacks entries of its
     /// name. An unreadable one counts only if `includes_unreadable`. The replica may run.
+    /// It skips the segments in `verified_paths`, and adds the intact ones.
     pub fn find_damaged_segment(
         &self,
         epoch: EpochId,
         includes_unreadable: bool,
+        verified_paths: &mut BTreeSet<String>,
     ) -> io::Result<Option<String>> {
         let files = open_epoch_directory(&self.root, epoch);
-        let mut segments = list_history_files(files.as_ref())?.into_iter();
-        let damaged = segments.find(|file| match files.read_file(&file.path) {
-            Ok(bytes) => !Segment::parse(&file.path, &bytes)
-                .is_ok_and(|it| it.compute_span().last_index >= file.span.last_index),
+        let mut segments = list_history_files(files.as_ref())?;
+        segments.retain(|file| !verified_paths.contains(&file.path));
+        let damaged = segments.into_iter().find(|file| match files.read_file(&file.path) {
+            Ok(bytes) => {
+                let is_intact = Segment::parse(&file.path, &bytes)
+                    .is_ok_and(|it| it.compute_span().last_index >= file.span.last_index);
+                verified_paths.extend(is_intact.then(|| file.path.clone()));
+                !is_intact
+            }
             // A refill renames a segment, and retention deletes it.
             Err(error) => includes_unreadable && error.kind() != io::ErrorKind::NotFound,
         });

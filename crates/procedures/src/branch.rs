@@ -75,20 +75,26 @@ pub fn is_epoch_starting(status: &GroupStatus) -> bool {
 
 /// Fails if a segment is damaged, and a reachable replica that `branch` leaves out may have it. A
 /// running replica notices damage only when it reads that segment, and no refill crosses epochs.
+/// It skips the segments in `verified_paths`, and adds the intact ones.
 pub fn verify_history(
     station: &dyn Station,
     status: &GroupStatus,
     branch: &EpochBranch,
+    verified_paths: &mut BTreeSet<String>,
 ) -> anyhow::Result<()> {
     let replica = &status.replica;
     if status.reachable.iter().all(|id| branch.members.contains(id)) {
         return Ok(());
     }
     // A replica with a gap may know an unreadable file, which no other replica can replace.
-    match open_epochs(station).find_damaged_segment(replica.epoch.id, replica.history_complete)? {
+    match open_epochs(station).find_damaged_segment(
+        replica.epoch.id,
+        replica.history_complete,
+        verified_paths,
+    )? {
         Some(path) => bail!(
-            "nothing was changed: {}/{path} is damaged. Restart this replica, so that it fetches \
-             those cycles again, and repeat the command",
+            "{}/{path} is damaged. Restart this replica, so that it fetches those cycles again, \
+             and repeat the command",
             station.open_archive().name
         ),
         None => Ok(()),

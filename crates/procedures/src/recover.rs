@@ -72,7 +72,8 @@ pub fn recover_tier(station: &dyn Station, options: &RecoverOptions) -> anyhow::
     ensure!(options.accept_data_loss, "nothing was changed; pass --accept-data-loss to recover");
     check_pin_access(station)?;
     fetch_history(station, &status, &branch)?;
-    verify_history(station, &status, &branch)?;
+    verify_history(station, &status, &branch, &mut Default::default())
+        .context("nothing was changed")?;
     let status =
         repeat_request(station, &AdminRequest::PrepareBranch, |status| status.is_command_complete)?;
     start_epoch(station, &status, &branch)?;

@@ -1,6 +1,6 @@
 //! `root resize`: retires the present epoch, and continues every saved cycle in a new one.
 
-use std::time::Duration;
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use trackmesh_replication::{AdminRequest, Command, EpochBranch, GroupStatus};
@@ -28,6 +28,8 @@ struct Resize<'a> {
     branch: EpochBranch,
     /// The other epochs that are known not to continue the present one.
     unrelated_epochs: Vec<EpochId>,
+    /// The sealed segments that `verify_new_segments` has found intact.
+    verified_paths: RefCell<BTreeSet<String>>,
 }
 
 pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<()> {
@@ -54,7 +56,8 @@ pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<
     if !epoch.is_retired {
         unrelated_epochs.extend(epoch.foreign_replicas.iter().filter(has_log).map(|it| it.epoch));
     }
-    Resize { station, branch, unrelated_epochs }.run_steps(status)
+    Resize { station, branch, unrelated_epochs, verified_paths: RefCell::default() }
+        .run_steps(status)
 }
 
 /// Returns whether a resize to the present members has left only `root join` to do. A conflicting log
@@ -79,7 +82,7 @@ impl Resize<'_> {
             self.wait_for_former_members()?;
         }
         let status = self.wait_for_history().context("the resize has not begun")?;
-        verify_history(station, &status, &self.branch)?;
+        self.verify_new_segments(&status).context("nothing was changed")?;
         // The verification can take minutes.
         let status = fetch_status(station)?;
         if !status.replica.epoch.is_retired && self.needs_early_retirement(&status)? {
@@ -96,6 +99,11 @@ impl Resize<'_> {
         start_epoch(station, &status, &self.branch)?;
         print_instructions(station, &status, &self.branch)?;
         wait_for_first_cycle(station)
+    }
+
+    /// Verifies the segments that were sealed or fetched since the previous call.
+    fn verify_new_segments(&self, status: &GroupStatus) -> anyhow::Result<()> {
+        verify_history(self.station, status, &self.branch, &mut self.verified_paths.borrow_mut())
     }
 
     /// Returns the replicas from which this one must first fetch history. A member of the new epoch
@@ -263,6 +271,8 @@ impl Resize<'_> {
                 open_epochs(station).verify_log(status.replica.epoch.id).context(
                     "the resize has not begun; repeat it in two minutes, or on another member",
                 )?;
+                // After `verify_log`, so that a damaged log that is sealed meanwhile fails one of them.
+                self.verify_new_segments(&status).context("the resize has not begun")?;
                 station.mark_resize()?;
                 is_marked = true;
                 continue;
@@ -284,6 +294,7 @@ impl Resize<'_> {
             status.is_command_complete && self.has_history(status)
         })?;
         self.check_successors(&status)?;
+        self.verify_new_segments(&status)?;
         Ok(status)
     }
 }

@@ -178,6 +178,15 @@ pub fn damage_first_segment(tier: &Tier, index: usize) {
     invert_middle_byte(disk, &list_files(disk, "history")[0]);
 }
 
+pub fn damage_open_log(tier: &Tier, index: usize) {
+    let disk = &tier.cluster.stations[index].drive.file_system;
+    let path = list_files(disk, "log").pop().unwrap();
+    let mut bytes = disk.read_file(&path).unwrap();
+    let offset = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+    bytes[offset..offset + 64].iter_mut().for_each(|byte| *byte ^= 0xFF);
+    disk.write_file_atomically(&path, &bytes).unwrap();
+}
+
 /// Damages the sealed segment of each of `indexes`, and forgets the cycles that no replica has left.
 pub fn damage_history(tier: &mut Tier, indexes: &[usize]) {
     indexes.iter().for_each(|&index| damage_first_segment(tier, index));

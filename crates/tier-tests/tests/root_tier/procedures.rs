@@ -9,7 +9,7 @@ use trackmesh_types::EpochId;
 
 use crate::{
     cluster::{millis, seconds},
-    interruptions::{damage_first_segment, damage_history},
+    interruptions::{damage_first_segment, damage_history, damage_open_log},
     operator::list_node_ids,
     virtual_station::{CYCLE_LENGTH, SEGMENT_DURATION, Tier, VirtualStation},
 };
@@ -174,6 +174,22 @@ fn no_epoch_begins_from_undetected_damage_that_a_departing_replica_can_repair() 
         run_command(&mut tier, 0, &[0]).unwrap();
         assert_eq!(tier.list_missing_cycles(0), []);
     }
+}
+
+#[test]
+fn a_resize_detects_a_damaged_log_that_is_sealed_while_it_awaits_joins() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    let members = [0, 3, 4];
+    tier.configure_members(&members);
+    tier.run_for(seconds(3));
+    damage_open_log(&tier, 0);
+    tier.join_delay = SEGMENT_DURATION;
+    expect_error(run_resize(&mut tier, 0, &members), "Restart this replica");
+    assert!(!tier.cluster.get_status(0).epoch.is_retired);
+    tier.power_cycle(0);
+    tier.run_for(seconds(3));
+    run_resize(&mut tier, 0, &members).unwrap();
+    assert_eq!(tier.list_missing_cycles(0), []);
 }
 
 /// The retirement does not name the station that is to continue the epoch.
