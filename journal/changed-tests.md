@@ -116,6 +116,10 @@ The rules for `observation_age_s`, hints, transmitter IDs and renumbered cycles 
 | `a_vessel_with_a_distress_beacon_aboard_is_one_track`, `…_radio_cut_joins_its_vessel`, `…_below_a_helicopter_is_a_surface_track` | Expect two tracks with a hint | A beacon in the water, or a second target, gives the same data | Weaker, sound |
 | `a_track_is_lost_if_its_receiver_restarts_and_hears_nothing` | Expects expiry at the stale limit | A transmitter reports no end | Weaker, sound |
 
+## The compute factor
+
+`the_track_age_grows_in_proportion_to_the_compute_factor` compares factors 200 and 600 instead of 300 and 900, with the same limits. At 900 the root saturates: four seeds give a median age of 154 to 855 ms at c7adeaa and 143 to 422 ms now, and at 1,200 both builds give over 10 s. At 600 they give 86 to 95 ms and 86 to 97 ms.
+
 ## Not read
 
 - Most of the 203 tests were matched to their successors by name and subject, not case by case.

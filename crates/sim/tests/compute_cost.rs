@@ -25,7 +25,8 @@ fn run_scenario(compute_factor: f64, thread_count: usize) -> (u32, String) {
 
 #[test]
 fn the_track_age_grows_in_proportion_to_the_compute_factor() {
-    let [free_ms, charged_ms, slower_ms] = [0.0, 300.0, 900.0].map(|f| run_scenario(f, 1).0);
+    // From a factor of about 900, jobs queue behind those of the previous cycle.
+    let [free_ms, charged_ms, slower_ms] = [0.0, 200.0, 600.0].map(|f| run_scenario(f, 1).0);
     assert!(charged_ms > free_ms + 20, "{free_ms}, {charged_ms}");
     let ratio = f64::from(slower_ms - free_ms) / f64::from(charged_ms - free_ms);
     assert!((2.0..4.0).contains(&ratio), "{free_ms}, {charged_ms}, {slower_ms}");

@@ -21,6 +21,8 @@ pub struct Peers {
     /// After a start, a loss or an absence: the peers with which a comparison must finish before this root is
     /// complete. Afterwards only an overdue segment makes it incomplete.
     required_nodes: Option<BTreeSet<NodeId>>,
+    /// This root has lost nothing that it had confirmed, so any majority has all segments.
+    is_majority_sufficient: bool,
     /// The former members whose segments an only member is copying. No restart ends that wait.
     predecessors: MarkerSet<u16>,
     /// That of the previous contact, and the cycles since it last changed.
@@ -33,6 +35,7 @@ impl Peers {
         Ok(Self {
             reconcilers: BTreeMap::new(),
             required_nodes: Some(BTreeSet::new()),
+            is_majority_sufficient: false,
             predecessors: MarkerSet::open(files, "predecessors")?,
             saved_time: None,
             unsaved_cycle_count: 0,
@@ -43,6 +46,7 @@ impl Peers {
     pub fn restart_comparisons(&mut self) {
         self.reconcilers.values_mut().for_each(|reconciler| *reconciler = Reconciler::default());
         self.required_nodes.get_or_insert_default();
+        self.is_majority_sufficient = false;
     }
 
     /// Restarts the comparisons when this root gets saved cycles again, after a cut or a pause.
@@ -53,7 +57,9 @@ impl Peers {
             && step_s > 0
             && step_s.max(std::mem::take(&mut self.unsaved_cycle_count)) > MAX_MISSED_CYCLE_COUNT
         {
+            let was_intact = self.required_nodes.is_none() || self.is_majority_sufficient;
             self.restart_comparisons();
+            self.is_majority_sufficient = was_intact;
         }
     }
 
@@ -70,7 +76,9 @@ impl Peers {
         }
         if let Some(nodes) = &mut self.required_nodes {
             nodes.retain(|node| self.reconcilers.contains_key(node));
-            nodes.extend(present_nodes);
+            let is_optional =
+                |node: &NodeId| self.is_majority_sufficient && contact.other_members.contains(node);
+            nodes.extend(present_nodes.into_iter().filter(|node| !is_optional(node)));
         }
     }
 

@@ -19,6 +19,8 @@ struct Network {
     disks: Vec<Arc<MemoryFileSystem>>,
     spools: Vec<Spool>,
     cut_indexes: Vec<usize>,
+    /// This root is heard, and handles no message.
+    hung_index: Option<usize>,
     member_indexes: Range<usize>,
     replica_budget_bytes: usize,
     saved_time: u64,
@@ -57,6 +59,7 @@ impl Network {
             disks,
             spools,
             cut_indexes: Vec::new(),
+            hung_index: None,
             member_indexes: 0..ROOT_COUNT,
             replica_budget_bytes: 1 << 20,
             saved_time: SAVED_TIME,
@@ -125,6 +128,7 @@ impl Network {
                 let gateway = self.rng.random_range(0..ROOT_COUNT);
                 let index = packet.destination.map_or(gateway, |node| node.0.into());
                 if [origin, index].iter().any(|it| self.cut_indexes.contains(it))
+                    || self.hung_index == Some(index)
                     || self.rng.random_bool(self.loss)
                 {
                     continue;
@@ -322,6 +326,15 @@ fn a_root_that_has_missed_saved_cycles_is_complete_once_it_has_the_segments_of_t
     network.saved_time += 60;
     network.run_until_complete(0);
     network.expect_pictures(0..1, &expected);
+}
+
+#[test]
+fn a_root_that_has_missed_saved_cycles_is_complete_beside_a_hung_member() {
+    let mut network = Network::new(1, 1);
+    network.run_until_complete(0);
+    network.hung_index = Some(2);
+    network.saved_time += 60;
+    network.run_until_complete(0);
 }
 
 #[test]
