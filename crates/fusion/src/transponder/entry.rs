@@ -105,12 +105,17 @@ impl Entry {
         match nearest {
             Some((_, held)) => {
                 let (old_fix, due_cycle) = (held.fix, held.due_cycle.min(new.due_cycle));
+                let heard_time = new.get_heard_time();
                 held.distress_sources.record_state(input_id, new.fix.distress, new.time);
                 if held.time <= new.time {
                     let distress_sources = std::mem::take(&mut held.distress_sources);
                     *held = HeldFix { due_cycle, is_confirmed: true, distress_sources, ..new };
                 }
                 held.fix.distress = held.distress_sources.combine_states(id, &held.fix, held.time);
+                // An older fix can end the distress, and `held` must not time out before it is sent.
+                if held.fix.distress != old_fix.distress {
+                    held.delay_s = held.delay_s.max(heard_time.seconds_since(held.time) as u32);
+                }
                 // The root expects the next fix after the old interval, and would not ask sooner.
                 if held.fix.interval_s < old_fix.interval_s || held.fix.distress != old_fix.distress
                 {

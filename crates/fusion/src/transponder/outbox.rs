@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
-    Boot, Cycle, DatedDescription, NodeId, ReportedContact, ReportedFix, SelfReport,
+    Boot, Cycle, DatedDescription, Distress, NodeId, ReportedContact, ReportedFix, SelfReport,
     TrackDescription, TrackNumber, TransponderId, TransponderLoss, TransponderReply,
     TransponderReport, UnixTime, UnlocatedBeacon,
 };
@@ -296,7 +296,7 @@ impl TransponderOutbox {
         }
     }
 
-    /// Packs the urgent fixes that are due, and the requested descriptions of their addresses.
+    /// Packs the urgent fixes that are due, each in one report with the description that it needs.
     fn pack_urgent_fixes(&mut self, cycle: Cycle, packer: &mut Packer) {
         let find_due_cycle = |entry: &Entry| entry.fixes.iter().map(|held| held.due_cycle).min();
         let urgent = self.entries.iter_mut().filter(|(id, entry)| {
@@ -306,16 +306,26 @@ impl TransponderOutbox {
         urgent.sort_by_key(|(_, entry)| find_due_cycle(entry));
         for (&id, entry) in urgent.into_iter().take(MAX_URGENT_FIX_COUNT) {
             let is_requested = self.requested.remove(&id);
+            let mut fixes = Vec::new();
             for index in 0..entry.fixes.len() {
                 if entry.fixes[index].due_cycle <= cycle || is_requested {
                     entry.fixes[index].due_cycle = cycle + URGENT_REPEAT_CYCLES;
-                    packer.reserve_bytes(FIX_BYTES).fixes.push(report_fix(id, entry, index, cycle));
+                    fixes.push(report_fix(id, entry, index, cycle));
                 }
             }
-            if is_requested {
-                let description = entry.description.clone();
-                packer.reserve_bytes(DESCRIPTION_BYTES).descriptions.push((id, description));
+            if fixes.is_empty() {
+                continue;
             }
+            // `Distress::Active` without its squawk would show as `DistressSignal::Emergency`.
+            let needs_squawk = entry.description.fields.find_squawk_signal().is_some()
+                && fixes.iter().any(|reported| reported.fix.distress == Some(Distress::Active));
+            let description =
+                (is_requested || needs_squawk).then(|| (id, entry.description.clone()));
+            let report = packer.reserve_bytes(
+                fixes.len() * FIX_BYTES + description.as_ref().map_or(0, |_| DESCRIPTION_BYTES),
+            );
+            report.fixes.extend(fixes);
+            report.descriptions.extend(description);
         }
     }
 
@@ -347,10 +357,16 @@ impl TransponderOutbox {
     fn remove_old_entries(&mut self, now: UnixTime) {
         // A step of the clock can put an entry into the future.
         let is_within = |time, limit_s| (-2.0..=limit_s).contains(&now.seconds_since(time));
-        self.entries.retain(|_, entry| {
-            entry
-                .fixes
-                .retain(|held| is_within(held.get_heard_time(), held.fix.compute_timeout_s()));
+        self.entries.retain(|id, entry| {
+            // A new root merge lets this node end a distress only after it has repeated that fix,
+            // so any message of the address retains it. A beacon never ends its distress.
+            let is_retained = !id.is_distress_beacon()
+                && matches!(&entry.fixes[..], [held] if held.fix.distress == Some(Distress::Active));
+            entry.fixes.retain(|held| {
+                let timeout_s = held.fix.compute_timeout_s();
+                is_within(held.get_heard_time(), timeout_s)
+                    || (is_retained && is_within(entry.heard_time, timeout_s))
+            });
             entry.label.take_if(|_| entry.fixes.is_empty());
             let lifetime_s = match entry.description.fields.is_empty() {
                 true => CONTACT_LIFETIME_S,

@@ -194,3 +194,78 @@ fn an_aircraft_that_has_never_stated_a_position_is_in_distress_by_its_squawk() {
     let signal_count = harbour.list_signals().len() + harbour.picture.unlocated_beacons.len();
     assert!(signal_count > 0, "the picture has no signal");
 }
+
+#[test]
+fn a_distress_without_a_position_ends_after_a_failover_only_by_its_source() {
+    for (is_visible, time_error_s) in [(false, 0.0), (false, -0.05), (true, 0.0)] {
+        let mut harbour = Harbour::create_without_echo();
+        harbour.receivers.push(Some(create_outbox()));
+        harbour.set_visible(is_visible);
+        let mut last = harbour.build_aircraft_report(Some(Distress::Active), 0o1234);
+        for cycle_index in 0..260 {
+            let report = harbour.build_aircraft_report(Some(Distress::Active), 0o1234);
+            if cycle_index < 30 {
+                last = report.clone();
+            }
+            let fix = report.fix.filter(|_| cycle_index < 30);
+            harbour.add_input_report((0, 0), &SelfReport { fix, ..report });
+            let cleared = SelfReport {
+                time: last.time.add_seconds(time_error_s),
+                fix: last.fix.map(|fix| Fix { distress: None, ..fix }),
+                ..last.clone()
+            };
+            match cycle_index {
+                100 => harbour.restart_root_merge(),
+                // A delayed input of another node has no field for the distress.
+                110 => harbour.add_input_report((1, 0), &cleared),
+                150 => harbour.set_visible(false),
+                200 => harbour.add_input_report((0, 0), &cleared),
+                230 => harbour.add_input_report((0, 0), &last),
+                _ => {}
+            }
+            harbour.run_cycles(1);
+            let identities = harbour.picture.tracks.iter().filter_map(|t| t.identity.as_ref());
+            let signals = Vec::from_iter(identities.filter_map(|it| it.find_distress_signal()));
+            let expected =
+                Vec::from_iter((!(201..231).contains(&cycle_index)).then_some(EMERGENCY));
+            if cycle_index >= 20 {
+                assert_eq!(signals, expected, "{is_visible}, {time_error_s}, cycle {cycle_index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_squawk_that_sets_the_distress_flag_shows_only_its_own_signal() {
+    let mut harbour = Harbour::create_without_echo();
+    for cycle_index in 0..30 {
+        let (distress, squawk) =
+            if cycle_index < 20 { (None, 0o1234) } else { (Some(Distress::Active), 0o7600) };
+        harbour.add_input_report((0, 0), &harbour.build_aircraft_report(distress, squawk));
+        harbour.run_cycles(1);
+        let expected = Vec::from_iter((cycle_index > 20).then_some(DistressSignal::RadioFailure));
+        assert_eq!(harbour.list_signals(), expected, "cycle {cycle_index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the restored distress has not ended")]
+fn a_distress_without_a_position_ends_during_a_failover() {
+    let mut harbour = Harbour::create_without_echo();
+    let mut last = harbour.build_aircraft_report(Some(Distress::Active), 0o1234);
+    for cycle_index in 0..200 {
+        let report = harbour.build_aircraft_report(Some(Distress::Active), 0o1234);
+        if cycle_index < 30 {
+            last = report.clone();
+        }
+        let fix = report.fix.filter(|_| cycle_index < 30);
+        harbour.add_input_report((0, 0), &SelfReport { fix, ..report });
+        if cycle_index == 100 {
+            harbour.restart_root_merge();
+            last.fix = last.fix.map(|fix| Fix { distress: None, ..fix });
+            harbour.add_input_report((0, 0), &last);
+        }
+        harbour.run_cycles(1);
+    }
+    assert!(harbour.list_signals().is_empty(), "the restored distress has not ended");
+}

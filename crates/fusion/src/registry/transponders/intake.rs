@@ -221,15 +221,17 @@ impl Transponders {
         if !is_superseded || is_before_radars {
             transmitter.fix.distress = fix.distress;
         }
-        if fix.distress == Some(Distress::Active) {
+        // The time of a radar's observation says nothing of what the transmitter states.
+        let newest_time =
+            if transmitter.radar_observation.is_some() { time } else { transmitter.time };
+        let has_lapsed = newest_time.seconds_since(time) > reported.id.get_distress_lifetime_s();
+        if fix.distress == Some(Distress::Active) && !has_lapsed {
             // This boot can now end what the restored picture or an earlier boot has stated.
             transmitter
                 .distress_sources
                 .retain_sources(|other| other.is_some_and(|it| it.0 != node || it.1 == boot));
         }
         transmitter.distress_sources.record_state(Some((node, boot)), fix.distress, time);
-        // The time of a radar's observation says nothing of what the transmitter states.
-        let newest_time = if is_before_radars { time } else { transmitter.time };
         transmitter.fix.distress =
             transmitter.distress_sources.combine_states(reported.id, &transmitter.fix, newest_time);
     }
