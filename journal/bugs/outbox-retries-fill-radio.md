@@ -8,6 +8,6 @@
 
 **Fix.** The period grows by 1 s for each 8 kB, and only another change or track ID is sent at once.
 
-**Test.** `a_newer_reference_alone_does_not_repeat_the_window`. Only the tester's script on real processes tests the longer period.
+**Test.** `a_newer_reference_alone_does_not_repeat_the_window`. Only an independent script on real processes tests the longer period.
 
 **Cost.** A full window of the longest notes takes 2.6 s.
