@@ -28,8 +28,6 @@ use crate::{
 };
 
 const MAX_CONCURRENT_EXPORTS: usize = 16;
-/// Half of `MAX_BLOCKING_THREADS`, so that a stalled disk leaves threads for other jobs.
-pub const MAX_CONCURRENT_WRITES: usize = 8;
 const MAX_SELECTION_LENGTH: usize = 2000;
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves most of the edits of a picture to officers.
@@ -158,7 +156,7 @@ async fn save_event(hub: &Hub, event: &PendingEvent) -> EditResult {
     send_edit(hub, event.author.clone(), None, event.to_edit()).await
 }
 
-/// Runs `job` as one of `MAX_CONCURRENT_WRITES`. If dropped while it waits, it never runs it.
+/// Runs `job` as one of `MAX_CONCURRENT_EVENT_WRITES`. If dropped while it waits, it never runs it.
 pub async fn run_write_job<T: Send + 'static>(
     hub: &Hub,
     job: impl FnOnce() -> std::io::Result<T> + Send + 'static,

@@ -33,6 +33,9 @@ use crate::{
     snapshot::Snapshot,
 };
 
+/// Half of `MAX_BLOCKING_THREADS`, so that a stalled disk leaves threads for other jobs.
+const MAX_CONCURRENT_EVENT_WRITES: usize = 8;
+
 /// The number of global pictures that can be the base for a client that comes from another node.
 const RECENT_PICTURE_COUNT: usize = 3;
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
@@ -104,7 +107,7 @@ impl Hub {
             accounts: Accounts::default(),
             user_lease: UserLease::new(),
             event_written: Notify::new(),
-            event_write_permits: Arc::new(Semaphore::new(crate::audit::MAX_CONCURRENT_WRITES)),
+            event_write_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EVENT_WRITES)),
             passwords: Passwords::new(&config),
             config,
             history,
