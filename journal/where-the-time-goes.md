@@ -330,3 +330,7 @@ host. [figures.md](../docs/figures.md) has every run. The power loss meant for t
 - **`scale`:** radars and heads wait for a core (67 ms computing for 30 ms of CPU time), and 120 ms pass from the last report to the median client. The last
   clients decode 150 ms after the median, and up to 400 in the slowest cycles; that is not traced.
 - **`capacity`:** the leader is busy. It closes 160 ms after the last report, and saving takes another 230.
+
+## After the first bug fixes: commit b0aae58e
+
+The question for several machines: what have the bug fixes since c7adeaa added to each phase of `scale` and `capacity`, when each root has a machine of its own?
