@@ -15,6 +15,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Sensor error models: compass, hull, slant range and error scale](sensor-models.md)
 - [Bias estimation: one rigid patch for each head](bias-estimation.md)
 - [A radar that is degrees or kilometres off](misalignment.md)
+- [Who carries a radar's known errors into a partition](known-errors.md)
 - [The source log and the root state](source-log.md)
 - [The transmitter owns the ID](transmitter-owns-id.md)
 - [Passing an ID on, or stating the doubt](resumption-and-doubt.md)

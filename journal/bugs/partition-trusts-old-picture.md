@@ -18,4 +18,4 @@
 
 `a_partition_from_an_old_picture_corrects_a_radar_that_restarts_in_it` guards the restart.
 
-**Open.** A repaired radar that restarts in such a partition gets its removed correction again.
+A repaired radar that restarted in such a partition still got its removed correction again, until [radars stored their known errors](../known-errors.md).

@@ -424,6 +424,7 @@ impl LabelTable {
             cursor,
             assignment_cycle: self.assignment_cycle,
             declared_alignment: None,
+            known_errors: None,
             log_page,
             page_size: self.page_size,
             has_next_page,

@@ -13,7 +13,10 @@ use trackmesh_types::{
     RadarHealth, RadarReport, Scope, Track, TrackId, TrackNumber,
 };
 
-use crate::estimate::{CovarianceExt, split_vector};
+use crate::{
+    estimate::{CovarianceExt, split_vector},
+    known_errors::KnownErrors,
+};
 
 /// In `LabelUpdate::changes`, this makes the radar report a track as new. No track has this ID.
 pub(crate) const REVOKED_LABEL: TrackId = TrackId(0);
@@ -278,6 +281,8 @@ pub struct SyncRequest {
     pub assignment_cycle: Cycle,
     /// The correction in the configuration of the radar.
     pub declared_alignment: Option<Alignment>,
+    /// What the last root merge has known of the radar. Only one that the radar is joining gets it.
+    pub known_errors: Option<Box<KnownErrors>>,
     pub log_page: LogPage,
     pub page_size: PageSize,
     /// Further events or labels follow, so the reply only acknowledges this page.
@@ -298,6 +303,11 @@ pub struct SyncRequest {
 }
 
 impl SyncRequest {
+    /// States `errors` if the radar is joining the root merge of `sink_scope`.
+    pub fn add_known_errors(&mut self, errors: Option<KnownErrors>, sink_scope: Scope) {
+        self.known_errors = errors.filter(|_| self.scope != Some(sink_scope)).map(Box::new);
+    }
+
     /// Returns whether the level of the radar lets few sources of a target report in every cycle.
     pub(crate) fn sheds_spare_sources(&self) -> bool {
         let reporting = self.sensor.and_then(|sensor| sensor.reporting);

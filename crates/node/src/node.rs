@@ -19,7 +19,7 @@ use crate::{
     fleet_link::{FleetLink, apply_sealing},
     head::{intake::Intake, role::Head},
     publish::Pictures,
-    radar::{role::Radar, transponders::TransponderReceiver},
+    radar::{known_errors::KnownErrorStore, role::Radar, transponders::TransponderReceiver},
     roles::Roles,
     root::{roster::RosterKeeper, sink::Sink},
     spool_link,
@@ -113,6 +113,19 @@ impl Node {
     /// partitions. Call it before the first input.
     pub fn restore_cycle(&mut self, cycle: Cycle) {
         self.mesh.restore_cycle(cycle);
+    }
+
+    /// The driver of a radar stores this whenever it changes, and passes it to `restore_errors` after
+    /// a restart. It is empty for a radar that has never had a known alignment error.
+    pub fn get_stored_errors(&self) -> &[u8] {
+        self.roles.radar.as_ref().map_or(&[], |radar| &radar.known_errors.stored_bytes)
+    }
+
+    /// Call it before the first input.
+    pub fn restore_errors(&mut self, bytes: &[u8]) {
+        if let Some(radar) = &mut self.roles.radar {
+            radar.known_errors = KnownErrorStore::restore(bytes);
+        }
     }
 
     /// Makes the node follow the fleet state. Call it before the first input.

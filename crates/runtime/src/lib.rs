@@ -10,6 +10,7 @@ pub mod deployment;
 pub mod endpoint;
 pub mod feed;
 pub mod keys;
+mod known_errors_file;
 pub mod link;
 pub mod log_limit;
 pub mod memory;

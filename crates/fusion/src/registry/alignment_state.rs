@@ -17,6 +17,7 @@ use crate::{
         rigid::RigidTransform,
     },
     estimate::split_vector,
+    known_errors::{Displacement, KnownErrors},
 };
 
 /// Fewer tracks than this neither contradict nor corroborate a radar.
@@ -77,6 +78,10 @@ struct StatedPosition {
 pub fn add_alignment(applied: Option<Alignment>, bias: Alignment) -> Alignment {
     let [codes, bias_codes] = [applied.unwrap_or_default(), bias].map(Alignment::to_codes);
     Alignment::from_codes([0, 1, 2].map(|index| codes[index].saturating_add(bias_codes[index])))
+}
+
+pub fn negate_alignment(alignment: Alignment) -> Alignment {
+    Alignment::from_codes(alignment.to_codes().map(i32::saturating_neg))
 }
 
 impl StatedPosition {
@@ -177,6 +182,8 @@ pub struct AlignmentState {
     pub has_bias_estimate: bool,
     /// The bias solver still has its estimate from a picture that `discard_inherited_state` has refuted.
     pub has_outdated_estimate: bool,
+    /// From `adopt_known_errors`, until the bias solver has it.
+    pub adopted_bias: Option<Alignment>,
     /// A gross error that the bias solver corrects.
     pub gross_bias: Option<Alignment>,
     /// While `gross_bias` of it or of the only other platform that it overlaps is a guess at their
@@ -267,6 +274,61 @@ impl AlignmentState {
             displaced_from: (self.displaced_from)
                 .map(|(position, cycle)| (position.to_geo_point().into(), cycle)),
         })
+    }
+
+    /// `bias` is the estimate of the bias solver.
+    pub fn to_known_errors(&self, bias: Option<Alignment>) -> KnownErrors {
+        let to_fixed = |position: Ecef, cycle| (position.to_geo_point().into(), cycle);
+        let to_displacement = |((origin, cycle), last): (_, StatedPosition)| Displacement {
+            origin: to_fixed(origin, cycle),
+            stated: to_fixed(last.position, last.cycle),
+        };
+        let bias = self.gross_bias.or(bias.filter(|&bias| is_gross_correction(bias, 0.5)));
+        KnownErrors {
+            boot: self.boot,
+            declared: self.declared,
+            correction: self.commanded.or(self.applied).filter(|_| !self.is_removing()),
+            bias: bias.filter(|_| !self.is_removing()),
+            suspected_error: self.suspected_error,
+            displacement: self.displaced_from.zip(self.last_position).map(to_displacement),
+            range_sigma_m: self.range_bias.sigma_m,
+            common_heading_cdeg: self.common_bias.heading_cdeg,
+            common_offset_m: self.common_bias.offset_m,
+        }
+    }
+
+    /// Takes over `errors`, which the radar has from another root merge, unless this one knows an
+    /// error itself. Call it before `record_applied`, which handles a restart since `errors.boot`.
+    pub fn adopt_known_errors(&mut self, errors: &KnownErrors) {
+        if !errors.has_error() || self.is_removing() || self.to_known_errors(None).has_error() {
+            return;
+        }
+        (self.boot, self.declared, self.applied) =
+            (errors.boot, errors.declared, errors.correction);
+        self.gross_bias = errors.bias.filter(|&bias| is_gross_correction(bias, 1.0));
+        (self.adopted_bias, self.suspected_error) = (errors.bias, errors.suspected_error);
+        self.range_bias.sigma_m = errors.range_sigma_m;
+        self.common_bias = CommonBias {
+            heading_cdeg: errors.common_heading_cdeg,
+            offset_m: errors.common_offset_m,
+        };
+        self.adopt_displacement(errors);
+    }
+
+    /// Takes over the displacement in `errors`, unless other radars have confirmed a newer position.
+    pub fn adopt_displacement(&mut self, errors: &KnownErrors) {
+        let Some(Displacement { origin, stated: (position, cycle) }) = errors.displacement else {
+            return;
+        };
+        if self.last_position.is_some_and(|last| last.cycle > cycle) && self.is_corroborated {
+            return;
+        }
+        let [origin_position, position] =
+            [origin.0, position].map(|it| GeoPoint::from(it).to_ecef());
+        (self.displaced_from, self.is_corroborated) = (Some((origin_position, origin.1)), false);
+        let applied = errors.correction;
+        self.last_position =
+            Some(StatedPosition { position, applied, cycle, is_corroborated: false });
     }
 
     /// Returns whether the radar counts as not watching, and may bind no new source.
@@ -383,14 +445,15 @@ impl AlignmentState {
             // The radar may have been repaired while it was off.
             let removal =
                 (self.commanded.filter(|&kept| is_gross_correction(kept, 0.5)).or(self.gross_bias))
-                    .map(|kept| Alignment::from_codes(kept.to_codes().map(i32::saturating_neg)));
+                    .map(negate_alignment);
             self.suspected_error = self.suspected_error.or(removal);
         }
     }
 
     /// Forgets what a partition has restored from a picture that is older than the knowledge of `boot`.
-    /// A displacement remains, since the position that the radar states next tests it.
-    pub fn discard_inherited_state(&mut self, boot: Boot) {
+    /// Unless the radar `states_errors`, a displacement remains, since its next position tests it.
+    pub fn discard_inherited_state(&mut self, boot: Boot, states_errors: bool) {
+        self.displaced_from.take_if(|_| states_errors);
         *self = Self {
             declared: self.declared,
             boot,

@@ -29,6 +29,7 @@ pub struct Admission {
     /// The radar has had labels, or corrections, that the picture from which a partition has started lacks.
     has_newer_labels: bool,
     has_newer_alignment: bool,
+    is_partition: bool,
 }
 
 /// The effects of a request that concern the tracks.
@@ -62,8 +63,10 @@ pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) ->
     let has_newer_labels =
         is_base_outdated || (store.has_partial_base && request.scope == Some(Scope::Global));
     let base_cycle = store.base_cycle;
-    // A new boot has lost its correction, so the picture is all that is known of it.
-    let has_newer_alignment = is_base_outdated && request.cursor.is_some();
+    // Of a new boot without stored errors, the picture is all that is known.
+    let has_newer_alignment =
+        is_base_outdated && (request.cursor.is_some() || request.known_errors.is_some());
+    let is_partition = store.scope != Scope::Global;
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     let page = (request.cycle, request.boot, request.sequence);
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
@@ -74,14 +77,14 @@ pub fn admit_request(store: &mut Store, radar: NodeId, request: &SyncRequest) ->
     }
     // The picture from which this root merge has started can lack what its predecessor accepted.
     state.has_all_labels &= !(request.has_unsaved_claims && state.sync_cycle <= base_cycle);
-    Some(Admission { position_m, has_newer_labels, has_newer_alignment })
+    Some(Admission { position_m, has_newer_labels, has_newer_alignment, is_partition })
 }
 
 /// Records the state and the log page of a radar.
 pub fn record_request(
     state: &mut RadarState,
     request: &SyncRequest,
-    Admission { position_m, has_newer_labels, has_newer_alignment }: Admission,
+    Admission { position_m, has_newer_labels, has_newer_alignment, is_partition }: Admission,
 ) -> PageEffects {
     let logged_cycle = state.log.newest_time.cycle;
     let is_log_current = state.log.apply_page(&request.log_page)
@@ -103,7 +106,13 @@ pub fn record_request(
     let lacks_labels = has_newer_labels || state.bindings.len() < track_count * 9 / 10;
     state.has_all_labels &= !(state.is_inherited && lacks_labels && request.cursor.is_some());
     if std::mem::take(&mut state.is_inherited) && has_newer_alignment {
-        state.alignment.discard_inherited_state(request.boot);
+        state.alignment.discard_inherited_state(request.boot, request.known_errors.is_some());
+    }
+    match &request.known_errors {
+        Some(errors) if is_partition => state.alignment.adopt_known_errors(errors),
+        // The root tier has more references than a partition, but cannot tell a jump in a cut from travel.
+        Some(errors) => state.alignment.adopt_displacement(errors),
+        None => {}
     }
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);

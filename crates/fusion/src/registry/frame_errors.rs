@@ -43,6 +43,16 @@ pub(super) fn compute_displacement_m(correction: Alignment, offset_m: [f64; 2]) 
     split_vector(subtract(move_position_m(correction, offset_m), offset_m)).0
 }
 
+/// Returns what a suspected `error`, and one of `distance_m` in any direction, add to the accuracy of a
+/// track at `offset_m` from its radar.
+pub(crate) fn compute_suspected_error_m(
+    error: Alignment,
+    distance_m: f64,
+    offset_m: [f64; 2],
+) -> u32 {
+    (SUSPECTED_SHARE * compute_displacement_m(error, offset_m).max(distance_m)) as u32
+}
+
 /// Saves the errors of the radars in `picture`, and adds them to the accuracy of its tracks.
 ///
 /// The key of a record is the radar. Its fields are those of `CommonBias`, the codes of the suspected
@@ -161,8 +171,7 @@ impl FrameErrors {
             let Some(error) = self.errors.get(&source.radar) else { return (0.0, 0) };
             let offset_m = error.plane.project(position);
             let common_m = error.common_bias.compute_error_m(split_vector(offset_m).0);
-            let displacement_m = compute_displacement_m(error.suspected_error, offset_m);
-            (common_m, (SUSPECTED_SHARE * displacement_m.max(error.distance_m)) as u32)
+            (common_m, compute_suspected_error_m(error.suspected_error, error.distance_m, offset_m))
         };
         let current = track.sources.iter().filter(|&&it| self.current_sources.contains(it));
         let minima =

@@ -5,7 +5,7 @@
 
 mod alignment;
 mod alignment_search;
-mod alignment_state;
+pub(crate) mod alignment_state;
 mod backlog;
 mod bias_reply;
 mod binding;

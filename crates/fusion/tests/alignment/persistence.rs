@@ -220,3 +220,42 @@ fn isolate_first_radar(sector: &mut Sector, base: &trackmesh_types::Picture) {
     sector.registry = Registry::new(scope, Some(base), 600);
     sector.solver = Default::default();
 }
+
+/// Returns `picture` as a radar gets it for its clients.
+fn remove_private_state(picture: trackmesh_types::Picture) -> trackmesh_types::Picture {
+    let (control_state, root_state) = Default::default();
+    trackmesh_types::Picture { control_state, root_state, ..picture }
+}
+
+/// Starts a partition of the first radar, from a picture without the state of the root merge.
+pub fn isolate_without_root_state(sector: &mut Sector) {
+    let base = remove_private_state(sector.run_cycle());
+    isolate_first_radar(sector, &base);
+}
+
+#[test]
+fn a_radar_that_restarts_as_it_is_cut_off_brings_its_correction_and_its_bias() {
+    for true_bias in [HEADING_ERROR, Bias { heading_deg: 2.0, ..Bias::default() }] {
+        let mut sector = Sector::new(1, 3, create_ships(1, 30));
+        sector.radars[0].true_bias = true_bias;
+        sector.run_cycles(50);
+        isolate_without_root_state(&mut sector);
+        restart_first_radar(&mut sector);
+        assert_accurate_tracks(&mut sector, true_bias == HEADING_ERROR);
+    }
+}
+
+#[test]
+fn a_repaired_radar_that_restarts_in_a_partition_from_an_old_picture_gets_no_correction() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 16));
+    sector.radars[0].true_bias = HEADING_ERROR;
+    let old_picture = sector.run_cycles(20);
+    sector.radars[0].true_bias = Bias::default();
+    restart_first_radar(&mut sector);
+    assert_accurate_tracks(&mut sector, false);
+    // The tracks of `old_picture` would show the repair.
+    sector.run_cycles(700);
+    isolate_first_radar(&mut sector, &old_picture);
+    restart_first_radar(&mut sector);
+    assert_accurate_tracks(&mut sector, false);
+}

@@ -48,6 +48,8 @@ pub struct Radar {
     pub declared_alignment: Option<Alignment>,
     alignment_cycle: Cycle,
     range_sigma_m: u16,
+    /// It outlasts a reboot. `None` if it has never had an error.
+    pub known_errors: Option<trackmesh_fusion::KnownErrors>,
     /// The time from each observation to the start of its cycle.
     pub lag_s: f64,
     /// The targets that the radar does not see. Each restarts under a new number.
@@ -199,6 +201,7 @@ impl Sector {
                 declared_alignment: None,
                 alignment_cycle: Cycle(0),
                 range_sigma_m: 0,
+                known_errors: None,
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
                 is_silent: false,
@@ -296,8 +299,12 @@ impl Sector {
             let mut request =
                 radar.labels.create_request(cycle, radar.boot, sensor, self.registry.get_scope());
             request.declared_alignment = radar.declared_alignment;
+            request.add_known_errors(radar.known_errors, self.registry.get_scope());
             let update = self.registry.handle_sync(id, &request, cycle).unwrap();
             let bias = self.registry.select_bias_estimate(&mut self.solver, id, &request);
+            let errors = self.registry.get_known_errors(&self.solver, id);
+            radar.known_errors =
+                (errors.has_error() || radar.known_errors.is_some()).then_some(errors);
             radar.labels.apply_update(&update);
             if let Some(alignment) = update.alignment.filter(|_| radar.declared_alignment.is_none())
             {

@@ -6,6 +6,7 @@ pub mod correlator;
 pub mod dispatch;
 pub mod ends;
 pub mod feed;
+pub mod known_errors;
 pub mod rate_control;
 pub mod role;
 pub mod transponders;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
-    ErrorProfile, LabelTable, ListedSource, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState,
-    SensorState, build_own_picture, correct_alignment, get_bias_prior, prepare_report,
-    reset_alignment_bias, widen_ranges,
+    ErrorProfile, KnownErrors, LabelTable, ListedSource, ManoeuvreMonitor, REALIGNMENT_CYCLES,
+    ReportingState, SensorState, build_own_picture, correct_alignment, get_bias_prior,
+    prepare_report, reset_alignment_bias, widen_ranges,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
@@ -27,6 +27,7 @@ use crate::{
         dispatch::{Dispatcher, withhold_report},
         ends::EndReporter,
         feed::{CycleList, Feed},
+        known_errors::KnownErrorStore,
         rate_control::{Channel, RateControl, estimate_airtime_ms},
     },
 };
@@ -63,6 +64,7 @@ pub struct Radar {
     /// The cycle in which `alignment` last changed.
     alignment_cycle: Option<Cycle>,
     range_sigma_m: u16,
+    pub known_errors: KnownErrorStore,
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
     /// When the rows leave that the picture does not wait for.
@@ -112,6 +114,7 @@ impl Radar {
             list_alignment: None,
             alignment_cycle: None,
             range_sigma_m: 0,
+            known_errors: KnownErrorStore::default(),
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
             deferral_deadline: Instant::NEVER,
@@ -435,6 +438,9 @@ impl Radar {
             radar.has_unit_track = self.has_unit_track();
             radar.age_cycles = self.has_too_many_rejections().into();
         }
+        if let Some(errors) = self.known_errors.newest {
+            errors.widen_accuracies(&mut picture, self.boot);
+        }
         Some(picture)
     }
 
@@ -620,6 +626,7 @@ impl Radar {
         self.correlator.add_claims(&mut self.labels);
         let mut request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         request.declared_alignment = self.declared_alignment;
+        request.add_known_errors(self.known_errors.newest, sink.scope);
         let is_urgent = self.lacks_many_labels() || request.has_next_page;
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
@@ -653,6 +660,12 @@ impl Radar {
             self.bias = reset_alignment_bias(self.bias);
         }
         self.range_sigma_m = labels.range_sigma_m;
+        // A late reply of the last scope is older than the errors that the radar holds.
+        if context.mesh.get_sink().is_some_and(|sink| sink.scope == labels.scope)
+            && let Ok(errors) = reply.unpack_known_errors()
+        {
+            self.known_errors.record_errors(KnownErrors { boot: self.boot, ..errors });
+        }
         // An estimate that accompanies a removal is from before the repair.
         let is_removal = labels.alignment == Some(Alignment::default());
         self.bias = reply.unpack_bias().filter(|_| !is_removal).unwrap_or(self.bias);

@@ -1,5 +1,6 @@
 //! The conversions between the label exchange of `trackmesh_fusion` and its wire messages.
 
+pub mod known_errors;
 pub mod reply;
 pub mod request;
 #[cfg(test)]

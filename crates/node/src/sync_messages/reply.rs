@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use trackmesh_fusion::{Assignment, LabelUpdate, PageReceipt, SinkLoad, TileCredit};
+use trackmesh_fusion::{Assignment, KnownErrors, LabelUpdate, PageReceipt, SinkLoad, TileCredit};
 use trackmesh_types::{BiasEstimate, Cycle, NetworkTotals};
 use trackmesh_wire::{
     DecodeError, decode_label_changes, decode_track_numbers, encode_label_changes,
@@ -14,7 +14,10 @@ use trackmesh_wire::{
     },
 };
 
-use super::request::{decode_cursor, encode_cursor};
+use super::{
+    known_errors::{decode_known_errors, encode_known_errors},
+    request::{decode_cursor, encode_cursor},
+};
 
 const BULK_LABEL_BYTES: usize = 40;
 const ARRIVAL_TIME_STEP: Duration = Duration::from_millis(10);
@@ -68,8 +71,18 @@ impl SyncReply {
             is_sample_confirmed: labels.is_sample_confirmed,
             alignment: labels.alignment.map(encode_alignment),
             range_sigma_m: labels.range_sigma_m.into(),
+            known_errors: None,
         };
         Self { message, totals: None }
+    }
+
+    pub fn with_known_errors(mut self, errors: &KnownErrors) -> Self {
+        self.message.known_errors = errors.has_error().then(|| encode_known_errors(errors).into());
+        self
+    }
+
+    pub fn unpack_known_errors(&self) -> Result<KnownErrors, DecodeError> {
+        self.message.known_errors.as_deref().map_or(Ok(KnownErrors::default()), decode_known_errors)
     }
 
     /// Returns whether it goes ahead of tracks: it holds many labels, or a further page waits for it.

@@ -17,6 +17,8 @@ use trackmesh_wire::{
     },
 };
 
+use super::known_errors::{decode_known_errors, encode_known_errors};
+
 pub fn serialize<S: Serializer>(request: &SyncRequest, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(&encode_request(request).to_bytes())
 }
@@ -60,6 +62,7 @@ pub fn encode_request(request: &SyncRequest) -> RequestMessage {
         doubtful_labels: encode_claims(true),
         last_states: request.last_states.iter().map(|it| encode_last_state(cycle, it)).collect(),
         declared_alignment: request.declared_alignment.map(encode_alignment),
+        known_errors: request.known_errors.as_deref().map(encode_known_errors).map(Box::new),
     }
 }
 
@@ -89,6 +92,8 @@ pub fn decode_request(message: &RequestMessage) -> Result<SyncRequest, DecodeErr
             .as_ref()
             .map(decode_alignment)
             .transpose()?,
+        known_errors: (message.known_errors.as_deref().map(decode_known_errors).transpose()?)
+            .map(Box::new),
         log_page: decode_log_page(&message.log_page, cycle)?,
         page_size: match message.page_unit_count {
             Some(unit_count) => PageSize(narrow_integer(unit_count, "page size")?),

@@ -52,6 +52,7 @@ fn create_steady_request() -> SyncRequest {
         cursor: Some(LabelCursor { changed: CYCLE - 1, number: TrackNumber::MAX }),
         assignment_cycle: CYCLE - 1,
         declared_alignment: None,
+        known_errors: None,
         log_page: LogPage { base_sequence: 88, time, ..LogPage::default() },
         page_size: PageSize::default(),
         has_next_page: false,
@@ -106,6 +107,7 @@ fn create_unusual_request() -> SyncRequest {
         cursor: Some(LabelCursor { changed: CYCLE + 2, number: 0 }),
         assignment_cycle: Cycle(0),
         declared_alignment: Some(Alignment::default()),
+        known_errors: Some(create_known_errors().into()),
         page_size: PageSize(1),
         has_next_page: true,
         has_overdue_track: true,
@@ -115,6 +117,32 @@ fn create_unusual_request() -> SyncRequest {
         claims: vec![create_claim(40, false), create_claim(12, true)],
         last_states: vec![(CYCLE - 3, track)],
         ..request
+    }
+}
+
+fn create_known_errors() -> trackmesh_fusion::KnownErrors {
+    let create_alignment = |heading_deg| Some(Alignment { heading_deg, ..ALIGNMENT });
+    let create_position = |lat_e5, cycle| (FixedPoint { lat_e5, lon_e5: -5 }, cycle);
+    let (origin, stated) = (create_position(7, CYCLE - 9), create_position(90_000, CYCLE));
+    trackmesh_fusion::KnownErrors {
+        boot: 6,
+        declared: create_alignment(1.0),
+        correction: create_alignment(2.0),
+        bias: create_alignment(3.0),
+        suspected_error: create_alignment(4.0),
+        displacement: Some(trackmesh_fusion::Displacement { origin, stated }),
+        range_sigma_m: 300,
+        common_heading_cdeg: 20,
+        common_offset_m: 30,
+    }
+}
+
+#[test]
+fn the_known_errors_of_a_reply_round_trip() {
+    for expected in [create_known_errors(), Default::default()] {
+        let reply = SyncReply::new(create_steady_update(), None).with_known_errors(&expected);
+        let reply = decode_reply(&Message::SyncReply(Box::new(reply)).encode()).unwrap();
+        assert_eq!(reply.unpack_known_errors(), Ok(expected));
     }
 }
 

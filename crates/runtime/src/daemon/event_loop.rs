@@ -34,6 +34,7 @@ use crate::{
     clock,
     feed::Feed,
     keys,
+    known_errors_file::KnownErrorsFile,
     link::ReceivedFrame,
     radar_state::RadarStateFile,
     request::{Request, RequestQueue},
@@ -63,6 +64,7 @@ pub(super) struct Services {
     pub(super) _admin: Option<AdminServer>,
     pub(super) requests: RequestQueue,
     pub(super) radar_state_file: Option<RadarStateFile>,
+    pub(super) known_errors_file: Option<KnownErrorsFile>,
     pub(super) spool: Arc<SpoolDriver>,
     pub(super) fleet: FleetDriver,
     pub(super) key_file: PathBuf,
@@ -498,6 +500,14 @@ impl<P: Platform> EventLoop<P> {
     }
 
     fn store_radar_state(&mut self) {
+        let radars = self.further_radars.list_stored_errors(&self.node);
+        let file = self.services.known_errors_file.as_mut();
+        if let Some(write_file) = file.and_then(|file| file.prepare_write(radars)) {
+            self.workers.start_task(Worker::Disk, move || {
+                write_file();
+                None
+            });
+        }
         let (file, cycle) = (&mut self.services.radar_state_file, self.node.get_stored_cycle());
         if let Some(write_file) = file.as_mut().and_then(|file| file.prepare_write(cycle)) {
             self.workers.start_task(Worker::Disk, move || {

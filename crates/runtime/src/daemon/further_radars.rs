@@ -6,7 +6,7 @@ use trackmesh_fleet::Sealing;
 use trackmesh_node::{Input, Node, NodeConfig, Output, SpoolInput};
 use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId, Now, SendQueue};
 
-use crate::keys;
+use crate::{keys, known_errors_file::StoredErrors};
 
 pub struct FurtherRadars {
     /// That of this node.
@@ -16,11 +16,29 @@ pub struct FurtherRadars {
     radars: Vec<(NodeId, Node)>,
     /// The pictures that one of them has built as a partition root, for the spool of this node.
     pub spool_inputs: Vec<SpoolInput>,
+    /// As of the start of the process.
+    pub stored_errors: StoredErrors,
 }
 
 impl FurtherRadars {
     pub fn new(config: NodeConfig) -> Self {
-        Self { config, sealing: None, radars: Vec::new(), spool_inputs: Vec::new() }
+        Self {
+            config,
+            sealing: None,
+            radars: Vec::new(),
+            spool_inputs: Vec::new(),
+            stored_errors: StoredErrors::new(),
+        }
+    }
+
+    /// Returns `Node::get_stored_errors` of `host`, which is this node, and of each further radar.
+    pub fn list_stored_errors<'a>(
+        &'a self,
+        host: &'a Node,
+    ) -> impl Iterator<Item = (NodeId, &'a [u8])> {
+        let nodes =
+            self.radars.iter().map(|(id, node)| (*id, node)).chain([(self.config.id, host)]);
+        nodes.map(|(id, node)| (id, node.get_stored_errors()))
     }
 
     pub fn has_radar(&self, id: NodeId) -> bool {
@@ -45,6 +63,7 @@ impl FurtherRadars {
             };
             let mut node = Node::new_radar(config, now);
             node.restore_cycle(stored_cycle);
+            node.restore_errors(&self.stored_errors.remove(&id).unwrap_or_default());
             if let Some(sealing) = self.sealing.clone() {
                 node.handle_input(now, Input::SetSealing(sealing));
             }

@@ -37,6 +37,7 @@ use self::{
 use crate::{
     admin::{AdminServer, EpochControl},
     feed::Feed,
+    known_errors_file::KnownErrorsFile,
     memory,
     radar_state::RadarStateFile,
     request::{Request, RequestQueue},
@@ -163,6 +164,7 @@ impl Daemon {
             _admin,
             requests,
             radar_state_file: None,
+            known_errors_file: None,
             spool,
             fleet,
             key_file,
@@ -175,6 +177,7 @@ impl Daemon {
     /// For a radar. A root has its cycle in its archive.
     pub fn keep_radar_state(&mut self, data_directory: &Path) {
         self.services.radar_state_file = Some(RadarStateFile::open(data_directory));
+        self.services.known_errors_file = Some(KnownErrorsFile::open(data_directory));
     }
 
     pub fn set_credentials(&mut self, credentials: Credentials) {
@@ -201,7 +204,7 @@ impl Daemon {
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
         let Self { node: config, role, services, inputs, epoch_control } = self;
         let now = platform.read_clocks();
-        let further_radars = FurtherRadars::new(config.clone());
+        let (id, mut further_radars) = (config.id, FurtherRadars::new(config.clone()));
         let agent_config = services.fleet.create_agent_config(&config);
         let (mut node, feed) = match role {
             RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
@@ -219,6 +222,10 @@ impl Daemon {
         };
         if let Some(file) = &services.radar_state_file {
             node.restore_cycle(file.cycle);
+        }
+        if let Some(file) = &services.known_errors_file {
+            node.restore_errors(file.errors.get(&id).map_or(&[], Vec::as_slice));
+            further_radars.stored_errors = file.errors.clone();
         }
         node.start_fleet_agent(agent_config);
         let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();

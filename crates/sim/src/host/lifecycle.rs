@@ -59,6 +59,7 @@ impl Host {
             None => {
                 let mut node = Node::new_radar(config, clocks);
                 node.restore_cycle(self.stored_cycle);
+                node.restore_errors(&self.stored_errors);
                 node
             }
             Some(disk) => {
@@ -90,6 +91,7 @@ impl Host {
     pub fn kill_node(&mut self, now: Instant, environment: &Environment, is_crash: bool) {
         let Some(node) = self.node.take() else { return };
         self.stored_cycle = node.get_stored_cycle();
+        self.stored_errors = node.get_stored_errors().to_vec();
         self.backlog = None;
         self.running_jobs = EventQueue::new();
         self.wake_time = Instant::NEVER;

@@ -54,6 +54,8 @@ pub struct RequestMessage {
     pub has_unsaved_claims: bool,
     #[prost(uint64, optional, tag = "40")]
     pub lost_cycle: Option<u64>,
+    #[prost(message, optional, boxed, tag = "41")]
+    pub known_errors: Option<Box<KnownErrorsMessage>>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -174,6 +176,9 @@ pub struct ReplyMessage {
     pub range_sigma_m: u32,
     #[prost(bool, tag = "23")]
     pub is_sample_confirmed: bool,
+    /// Absent for a radar without a known error.
+    #[prost(message, optional, boxed, tag = "41")]
+    pub known_errors: Option<Box<KnownErrorsMessage>>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -300,7 +300,8 @@ impl Fuser {
             let (radar, labels) = (requester.radar, labels?);
             tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), event_count = request.log_page.count_events(), change_count = labels.changes.len(), "sync");
             let bias = self.registry.select_bias_estimate(&mut self.solver, radar, request);
-            Some((requester, SyncReply::new(labels, bias)))
+            let errors = self.registry.get_known_errors(&self.solver, radar);
+            Some((requester, SyncReply::new(labels, bias).with_known_errors(&errors)))
         };
         requests.iter().zip(updates).filter_map(create_reply).collect()
     }

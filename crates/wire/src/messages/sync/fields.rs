@@ -7,7 +7,7 @@ use trackmesh_types::{
 
 use crate::{
     DecodeError,
-    messages::narrow_integer,
+    messages::{WireMessage, narrow_integer},
     report::bias::{decode_bias, encode_bias},
 };
 
@@ -28,6 +28,52 @@ pub struct AlignmentMessage {
     east_m: f32,
     #[prost(float, tag = "3")]
     north_m: f32,
+}
+
+/// A radar also stores it on its disk.
+#[derive(Clone, PartialEq, Message)]
+pub struct KnownErrorsMessage {
+    #[prost(uint32, tag = "1")]
+    pub boot: u32,
+    #[prost(message, optional, tag = "2")]
+    pub declared: Option<AlignmentMessage>,
+    #[prost(message, optional, tag = "3")]
+    pub correction: Option<AlignmentMessage>,
+    #[prost(message, optional, tag = "4")]
+    pub bias: Option<AlignmentMessage>,
+    #[prost(message, optional, tag = "5")]
+    pub suspected_error: Option<AlignmentMessage>,
+    /// Of a displacement, like `stated`.
+    #[prost(message, optional, tag = "6")]
+    pub origin: Option<DatedPositionMessage>,
+    #[prost(message, optional, tag = "7")]
+    pub stated: Option<DatedPositionMessage>,
+    #[prost(uint32, tag = "8")]
+    pub range_sigma_m: u32,
+    #[prost(int32, tag = "9")]
+    pub common_heading_cdeg: i32,
+    #[prost(int32, tag = "10")]
+    pub common_offset_m: i32,
+}
+
+impl WireMessage for KnownErrorsMessage {
+    fn to_bytes(&self) -> Vec<u8> {
+        self.encode_to_vec()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode(bytes).map_err(|_| DecodeError::InvalidField("known errors"))
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct DatedPositionMessage {
+    #[prost(sint32, tag = "1")]
+    pub lat_e5: i32,
+    #[prost(sint32, tag = "2")]
+    pub lon_e5: i32,
+    #[prost(uint64, tag = "3")]
+    pub cycle: u64,
 }
 
 /// A track of one source, as of its last cycle.
