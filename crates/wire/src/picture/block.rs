@@ -74,8 +74,10 @@ fn predict_position(base: &Track, velocity_dm_s: [i16; 2], elapsed_cycles: u32) 
     const DECIMETRES_PER_UNIT: f32 = 11.13;
     const RADIANS_PER_UNIT: f32 = 1.745_329_3e-7;
     let scale = elapsed_cycles as f32 * (0.5 / DECIMETRES_PER_UNIT);
-    let [east, north] = [0, 1]
-        .map(|axis| (f32::from(base.velocity_dm_s[axis]) + f32::from(velocity_dm_s[axis])) * scale);
+    let compute_offset = |axis: usize| {
+        (f32::from(base.velocity_dm_s[axis]) + f32::from(velocity_dm_s[axis])) * scale
+    };
+    let (east, north) = (compute_offset(0), compute_offset(1));
     let latitude = base.position.lat_e5 as f32 * RADIANS_PER_UNIT;
     let square = latitude * latitude;
     let cosine = 1.0 + square * (-0.5 + square * (1.0 / 24.0 - square * (1.0 / 750.0)));
@@ -314,9 +316,9 @@ impl Block {
             lon_e5: decode(LONGITUDE, longitude) as i32,
         };
         track.velocity_dm_s = velocity_dm_s;
-        track.velocity_remainder = [0, 1].map(|axis| {
-            decode(VELOCITY_REMAINDERS[axis], track.velocity_remainder[axis].into()) as i8
-        });
+        for (remainder, column) in track.velocity_remainder.iter_mut().zip(VELOCITY_REMAINDERS) {
+            *remainder = decode(column, (*remainder).into()) as i8;
+        }
         let has_altitude = track.altitude_m.is_some() != (flags & ALTITUDE_PRESENCE_CHANGED != 0);
         let altitude_m = decode(ALTITUDE, track.altitude_m.unwrap_or(0).into()) as i32;
         track.altitude_m = has_altitude.then_some(altitude_m);
