@@ -51,7 +51,8 @@ struct Shared {
 impl Clients {
     /// Starts this host's share of the clients of the replicas.
     pub fn start(plan: &Plan, events: EventSink, resume_count: usize) -> anyhow::Result<Self> {
-        let recorder = plan.is_recorded.then(|| BackgroundRecorder::spawn(&plan.run_directory));
+        let spawn_recorder = || BackgroundRecorder::spawn(&plan.run_directory);
+        let recorder = plan.is_recorded.then(|| run_with_lowered_priority(spawn_recorder));
         let radar_clients = RadarClients::new(plan, events.clone(), resume_count)?;
         let shared =
             Shared { events, recorder: recorder.transpose()?, newest_receipt: Mutex::default() };

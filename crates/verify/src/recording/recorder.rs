@@ -195,7 +195,15 @@ fn run_worker(
         let Ok((deadline, mut receipt)) = lock_mutex(receiver).recv() else { return Ok(()) };
         thread::sleep(deadline.saturating_duration_since(Instant::now()));
         restore_sequence(&mut receipt);
-        let last_picture = lock_mutex(recorder).last_picture.clone();
+        let mut locked_recorder = lock_mutex(recorder);
+        let is_newer = |(last, _): &DigestedPicture| receipt.picture.cycle > last.cycle;
+        let last_picture = locked_recorder.last_picture.clone();
+        // The other workers wait for the digest of a new cycle, and then only compare.
+        if last_picture.as_ref().is_none_or(is_newer) {
+            locked_recorder.write_receipt(&receipt, PictureDigest::compute(&receipt.picture))?;
+            continue;
+        }
+        drop(locked_recorder);
         let digest = find_digest(&receipt.picture, last_picture.as_ref());
         lock_mutex(recorder).write_receipt(&receipt, digest)?;
     }
