@@ -100,6 +100,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Serving pictures](picture-stream.md)
 - [Many clients on one replica](many-clients.md)
 - [Client failover](client-failover.md)
+- [The last clients of a large picture](cost-of-changing-node.md)
 - [TLS beyond loopback](tls-by-default.md)
 - [The console](console.md)
 - [Wrong answers in the console](console-wrong-answers.md)

@@ -166,7 +166,7 @@ async fn get_picture(
         let answer = snapshot.encodings.prepare_answer(view).await?;
         return Ok(build_answer_response(&hub, format, answer));
     };
-    let mut pictures = PictureStream::new(hub.clone(), selection, None);
+    let mut pictures = PictureStream::new(hub.clone(), selection);
     // A replica gets every saved picture unasked. A radar holds only the last one that it pulled.
     if hub.history.is_some() {
         pictures.accept_any_age();
@@ -198,8 +198,11 @@ async fn get_stream(
     if selection.get_priority() != Priority::High {
         connection.lower_priority().await;
     }
-    let base = query.base.map(Cycle).zip(query.base_checksum);
-    let body = PictureStream::new(hub, selection, base).into_body();
+    let mut pictures = PictureStream::new(hub, selection);
+    if let Some((cycle, checksum)) = query.base.map(Cycle).zip(query.base_checksum) {
+        pictures.set_base(cycle, checksum).await?;
+    }
+    let body = pictures.into_body();
     Ok(match selection.format {
         Format::Binary => build_response(Format::Binary, body),
         _ => ([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response(),

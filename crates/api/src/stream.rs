@@ -22,6 +22,7 @@ use crate::{
     encodings::{Format, TiledPicture, View},
     error::ApiError,
     hub::{Hub, Priority, Subscription},
+    job::run_job,
     position::{Position, Relation},
     snapshot::Snapshot,
 };
@@ -65,9 +66,8 @@ pub struct PictureStream {
 }
 
 impl PictureStream {
-    /// Starts after `selection.position`. `base` is the cycle and the checksum of a global picture that
-    /// the client holds.
-    pub fn new(hub: Arc<Hub>, mut selection: Selection, base: Option<(Cycle, u32)>) -> Self {
+    /// Starts after `selection.position`.
+    pub fn new(hub: Arc<Hub>, mut selection: Selection) -> Self {
         let mut initial_snapshot = None;
         if let Position::After { cycle, served, .. } = &mut selection.position {
             let newest = hub.find_newest(selection.area);
@@ -76,24 +76,30 @@ impl PictureStream {
             initial_snapshot =
                 newest.filter(|it| served.is_none_or(|range| range.last >= it.picture.cycle));
         }
-        let slot = hub.backlog.create_slot();
-        let (base_cycle, checksum) = base.unzip();
-        let mut base = base_cycle.and_then(|cycle| hub.find_recent_picture(cycle));
-        let has_base_mismatch =
-            base.take_if(|base| Some(base.compute_checksum(selection.area)) != checksum).is_some();
-        slot.start_answer(None, base);
         Self {
             confirmation: matches!(selection.position, Position::Start)
                 .then(|| Box::pin(confirm_newest_picture(hub.clone(), selection.area)) as _),
             selection,
             subscription: Subscription::new(hub.clone(), selection.area),
             pictures: hub.watch_pictures(selection.get_priority()),
-            slot,
+            slot: hub.backlog.create_slot(),
             max_age: MAX_LIVE_AGE,
-            has_base_mismatch,
+            has_base_mismatch: false,
             initial_snapshot: initial_snapshot.as_ref().map_or_else(Weak::new, Arc::downgrade),
             hub,
         }
+    }
+
+    /// Starts with a delta against the global picture of `cycle`, if this node has it with `checksum`.
+    pub async fn set_base(&mut self, cycle: Cycle, checksum: u32) -> Result<(), ApiError> {
+        let Some(base) = self.hub.find_recent_picture(cycle) else { return Ok(()) };
+        // The checksum of a large picture would block a thread that serves other clients.
+        let area = self.selection.area;
+        let base = run_job(move || Ok((base.compute_checksum(area) == checksum).then_some(base)));
+        let base = base.await?;
+        self.has_base_mismatch = base.is_none();
+        self.slot.start_answer(None, base);
+        Ok(())
     }
 
     /// Also accepts the newest picture if it is no longer live.

@@ -27,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The client returns to a preferred node after it announced this many pictures on time in a row.
 const RETURN_CYCLE_COUNT: u32 = 5;
+/// It returns this long after a picture, when the node has sent that to its other clients.
+const RETURN_DELAY: Duration = Duration::from_millis(200);
 
 /// The stream that the client should have open. Whenever it changes, the client reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -301,7 +303,9 @@ impl Failover {
                 freshest
             }
             _ => freshest.filter(|&index| {
-                index < current && self.endpoints[index].on_time_count >= RETURN_CYCLE_COUNT
+                index < current
+                    && self.endpoints[index].on_time_count >= RETURN_CYCLE_COUNT
+                    && now - self.accepted_at >= RETURN_DELAY
             }),
         };
         replacement.or(Some(current))

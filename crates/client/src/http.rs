@@ -192,7 +192,12 @@ impl FrameDecoder {
     ) -> Result<Option<Message>, DecodeError> {
         let Some((frame, size)) = StreamFrame::decode(&self.buffer)? else { return Ok(None) };
         let message = match frame.header {
-            StreamHeader::Heartbeat(newest) => Message::Heartbeat(newest),
+            StreamHeader::Heartbeat(newest) => {
+                // The stream is idle. A base that the application holds is copied now, so that the
+                // next picture need not wait for that.
+                last_picture.as_mut().map(Arc::make_mut);
+                Message::Heartbeat(newest)
+            }
             StreamHeader::Picture { base: base_cycle, changes } => {
                 let base = last_picture.take().filter(|base| Some(base.cycle) == base_cycle);
                 if base.is_none() && base_cycle.is_some() {
@@ -215,7 +220,20 @@ impl FrameDecoder {
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_types::Cycle;
+    use trackmesh_wire::generate_sample_picture;
+
     use super::*;
+
+    #[test]
+    fn a_base_that_the_application_holds_is_copied_at_a_heartbeat() {
+        let held_picture = Arc::new(generate_sample_picture(None, Cycle(1), 10, 1));
+        let (mut decoder, mut base) = (FrameDecoder::default(), Some(held_picture.clone()));
+        let header = StreamHeader::Heartbeat(None);
+        decoder.push_bytes(&StreamFrame { header, body: &[] }.encode());
+        assert!(matches!(decoder.decode_message(&mut base), Ok(Some(Message::Heartbeat(None)))));
+        assert_eq!(base.map(Arc::try_unwrap), Some(Ok((*held_picture).clone())));
+    }
 
     #[test]
     fn a_token_is_never_sent_in_plain_http_beyond_loopback() {

@@ -123,6 +123,22 @@ fn the_client_returns_to_its_preferred_replica() {
 }
 
 #[test]
+fn the_client_returns_only_between_two_pictures() {
+    let mut failover = Failover::new(Instant(0), 2);
+    let return_time_ms = (0..10_000).find(|time_ms| {
+        let (now, cycle) = (Instant(time_ms * 1000), Cycle(time_ms / 1000));
+        if time_ms % 1000 == 0 {
+            let newest = Some(Announcement { id: build_id(cycle, Scope::Global), age_ms: 0 });
+            let first_index = usize::from(cycle == Cycle(0));
+            (first_index..2).for_each(|index| failover.handle_heartbeat(now, index, newest));
+            assert!(accept_picture(&mut failover, now, cycle, Scope::Global));
+        }
+        failover.update_route(now).is_some_and(|route| route.endpoint_index == 0)
+    });
+    assert_eq!(return_time_ms, Some(6200));
+}
+
+#[test]
 fn partial_pictures_are_taken_only_after_two_seconds_without_a_global_one() {
     let deliveries = run_fault(ENDPOINT_COUNT, Behaviour::Partial(0));
     let partial_cycles: Vec<_> =
