@@ -334,3 +334,94 @@ host. [figures.md](../docs/figures.md) has every run. The power loss meant for t
 ## After the first bug fixes: commit b0aae58e
 
 The question for several machines: what have the bug fixes since c7adeaa added to each phase of `scale` and `capacity`, when each root has a machine of its own?
+
+26 machines of 8 cores, the faster ones of 32, whose speeds in a checksum test still differed by a factor of 2.4. `reference` ran on one quiet host of 32 cores.
+
+| | cycles, seed | limit, ms | p50 / p99 | formed in | violations |
+|---|---|---|---|---|---|
+| `reference`, one host | 70, 91001 | 55 | 108 / 182 | 3 | none |
+| `scale`, one host, 13.0 cores | 35, 91002 | | 393 / 832 | 7 | 7, until cycle 11 |
+| `scale` | 40, 91003 | 65 | 373 / 792 | 6 | 1, in cycle 10 |
+| `capacity` | 42, 91004 | 143 | 1,042 / 4,307 | 18 | 480,000, nearly all late tracks and unlisted sources; 5 doubles, a changed ID, 3 wrong ages |
+
+### `reference`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 600 | 9 | 15 | 20 | 29 | 484, in 4 of 60 cycles |
+| head_reported | 50 | 31 | 40 | 47 | 82 | 137, in 6 of 60 cycles |
+| head_report_arrived | 50 | 57 | 71 | 82 | 123 | 602, in 5 of 60 cycles |
+| root_closed | 1 | 90 | 90 | 90 | 155 | 1, in 60 of 60 cycles |
+| root_fused | 1 | 95 | 95 | 95 | 162 | 1, in 60 of 60 cycles |
+| synced | 5 | 101 | 103 | 103 | 170 | 3, in 60 of 60 cycles |
+| saved | 5 | 104 | 106 | 106 | 186 | 3, in 44 of 60 cycles |
+| client_decoded | 5 | 108 | 110 | 110 | 194 | 2, in 15 of 60 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 8.2 | 0.9 | 0.6 | 0.8 | 0.0 | 0.0 | 6.6 |
+| radar_reported | last 10% | 0.0 | 16.6 | 1.6 | 0.9 | 1.1 | 0.0 | 0.0 | 13.9 |
+| head_reported | first 90% | 0.0 | 31.2 | 9.1 | 6.9 | 12.5 | 0.0 | 0.0 | 9.8 |
+| head_reported | last 10% | 0.0 | 44.8 | 9.1 | 7.9 | 15.3 | 0.0 | 0.0 | 20.5 |
+| head_report_arrived | first 90% | 32.0 | 23.1 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 35.9 | 42.1 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 92.3 | 38.8 | 57.7 | 16.6 | 0.9 | 0.0 | 36.8 |
+| root_fused | first 90% | 92.3 | 5.9 | 5.8 | 14.2 | 0.5 | 0.0 | 0.0 | 0.1 |
+| saved | first 90% | 98.1 | 9.0 | 4.9 | 10.9 | 0.1 | 2.4 | 0.5 | 1.2 |
+
+### `scale`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 14 | 39 | 131 | 313 | 640, in 2 of 30 cycles |
+| head_reported | 80 | 74 | 108 | 160 | 324 | 387, in 7 of 30 cycles |
+| head_report_arrived | 81 | 105 | 150 | 199 | 389 | 744, in 10 of 30 cycles |
+| root_closed | 1 | 276 | 276 | 276 | 517 | 2, in 30 of 30 cycles |
+| root_fused | 1 | 291 | 291 | 291 | 562 | 2, in 30 of 30 cycles |
+| synced | 5 | 317 | 325 | 325 | 683 | 3, in 18 of 30 cycles |
+| saved | 5 | 337 | 341 | 341 | 772 | 3, in 14 of 30 cycles |
+| client_decoded | 200 | 371 | 402 | 534 | 1081 | 164, in 3 of 30 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 14.6 | 5.1 | 2.3 | 2.0 | 0.0 | 0.0 | 7.7 |
+| radar_reported | last 10% | 0.0 | 65.5 | 24.0 | 4.8 | 3.8 | 0.0 | 0.0 | 37.7 |
+| head_reported | first 90% | 0.0 | 76.0 | 31.3 | 20.5 | 32.0 | 0.0 | 0.0 | 15.3 |
+| head_reported | last 10% | 0.0 | 138.1 | 76.6 | 27.3 | 49.6 | 0.0 | 0.1 | 20.4 |
+| head_report_arrived | first 90% | 76.9 | 29.7 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 130.3 | 47.2 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 281.6 | 170.2 | 398.1 | 79.1 | 5.1 | 0.0 | 38.4 |
+| root_fused | first 90% | 281.6 | 27.8 | 27.7 | 81.4 | 3.2 | 0.2 | 0.0 | 0.0 |
+| saved | first 90% | 309.4 | 39.6 | 37.6 | 79.0 | 6.3 | 16.9 | 0.0 | 0.0 |
+
+### `capacity`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 35 | 72 | 213 | 1285 | 178, in 2 of 22 cycles |
+| head_reported | 86 | 113 | 189 | 235 | 1274 | 784, in 4 of 22 cycles |
+| head_report_arrived | 93 | 175 | 257 | 355 | 1559 | 784, in 3 of 22 cycles |
+| root_closed | 1 | 677 | 677 | 677 | 1418 | 1, in 20 of 20 cycles |
+| root_fused | 1 | 730 | 730 | 730 | 1878 | 1, in 20 of 20 cycles |
+| synced | 5 | 825 | 878 | 878 | 2218 | 3, in 14 of 20 cycles |
+| saved | 5 | 853 | 898 | 898 | 2322 | 3, in 11 of 20 cycles |
+| client_decoded | 20 | 895 | 960 | 1206 | 5078 | 6, in 4 of 20 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 34.5 | 20.3 | 5.3 | 2.3 | 0.0 | 0.0 | 12.2 |
+| radar_reported | last 10% | 0.0 | 125.7 | 75.3 | 9.2 | 5.6 | 0.0 | 0.7 | 44.3 |
+| head_reported | first 90% | 0.0 | 123.9 | 60.0 | 30.4 | 39.5 | 0.0 | 0.0 | 28.9 |
+| head_reported | last 10% | 0.0 | 268.9 | 152.3 | 41.8 | 59.8 | 0.0 | 0.0 | 67.6 |
+| head_report_arrived | first 90% | 125.8 | 66.1 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 252.2 | 120.5 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 861.4 | 813.7 | 2678.0 | 359.5 | 74.0 | 0.0 | 0.0 |
+| root_fused | first 90% | 861.4 | 170.2 | 170.1 | 608.4 | 42.9 | 3.4 | 0.0 | 0.0 |
+| saved | first 90% | 1031.7 | 123.3 | 123.3 | 372.2 | 19.5 | 64.2 | 0.0 | 0.0 |
+
+### Why the last were last
+
+- **`reference`:** all 32 cores are busy for the first 30 ms, so a radar waits 7 ms for 0.6 ms of work. The last report arrives at 82 ms, and the slowest cycle closed at 155.
+- **`scale`:** the close comes 77 ms after the last first report, against 32 at c7adeaa on other machines. Cycles 10 to 15 still do the work of the start, and set the p99.
+  The [last clients](cost-of-changing-node.md) changed their node, or copied their picture.
+- **`capacity`:** the pictures were 2 to 6 s late until cycle 27. After that the leader computes without a pause until it closes at 670 ms, although the last report is there at 310.
