@@ -100,10 +100,24 @@ impl StateTable {
         Self { keys: Vec::new(), end_offsets: Vec::new(), fields: Vec::new() }
     }
 
+    /// `end_offsets` ascend, and hold the end in `fields` of the record of each of `keys`. Those may
+    /// have any order. Of several records with one key, the first is kept.
+    pub fn from_columns(keys: Vec<u64>, end_offsets: Vec<usize>, fields: Vec<i64>) -> Self {
+        let table = Self { keys, end_offsets, fields };
+        if table.keys.is_sorted_by(|left, right| left < right) {
+            return table;
+        }
+        let mut records: Vec<_> = table.iter().map(|r| (r.key, r.fields.to_vec())).collect();
+        records.sort_by_key(|&(key, _)| key);
+        records.dedup_by_key(|&mut (key, _)| key);
+        records.into_iter().collect()
+    }
+
     pub fn get_keys(&self) -> &[u64] {
         &self.keys
     }
 
+    #[inline]
     pub fn get_record(&self, index: usize) -> StateRecord<'_> {
         let start = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
         StateRecord { key: self.keys[index], fields: &self.fields[start..self.end_offsets[index]] }
@@ -127,12 +141,6 @@ impl<F: IntoIterator<Item = i64>> FromIterator<(u64, F)> for StateTable {
             table.fields.extend(fields);
             table.end_offsets.push(table.fields.len());
         }
-        if table.keys.is_sorted_by(|left, right| left < right) {
-            return table;
-        }
-        let mut records: Vec<_> = table.iter().map(|r| (r.key, r.fields.to_vec())).collect();
-        records.sort_by_key(|&(key, _)| key);
-        records.dedup_by_key(|&mut (key, _)| key);
-        records.into_iter().collect::<Self>()
+        Self::from_columns(table.keys, table.end_offsets, table.fields)
     }
 }

@@ -22,14 +22,22 @@ impl Alignment {
     pub fn append_edit<T, K: Ord>(&mut self, base: &[T], list: &[T], get_key: impl Fn(&T) -> K) {
         let (mut base_index, mut index) = (0, 0);
         while let (Some(base_item), Some(item)) = (base.get(base_index), list.get(index)) {
-            let ordering = get_key(base_item).cmp(&get_key(item));
-            match ordering {
-                Ordering::Less => self.removed.push(base_index as u64),
-                Ordering::Greater => self.inserted.push(index as u64),
-                Ordering::Equal => {}
+            match get_key(base_item).cmp(&get_key(item)) {
+                Ordering::Less => {
+                    self.removed.push(base_index as u64);
+                    base_index += 1;
+                }
+                Ordering::Greater => {
+                    self.inserted.push(index as u64);
+                    index += 1;
+                }
+                // The addresses in this loop depend on no comparison, so its loads overlap.
+                Ordering::Equal => {
+                    let pairs = base[base_index..].iter().zip(&list[index..]);
+                    let count = pairs.take_while(|(old, new)| get_key(old) == get_key(new)).count();
+                    (base_index, index) = (base_index + count, index + count);
+                }
             }
-            base_index += usize::from(ordering.is_le());
-            index += usize::from(ordering.is_ge());
         }
         self.removed.extend(base_index as u64..base.len() as u64);
         self.inserted.extend(index as u64..list.len() as u64);
@@ -101,6 +109,16 @@ impl IdEdit {
         let inserted = alignment.inserted.iter();
         let inserted_ids = inserted.map(|&index| get_id(&list[index as usize])).collect();
         Self { base_length: base.len(), alignment, inserted_ids }
+    }
+
+    /// Extends this edit by that of the next slices of both lists.
+    pub fn append_part(&mut self, part: &Self) {
+        let (base_offset, offset) = (self.base_length as u64, self.count_items() as u64);
+        let Alignment { removed, inserted } = &part.alignment;
+        self.alignment.removed.extend(removed.iter().map(|index| base_offset + index));
+        self.alignment.inserted.extend(inserted.iter().map(|index| offset + index));
+        self.inserted_ids.extend(&part.inserted_ids);
+        self.base_length += part.base_length;
     }
 
     pub fn count_items(&self) -> usize {

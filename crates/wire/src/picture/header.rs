@@ -88,8 +88,8 @@ pub struct Outline {
 }
 
 impl Outline {
-    pub fn compute(picture: &Picture, base: Option<&Picture>) -> Self {
-        let base_tracks = base.map_or(&[][..], |base| &base.tracks);
+    /// Leaves `track_edit` empty.
+    pub fn without_tracks(picture: &Picture, base: Option<&Picture>) -> Self {
         let base_cycle = base.map(|base| base.cycle);
         let Picture { cycle, time, is_time_confirmed, scope, epoch, has_epoch_conflict, .. } =
             *picture;
@@ -106,7 +106,7 @@ impl Outline {
             previous_cycle: picture.previous_cycle,
             next_track_id: picture.next_track_id,
             ended: picture.ended.clone(),
-            track_edit: IdEdit::compute(base_tracks, &picture.tracks, |track| track.id.0),
+            track_edit: IdEdit::default(),
         }
     }
 

@@ -1,52 +1,56 @@
 //! The root state, which follows the picture in a log entry, as a delta against that of the base.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use trackmesh_types::{Cycle, RootState, StateTable};
+use rayon::prelude::*;
+use trackmesh_types::{Cycle, RootState, StateRecord, StateTable};
 
 use super::{
     alignment::{IdEdit, Provenance},
     column::{decode_residual, encode_residual, read_column, write_column},
     limits::MAX_READ_VALUE_COUNT,
-    live_sources::{read_live_sources, write_live_sources},
+    live_sources::{SourceEdits, write_live_sources},
 };
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
 };
 
+type Tables = BTreeMap<u8, Arc<StateTable>>;
+
 /// Writes the live sources, the edit of the table codes, and for each table a flag and its delta if
 /// it has changed.
 pub fn write_root_state(writer: &mut BitWriter, state: &RootState, base: &RootState) {
-    write_live_sources(writer, &state.live_sources, &base.live_sources);
     let [tables, base_tables] = [state, base].map(|state| Vec::from_iter(&state.tables));
-    IdEdit::compute(&base_tables, &tables, |&(&code, _)| code.into()).write(writer);
-    for (code, table) in tables {
+    let compute_delta = |&(code, table): &(&u8, &Arc<StateTable>)| {
         let base = base.tables.get(code).cloned().unwrap_or_default();
-        writer.write_bool(*table != base);
-        if *table != base {
-            write_table(writer, table, &base);
-        }
+        (*table != base).then(|| TableDelta::compute(table, &base))
+    };
+    let (deltas, ()): (Vec<_>, _) = rayon::join(
+        || tables.par_iter().map(compute_delta).collect(),
+        || write_live_sources(writer, &state.live_sources, &base.live_sources),
+    );
+    IdEdit::compute(&base_tables, &tables, |&(&code, _)| code.into()).write(writer);
+    for delta in deltas {
+        writer.write_bool(delta.is_some());
+        delta.inspect(|delta| delta.write(writer));
     }
 }
 
+/// On a thread of a pool it uses that pool. Any other caller has chosen to compute on its own thread.
 pub fn read_root_state(
     reader: &mut BitReader,
     base: &RootState,
     cycle: Cycle,
 ) -> Result<RootState, DecodeError> {
-    let live_sources = read_live_sources(reader, &base.live_sources)?;
+    let source_edits = SourceEdits::read(reader, &base.live_sources)?;
     let mut reader = TableReader { reader, remaining_count: MAX_READ_VALUE_COUNT };
-    let (edit, base) = (reader.read_edit(base.tables.len())?, Vec::from_iter(&base.tables));
-    let read_item = |provenance| {
-        let (code, base) = match provenance {
-            Provenance::Kept(index) => (*base[index].0, base[index].1.clone()),
-            Provenance::Inserted(index) => (edit.inserted_ids[index] as u8, Arc::default()),
-        };
-        Ok((code, if reader.reader.read_bool()? { reader.read_table(&base)?.into() } else { base }))
+    let mut read_tables = || reader.read_tables(&base.tables);
+    let (tables, live_sources) = match rayon::current_thread_index() {
+        Some(_) => rayon::join(read_tables, || source_edits.apply_edits(true)),
+        None => (read_tables(), source_edits.apply_edits(false)),
     };
-    let tables = edit.trace_items().map(read_item).collect::<Result<_, DecodeError>>()?;
-    Ok(RootState { cycle, live_sources, tables, ..RootState::default() })
+    Ok(RootState { cycle, live_sources: live_sources?, tables: tables?, ..RootState::default() })
 }
 
 fn find_base_index(provenance: Provenance) -> Option<usize> {
@@ -56,26 +60,55 @@ fn find_base_index(provenance: Provenance) -> Option<usize> {
     }
 }
 
-/// Predicts one column: a value by the same field of the base record, and otherwise by the last such
-/// value. The first of those is predicted by the maximum in the base, since most fields are times.
-struct Predictor {
-    index: usize,
-    last_value: i64,
+/// Predicts a field by the same field of the base record, and otherwise by the last such value of its
+/// column. The first of those is predicted by the maximum in the base, since most fields are times.
+struct Predictor<'a> {
+    base: &'a StateTable,
+    /// By column. Set at the first field that the base lacks.
+    last_values: Option<Vec<i64>>,
+    /// By column, the index of its next residual in the concatenation of all columns.
+    offsets: Vec<usize>,
 }
 
-impl Predictor {
-    fn new(base_maxima: &[i64], index: usize) -> Self {
-        Self { index, last_value: base_maxima.get(index).copied().unwrap_or(0) }
+impl<'a> Predictor<'a> {
+    fn new(base: &'a StateTable, column_lengths: &[usize]) -> Self {
+        let advance = |end: &mut usize, length| Some(std::mem::replace(end, *end + length));
+        let offsets = column_lengths.iter().scan(0, advance).collect();
+        Self { base, last_values: None, offsets }
     }
 
-    /// Passes the prediction to `get_value`, and returns its result.
-    fn predict_value(&mut self, base: &[i64], get_value: impl FnOnce(i64) -> i64) -> i64 {
-        if let Some(&prediction) = base.get(self.index) {
-            return get_value(prediction);
+    /// Calls `get_value` for each of the `field_count` fields of the next record, with the index of
+    /// the field, the index of its residual, and its prediction.
+    #[inline]
+    fn predict_record(
+        &mut self,
+        field_count: usize,
+        base_fields: &[i64],
+        mut get_value: impl FnMut(usize, usize, i64) -> i64,
+    ) {
+        let column_count = self.offsets.len();
+        let offsets = &mut self.offsets[..field_count];
+        for (index, (offset, &prediction)) in offsets.iter_mut().zip(base_fields).enumerate() {
+            get_value(index, std::mem::replace(offset, *offset + 1), prediction);
         }
-        self.last_value = get_value(self.last_value);
-        self.last_value
+        for (index, offset) in offsets.iter_mut().enumerate().skip(base_fields.len()) {
+            let last_values = self.last_values.get_or_insert_with(|| {
+                let mut maxima = list_column_maxima(self.base);
+                maxima.resize(column_count, 0);
+                maxima
+            });
+            let offset = std::mem::replace(offset, *offset + 1);
+            last_values[index] = get_value(index, offset, last_values[index]);
+        }
     }
+}
+
+/// Returns for each field index the number of records that have it.
+fn list_column_lengths(field_counts: &[usize]) -> Vec<usize> {
+    let mut lengths = vec![0; field_counts.iter().copied().max().unwrap_or(0)];
+    field_counts.iter().filter(|&&count| count > 0).for_each(|count| lengths[count - 1] += 1);
+    (1..lengths.len()).rev().for_each(|index| lengths[index - 1] += lengths[index]);
+    lengths
 }
 
 /// Returns the maximum of each column of `base`, in which a missing field counts as 0. One pass keeps
@@ -84,7 +117,9 @@ fn list_column_maxima(base: &StateTable) -> Vec<i64> {
     let (mut maxima, mut min_width) = (Vec::new(), usize::MAX);
     for record in base.iter() {
         min_width = min_width.min(record.fields.len());
-        maxima.resize(maxima.len().max(record.fields.len()), i64::MIN);
+        if maxima.len() < record.fields.len() {
+            maxima.resize(record.fields.len(), i64::MIN);
+        }
         maxima.iter_mut().zip(record.fields).for_each(|(max, &field)| *max = field.max(*max));
     }
     maxima.iter_mut().skip(min_width).for_each(|max| *max = 0.max(*max));
@@ -102,32 +137,46 @@ fn predict_field_count(base_fields: &[i64], usual_count: usize) -> i64 {
     (if base_fields.is_empty() { usual_count } else { base_fields.len() }) as i64
 }
 
-/// Writes the edit of the keys, a column of field counts, and a column for each field index.
-fn write_table(writer: &mut BitWriter, table: &StateTable, base: &StateTable) {
-    let edit = IdEdit::compute(base.get_keys(), table.get_keys(), |&key| key);
-    edit.write(writer);
-    let (base_rows, base_count) = list_base_fields(&edit, base);
-    let usual_count = table.iter().next().map_or(0, |record| record.fields.len());
-    writer.write_signed(usual_count as i64 - base_count as i64);
-    let mut rows: Vec<_> = table.iter().map(|record| record.fields).zip(base_rows).collect();
-    let encode_count = |&(fields, base): &(&[i64], _)| {
-        encode_residual(fields.len() as i64, predict_field_count(base, usual_count))
-    };
-    let mut residuals: Vec<u64> = rows.iter().map(encode_count).collect();
-    let base_maxima = list_column_maxima(base);
-    for index in 0.. {
-        write_column(writer, &residuals);
-        rows.retain(|(fields, _)| index < fields.len());
-        if rows.is_empty() {
-            break;
-        }
-        residuals.clear();
-        let mut predictor = Predictor::new(&base_maxima, index);
-        for (fields, base) in &rows {
-            predictor.predict_value(base, |prediction| {
-                residuals.push(encode_residual(fields[index], prediction));
+struct TableDelta {
+    key_edit: IdEdit,
+    /// The change of the field count of the first record.
+    usual_count_change: i64,
+    count_residuals: Vec<u64>,
+    column_lengths: Vec<usize>,
+    /// The concatenation of one column for each field index.
+    residuals: Vec<u64>,
+}
+
+impl TableDelta {
+    fn compute(table: &StateTable, base: &StateTable) -> Self {
+        let key_edit = IdEdit::compute(base.get_keys(), table.get_keys(), |&key| key);
+        let (base_rows, base_count) = list_base_fields(&key_edit, base);
+        let field_counts = Vec::from_iter(table.iter().map(|record| record.fields.len()));
+        let usual_count = field_counts.first().copied().unwrap_or(0);
+        let encode_count = |(&count, base_fields): (&usize, &&[i64])| {
+            encode_residual(count as i64, predict_field_count(base_fields, usual_count))
+        };
+        let count_residuals = field_counts.iter().zip(&base_rows).map(encode_count).collect();
+        let column_lengths = list_column_lengths(&field_counts);
+        let mut residuals = vec![0; column_lengths.iter().sum()];
+        let mut predictor = Predictor::new(base, &column_lengths);
+        for (StateRecord { fields, .. }, base_fields) in table.iter().zip(base_rows) {
+            predictor.predict_record(fields.len(), base_fields, |index, offset, prediction| {
+                residuals[offset] = encode_residual(fields[index], prediction);
                 fields[index]
             });
+        }
+        let usual_count_change = usual_count as i64 - base_count as i64;
+        Self { key_edit, usual_count_change, count_residuals, column_lengths, residuals }
+    }
+
+    fn write(&self, writer: &mut BitWriter) {
+        self.key_edit.write(writer);
+        writer.write_signed(self.usual_count_change);
+        write_column(writer, &self.count_residuals);
+        let mut residuals = &self.residuals[..];
+        for &length in &self.column_lengths {
+            write_column(writer, residuals.split_off(..length).unwrap_or_default());
         }
     }
 }
@@ -153,39 +202,56 @@ impl TableReader<'_, '_> {
         Ok(edit)
     }
 
+    fn read_tables(&mut self, base: &Tables) -> Result<Tables, DecodeError> {
+        let (edit, base) = (self.read_edit(base.len())?, Vec::from_iter(base));
+        let read_item = |provenance| {
+            let (code, base) = match provenance {
+                Provenance::Kept(index) => (*base[index].0, base[index].1.clone()),
+                Provenance::Inserted(index) => (edit.inserted_ids[index] as u8, Arc::default()),
+            };
+            Ok((code, if self.reader.read_bool()? { self.read_table(&base)?.into() } else { base }))
+        };
+        edit.trace_items().map(read_item).collect()
+    }
+
     fn read_table(&mut self, base: &StateTable) -> Result<StateTable, DecodeError> {
         let edit = self.read_edit(base.get_keys().len())?;
         let (base_rows, base_count) = list_base_fields(&edit, base);
         let usual_count = self.reader.read_signed()?.wrapping_add(base_count as i64) as usize;
-        let mut residuals = Vec::new();
-        read_column(self.reader, base_rows.len(), &mut residuals)?;
-        let (mut ranges, mut field_count) = (Vec::with_capacity(base_rows.len()), 0);
-        for (&residual, base) in residuals.iter().zip(&base_rows) {
+        let mut column = Vec::new();
+        read_column(self.reader, base_rows.len(), &mut column)?;
+        let mut field_counts = Vec::with_capacity(base_rows.len());
+        for (&residual, base) in column.iter().zip(&base_rows) {
             let count = decode_residual(residual, predict_field_count(base, usual_count)) as usize;
             self.reserve_values(count)?;
-            ranges.push(field_count..field_count + count);
-            field_count += count;
+            // Each column takes at least one bit.
+            if count > self.reader.count_remaining_bits() {
+                return Err(DecodeError::Truncated);
+            }
+            field_counts.push(count);
         }
-        let mut fields = vec![0; field_count];
-        let mut rows: Vec<_> = ranges.iter().zip(base_rows).collect();
-        let base_maxima = list_column_maxima(base);
-        for index in 0.. {
-            rows.retain(|(range, _)| index < range.len());
-            if rows.is_empty() {
-                break;
-            }
-            read_column(self.reader, rows.len(), &mut residuals)?;
-            let mut predictor = Predictor::new(&base_maxima, index);
-            for (&(range, base), &residual) in rows.iter().zip(&residuals) {
-                fields[range.start + index] =
-                    predictor.predict_value(base, |value| decode_residual(residual, value));
-            }
+        let column_lengths = list_column_lengths(&field_counts);
+        let mut residuals = Vec::with_capacity(column_lengths.iter().sum());
+        for &length in &column_lengths {
+            read_column(self.reader, length, &mut column)?;
+            residuals.extend_from_slice(&column);
+        }
+        let (mut fields, mut end_offsets) =
+            (Vec::with_capacity(residuals.len()), Vec::with_capacity(base_rows.len()));
+        let mut predictor = Predictor::new(base, &column_lengths);
+        for (count, base_fields) in field_counts.into_iter().zip(base_rows) {
+            predictor.predict_record(count, base_fields, |_, offset, prediction| {
+                let value = decode_residual(residuals[offset], prediction);
+                fields.push(value);
+                value
+            });
+            end_offsets.push(fields.len());
         }
         let keys = edit.trace_items().map(|provenance| match provenance {
             Provenance::Kept(index) => base.get_keys()[index],
             Provenance::Inserted(index) => edit.inserted_ids[index],
         });
-        Ok(keys.zip(ranges).map(|(key, range)| (key, fields[range].iter().copied())).collect())
+        Ok(StateTable::from_columns(keys.collect(), end_offsets, fields))
     }
 }
 
@@ -234,6 +300,8 @@ mod tests {
             let (picture, base) = (create_picture(state), base.map(create_picture));
             let entry = encode_log_entry(&picture, base.as_ref());
             prop_assert_eq!(decode_picture(&entry, base.as_ref()), Ok(picture.clone()));
+            let decoded_in_pool = rayon::scope(|_| decode_picture(&entry, base.as_ref()));
+            prop_assert_eq!(decoded_in_pool, Ok(picture.clone()));
             let client_bytes = &to_client_bytes(&entry).unwrap()[..];
             prop_assert_eq!(client_bytes, encode_picture(&picture, base.as_ref()));
             prop_assert!(decode_picture(client_bytes, base.as_ref()).unwrap().root_state.is_empty());
@@ -242,10 +310,14 @@ mod tests {
         #[test]
         fn the_maxima_are_those_of_a_scan_of_each_column(state in any_state()) {
             let table = state.get_table(StateTableId::Radars);
-            let maxima = list_column_maxima(table);
-            for index in 0..6 {
+            let mut predictions = Vec::new();
+            Predictor::new(table, &[1; 6]).predict_record(6, &[], |_, _, prediction| {
+                predictions.push(prediction);
+                prediction
+            });
+            for (index, prediction) in predictions.into_iter().enumerate() {
                 let expected = table.iter().map(|record| record.get(index)).max().unwrap_or(0);
-                prop_assert_eq!(Predictor::new(&maxima, index).last_value, expected);
+                prop_assert_eq!(prediction, expected);
             }
         }
 

@@ -1,7 +1,13 @@
 use proptest::{collection::vec, option, prelude::*, test_runner::RngSeed};
 use trackmesh_types::*;
 
-use super::{sections::Version, *};
+use super::{
+    alignment::IdEdit,
+    header::Outline,
+    sections::{Sections, Version},
+    *,
+};
+use crate::bits::BitReader;
 
 fn generate_chain(picture_count: u64, track_count: usize) -> Vec<Picture> {
     let mut pictures: Vec<Picture> = Vec::new();
@@ -294,4 +300,31 @@ fn a_picture_that_is_encoded_in_parallel_decodes_to_itself() {
     let bytes = encode_chain(&pictures);
     assert_eq!(decode_picture(&bytes[0], None).as_ref(), Ok(&pictures[0]));
     assert_eq!(decode_picture(&bytes[1], Some(&pictures[0])).as_ref(), Ok(&pictures[1]));
+}
+
+#[test]
+fn lists_of_several_parts_round_trip_in_any_order_and_with_long_gaps() {
+    let pictures = generate_chain(2, 6000);
+    let edits: [fn(&mut Vec<Track>); 5] = [
+        |_| {},
+        |tracks| tracks.reverse(),
+        |tracks| tracks.rotate_left(1500),
+        |tracks| drop(tracks.drain(100..5500)),
+        |tracks| tracks.clear(),
+    ];
+    for (edit_base, edit_picture) in edits.into_iter().flat_map(|a| edits.map(|b| (a, b))) {
+        let [mut base, mut picture] = [0, 1].map(|index| pictures[index].clone());
+        edit_base(&mut base.tracks);
+        edit_picture(&mut picture.tracks);
+        let bytes = encode_picture(&picture, Some(&base));
+        assert!(decode_picture(&bytes, Some(&base)).as_ref() == Ok(&picture));
+        // An edit of sorted lists is minimal, wherever the parts begin.
+        if [&base, &picture].iter().all(|it| it.tracks.is_sorted_by_key(|track| track.id)) {
+            let mut sections = Sections::new(&bytes).unwrap();
+            let reader = &mut BitReader::new(sections.take_section().unwrap());
+            let actual = Outline::read(reader, Version::CURRENT).unwrap().track_edit;
+            let expected = IdEdit::compute(&base.tracks, &picture.tracks, |track| track.id.0);
+            assert_eq!(actual.inserted_ids, expected.inserted_ids);
+        }
+    }
 }
