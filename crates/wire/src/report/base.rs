@@ -69,7 +69,7 @@ pub fn read_references(reader: &mut BitReader) -> Result<Vec<BaseReference>, Dec
 }
 
 /// The labelled tracks of one message, as decoded. Sender and receiver hold identical copies.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct BasePart {
     pub origin: FixedPoint,
     pub rows: Vec<BaseRow>,
@@ -130,11 +130,10 @@ impl Base {
     }
 
     /// Writes the sorted `locations` as one list for each part, since the previous cycle's parts
-    /// mostly have all their rows named, and older ones few.
+    /// mostly have all their rows named, and older ones few. Both must be from `select_parts`.
     pub fn write_locations(&self, writer: &mut BitWriter, locations: &[RowLocation]) {
-        for part_index in 0..self.parts.len() {
-            let rows = locations.iter().filter(|location| location.0 == part_index);
-            write_sorted(writer, rows.map(|&(_, row_index)| row_index as u64));
+        for run in locations.chunk_by(|a, b| a.0 == b.0) {
+            write_sorted(writer, run.iter().map(|&(_, row_index)| row_index as u64));
         }
     }
 
@@ -152,13 +151,18 @@ impl Base {
         Ok(locations)
     }
 
-    /// Returns the rows at the sorted `locations`, each moved on by the age of its part and
+    /// Appends to `rows` those at the sorted `locations`, each moved on by the age of its part and
     /// converted to the plane at `origin`.
     ///
     /// The arithmetic is IEEE 754 and `libm`, so every machine gets the same bits.
-    pub fn predict_rows(&self, locations: &[RowLocation], origin: FixedPoint) -> Vec<BaseRow> {
+    pub fn predict_rows(
+        &self,
+        locations: &[RowLocation],
+        origin: FixedPoint,
+        rows: &mut Vec<BaseRow>,
+    ) {
+        rows.reserve(locations.len());
         let target_plane = LocalPlane::new(origin.into());
-        let mut rows = Vec::with_capacity(locations.len());
         for run in locations.chunk_by(|a, b| a.0 == b.0) {
             let (reference, part) = &self.parts[run[0].0];
             let plane = LocalPlane::new(part.origin.into());
@@ -173,6 +177,5 @@ impl Base {
                 row
             }));
         }
-        rows
     }
 }

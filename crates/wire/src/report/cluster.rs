@@ -6,7 +6,7 @@ use trackmesh_types::{
 
 use super::{
     codec::{Codec, Preamble},
-    column::{Distribution, Scale, read_column, write_column},
+    column::{Distribution, Scale, read_column_into, write_column},
     constants::Constants,
     fields::{
         decode_duration, decode_magnitude, encode_duration, encode_magnitude, read_labels,
@@ -143,12 +143,13 @@ impl Codec for ClusterMessage {
         constants: &mut Constants,
         tracks: &[&ClusterTrack],
         predictions: &[BaseRow],
-    ) {
+    ) -> Option<Vec<Kinematics>> {
         writer.write_bool(self.is_deferred);
         write_labels(writer, tracks[predictions.len()..].iter().filter_map(|track| track.label));
         writer.write_exp_golomb(tracks.iter().filter(|track| track.label.is_none()).count() as u64);
         write_estimates(writer, constants, tracks, predictions);
         write_members(writer, self.report.cycle, tracks, predictions);
+        None
     }
 
     fn read_body(
@@ -181,15 +182,15 @@ fn compute_mean_variance(covariance: Covariance) -> f64 {
 fn list_variance_columns(
     rows: &[Kinematics],
     predicted_count: usize,
-) -> impl Iterator<Item = (usize, Vec<usize>)> {
+) -> impl Iterator<Item = (usize, impl Iterator<Item = usize> + Clone)> {
     [0..predicted_count, predicted_count..rows.len()].into_iter().flat_map(move |group| {
         (0..=ALTITUDE_CODE_INDEX).map(move |code_index| {
-            let has_code = |&index: &usize| match code_index {
+            let has_code = move |&index: &usize| match code_index {
                 SLANT_CODE_INDEX => rows[index].domain != Domain::Surface,
                 ALTITUDE_CODE_INDEX => rows[index].altitude_m.is_some(),
                 _ => true,
             };
-            (code_index, group.clone().filter(has_code).collect())
+            (code_index, group.clone().filter(has_code))
         })
     })
 }
@@ -213,7 +214,8 @@ fn write_estimates(
             * COARSE_STEP_FACTOR,
         altitude_m: find_min(altitude_variances).sqrt() * COARSE_STEP_FACTOR,
     };
-    let rows: Vec<_> = tracks.iter().map(|track| ClusterMessage::get_kinematics(track)).collect();
+    let mut rows: Vec<_> =
+        tracks.iter().map(|track| ClusterMessage::get_kinematics(track)).collect();
     write_kinds(writer, &rows, predictions.len());
     let mut codes: Vec<_> =
         tracks.iter().map(|track| ClusterMessage::get_variance_codes(track)).collect();
@@ -225,9 +227,10 @@ fn write_estimates(
             let predicted = predictions.get(index).map_or(0, |row| row.variance_codes[code_index]);
             i64::from(codes[index][code_index]) - i64::from(predicted)
         };
-        write_column(writer, Distribution::Peaked, indices.into_iter().map(compute_residual));
+        write_column(writer, Distribution::Peaked, indices.map(compute_residual));
     }
-    write_values(writer, constants, &rows, predictions, &sigmas, fit_step_factors(&rows, &codes));
+    let get_factors = fit_step_factors(&rows, &codes);
+    write_values(writer, constants, &mut rows, predictions, &sigmas, get_factors);
 }
 
 /// Returns the factors of a row by its index: its sigmas over the smallest ones among `rows`.
@@ -281,10 +284,10 @@ fn read_estimates(
     let mut rows = read_kinds(reader, predictions, row_count - predictions.len())?;
     let mut codes: Vec<VarianceCodes> = predictions.iter().map(|row| row.variance_codes).collect();
     codes.resize(row_count, VarianceCodes::default());
+    let mut residuals = Vec::with_capacity(row_count);
     for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
-        for (&index, residual) in
-            indices.iter().zip(read_column(reader, Distribution::Peaked, indices.len())?)
-        {
+        read_column_into(reader, Distribution::Peaked, indices.clone().count(), &mut residuals)?;
+        for (index, &residual) in indices.zip(&residuals) {
             codes[index][code_index] = codes[index][code_index].wrapping_add(residual as i16);
         }
     }

@@ -33,18 +33,30 @@ pub trait Codec: Sized {
     fn get_kinematics(track: &Self::Track) -> Kinematics;
     fn get_variance_codes(track: &Self::Track) -> VarianceCodes;
     /// The first `predictions.len()` of `tracks` have a prediction. The rest are sorted by key.
+    ///
+    /// Returns the kinematics as they decode, if the other fields of a `BaseRow` decode unchanged.
     fn write_body(
         &self,
         writer: &mut BitWriter,
         constants: &mut Constants,
         tracks: &[&Self::Track],
         predictions: &[BaseRow],
-    );
+    ) -> Option<Vec<Kinematics>>;
     fn read_body(
         reader: &mut BitReader,
         constants: &mut Constants,
         preamble: Preamble,
     ) -> Result<Self, DecodeError>;
+}
+
+/// Returns `None` if `track` has no label.
+pub fn to_base_row<M: Codec>(track: &M::Track) -> Option<BaseRow> {
+    Some(BaseRow {
+        label: M::get_key(track).get_label()?,
+        source: M::get_source(track),
+        kinematics: M::get_kinematics(track),
+        variance_codes: M::get_variance_codes(track),
+    })
 }
 
 /// The fields that both kinds of message start with.

@@ -1,5 +1,9 @@
 //! Columns of integers and of positive scale values, with parameters fitted to each column.
 
+use std::{hint::select_unpredictable, mem::replace};
+
+use smallvec::SmallVec;
+
 use super::row_count::MAX_ROW_COUNT;
 use crate::{
     DecodeError,
@@ -12,6 +16,9 @@ use crate::{
 /// lists only those rows.
 const SPARSE_RATIO: usize = 5;
 const MIN_SPARSE_ROW_COUNT: usize = 24;
+
+/// Holds a column of one frame on the stack. Each new allocation would miss the caches.
+type ColumnBuffer = SmallVec<[u64; 512]>;
 
 /// The expected shape of a column, which selects its code.
 #[derive(Clone, Copy)]
@@ -29,28 +36,34 @@ pub fn write_column(
     distribution: Distribution,
     values: impl Iterator<Item = i64>,
 ) {
-    let values: Vec<i64> = values.collect();
-    let (Some(&min), Some(&max)) = (values.iter().min(), values.iter().max()) else { return };
+    let mut buffer = ColumnBuffer::new();
+    buffer.extend(values.map(i64::cast_unsigned));
+    write_column_values(writer, distribution, &mut buffer);
+}
+
+/// Overwrites `buffer`, which holds the bits of signed values.
+fn write_column_values(writer: &mut BitWriter, distribution: Distribution, buffer: &mut [u64]) {
+    let values = buffer.iter().map(|bits| bits.cast_signed());
+    let Some(first) = values.clone().next() else { return };
+    let (min, max) =
+        values.clone().fold((first, first), |(min, max), value| (min.min(value), max.max(value)));
     let base = match distribution {
         Distribution::Uniform | Distribution::Geometric => min,
+        Distribution::Peaked if min == max => min,
         Distribution::Peaked => {
-            let mean = values.iter().map(|&value| value as f64).sum::<f64>() / values.len() as f64;
+            let mean = values.clone().map(|value| value as f64).sum::<f64>() / values.len() as f64;
             (mean.round() as i64).clamp(min, max)
         }
     };
-    if !matches!(distribution, Distribution::Uniform) && min != max {
-        let usual = find_majority_value(&values);
-        let exceptions = || (0..).zip(&values).filter(|&(_, &value)| value != usual);
-        if values.len() >= MIN_SPARSE_ROW_COUNT
-            && exceptions().count() * SPARSE_RATIO <= values.len()
-        {
+    let may_be_sparse = min != max && values.len() >= MIN_SPARSE_ROW_COUNT;
+    if may_be_sparse && !matches!(distribution, Distribution::Uniform) {
+        let usual = find_majority_value(values.clone());
+        let exceptions = || (0..).zip(values.clone()).filter(|&(_, value)| value != usual);
+        if values.clone().filter(|&value| value != usual).count() * SPARSE_RATIO <= values.len() {
             write_large(writer, encode_zigzag(usual));
             writer.write_bits(0b10, 2);
-            write_sorted(
-                writer,
-                exceptions().map(|(index, _)| index).collect::<Vec<_>>().into_iter(),
-            );
-            let offsets = exceptions().map(|(_, &value)| encode_zigzag(usual.wrapping_sub(value)));
+            write_sorted(writer, exceptions().map(|(index, _)| index));
+            let offsets = exceptions().map(|(_, value)| encode_zigzag(usual.wrapping_sub(value)));
             return offsets.for_each(|offset| writer.write_exp_golomb(offset - 1));
         }
     }
@@ -62,28 +75,28 @@ pub fn write_column(
     if min == max {
         return;
     }
-    let offsets = values.iter().map(|&value| encode_offset(distribution, value, base));
+    let offsets = buffer;
+    offsets.iter_mut().for_each(|bits| *bits = encode_offset(distribution, *bits as i64, base));
     if let Distribution::Uniform = distribution {
         let width = count_significant_bits(max.wrapping_sub(min) as u64);
         writer.write_exp_golomb((width - 1).into());
-        offsets.for_each(|offset| writer.write_bits(offset, width));
+        offsets.iter().for_each(|&offset| writer.write_bits(offset, width));
     } else {
-        let offsets: Vec<u64> = offsets.collect();
-        let parameter = fit_rice_parameter(&offsets);
+        let parameter = fit_rice_parameter(offsets);
         writer.write_bool(false);
         writer.write_exp_golomb(parameter.into());
-        writer.write_rice_values(&offsets, parameter);
+        writer.write_rice_values(offsets, parameter);
     }
 }
 
 /// Returns the value of over half of `values`, if there is one (Boyer and Moore).
-fn find_majority_value(values: &[i64]) -> i64 {
-    let count_vote = |(candidate, lead): (i64, usize), &value: &i64| match lead {
-        0 => (value, 1),
-        _ if value == candidate => (candidate, lead + 1),
-        _ => (candidate, lead - 1),
+fn find_majority_value(values: impl Iterator<Item = i64>) -> i64 {
+    // Without branches, which the values of a column would not let the processor predict.
+    let count_vote = |(candidate, lead): (i64, i32), value: i64| {
+        let candidate = select_unpredictable(lead == 0, value, candidate);
+        (candidate, lead + 2 * i32::from(value == candidate) - 1)
     };
-    values.iter().fold((0, 0), count_vote).0
+    values.fold((0, 0), count_vote).0
 }
 
 fn fit_rice_parameter(offsets: &[u64]) -> u32 {
@@ -133,36 +146,47 @@ pub fn read_column(
     distribution: Distribution,
     row_count: usize,
 ) -> Result<Vec<i64>, DecodeError> {
+    let mut values = Vec::new();
+    read_column_into(reader, distribution, row_count, &mut values).map(|()| values)
+}
+
+/// Like `read_column`, and replaces the content of `values`.
+pub fn read_column_into(
+    reader: &mut BitReader,
+    distribution: Distribution,
+    row_count: usize,
+    values: &mut Vec<i64>,
+) -> Result<(), DecodeError> {
+    values.clear();
     if row_count == 0 {
-        return Ok(Vec::new());
+        return Ok(());
     }
-    let mut values = vec![decode_zigzag(read_large(reader)?); row_count];
+    values.resize(row_count, decode_zigzag(read_large(reader)?));
     if row_count == 1 || reader.read_bool()? {
-        return Ok(values);
+        return Ok(());
     }
     if !matches!(distribution, Distribution::Uniform) && reader.read_bool()? {
-        read_exceptions(reader, &mut values)?;
-        return Ok(values);
+        return read_exceptions(reader, values);
     }
     let parameter = reader.read_exp_golomb()?.min(63) as u32;
-    for value in &mut values {
+    for value in values {
         *value = value.wrapping_add(match distribution {
             Distribution::Uniform => reader.read_bits(parameter + 1)? as i64,
             Distribution::Geometric => reader.read_rice(parameter)? as i64,
             Distribution::Peaked => decode_zigzag(reader.read_rice(parameter)?),
         });
     }
-    Ok(values)
+    Ok(())
 }
 
 /// Writes a count, the first value and the gaps. Unsorted values round-trip too, in more bits.
 pub fn write_sorted(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
-    let values: Vec<u64> = values.collect();
-    writer.write_exp_golomb(values.len() as u64);
-    if let Some(&first) = values.first() {
-        write_large(writer, first);
-        let gaps = values.windows(2).map(|pair| pair[1].wrapping_sub(pair[0]) as i64);
-        write_column(writer, Distribution::Geometric, gaps);
+    let (mut gaps, mut previous) = (ColumnBuffer::new(), 0);
+    gaps.extend(values.map(|value| value.wrapping_sub(replace(&mut previous, value))));
+    writer.write_exp_golomb(gaps.len() as u64);
+    if let Some((first, gaps)) = gaps.split_first_mut() {
+        write_large(writer, *first);
+        write_column_values(writer, Distribution::Geometric, gaps);
     }
 }
 

@@ -6,10 +6,9 @@ use trackmesh_types::Cycle;
 
 use super::{
     base::{Base, BasePart, BaseReference, MAX_BASE_AGE_CYCLES},
-    codec::{Preamble, Report},
+    codec::{Preamble, Report, to_base_row},
     fields::{read_absences, read_origin},
     header::{Header, MessageId},
-    kinematics::BaseRow,
     row_count::MAX_ROW_COUNT,
 };
 use crate::{DecodeError, bits::BitReader, messages::report_receipt::ReportReceipt};
@@ -45,9 +44,7 @@ impl<M: Report> ReportDecoder<M> {
         let base = Base { parts: parts.ok_or(DecodeError::MissingBase)? };
         match read_message(reader, id, track_count, &base, crc32fast::hash(bytes)) {
             Ok((message, part)) => {
-                if !part.rows.is_empty() {
-                    self.parts.insert(id, Arc::new(part));
-                }
+                self.insert_part(id, part);
                 Ok(message)
             }
             Err(error) if base.parts.is_empty() => Err(error),
@@ -58,6 +55,12 @@ impl<M: Report> ReportDecoder<M> {
                 }
                 Err(DecodeError::MissingBase)
             }
+        }
+    }
+
+    pub(super) fn insert_part(&mut self, id: MessageId, part: BasePart) {
+        if !part.rows.is_empty() {
+            self.parts.insert(id, Arc::new(part));
         }
     }
 
@@ -102,7 +105,8 @@ fn read_message<M: Report>(
 ) -> Result<(M, BasePart), DecodeError> {
     let mut constants = base.get_constants();
     let origin = read_origin(reader, &mut constants)?;
-    let predictions = base.predict_rows(&base.read_locations(reader)?, origin);
+    let mut predictions = Vec::new();
+    base.predict_rows(&base.read_locations(reader)?, origin, &mut predictions);
     let absences = read_absences(reader)?;
     let message =
         M::read_body(reader, &mut constants, Preamble { id, origin, absences, predictions })?;
@@ -110,17 +114,9 @@ fn read_message<M: Report>(
         return Err(DecodeError::InvalidField("track count"));
     }
     base.verify_checksum(reader)?;
-    let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
-    let mut rows = Vec::with_capacity(iterate_rows().count());
-    rows.extend(iterate_rows());
+    let tracks = message.get_tracks();
+    let labelled_count = tracks.partition_point(|track| M::get_key(track).get_label().is_some());
+    let mut rows = Vec::with_capacity(labelled_count);
+    rows.extend(tracks.iter().filter_map(to_base_row::<M>));
     Ok((message, BasePart { origin, rows, constant_values: constants.into_values(), checksum }))
-}
-
-fn to_base_row<M: Report>(track: &M::Track) -> Option<BaseRow> {
-    Some(BaseRow {
-        label: M::get_key(track).get_label()?,
-        source: M::get_source(track),
-        kinematics: M::get_kinematics(track),
-        variance_codes: M::get_variance_codes(track),
-    })
 }

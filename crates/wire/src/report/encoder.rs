@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::{Cycle, NodeId, TrackId};
 
 use super::{
-    base::{Base, BaseReference, MAX_BASE_AGE_CYCLES},
+    base::{BasePart, BaseReference, MAX_BASE_AGE_CYCLES},
     codec::Report,
     decoder::{ReportDecoder, is_retained},
     header::{Header, MessageId, read_message_id},
-    split::split_into_messages,
+    split::{EncodedMessage, SenderBase, split_into_messages},
 };
 use crate::messages::report_receipt::ReportReceipt;
 
@@ -20,7 +20,9 @@ struct SentMessage {
     /// `None` is the sink.
     receiver: Option<NodeId>,
     bytes: Vec<u8>,
-    is_decoded: bool,
+    /// Set by `prepare_bases`, which also moves `part` to the mirror.
+    labels: Option<Vec<TrackId>>,
+    part: Option<BasePart>,
     /// Later messages may refer to it.
     is_base: bool,
     /// The receiver has not taken the message in, and its tracks have been sent again.
@@ -31,7 +33,7 @@ pub struct ReportEncoder<M> {
     sender: NodeId,
     /// The messages of each recent cycle, by sequence number.
     cycles: BTreeMap<Cycle, Vec<SentMessage>>,
-    /// Decodes the sent messages, so that the base is exactly that of the receivers.
+    /// Holds the sent messages as the receivers decode them.
     mirror: ReportDecoder<M>,
 }
 
@@ -65,27 +67,39 @@ impl<M: Report> ReportEncoder<M> {
             self.cycles.retain(|&other, _| is_retained(other, cycle));
             self.mirror.remove_old_messages(cycle);
         }
-        let base = self.find_base(receiver, cycle);
-        let sent = self.cycles.entry(cycle).or_default();
-        let id = MessageId { cycle, sender: self.sender, sequence: sent.len() as u32 };
+        let sequence = self.cycles.entry(cycle).or_default().len() as u32;
+        let id = MessageId { cycle, sender: self.sender, sequence };
         let header = Header { id, replaced_sequence, track_count: 0, references: Vec::new() };
+        let base = self.find_base(receiver, cycle);
         let messages = split_into_messages(header, message, &base, max_bytes);
-        sent.extend(messages.iter().map(|bytes| SentMessage {
-            receiver,
-            bytes: bytes.clone(),
-            is_decoded: false,
-            is_base: true,
-            is_replaced: false,
-        }));
-        messages
+        let sent = self.cycles.entry(cycle).or_default();
+        let record_message = |EncodedMessage { bytes, part }| {
+            sent.push(SentMessage {
+                receiver,
+                bytes: bytes.clone(),
+                labels: None,
+                part,
+                is_base: true,
+                is_replaced: false,
+            });
+            bytes
+        };
+        messages.into_iter().map(record_message).collect()
     }
 
     /// Does the work that the next cycle's first `encode` would otherwise begin with.
     pub fn prepare_bases(&mut self) {
-        for sent in self.cycles.values_mut().flatten().filter(|sent| !sent.is_decoded) {
-            // Only a message whose base is no longer retained fails, and then is no base itself.
-            let _ = self.mirror.decode(&sent.bytes);
-            sent.is_decoded = true;
+        for (&cycle, messages) in &mut self.cycles {
+            for (sequence, sent) in (0..).zip(messages).filter(|(_, sent)| sent.labels.is_none()) {
+                let id = MessageId { cycle, sender: self.sender, sequence };
+                match sent.part.take() {
+                    Some(part) => self.mirror.insert_part(id, part),
+                    // Only a message whose base is no longer retained fails, and then is no base itself.
+                    None => drop(self.mirror.decode(&sent.bytes)),
+                }
+                let rows = self.mirror.parts.get(&id).map_or(&[][..], |part| &part.rows);
+                sent.labels = Some(rows.iter().map(|row| row.label).collect());
+            }
         }
     }
 
@@ -138,16 +152,22 @@ impl<M: Report> ReportEncoder<M> {
         self.cycles.get_mut(&cycle)?.get_mut(sequence as usize)
     }
 
-    fn find_base(&self, receiver: Option<NodeId>, cycle: Cycle) -> Base {
-        let mut base = Base::default();
+    fn find_base(&self, receiver: Option<NodeId>, cycle: Cycle) -> SenderBase<'_> {
+        let mut found = SenderBase::default();
         for (&other, messages) in self.cycles.range(cycle - MAX_BASE_AGE_CYCLES..cycle).rev() {
             let age_cycles = cycle.cycles_since(other) as u8;
             let usable = (0..).zip(messages).filter(|(_, m)| m.is_base && m.receiver == receiver);
-            base.parts.extend(usable.filter_map(|(sequence, _)| {
+            for (sequence, sent) in usable {
                 let id = MessageId { cycle: other, sender: self.sender, sequence };
-                Some((BaseReference { age_cycles, sequence }, self.mirror.parts.get(&id)?.clone()))
-            }));
+                if let (Some(part), Some(labels)) = (self.mirror.parts.get(&id), &sent.labels) {
+                    found.base.parts.push((BaseReference { age_cycles, sequence }, part.clone()));
+                    found.labels.push(labels);
+                }
+            }
         }
-        base
+        found
     }
 }
+
+#[cfg(test)]
+mod tests;

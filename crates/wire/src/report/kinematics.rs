@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use trackmesh_types::{Boot, Domain, NodeId, TrackId, TrackNumber};
 
 use super::{
-    column::{Distribution, Scale, read_column, write_column},
+    column::{Distribution, Scale, read_column, read_column_into, write_column},
     constants::Constants,
 };
 use crate::{
@@ -23,7 +23,7 @@ const STEADY_VELOCITY_STEP_MPS: f64 = 1.0 / 64.0;
 /// An altitude, such as a flight level, is often far more precise than its configured sigma.
 const MAX_ALTITUDE_STEP_M: f64 = 12.0;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Kinematics {
     pub domain: Domain,
     pub position_m: [f64; 2],
@@ -69,12 +69,18 @@ impl Kinematics {
         [east_m, north_m, east_mps, north_mps, self.altitude_m.unwrap_or(0.0)]
     }
 
-    fn get_value_mut(&mut self, field: usize) -> Option<&mut f64> {
-        match field {
-            0 | 1 => Some(&mut self.position_m[field]),
-            2 | 3 => Some(&mut self.velocity_mps[field - 2]),
-            _ => self.altitude_m.as_mut(),
-        }
+    /// The inverse of `to_values`.
+    fn set_values(&mut self, [east_m, north_m, east_mps, north_mps, altitude_m]: [f64; 5]) {
+        (self.position_m, self.velocity_mps) = ([east_m, north_m], [east_mps, north_mps]);
+        self.altitude_m = self.altitude_m.and(Some(altitude_m));
+    }
+
+    /// Sets the values to `predicted` plus `codes` times `steps`. Sender and receiver share this
+    /// arithmetic, so their bases have the same bits.
+    fn dequantize_values(&mut self, predicted: [f64; 5], codes: [i64; 5], steps: [f64; 5]) {
+        self.set_values(std::array::from_fn(|field| {
+            predicted[field] + codes[field] as f64 * steps[field]
+        }));
     }
 }
 
@@ -90,7 +96,7 @@ pub struct RowSource {
     pub number: Option<TrackNumber>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BaseRow {
     pub label: TrackId,
     pub source: RowSource,
@@ -122,7 +128,7 @@ fn decode_step(code: i64) -> f64 {
 
 /// Returns the row indices that share a column: predicted or not, and surface, air or steady, since
 /// the codes of these groups differ in size by a factor of ten.
-fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Vec<usize>); 6] {
+fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Vec<u32>); 6] {
     let mut groups: [_; 6] = std::array::from_fn(|group| {
         (if group < 3 { Distribution::Peaked } else { Distribution::Uniform }, Vec::new())
     });
@@ -130,7 +136,7 @@ fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Ve
         let class = if row.is_steady { 2 } else { usize::from(row.domain == Domain::Air) };
         let indices = &mut groups[3 * usize::from(index >= predicted_count) + class].1;
         indices.reserve(rows.len() - index);
-        indices.push(index);
+        indices.push(index as u32);
     }
     groups
 }
@@ -153,11 +159,12 @@ pub fn write_kinds(writer: &mut BitWriter, rows: &[Kinematics], predicted_count:
     write_column(writer, Distribution::Geometric, rows.iter().map(|row| row.is_steady.into()));
 }
 
-/// Writes the values of `rows`. The first of them are stored as residuals against `predictions`.
+/// Writes the values of `rows`, and replaces them by those that `read_values` yields. The first rows
+/// are stored as residuals against `predictions`.
 pub fn write_values(
     writer: &mut BitWriter,
     constants: &mut Constants,
-    rows: &[Kinematics],
+    rows: &mut [Kinematics],
     predictions: &[BaseRow],
     sigmas: &MinSigmas,
     get_factors: impl Fn(usize) -> StepFactors,
@@ -165,20 +172,23 @@ pub fn write_values(
     let step_codes = [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m].map(encode_step);
     constants.write_group(writer, step_codes);
     let steps = step_codes.map(decode_step);
-    let quantize = |(index, row): (usize, &Kinematics)| -> [i64; 5] {
+    let quantize = |(index, row): (usize, &mut Kinematics)| -> [i64; 5] {
         let predicted = predictions.get(index).map_or([0.0; 5], |row| row.kinematics.to_values());
         let (values, steps) = (row.to_values(), select_steps(row, steps, get_factors(index)));
-        std::array::from_fn(|field| {
+        let codes = std::array::from_fn(|field| {
             round_to_integer((values[field] - predicted[field]) / steps[field])
-        })
+        });
+        row.dequantize_values(predicted, codes, steps);
+        codes
     };
-    let codes: Vec<[i64; 5]> = rows.iter().enumerate().map(quantize).collect();
+    let codes: Vec<[i64; 5]> = rows.iter_mut().enumerate().map(quantize).collect();
     for (distribution, mut indices) in group_rows(rows, predictions.len()) {
         for (field, _) in LIMITS.iter().enumerate() {
             if field == ALTITUDE_FIELD {
-                indices.retain(|&index| rows[index].altitude_m.is_some());
+                indices.retain(|&index| rows[index as usize].altitude_m.is_some());
             }
-            write_column(writer, distribution, indices.iter().map(|&index| codes[index][field]));
+            let column = indices.iter().map(|&index| codes[index as usize][field]);
+            write_column(writer, distribution, column);
         }
     }
 }
@@ -195,11 +205,9 @@ pub fn read_kinds(
     other_count: usize,
 ) -> Result<Vec<Kinematics>, DecodeError> {
     let kinds = read_column(reader, Distribution::Uniform, other_count)?;
-    let mut rows: Vec<Kinematics> = predictions
-        .iter()
-        .map(|row| row.kinematics)
-        .chain(kinds.into_iter().map(Kinematics::create_zero))
-        .collect();
+    let mut rows = Vec::with_capacity(predictions.len() + other_count);
+    rows.extend(predictions.iter().map(|row| row.kinematics));
+    rows.extend(kinds.into_iter().map(Kinematics::create_zero));
     let flags = read_column(reader, Distribution::Geometric, rows.len())?;
     rows.iter_mut().zip(flags).for_each(|(row, flag)| row.is_steady = flag != 0);
     Ok(rows)
@@ -214,24 +222,22 @@ pub fn read_values(
     get_factors: impl Fn(usize) -> StepFactors,
 ) -> Result<(), DecodeError> {
     let steps = constants.read_group(reader)?.map(decode_step);
-    let select_row_steps = |(index, row)| select_steps(row, steps, get_factors(index));
-    let row_steps: Vec<_> = rows.iter().enumerate().map(select_row_steps).collect();
+    let (mut codes, mut column) = (vec![[0; 5]; rows.len()], Vec::with_capacity(rows.len()));
     for (distribution, mut indices) in group_rows(rows, predicted_count) {
-        for (field, limit) in LIMITS.into_iter().enumerate() {
+        for (field, _) in LIMITS.iter().enumerate() {
             if field == ALTITUDE_FIELD {
-                indices.retain(|&index| rows[index].altitude_m.is_some());
+                indices.retain(|&index| rows[index as usize].altitude_m.is_some());
             }
-            for (&index, code) in
-                indices.iter().zip(read_column(reader, distribution, indices.len())?)
-            {
-                let step = row_steps[index][field];
-                if let Some(value) = rows[index].get_value_mut(field) {
-                    *value += code as f64 * step;
-                    if !(-limit..=limit).contains(value) {
-                        return Err(DecodeError::InvalidField("position, velocity or altitude"));
-                    }
-                }
+            read_column_into(reader, distribution, indices.len(), &mut column)?;
+            for (&index, &code) in indices.iter().zip(&column) {
+                codes[index as usize][field] = code;
             }
+        }
+    }
+    for (index, (row, codes)) in rows.iter_mut().zip(codes).enumerate() {
+        row.dequantize_values(row.to_values(), codes, select_steps(row, steps, get_factors(index)));
+        if !row.to_values().iter().zip(LIMITS).all(|(value, limit)| value.abs() <= limit) {
+            return Err(DecodeError::InvalidField("position, velocity or altitude"));
         }
     }
     Ok(())

@@ -89,7 +89,7 @@ impl Codec for RadarMessage {
         constants: &mut Constants,
         tracks: &[&ReportedTrack],
         predictions: &[BaseRow],
-    ) {
+    ) -> Option<Vec<Kinematics>> {
         let RadarReport { cycle, reporter, has_slant_velocities, is_realigned, .. } = self.report;
         constants.write_group(writer, [reporter.boot.into()]);
         let lag_code = encode_duration(self.report.tracker_lag_s.max(0.0));
@@ -99,7 +99,7 @@ impl Codec for RadarMessage {
         let (mean_codes, error_codes) = encode_bias(&self.report.bias);
         constants.write_group(writer, mean_codes);
         constants.write_group(writer, error_codes);
-        write_tracks(writer, constants, tracks, predictions);
+        Some(write_tracks(writer, constants, tracks, predictions))
     }
 
     fn read_body(
@@ -184,9 +184,11 @@ fn read_keys(
     let create_key = |label, number: Option<TrackNumber>| {
         number.map_or(TrackKey::Labelled(label), |number| TrackKey::Tentative(label, number))
     };
-    let mut keys = Vec::from_iter(predictions.iter().map(|r| create_key(r.label, r.source.number)));
-    keys.extend(read_labels(reader)?.into_iter().map(TrackKey::Labelled));
-    keys.extend(read_sorted(reader)?.into_iter().map(|number| TrackKey::Unlabelled(number as u16)));
+    let (labels, numbers) = (read_labels(reader)?, read_sorted(reader)?);
+    let mut keys = Vec::with_capacity(predictions.len() + labels.len() + numbers.len());
+    keys.extend(predictions.iter().map(|row| create_key(row.label, row.source.number)));
+    keys.extend(labels.into_iter().map(TrackKey::Labelled));
+    keys.extend(numbers.into_iter().map(|number| TrackKey::Unlabelled(number as u16)));
     let rows = read_sorted(reader)?;
     for (&row, number) in rows.iter().zip(read_column(reader, Distribution::Uniform, rows.len())?) {
         let label = keys.get(row as usize).and_then(|key| key.get_label());
@@ -196,12 +198,13 @@ fn read_keys(
     Ok(keys)
 }
 
+/// Returns the kinematics of `tracks` as they decode.
 fn write_tracks(
     writer: &mut BitWriter,
     constants: &mut Constants,
     tracks: &[&ReportedTrack],
     predictions: &[BaseRow],
-) {
+) -> Vec<Kinematics> {
     write_keys(writer, tracks, predictions);
     let with_altitude = || tracks.iter().filter(|track| track.altitude_m.is_some());
     let sigmas = MinSigmas {
@@ -212,9 +215,9 @@ fn write_tracks(
         velocity_mps: find_min(tracks.iter().map(|track| track.velocity_sigma_mps)),
         altitude_m: find_min(with_altitude().map(|track| track.altitude_sigma_m)),
     };
-    let rows: Vec<_> = tracks.iter().map(|track| RadarMessage::get_kinematics(track)).collect();
+    let mut rows: Vec<_> = tracks.iter().map(|track| RadarMessage::get_kinematics(track)).collect();
     write_kinds(writer, &rows, predictions.len());
-    write_values(writer, constants, &rows, predictions, &sigmas, |_| [1.0; 2]);
+    write_values(writer, constants, &mut rows, predictions, &sigmas, |_| [1.0; 2]);
     let durations = tracks.iter().map(|track| encode_duration(track.prediction_s));
     write_column(writer, Distribution::Uniform, durations);
     let accelerations = tracks
@@ -238,6 +241,7 @@ fn write_tracks(
     if has_redundant_rows {
         write_sorted(writer, redundant_rows);
     }
+    rows
 }
 
 /// Writes the smallest of `sigmas` as a constant, and each of them as its excess over that.

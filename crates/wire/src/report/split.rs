@@ -1,14 +1,15 @@
 //! Finds the base row of each track of a report, and splits the report into messages of one frame.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use trackmesh_types::TrackId;
 
 use super::{
-    base::{Base, RowLocation},
-    codec::Report,
+    base::{Base, BasePart, RowLocation},
+    codec::{Report, to_base_row},
     fields::{write_absences, write_origin},
     header::Header,
+    kinematics::BaseRow,
     radar::RADAR_REPORT_TAG,
     row_count::MAX_ROW_COUNT,
 };
@@ -18,67 +19,100 @@ use crate::bits::BitWriter;
 /// bytes, and is one more to lose.
 const MIN_BASE_ROW_COUNT: usize = 12;
 const MAX_LEAF_ROW_COUNT: usize = 8;
+/// Few rows take more, so the buffer of a message rarely grows.
+const MAX_ROW_BYTES: usize = 16;
 
-/// Returns the rows in `base` of each label of `message`, from the newest cycle that has any.
+/// The messages that a report can refer to.
+#[derive(Default)]
+pub struct SenderBase<'a> {
+    pub base: Base,
+    /// The labels of the rows of each part. Searching them touches a twelfth of the memory.
+    pub labels: Vec<&'a [TrackId]>,
+}
+
+pub struct EncodedMessage {
+    pub bytes: Vec<u8>,
+    /// What a decoder keeps of the message, if that is known without decoding it.
+    pub part: Option<BasePart>,
+}
+
+/// Compact `RowLocation`s.
+type LabelRows = SmallVec<[[u32; 2]; 2]>;
+
+/// Returns the rows in `base` of each distinct label of `message`, from the newest cycle that has any,
+/// and for each labelled track the index of its label among those.
 fn locate_labels<M: Report>(
     message: &M,
-    base: &Base,
-) -> FxHashMap<TrackId, SmallVec<[RowLocation; 1]>> {
-    let labels = message.get_tracks().iter().filter_map(|track| M::get_key(track).get_label());
-    let mut locations: FxHashMap<_, SmallVec<[RowLocation; 1]>> =
-        labels.map(|label| (label, SmallVec::new())).collect();
-    let mut missing_count = locations.len();
+    SenderBase { base, labels }: &SenderBase,
+) -> (Vec<LabelRows>, Vec<u32>) {
+    let tracks = message.get_tracks();
+    let mut indexes = FxHashMap::with_capacity_and_hasher(tracks.len(), FxBuildHasher);
+    let mut track_indexes = Vec::with_capacity(tracks.len());
+    for label in tracks.iter().filter_map(|track| M::get_key(track).get_label()) {
+        let next_index = indexes.len() as u32;
+        track_indexes.push(*indexes.entry(label).or_insert(next_index));
+    }
+    let mut locations = vec![LabelRows::new(); indexes.len()];
     let min_row_count = MIN_BASE_ROW_COUNT.min(locations.len() / 4);
-    let mut age_cycles = 0;
-    for (part_index, (reference, part)) in base.parts.iter().enumerate() {
-        if missing_count == 0 && reference.age_cycles > age_cycles {
+    let mut age_cycles = 1;
+    for (part_index, ((reference, _), labels)) in base.parts.iter().zip(labels).enumerate() {
+        if std::mem::replace(&mut age_cycles, reference.age_cycles) != age_cycles {
+            // Few labels are left for the older cycles, so their lookups nearly all fail at once.
+            let missing =
+                indexes.iter().filter(|&(_, &index)| locations[index as usize].is_empty());
+            let mut missing_indexes =
+                FxHashMap::with_capacity_and_hasher(4 * missing.clone().count(), FxBuildHasher);
+            missing_indexes.extend(missing);
+            indexes = missing_indexes;
+        }
+        if indexes.is_empty() {
             break;
         }
-        if part.rows.len() < min_row_count {
+        if labels.len() < min_row_count {
             continue;
         }
-        age_cycles = reference.age_cycles;
-        for (row_index, row) in part.rows.iter().enumerate() {
-            if let Some(rows) = locations.get_mut(&row.label)
-                && rows.first().is_none_or(|first| base.parts[first.0].0.age_cycles == age_cycles)
-            {
-                missing_count -= usize::from(rows.is_empty());
-                rows.push((part_index, row_index));
+        for (row_index, label) in labels.iter().enumerate() {
+            if let Some(&index) = indexes.get(label) {
+                locations[index as usize].push([part_index as u32, row_index as u32]);
             }
         }
     }
-    locations
+    (locations, track_indexes)
 }
 
 /// Returns the tracks that have a base row, by its location, followed by the rest by key, and
 /// those locations.
 fn order_tracks<'a, M: Report>(
     message: &'a M,
-    base: &Base,
+    sender_base: &SenderBase,
 ) -> (Vec<&'a M::Track>, Vec<RowLocation>) {
-    let label_locations = locate_labels(message, base);
-    let find_location = |track: &M::Track| {
+    let (label_locations, label_indexes) = locate_labels(message, sender_base);
+    let (base, mut label_indexes) = (&sender_base.base, label_indexes.into_iter());
+    let mut find_location = |track: &M::Track| {
         let get_row = |&(part_index, index): &RowLocation| &base.parts[part_index].1.rows[index];
         let (kinematics, source) = (M::get_kinematics(track), M::get_source(track));
-        let locations = label_locations[&M::get_key(track).get_label()?].iter().copied();
+        let label_index = M::get_key(track).get_label().and_then(|_| label_indexes.next())?;
+        let locations = (label_locations[label_index as usize].iter())
+            .map(|&[part_index, row_index]| (part_index as usize, row_index as usize));
         (locations.filter(|location| get_row(location).kinematics.has_same_kind(&kinematics)))
             .min_by_key(|location| get_row(location).source.radar != source.radar)
     };
-    let (mut predicted, mut others) = (Vec::with_capacity(label_locations.len()), Vec::new());
+    let (mut predicted, mut others) = (Vec::with_capacity(message.get_tracks().len()), Vec::new());
     for track in message.get_tracks() {
         match find_location(track) {
             Some(location) => predicted.push((location, track)),
             None => others.push(track),
         }
     }
-    predicted.sort_unstable_by_key(|&(location, track)| (location, M::get_key(track)));
+    predicted.sort_unstable_by(|(location, track), (other_location, other)| {
+        location.cmp(other_location).then_with(|| M::get_key(track).cmp(&M::get_key(other)))
+    });
     others.sort_by_key(|track| {
         let key = M::get_key(track);
         (key.get_label().is_none(), key.get_label(), key)
     });
-    let (locations, mut tracks): (Vec<_>, Vec<_>) = predicted.into_iter().unzip();
-    tracks.extend(others);
-    (tracks, locations)
+    let tracks = predicted.iter().map(|&(_, track)| track).chain(others).collect();
+    (tracks, predicted.into_iter().map(|(location, _)| location).collect())
 }
 
 /// Orders `tracks` like the leaves of a k-d tree, so that each run of them covers a compact area.
@@ -103,11 +137,11 @@ fn sort_by_position<M: Report>(tracks: &mut [&M::Track]) {
 pub fn split_into_messages<M: Report>(
     mut header: Header,
     message: &M,
-    base: &Base,
+    sender_base: &SenderBase,
     max_bytes: usize,
-) -> Vec<Vec<u8>> {
-    let (mut tracks, locations) = order_tracks(message, base);
-    let predictions = base.predict_rows(&locations, message.get_origin());
+) -> Vec<EncodedMessage> {
+    let (mut tracks, locations) = order_tracks(message, sender_base);
+    let (base, origin) = (&sender_base.base, message.get_origin());
     let labelled_count = tracks.partition_point(|track| M::get_key(track).get_label().is_some());
     let mut located = tracks[labelled_count..].to_vec();
     // A new source that arrives without its neighbours can be bound to one of their targets.
@@ -118,8 +152,10 @@ pub fn split_into_messages<M: Report>(
     absences.sort_unstable();
     // The rows are the tracks, followed by the absences.
     let total_count = tracks.len() + absences.len();
-    let mut row_limit = if predictions.is_empty() { max_bytes / 7 } else { max_bytes / 2 };
+    let mut row_limit = if locations.is_empty() { max_bytes / 7 } else { max_bytes / 2 };
     let (mut messages, mut start) = (Vec::new(), 0);
+    // Those of the rows from `start` on, as far as an attempt has needed them.
+    let mut predictions = Vec::new();
     while start < total_count {
         let end = (start + row_limit.clamp(1, MAX_ROW_COUNT)).min(total_count);
         let clip = |offset: usize, length: usize| {
@@ -135,29 +171,41 @@ pub fn split_into_messages<M: Report>(
             row_limit = (end - start) / 2;
             continue;
         }
-        let predicted = clip(0, predictions.len());
+        let predicted = clip(0, locations.len());
+        let unpredicted = locations[predicted.clone()].get(predictions.len()..).unwrap_or_default();
+        base.predict_rows(unpredicted, origin, &mut predictions);
         // A message names only the parts that it needs, so it outlives the loss of the others.
         let (own_base, own_locations) = base.select_parts(&locations[predicted.clone()]);
         header.references = own_base.parts.iter().map(|&(reference, _)| reference).collect();
         header.track_count = clip(0, tracks.len()).len() as u32;
-        let mut writer = BitWriter::new(vec![M::TAG]);
+        let mut prefix = Vec::with_capacity(max_bytes.min(MAX_ROW_BYTES * (end - start + 1)));
+        prefix.push(M::TAG);
+        let mut writer = BitWriter::new(prefix);
         header.write(&mut writer);
-        let constants = &mut own_base.get_constants();
-        write_origin(&mut writer, constants, message.get_origin());
+        let mut constants = own_base.get_constants();
+        write_origin(&mut writer, &mut constants, origin);
         own_base.write_locations(&mut writer, &own_locations);
         write_absences(&mut writer, &absences[clip(tracks.len(), absences.len())]);
-        message.write_body(
-            &mut writer,
-            constants,
-            &tracks[clip(0, tracks.len())],
-            &predictions[predicted.clone()],
-        );
+        let own_tracks = &tracks[clip(0, tracks.len())];
+        let own_predictions = &predictions[..predicted.len()];
+        let kinematics =
+            message.write_body(&mut writer, &mut constants, own_tracks, own_predictions);
         own_base.write_checksum(&mut writer);
         let bytes = writer.finish();
         // The margin of 2% makes it likely that the next attempt fits.
         row_limit = (end - start) * max_bytes * 49 / (bytes.len() * 50);
         if bytes.len() <= max_bytes || end - start == 1 {
-            messages.push(bytes);
+            let part = kinematics.map(|kinematics| {
+                let mut rows = Vec::with_capacity(clip(0, labelled_count).len());
+                rows.extend(own_tracks.iter().zip(kinematics).filter_map(|(track, kinematics)| {
+                    Some(BaseRow { kinematics, ..to_base_row::<M>(track)? })
+                }));
+                let (constant_values, checksum) =
+                    (constants.into_values(), crc32fast::hash(&bytes));
+                BasePart { origin, rows, constant_values, checksum }
+            });
+            predictions.drain(..predicted.len());
+            messages.push(EncodedMessage { bytes, part });
             header.id.sequence += 1;
             start = end;
         }
