@@ -352,6 +352,17 @@ impl Peer {
             && self.foreign_interface != Some(Interface::Radio)
     }
 
+    /// Starts to load into the cache what decides whether the peer is a next hop. After a sleep,
+    /// a search of all peers would otherwise wait for two misses of each in turn.
+    pub fn prefetch_routes(&self) {
+        for time in [&self.heard_at, &self.reached_at, &self.hello_delay] {
+            branches::prefetch_read_data::<_, 0>(time);
+        }
+        branches::prefetch_read_data::<_, 0>(&self.foreign_interface);
+        branches::prefetch_read_data::<_, 0>(&self.inbound);
+        self.offers.prefetch_offers();
+    }
+
     /// Returns the probability that a frame and its acknowledgement both arrive.
     pub fn get_quality(&self) -> f32 {
         self.inbound.get_share() * self.outbound_share

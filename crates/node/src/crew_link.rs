@@ -40,7 +40,7 @@ impl CrewLink {
 
     pub fn advance(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        let is_global = context.mesh.get_sink_scope() == Some(Scope::Global);
         self.global_since = self.global_since.or(Some(now)).filter(|_| is_global);
         if context.is_due(self.next_deadline()) {
             let is_settled = self.global_since.is_some_and(|since| now - since >= SETTLING_TIME);

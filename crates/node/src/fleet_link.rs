@@ -89,7 +89,7 @@ impl FleetLink {
             sink.fleet_ledger.advance(context, saved.as_deref(), self.agent.list_known_states());
         }
         self.agent.set_backbone_peers(sink.list_backbone_peers(context.id));
-        let scope = context.mesh.get_sink().map(|sink| sink.scope);
+        let scope = context.mesh.get_sink_scope();
         if matches!(std::mem::replace(&mut self.scope, scope), Some(Scope::Partial { .. }))
             && scope == Some(Scope::Global)
         {

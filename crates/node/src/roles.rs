@@ -157,7 +157,7 @@ impl Roles {
             self.radar.iter_mut().for_each(|radar| radar.correlator.handle_announcement(&bytes));
         }
         self.pictures.advance(context);
-        let scope = context.mesh.get_sink().map(|sink| sink.scope);
+        let scope = context.mesh.get_sink_scope();
         if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
             self.head.uplink.reset_sink();
             // The new root merge needs this radar's sources before its next picture.

@@ -130,8 +130,14 @@ impl<'a> SinkLocator<'a> {
         }
     }
 
-    pub fn describe_sink(self) -> Option<Sink> {
+    /// Returns `None` during an election, and for the global scope until the time is confirmed.
+    pub fn get_scope(self) -> Option<Scope> {
         let scope = self.get_active_candidacy()?.to_scope();
+        (scope != Scope::Global || self.is_time_confirmed).then_some(scope)
+    }
+
+    pub fn describe_sink(self) -> Option<Sink> {
+        let scope = self.get_scope()?;
         let (is_local, hop_count, next_hop) = match self.get_uplink() {
             Some(Uplink::Local) => (true, 0, None),
             Some(Uplink::Backbone(id)) => (false, 1, Some(id)),
@@ -140,12 +146,7 @@ impl<'a> SinkLocator<'a> {
                 None => (false, self.sink.hop_count.unwrap_or(u8::MAX), None),
             },
         };
-        (scope != Scope::Global || self.is_time_confirmed).then_some(Sink {
-            scope,
-            is_local,
-            hop_count,
-            next_hop,
-        })
+        Some(Sink { scope, is_local, hop_count, next_hop })
     }
 
     /// Returns a replica that reaches the replica `id` on the backbone, and that this one reaches there.

@@ -5,7 +5,7 @@ use trackmesh_wire::messages::frame::{Candidacy, HelloKind, RouteRole};
 
 use super::Mesh;
 use crate::{
-    Sink, SinkOffer, SinkPath, election::sink_locator::Gateway, peer_key::PeerKey,
+    Destination, Sink, SinkOffer, SinkPath, election::sink_locator::Gateway, peer_key::PeerKey,
     session::arrival::Arrival,
 };
 
@@ -24,6 +24,17 @@ impl Mesh {
     /// Returns `None` during an election, and until the network time can be trusted.
     pub fn get_sink(&self) -> Option<Sink> {
         self.borrow_view().borrow_locator().describe_sink()
+    }
+
+    /// Returns the scope of `get_sink`, without its search for a path.
+    pub fn get_sink_scope(&self) -> Option<Scope> {
+        self.borrow_view().borrow_locator().get_scope()
+    }
+
+    /// Returns whether `get_sink` returns this node, without its search for a path.
+    pub fn is_sink_local(&self) -> bool {
+        let locator = self.borrow_view().borrow_locator();
+        locator.get_scope().is_some() && locator.is_local(Destination::Sink)
     }
 
     pub fn is_replica(&self) -> bool {

@@ -224,6 +224,7 @@ impl Router<'_> {
 
     /// Lists the next hops that the packet may still take.
     pub fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
+        self.peers.values().for_each(Peer::prefetch_routes);
         let way = self.find_way(packet);
         // A sink of another epoch would consume the packet, and reply with its own labels.
         let sink_epoch =

@@ -64,6 +64,13 @@ impl Offers {
         }
     }
 
+    /// Starts to load both ends of the list into the cache. They are all of a usual one.
+    pub fn prefetch_offers(&self) {
+        let range = self.offers.as_ptr_range();
+        branches::prefetch_read_data::<_, 0>(range.start);
+        branches::prefetch_read_data::<_, 0>(range.end.wrapping_sub(1));
+    }
+
     pub fn get_cost(&self, key: RouteKey) -> Option<Cost> {
         let index = self.offers.binary_search_by_key(&key, |offer| offer.key).ok()?;
         Some(self.offers[index].cost)

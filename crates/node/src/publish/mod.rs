@@ -151,7 +151,7 @@ impl Pictures {
 
     /// Returns whether the picture for clients is late, as in an election or a long first transfer.
     pub fn is_picture_overdue(&self, context: &Context) -> bool {
-        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        let is_global = context.mesh.get_sink_scope() == Some(Scope::Global);
         let is_under_way = is_global && self.is_receiving(context.now.monotonic);
         let timeout = if is_under_way { TRANSFER_TIMEOUT } else { FIRST_PICTURE_TIMEOUT };
         let now = context.now.monotonic;
@@ -230,8 +230,9 @@ impl Pictures {
     pub fn advance(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         context.outputs.extend(self.annotations.take_due_evaluation(now).map(Output::Evaluation));
-        let (sink, epoch) = (context.mesh.get_sink(), context.mesh.get_epoch());
-        let scope = sink.map_or(self.relay.scope, |sink| sink.scope);
+        let (sink_scope, epoch) = (context.mesh.get_sink_scope(), context.mesh.get_epoch());
+        let scope = sink_scope.unwrap_or(self.relay.scope);
+        let is_sink = context.mesh.is_sink_local();
         let has_new_epoch = std::mem::replace(&mut self.epoch, epoch) != epoch;
         if scope != self.relay.scope || has_new_epoch {
             self.relay.frame_limit =
@@ -242,7 +243,6 @@ impl Pictures {
             self.relay.frame_limit.record_datagram(now, bytes.len());
             self.handle_message(context, sender, &bytes);
         }
-        let is_sink = sink.is_some_and(|sink| sink.is_local);
         if context.is_due(self.supply_time) {
             self.supply_time = Instant::NEVER;
             if is_sink && !self.is_behind {
@@ -258,7 +258,7 @@ impl Pictures {
         self.relay.advance(context, is_sink);
         let is_current = !(is_sink && self.is_behind);
         let find_cycle = |area| self.selection.find_cycle(scope, area).filter(|_| is_current);
-        self.reads.advance(context, sink, find_cycle);
+        self.reads.advance(context, sink_scope, is_sink, find_cycle);
     }
 
     fn create_publication(&mut self, picture: Arc<Picture>) -> Publication {

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use trackmesh_mesh::{Destination, Priority, Sink};
+use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{Area, Cycle, Instant, NodeId, Scope};
 use trackmesh_wire::messages::pictures::{PictureBody, PictureMessage, compute_scope_id};
 
@@ -100,19 +100,20 @@ impl Reads {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        sink: Option<Sink>,
+        sink_scope: Option<Scope>,
+        is_local: bool,
         find_cycle: impl Fn(Area) -> Option<Cycle>,
     ) {
         let now = context.now.monotonic;
         self.reads.retain(|_, read| now < read.expiry);
         self.remote_reads.retain(|_, read| now < read.expiry);
-        if let Some(Sink { scope: Scope::Global, is_local: false, .. }) = sink {
+        if sink_scope == Some(Scope::Global) && !is_local {
             self.ask_sink(context);
         }
         if context.is_due(self.retry_time) {
             (self.requested_token, self.retry_time) = (0, now + LEADER_RETRY_PERIOD);
         }
-        let Some(Sink { scope, is_local, .. }) = sink else { return };
+        let Some(scope) = sink_scope else { return };
         self.reads.retain(|&request_id, read| {
             let is_ready = find_cycle(read.area).is_some_and(|cycle| match scope {
                 Scope::Global if is_local && read.token <= self.confirmed_token => true,

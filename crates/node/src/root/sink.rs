@@ -183,7 +183,7 @@ impl Sink {
 
     /// Returns the node that runs the root merge, if this node is that one or a gateway to it.
     pub fn find_merge_node(&self, context: &Context) -> Option<NodeId> {
-        match context.mesh.get_sink().map(|sink| sink.scope) {
+        match context.mesh.get_sink_scope() {
             _ if self.merge.is_some() => Some(context.id),
             Some(Scope::Partial { root, .. }) if self.has_backbone => Some(root),
             _ => self.leadership.map(|(leader, _)| leader),
@@ -192,7 +192,7 @@ impl Sink {
 
     /// Handles a payload that `origin` sent to the sink, and that reached this node by radio.
     pub fn handle_payload(&mut self, context: &mut Context, origin: NodeId, payload: &[u8]) {
-        let scope = context.mesh.get_sink().map(|sink| sink.scope);
+        let scope = context.mesh.get_sink_scope();
         // A message of several fragments ends at its gateway, even if that is not the sink.
         let merge_node = self.find_merge_node(context).filter(|_| self.merge.is_none());
         if let Some(merge_node) = merge_node {
@@ -490,8 +490,7 @@ impl Sink {
 
     /// Starts or stops the root merge, and passes the retained payloads to a new one.
     fn update_merge(&mut self, context: &mut Context, pictures: &Pictures) {
-        let local_scope =
-            context.mesh.get_sink().filter(|sink| sink.is_local).map(|sink| sink.scope);
+        let local_scope = context.mesh.get_sink_scope().filter(|_| context.mesh.is_sink_local());
         let is_leader = self.replica.as_ref().is_some_and(|it| it.is_leader() && !it.is_retired());
         let scope = local_scope.filter(|&scope| scope != Scope::Global || is_leader);
         let replica = self.replica.as_ref().filter(|replica| !replica.is_leader_backlogged());
