@@ -89,6 +89,18 @@ struct Step {
     is_possible: bool,
 }
 
+/// The last interval between two updates, and its factor. Most tracks of a list share them.
+#[derive(Default)]
+struct RecoveryCache(Option<(f64, f64)>);
+
+impl RecoveryCache {
+    /// Returns the share of a jump that can remain after `seconds`.
+    fn compute_factor(&mut self, seconds: f64) -> f64 {
+        self.0.take_if(|(cached_seconds, _)| *cached_seconds != seconds);
+        self.0.get_or_insert_with(|| (seconds, libm::exp(-seconds / MAX_RECOVERY_S))).1
+    }
+}
+
 impl ManoeuvreMonitor {
     /// `log_velocity_scale` is that of the radar's `BiasEstimate`.
     pub fn observe_list(&mut self, list: &TrackList, log_velocity_scale: f32) {
@@ -103,10 +115,11 @@ impl ManoeuvreMonitor {
             .filter_map(|track| self.tracks.get(&track.number))
             .for_each(prefetch_value);
         let min_step_s = MIN_STEP_SHARE * list.profile.scan_period_s;
+        let mut recovery = RecoveryCache::default();
         // Each with whether its displacement follows its velocity.
         let mut manoeuvres = Vec::new();
         for track in &list.tracks {
-            let new_motion = TrackMotion {
+            let create_motion = || TrackMotion {
                 last_update: *track,
                 acceleration_mps2: 0.0,
                 last_acceleration_mps2: [0.0; 2],
@@ -116,14 +129,15 @@ impl ManoeuvreMonitor {
                 max_jump_m: 0.0,
                 is_listed: true,
             };
-            let motion = self.tracks.entry(track.number).or_insert(new_motion);
+            let motion = self.tracks.entry(track.number).or_insert_with(create_motion);
             if motion.last_update.generation != track.generation {
-                *motion = new_motion;
+                *motion = create_motion();
             }
             motion.is_listed = true;
             let is_slant_plot = track.altitude_m.is_none()
                 && assume_domain(track.domain, track.velocity_mps) == Domain::Air;
-            let Some(step) = motion.add_update(track, noise_factor, min_step_s, is_slant_plot)
+            let Some(step) =
+                motion.add_update(track, noise_factor, min_step_s, is_slant_plot, &mut recovery)
             else {
                 continue;
             };
@@ -193,9 +207,9 @@ impl ManoeuvreMonitor {
 
 impl TrackMotion {
     /// Adds `lead_m` to the last jump while that recovers. Otherwise it is a new one, if `can_be_jump`.
-    fn update_jump(&mut self, lead_m: [f64; 2], seconds: f64, can_be_jump: bool) {
+    fn update_jump(&mut self, lead_m: [f64; 2], recovery_factor: f64, can_be_jump: bool) {
         self.jump_m = add_scaled(self.jump_m, 1.0, lead_m);
-        self.max_jump_m *= libm::exp(-seconds / MAX_RECOVERY_S);
+        self.max_jump_m *= recovery_factor;
         if split_vector(self.jump_m).0 > self.max_jump_m {
             self.jump_m = if can_be_jump { lead_m } else { [0.0; 2] };
             self.max_jump_m = JUMP_TOLERANCE_FACTOR * split_vector(self.jump_m).0;
@@ -209,6 +223,7 @@ impl TrackMotion {
         noise_factor: f64,
         min_step_s: f64,
         is_slant_plot: bool,
+        recovery: &mut RecoveryCache,
     ) -> Option<Step> {
         let seconds = Some(track.time.seconds_since(self.last_update.time)).filter(|&s| s > 0.0)?;
         let last = std::mem::replace(&mut self.last_update, *track);
@@ -229,7 +244,7 @@ impl TrackMotion {
         let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
         let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
         // A slant plot outruns its velocity, and a jump with a new velocity is to another target.
-        self.update_jump(lead_m, seconds, !is_slant_plot && excess <= 0.0);
+        self.update_jump(lead_m, recovery.compute_factor(seconds), !is_slant_plot && excess <= 0.0);
         (excess > 0.0 || is_slant_plot).then(|| {
             let sigma_m = track.position_covariance.add(last.position_covariance).trace().sqrt();
             let max_lead_m = MAX_LAG_S * squared_change.sqrt() + JUMP_SIGMA_COUNT * sigma_m;

@@ -1,6 +1,6 @@
 //! The local tracks that one head has taken in for one cycle, and what they show of their radars.
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use trackmesh_types::{
     BiasEstimate, Cycle, Domain, LocalPlane, Member, RadarReport, ReportedTrack, Reporter, TrackKey,
@@ -86,8 +86,8 @@ pub struct Entries {
     heading_errors: Vec<HeadingError>,
     hulls: HullShares,
     entries: Vec<Entry>,
-    /// A track can arrive twice, in different messages, if a report was redirected or resent.
-    seen_keys: FxHashSet<(usize, TrackKey)>,
+    /// By radar. A track can arrive twice, in different messages, if a report was redirected or resent.
+    seen_keys: Vec<FxHashSet<TrackKey>>,
     /// The buffers of a calibration.
     targets: SharedTargets,
 }
@@ -111,7 +111,7 @@ impl Entries {
             has_realigned_radar: false,
             heading_errors: Vec::new(),
             hulls: HullShares::default(),
-            seen_keys: FxHashSet::with_capacity_and_hasher(entries.len(), FxBuildHasher),
+            seen_keys: Vec::new(),
             entries: recycle_buffer(entries),
             targets,
         }
@@ -120,7 +120,6 @@ impl Entries {
     /// Makes room for exactly `entry_count` further entries.
     pub fn reserve_entries(&mut self, entry_count: usize) {
         self.entries.reserve_exact(entry_count);
-        self.seen_keys.reserve(entry_count);
     }
 
     /// Returns a copy that can list and fuse measurements.
@@ -165,10 +164,13 @@ impl Entries {
             self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s, is_realigned });
             self.has_realigned_radar |= is_realigned;
             self.heading_errors.push(heading_error);
+            self.seen_keys.push(FxHashSet::default());
             self.radars.len() - 1
         });
         let transform = PlaneTransform::new(&radar_plane, &self.plane);
-        report.tracks.retain(|track| self.seen_keys.insert((radar, track.key)));
+        let seen_keys = &mut self.seen_keys[radar];
+        seen_keys.reserve(report.tracks.len());
+        report.tracks.retain(|track| seen_keys.insert(track.key));
         for &track in report.tracks.iter().filter(|track| is_usable(track)) {
             let mut estimate = transform.transform_estimate(&variance.widen_track(&track));
             estimate.has_slant_velocity = has_slant_velocities
@@ -310,7 +312,9 @@ impl Entries {
         };
         let mut accumulators: Vec<_> =
             self.radars.iter().zip(&self.heading_errors).map(create_accumulator).collect();
-        for group in groups.filter(|group| self.is_reliable(group)) {
+        let mut groups = groups.filter(|group| self.is_reliable(group)).peekable();
+        while let Some(group) = groups.next() {
+            groups.peek().into_iter().for_each(|next| self.prefetch_entries(next));
             let (fusion, outliers) =
                 self.fuse_consistent(&self.list_measurements(group), STATISTICS_GATE);
             if !outliers.is_empty() || !fusion.is_combined() {

@@ -12,6 +12,7 @@ const MAX_OVERHEAD_RANGE_M: f64 = 15_000.0;
 const MAX_GAP_DISTANCE_M: f64 = 3000.0;
 /// 98% of the errors of a position are within this many times their root mean square.
 const NOISE_FACTOR: f64 = 2.0;
+const LISTED_MARGIN_M: f64 = 2000.0;
 const RANGE_TOLERANCE_M: f64 = 300.0;
 const ALTITUDE_MARGIN_M: f64 = 300.0;
 const MAX_CLIMB_RATE_MPS: f64 = 15.0;
@@ -37,7 +38,7 @@ pub fn measure_continuation_m(
     next: &LocalTrack,
 ) -> Option<f64> {
     let (margin_m, sigma_count) = match evidence {
-        Evidence::Listed => (2000.0, 20.0),
+        Evidence::Listed => (LISTED_MARGIN_M, 20.0),
         Evidence::ListedAcrossGap => (300.0, 6.0),
         Evidence::NoEnd | Evidence::LostInput => (100.0, 5.0),
     };
@@ -67,6 +68,19 @@ pub fn measure_continuation_m(
     let is_next_scan = evidence == Evidence::Listed || elapsed_s <= MAX_SCAN_INTERVAL_S;
     (is_within_gate || (is_next_scan && is_overhead_pass(sensor?, [previous, next], reach_m)))
         .then_some(distance_m)
+}
+
+/// Returns whether `measure_continuation_m` returns a distance. Most listed tracks need no such measure.
+pub fn is_continuation(
+    evidence: Evidence,
+    sensor: GeoPoint,
+    previous: &LocalTrack,
+    next: &LocalTrack,
+) -> bool {
+    let max_offset_deg = (next.position.lat_deg - previous.position.lat_deg).abs()
+        + (next.position.lon_deg - previous.position.lon_deg).abs();
+    (evidence == Evidence::Listed && max_offset_deg * METRES_PER_DEGREE <= LISTED_MARGIN_M)
+        || measure_continuation_m(evidence, Some(sensor), previous, next).is_some()
 }
 
 /// Returns whether the noise of both updates explains the `distance_m` of a continuation.

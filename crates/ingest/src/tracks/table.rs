@@ -41,7 +41,7 @@ pub(super) struct Entry {
     /// When it last continued after lost input with a manoeuvre, which may be another target.
     doubt_time: Option<UnixTime>,
     /// The sender has mentioned it without an observation since the last one.
-    pub is_held: bool,
+    is_held: bool,
     is_time_known: bool,
     air_update_count: u8,
     /// The last measured altitude, with its time.
@@ -367,13 +367,13 @@ impl TrackTable {
         Some((track.number, number))
     }
 
-    pub(super) fn remove_entries(&mut self, mut predicate: impl FnMut(&EntryKey, &Entry) -> bool) {
+    fn remove_entries(&mut self, mut predicate: impl FnMut(&EntryKey, &Entry) -> bool) {
         let entries = self.entries.iter().filter(|(key, entry)| predicate(key, entry));
         let keys: Vec<_> = entries.map(|(key, _)| *key).collect();
         keys.into_iter().for_each(|key| self.remove_entry(key));
     }
 
-    fn remove_entry(&mut self, key: EntryKey) {
+    pub(super) fn remove_entry(&mut self, key: EntryKey) {
         if let Some(entry) = self.entries.remove(&key) {
             self.used_numbers.remove(&key.1);
             self.generations.insert(key.1, entry.track.generation.wrapping_add(1));

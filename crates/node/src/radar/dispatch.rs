@@ -185,7 +185,15 @@ impl Dispatcher {
     ) {
         let RadarMessage { mut report, absences, is_deferred } = message;
         let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
-        for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
+        let tracks = std::mem::take(&mut report.tracks);
+        let track_heads = Vec::from_iter(heads.by_ref().take(tracks.len()));
+        // A growing share would be copied several times.
+        let mut track_counts = BTreeMap::<Option<NodeId>, usize>::new();
+        track_heads.iter().for_each(|&head| *track_counts.entry(head).or_default() += 1);
+        for (head, track_count) in track_counts {
+            shares.entry(head).or_default().tracks.reserve_exact(track_count);
+        }
+        for (track, head) in tracks.into_iter().zip(track_heads) {
             shares.entry(head).or_default().tracks.push(track);
         }
         for (absence, head) in absences.into_iter().zip(heads) {
@@ -247,7 +255,7 @@ pub fn notify_radar(context: &mut Context, payload: &[u8], attempt: Attempt) {
 }
 
 fn is_partition_root(context: &Context, node: NodeId) -> bool {
-    let scope = context.mesh.get_sink().map(|sink| sink.scope);
+    let scope = context.mesh.get_sink_scope();
     matches!(scope, Some(Scope::Partial { root, .. }) if root == node)
 }
 
