@@ -941,7 +941,8 @@ components:
         signal: { enum: [sart, man_overboard, epirb, unlawful_interference, radio_failure, emergency] }
         zone: { type: [integer, "null"], description: The zone of an entry or a trigger or an overload. }
         mmsi: { type: string, description: The beacon of an unlocated_distress. That alone has no track and no sighting. }
-        receiver: { type: integer, description: A node that heard that beacon. }
+        icao: { type: string, description: The aircraft of an unlocated_distress. It replaces mmsi. }
+        receiver: { type: integer, description: A node that heard that beacon or aircraft. }
         track: { oneOf: [{ $ref: "#/components/schemas/TrackId" }, { type: "null" }] }
         time: { $ref: "#/components/schemas/Time" }
         sighting: { oneOf: [{ $ref: "#/components/schemas/Sighting" }, { type: "null" }] }

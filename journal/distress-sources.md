@@ -10,4 +10,6 @@ A fix without distress can mean that the emergency is over, that its receiver mi
 
 A source that loses the transmitter cannot report the end. Its statement then lapses as it does within one input, after 60 s of newer fixes, or 300 s for AIS. Holding it for ever would hide the next distress of that transmitter, which must be a new alarm. A new root merge treats the restored picture as one more source, until a node repeats the distress. So it does with the earlier boot of a restarted node, which has forgotten the text of a ship.
 
-**Cost.** The squawk is the newest of any source, but the flag is held by each. When 7500 or 7600 ends, a source that lags or has lost the aircraft therefore raises a false `emergency`. Letting the old alarm absorb it was rejected, since that also hides a true emergency that follows a radio failure. The flag should state that it only accompanies a squawk.
+**Squawks.** The squawk is the newest of any source, but the flag is held by each. When 7500 or 7600 ended, a source that lagged therefore raised a false `emergency`. Letting the old alarm absorb it was rejected, since that also hides a true emergency that follows a radio failure. An input now drops a flag that its own squawk of the last 60 s explains, and the picture derives `distress` from the squawk.
+
+**Without positions.** A contact of an aircraft states whether its node holds a distress, and counts as a statement of that source. One that no source has repeated for 60 s of contacts lapses. A shorter time was rejected: a receiver that is cut off may be the only one with a field for it.

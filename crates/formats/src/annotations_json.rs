@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     Alarm, AlarmCause, AlertKind, AlertRule, Cycle, DistressSignal, Domain, EndedTrack, FixedPoint,
-    GeoPoint, Mark, MarkFields, Picture, Sighting, TransponderId, UnlocatedBeacon, Zone,
-    ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
+    GeoPoint, Mark, MarkFields, Picture, Sighting, TransponderId, Zone, ZoneFields, ZoneFilter,
+    ZoneKind, convert_to_cm_s,
 };
 
 use crate::{
@@ -232,7 +232,10 @@ struct AlarmJson {
 
 #[derive(Serialize)]
 struct BeaconJson {
-    mmsi: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mmsi: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    icao: Option<String>,
     receiver: u16,
 }
 
@@ -242,11 +245,13 @@ impl AlarmJson {
         let mut beacon = None;
         let signal = match alarm.cause {
             AlarmCause::Distress { signal, .. } => Some(signal),
-            AlarmCause::UnlocatedDistress {
-                beacon: UnlocatedBeacon { mmsi, receiver }, ..
-            } => {
-                let id = TransponderId::Mmsi(mmsi);
-                beacon = Some(BeaconJson { mmsi: id.to_string(), receiver: receiver.0 });
+            AlarmCause::UnlocatedDistress { beacon: unlocated, .. } => {
+                let id = unlocated.get_address();
+                let (mmsi, icao) = match id {
+                    TransponderId::Mmsi(_) => (Some(id.to_string()), None),
+                    TransponderId::Icao(_) => (None, Some(id.to_string())),
+                };
+                beacon = Some(BeaconJson { mmsi, icao, receiver: unlocated.receiver.0 });
                 Some(DistressSignal::from_address(id))
             }
             _ => None,

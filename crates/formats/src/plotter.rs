@@ -126,7 +126,14 @@ fn format_ais(
             false => track.identity.as_ref().and_then(|identity| identity.transponder?.distress),
         },
     };
-    encode_self_report(&SelfReport { id, time: picture.time, fix: Some(fix), description }).1
+    encode_self_report(&SelfReport {
+        id,
+        time: picture.time,
+        fix: Some(fix),
+        description,
+        has_declared_distress: false,
+    })
+    .1
 }
 
 impl PlotterEncoder {

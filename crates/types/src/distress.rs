@@ -32,9 +32,10 @@ impl DistressSignal {
     }
 }
 
-/// A beacon in distress that has stated no position, and therefore has no track.
+/// A beacon or an aircraft in distress that has stated no position, and therefore has no track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnlocatedBeacon {
+    /// For an aircraft, its ICAO address plus `Self::ICAO_FLAG`.
     pub mmsi: u32,
     /// A node that hears it.
     pub receiver: NodeId,
@@ -43,6 +44,22 @@ pub struct UnlocatedBeacon {
 impl UnlocatedBeacon {
     /// The most beacons that one node reports, and that one picture lists.
     pub const MAX_COUNT: usize = 100;
+    /// An MMSI has 30 bits.
+    const ICAO_FLAG: u32 = 1 << 31;
+
+    pub fn new(address: TransponderId, receiver: NodeId) -> Self {
+        match address {
+            TransponderId::Mmsi(mmsi) => Self { mmsi, receiver },
+            TransponderId::Icao(icao) => Self { mmsi: icao | Self::ICAO_FLAG, receiver },
+        }
+    }
+
+    pub fn get_address(self) -> TransponderId {
+        match self.mmsi.checked_sub(Self::ICAO_FLAG) {
+            Some(icao) => TransponderId::Icao(icao),
+            None => TransponderId::Mmsi(self.mmsi),
+        }
+    }
 }
 
 impl TransponderId {
@@ -64,6 +81,12 @@ impl Description {
             0o7700 => Some(DistressSignal::Emergency),
             _ => None,
         }
+    }
+
+    /// Returns whether the squawk is 7500 or 7600. Either sets the emergency flag of the transponder,
+    /// which then states no `DistressSignal::Emergency` of its own.
+    pub fn explains_emergency_flag(&self) -> bool {
+        self.find_squawk_signal().is_some_and(|signal| signal != DistressSignal::Emergency)
     }
 }
 

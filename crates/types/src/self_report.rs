@@ -20,6 +20,8 @@ pub struct SelfReport {
     pub fix: Option<Fix>,
     /// The fields that this message states.
     pub description: Description,
+    /// Its input holds a declaration of distress by this address. Unlike `fix`, it needs no position.
+    pub has_declared_distress: bool,
 }
 
 /// A self-reported position.

@@ -39,6 +39,8 @@ pub struct ReportedContact {
     /// As in `ReportedFix`.
     pub is_urgent: bool,
     pub description_digest: u16,
+    /// The node holds `Distress::Active` for it. `None` for a ship, and from an earlier release.
+    pub has_distress: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -27,6 +27,8 @@ const BEACON_SIGNALS: Partial<Record<string, Alarm["signal"]>> = {
   973: "sart",
   974: "epirb",
 };
+/** Equals `UnlocatedBeacon::ICAO_FLAG`. */
+const ICAO_FLAG = 2 ** 31;
 const ALARM_CAUSES = ["entry", "stale", "ended", "distress", "unlocated_distress"] as const;
 
 /** `reader` is at the count of the optional sections. */
@@ -146,9 +148,14 @@ function readAlarm(reader: BitReader): Alarm {
 
 /** The signal equals `DistressSignal::from_address`. */
 function readBeacon(reader: BitReader) {
-  const [mmsi, receiver] = [String(readUnsigned(reader)).padStart(9, "0"), readUnsigned(reader)];
+  const [address, receiver] = [readUnsigned(reader), readUnsigned(reader)];
   // Whether the signal is ongoing.
   readBoolean(reader);
+  if (address >= ICAO_FLAG) {
+    const icao = (address - ICAO_FLAG).toString(16).toUpperCase().padStart(6, "0");
+    return { icao, receiver, signal: "emergency" as const };
+  }
+  const mmsi = String(address).padStart(9, "0");
   return { mmsi, receiver, signal: BEACON_SIGNALS[mmsi.slice(0, 3)] ?? "emergency" };
 }
 

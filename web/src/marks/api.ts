@@ -60,6 +60,7 @@ export interface Alarm {
   signal?: (typeof DISTRESS_SIGNALS)[number];
   /** An `unlocated_distress` names the beacon and a node that hears it, and has no track or sighting. */
   mmsi?: string;
+  icao?: string;
   receiver?: number;
   track: string | null;
   /** The second track of a closest approach or a rendezvous. */

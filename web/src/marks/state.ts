@@ -75,6 +75,7 @@ export function getTrackName(id: string): string {
   return name ?? `Track ${formatTrackId(id)}`;
 }
 
-export function getAlarmName({ track, mmsi = "" }: Alarm): string {
-  return track === null ? `MMSI ${mmsi}` : getTrackName(track);
+export function getAlarmName({ track, mmsi = "", icao }: Alarm): string {
+  if (track !== null) return getTrackName(track);
+  return icao === undefined ? `MMSI ${mmsi}` : `ICAO ${icao}`;
 }

@@ -79,6 +79,7 @@ const SECONDARY_TYP: Flag = (0, 0xc0);
 const SIM_OR_RAB: Flag = (0, 0x12);
 const TST: Flag = (1, 0x80);
 const ERR: Flag = (1, 0x40);
+const ME: Flag = (1, 0x10);
 const CNF: Flag = (0, 0x80);
 const TRE: Flag = (1, 0x80);
 const GHO: Flag = (1, 0x40);
@@ -134,7 +135,7 @@ pub fn decode_target(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
             .or(read_altitude(HEIGHT_110, AltitudeKind::Geometric)),
         description: Description {
             callsign: Description::clean_text(&callsign),
-            squawk: fields.get_array(MODE_3A_070).and_then(read_squawk),
+            squawk: decode_squawk(fields, descriptor),
             ..Description::default()
         },
         is_simulated: has_flag(descriptor, SIM_OR_RAB) || has_flag(descriptor, TST),
@@ -163,4 +164,12 @@ pub fn decode_status(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
         is_reset: common_status.map(|bytes| has_flag(bytes, RDPR)),
         site: site.or(is_north_marker.then_some(SiteStatement::Omitted)),
     }))
+}
+
+/// A military emergency becomes `EMERGENCY_SQUAWK`, unless the reply has a distress code already.
+fn decode_squawk(fields: &Fields<'_>, descriptor: &[u8]) -> Option<u16> {
+    const EMERGENCY_SQUAWK: u16 = 0o7700;
+    let squawk = fields.get_array(MODE_3A_070).and_then(read_squawk);
+    let signal = Description { squawk, ..Description::default() }.find_squawk_signal();
+    if has_flag(descriptor, ME) && signal.is_none() { Some(EMERGENCY_SQUAWK) } else { squawk }
 }

@@ -29,6 +29,15 @@ impl<S: PartialEq> DistressSources<S> {
         self.0.retain(|entry| predicate(&entry.0));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes the sources that have not repeated the distress of `id` within its lifetime before `time`.
+    pub fn remove_lapsed_sources(&mut self, id: TransponderId, time: UnixTime) {
+        self.0.retain(|entry| time.seconds_since(entry.1) <= id.get_distress_lifetime_s());
+    }
+
     /// Returns the state of the transmitter `id`, whose newest `fix` is of `time`.
     pub fn combine_states(
         &mut self,
@@ -36,7 +45,7 @@ impl<S: PartialEq> DistressSources<S> {
         fix: &Fix,
         time: UnixTime,
     ) -> Option<Distress> {
-        self.0.retain(|entry| time.seconds_since(entry.1) <= id.get_distress_lifetime_s());
+        self.remove_lapsed_sources(id, time);
         match self.0.is_empty() {
             true => fix.distress.filter(|&distress| distress != Distress::Active),
             false => Some(Distress::Active),

@@ -42,6 +42,8 @@ pub struct Entry {
     pub label: Option<TrackId>,
     /// Of the last message with an emergency squawk.
     emergency_squawk_time: UnixTime,
+    /// The inputs whose last report has had `has_declared_distress`.
+    declaring_inputs: DistressSources<u32>,
 }
 
 /// Returns whether the transmitter of `id` is or may be in distress, by its last `fix` and `description`.
@@ -57,7 +59,10 @@ impl Entry {
         let delay_s = now.seconds_since(report.time);
         let delay_s = if delay_s > MAX_LIVE_DELAY_S { delay_s as u32 } else { 0 };
         self.heard_time = report.time.add_seconds(delay_s.into());
-        let due_cycle = self.heard_time.to_cycle();
+        let (due_cycle, had_distress) = (self.heard_time.to_cycle(), self.has_distress(report.id));
+        let declared = report.has_declared_distress.then_some(Distress::Active);
+        self.declaring_inputs.record_state(input_id, declared, self.heard_time);
+        self.declaring_inputs.remove_lapsed_sources(report.id, self.heard_time);
         if let Some(fix) = report.fix {
             self.add_fix(
                 report.id,
@@ -73,11 +78,24 @@ impl Entry {
             );
         }
         self.add_description(report, due_cycle);
+        if self.has_distress(report.id) != had_distress {
+            self.contact_cycle = Cycle(0);
+        }
+    }
+
+    /// Returns `ReportedContact::has_distress`. A ship repeats its distress too rarely for that.
+    pub fn has_distress(&self, id: TransponderId) -> Option<bool> {
+        matches!(id, TransponderId::Icao(_)).then(|| match self.fixes.is_empty() {
+            true => !self.declaring_inputs.is_empty(),
+            false => self.fixes.iter().any(|held| held.fix.distress == Some(Distress::Active)),
+        })
     }
 
     pub fn is_urgent(&self, id: TransponderId) -> bool {
         match self.fixes.is_empty() {
-            true => is_urgent(id, None, &self.description.fields),
+            true => {
+                is_urgent(id, None, &self.description.fields) || self.has_distress(id) == Some(true)
+            }
             false => self
                 .fixes
                 .iter()

@@ -133,7 +133,8 @@ impl TransponderOutbox {
 
     /// Takes in `report`, which has reached the input `input_id` of the node at `now`.
     pub fn add_self_report(&mut self, input_id: u32, report: &SelfReport, now: UnixTime) {
-        let is_urgent = is_urgent(report.id, report.fix.as_ref(), &report.description);
+        let is_urgent = is_urgent(report.id, report.fix.as_ref(), &report.description)
+            || report.has_declared_distress;
         let max_count = self.max_entry_count + if is_urgent { URGENT_RESERVE_COUNT } else { 0 };
         if self.entries.len() >= max_count && !self.entries.contains_key(&report.id) {
             return self.record_dropped_messages(1, now.to_cycle());
@@ -291,7 +292,14 @@ impl TransponderOutbox {
             let report = packer.reserve_bytes(
                 CONTACT_BYTES + description.as_ref().map_or(0, |_| DESCRIPTION_BYTES),
             );
-            report.contacts.push(ReportedContact { id, age_cycles, is_urgent, description_digest });
+            let has_distress = entry.has_distress(id);
+            report.contacts.push(ReportedContact {
+                id,
+                age_cycles,
+                is_urgent,
+                description_digest,
+                has_distress,
+            });
             report.descriptions.extend(description);
         }
     }
@@ -317,8 +325,7 @@ impl TransponderOutbox {
                 continue;
             }
             // `Distress::Active` without its squawk would show as `DistressSignal::Emergency`.
-            let needs_squawk = entry.description.fields.find_squawk_signal().is_some()
-                && fixes.iter().any(|reported| reported.fix.distress == Some(Distress::Active));
+            let needs_squawk = entry.description.fields.find_squawk_signal().is_some();
             let description =
                 (is_requested || needs_squawk).then(|| (id, entry.description.clone()));
             let report = packer.reserve_bytes(

@@ -254,8 +254,10 @@ fn a_repaired_radar_that_restarts_in_a_partition_from_an_old_picture_gets_no_cor
     restart_first_radar(&mut sector);
     assert_accurate_tracks(&mut sector, false);
     // The tracks of `old_picture` would show the repair.
-    sector.run_cycles(700);
-    isolate_first_radar(&mut sector, &old_picture);
+    isolate_first_radar(
+        &mut sector,
+        &trackmesh_types::Picture { tracks: Vec::new(), ..old_picture },
+    );
     restart_first_radar(&mut sector);
     assert_accurate_tracks(&mut sector, false);
 }

@@ -183,7 +183,6 @@ fn a_restarted_receiver_ends_a_distress_only_after_it_has_stated_it() {
 }
 
 #[test]
-#[should_panic(expected = "the picture has no signal")]
 fn an_aircraft_that_has_never_stated_a_position_is_in_distress_by_its_squawk() {
     let mut harbour = Harbour::create_without_echo();
     for _ in 0..10 {
@@ -249,7 +248,6 @@ fn a_squawk_that_sets_the_distress_flag_shows_only_its_own_signal() {
 }
 
 #[test]
-#[should_panic(expected = "the restored distress has not ended")]
 fn a_distress_without_a_position_ends_during_a_failover() {
     let mut harbour = Harbour::create_without_echo();
     let mut last = harbour.build_aircraft_report(Some(Distress::Active), 0o1234);
@@ -268,4 +266,51 @@ fn a_distress_without_a_position_ends_during_a_failover() {
         harbour.run_cycles(1);
     }
     assert!(harbour.list_signals().is_empty(), "the restored distress has not ended");
+}
+
+impl Harbour {
+    /// Runs `cycle_count` cycles, each with a message of an aircraft that has the emergency flag if
+    /// `has_flag`. Returns the numbers of the signals of tracks, and of those without a position.
+    fn run_flag_cycles(
+        &mut self,
+        cycle_count: usize,
+        has_position: bool,
+        has_flag: bool,
+    ) -> [usize; 2] {
+        for _ in 0..cycle_count {
+            let report = self.build_aircraft_report(has_flag.then_some(Distress::Active), 0o1234);
+            let fix = report.fix.filter(|_| has_position);
+            self.add_input_report(
+                (0, 0),
+                &SelfReport { fix, has_declared_distress: has_flag, ..report },
+            );
+            self.run_cycles(1);
+        }
+        [self.list_signals().len(), self.picture.unlocated_beacons.len()]
+    }
+}
+
+#[test]
+fn a_restarted_receiver_ends_and_begins_a_distress_without_a_position() {
+    let mut harbour = Harbour::create_without_echo();
+    assert_eq!(harbour.run_flag_cycles(20, true, true), [1, 0]);
+    assert_eq!(harbour.run_flag_cycles(20, false, true), [1, 0]);
+    harbour.receivers[0] = Some(create_outbox());
+    assert_eq!(harbour.run_flag_cycles(100, false, true), [1, 0]);
+    assert_eq!(harbour.run_flag_cycles(3, false, false), [0, 0]);
+    assert_eq!(harbour.run_flag_cycles(3, false, true), [1, 0]);
+}
+
+#[test]
+fn an_aircraft_without_a_position_is_listed_until_its_flag_ends_or_its_positions_begin() {
+    let mut harbour = Harbour::create_without_echo();
+    assert_eq!(harbour.run_flag_cycles(3, false, true), [0, 0]);
+    assert_eq!(harbour.run_flag_cycles(5, false, true), [0, 1]);
+    assert_eq!(harbour.picture.unlocated_beacons[0].get_address(), AIRCRAFT);
+    harbour.restart_root_merge();
+    assert_eq!(harbour.run_flag_cycles(1, false, true), [0, 1]);
+    assert_eq!(harbour.run_flag_cycles(3, false, false), [0, 0]);
+    assert_eq!(harbour.run_flag_cycles(8, false, true), [0, 1]);
+    assert_eq!(harbour.run_flag_cycles(10, true, true), [1, 0]);
+    assert_eq!(harbour.run_flag_cycles(3, true, false), [0, 0]);
 }

@@ -20,6 +20,8 @@ struct Entry {
     /// Of the last message with a position.
     fix_arrival: UnixTime,
     has_emergency_squawk: bool,
+    /// `Description::explains_emergency_flag` of its last squawk.
+    is_flag_explained: Option<(UnixTime, bool)>,
 }
 
 #[derive(Default)]
@@ -41,14 +43,19 @@ impl AddressMemory {
         time: UnixTime,
         transmission: Transmission,
     ) -> SelfReport {
-        let Transmission { id, fix, velocity_dm_s, description, distress, .. } = transmission;
-        let mut report = SelfReport { id, time, fix, description };
+        let Transmission { id, fix, velocity_dm_s, description, mut distress, .. } = transmission;
+        let mut report = SelfReport { id, time, fix, description, has_declared_distress: false };
         let mut unstored_entry = Entry::default();
         let is_emergency_squawk = report.description.find_squawk_signal().is_some();
         let has_statement = distress.is_some() || is_emergency_squawk;
         let entry = self.find_entry(now, id, has_statement).unwrap_or(&mut unstored_entry);
         if report.description.squawk.is_some() {
             entry.has_emergency_squawk = is_emergency_squawk;
+            entry.is_flag_explained = Some((time, report.description.explains_emergency_flag()));
+        }
+        // Such a flag must end with the squawk, which another input can be the first to replace.
+        if get_recent(entry.is_flag_explained, time, id.get_distress_lifetime_s()) == Some(true) {
+            distress = Some(DistressStatement::Revoked);
         }
         entry.velocity_dm_s =
             velocity_dm_s.map(|velocity| (time, velocity)).or(entry.velocity_dm_s);
@@ -63,6 +70,7 @@ impl AddressMemory {
             _ => {}
         }
         let declared = get_recent(entry.declaration, time, id.get_distress_lifetime_s());
+        report.has_declared_distress = declared == Some(Distress::Active);
         // Of two statements that disagree, the one that calls for help counts.
         let combine = |status| {
             if declared == Some(Distress::Active) { declared } else { Option::or(status, declared) }

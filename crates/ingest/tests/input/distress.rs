@@ -197,3 +197,18 @@ fn the_positions_after_an_emergency_squawk_are_exempt_from_the_limits() {
         assert_eq!(read_fix(&mut receiver, 0.0, position).is_some(), is_exempt);
     }
 }
+
+#[test]
+fn the_flag_of_squawk_7600_is_no_distress_of_its_own() {
+    let mut receiver = Receiver::new(BaseStation, TimeBase::Unknown);
+    let cases = [(0.0, "7600", false), (1.0, "", false), (2.0, "1234", true), (3.0, "7500", false)];
+    // The last squawk no longer explains the flag.
+    for (seconds, squawk, expected) in
+        cases.into_iter().chain([(40.0, "", false), (70.0, "", true)])
+    {
+        let line = format!("MSG,3,1,1,A00001,1,,,,,,10000,,,60.0,5.0,,{squawk},0,-1,0,0\r\n");
+        let report = receiver.add_text(seconds, &line).0.pop().unwrap();
+        assert_eq!(report.has_declared_distress, expected, "{seconds} s");
+        assert_eq!(report.fix.unwrap().distress, expected.then_some(Active), "{seconds} s");
+    }
+}

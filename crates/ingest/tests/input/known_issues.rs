@@ -5,7 +5,7 @@ use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_ingest::clock::TimeBase;
 use trackmesh_types::FeedFault;
 
-use crate::{monosensor::*, senders::restart_sensor, support::*};
+use crate::{senders::restart_sensor, support::*};
 
 #[test]
 #[should_panic(expected = "the frozen fix is in use")]
@@ -57,17 +57,6 @@ fn an_unnamed_sender_keeps_its_alignment_at_a_new_address() {
     let mut sensor = restart_sensor(json!({}), &build_line(TARGET), true);
     add_bytes(&mut sensor, 20.0, "127.0.0.3:1", &build_line(TARGET)).unwrap();
     assert_eq!(sensor.feed.count_sensors(), 1, "the sender is a further radar");
-}
-
-#[test]
-#[should_panic(expected = "the description is unchanged")]
-fn a_military_emergency_changes_the_description_of_its_track() {
-    let [normal, emergency] = [0, 0x10].map(|flags| {
-        let mut sensor = create_located_radar();
-        add_blocks(&mut sensor, 0.0, &[build_cat048(&[(3, &[0xa1, flags])])]).unwrap();
-        sensor.take_output(get_time(0.0)).descriptions
-    });
-    assert_ne!(normal, emergency, "the description is unchanged");
 }
 
 #[test]

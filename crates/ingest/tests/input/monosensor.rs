@@ -264,3 +264,14 @@ fn cat021_gives_the_dated_fixes_of_real_aircraft() {
     let descriptors: [Items<'_>; 3] = [&[(2, &[0x60])], &[(2, &[0x02])], &[(2, &[1, 0x20])]];
     assert_eq!(descriptors.map(decode_report), [None, None, None]);
 }
+
+#[test]
+fn a_military_emergency_changes_the_description_of_its_track() {
+    let [normal, emergency] = [0, 0x10].map(|flags| {
+        let mut sensor = create_located_radar();
+        add_blocks(&mut sensor, 0.0, &[build_cat048(&[(3, &[0xa1, flags])])]).unwrap();
+        sensor.take_output(get_time(0.0)).descriptions
+    });
+    assert_ne!(normal, emergency, "the description is unchanged");
+    assert_eq!(emergency[0].description.squawk, Some(0o7700));
+}

@@ -35,7 +35,7 @@ fn decode_text(
 }
 
 fn build_report(id: TransponderId, fix: Option<Fix>, description: Description) -> SelfReport {
-    SelfReport { id, time: MIDNIGHT, fix, description }
+    SelfReport { id, time: MIDNIGHT, fix, description, has_declared_distress: false }
 }
 
 fn build_fix(lat_e5: i32, lon_e5: i32, velocity_dm_s: Option<[i16; 2]>) -> Fix {

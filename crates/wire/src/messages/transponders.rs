@@ -44,8 +44,8 @@ struct ReportMessage {
     is_repeating_statements: bool,
     #[prost(uint32, repeated, tag = "11")]
     unlocated_mmsis: Vec<u32>,
-    /// For each of `contacts`, its digest shifted left by 1 bit, and `is_urgent`. Trailing zeros
-    /// are omitted.
+    /// For each of `contacts`, its digest shifted left by 3 bits, 2 bits for `has_distress` (unknown,
+    /// false, true), and `is_urgent`. Trailing zeros are omitted.
     #[prost(uint32, repeated, tag = "12")]
     contact_details: Vec<u32>,
 }
@@ -111,8 +111,10 @@ struct ReplyMessage {
 /// Encodes a report of up to 4,096 fixes.
 pub fn encode_transponder_report(report: &TransponderReport) -> Vec<u8> {
     let to_contact = |c: &ReportedContact| encode_address(c.id) << 8 | u64::from(c.age_cycles);
-    let to_details =
-        |c: &ReportedContact| u32::from(c.description_digest) << 1 | u32::from(c.is_urgent);
+    let to_details = |c: &ReportedContact| {
+        let distress_code = c.has_distress.map_or(0, |has_distress| 1 + u32::from(has_distress));
+        u32::from(c.description_digest) << 3 | distress_code << 1 | u32::from(c.is_urgent)
+    };
     let mut contact_details = Vec::from_iter(report.contacts.iter().map(to_details));
     while contact_details.pop_if(|details| *details == 0).is_some() {}
     let describe = |subject, description| encode_description(subject, description, report.cycle);
@@ -147,7 +149,8 @@ pub fn decode_transponder_report(bytes: &[u8]) -> Result<TransponderReport, Deco
             id: decode_address(code >> 8)?,
             age_cycles: code as u8,
             is_urgent: details & 1 == 1,
-            description_digest: narrow_integer(u64::from(details >> 1), "description digest")?,
+            description_digest: narrow_integer(u64::from(details >> 3), "description digest")?,
+            has_distress: (details >> 1 & 3).checked_sub(1).map(|code| code > 0),
         })
     };
     let parse_description =

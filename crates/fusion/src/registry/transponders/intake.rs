@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use trackmesh_types::{
     Cycle, DatedDescription, Distress, Fix, GeoPoint, NodeId, ReportedContact, ReportedFix, Source,
-    TrackOrigin, TransponderId, TransponderLoss, UnixTime,
+    TrackOrigin, TransponderId, TransponderLoss, UnixTime, UnlocatedBeacon,
 };
 
 use super::{
@@ -52,10 +52,20 @@ impl Transponders {
         for reported in &report.fixes {
             self.add_fix(store, node, cycle, reported, &mut reply);
         }
-        for &ReportedContact { id, age_cycles, description_digest, .. } in &report.contacts {
+        for contact in &report.contacts {
+            let ReportedContact { id, age_cycles, description_digest, has_distress, .. } = *contact;
+            if has_distress.is_some() {
+                let is_unlocated = contact.is_urgent && !self.keys.contains_key(&id);
+                self.unlocated.set_aircraft(UnlocatedBeacon::new(id, node), is_unlocated, cycle);
+            }
             // Such a message does not tell several transmitters of an address apart.
             if let Some(&[key]) = self.keys.get(&id).map(|keys| &keys[..]) {
-                self.transmitters[key].record_contact((cycle - u64::from(age_cycles)).start_time());
+                let (transmitter, time) =
+                    (&mut self.transmitters[key], (cycle - u64::from(age_cycles)).start_time());
+                if let Some(has_distress) = has_distress {
+                    transmitter.record_contact_distress((node, report.boot), has_distress, time);
+                }
+                transmitter.record_contact(time);
                 self.request_description(key, node, cycle, id, description_digest, &mut reply);
             }
         }
@@ -226,12 +236,11 @@ impl Transponders {
             if transmitter.radar_observation.is_some() { time } else { transmitter.time };
         let has_lapsed = newest_time.seconds_since(time) > reported.id.get_distress_lifetime_s();
         if fix.distress == Some(Distress::Active) && !has_lapsed {
-            // This boot can now end what the restored picture or an earlier boot has stated.
-            transmitter
-                .distress_sources
-                .retain_sources(|other| other.is_some_and(|it| it.0 != node || it.1 == boot));
+            transmitter.confirm_distress((node, boot), cycle.start_time());
         }
-        transmitter.distress_sources.record_state(Some((node, boot)), fix.distress, time);
+        // An end can come with a fix that is older than the last contact of its node.
+        let stated_time = if fix.distress == Some(Distress::Active) { time } else { heard_time };
+        transmitter.distress_sources.record_state(Some((node, boot)), fix.distress, stated_time);
         transmitter.fix.distress =
             transmitter.distress_sources.combine_states(reported.id, &transmitter.fix, newest_time);
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use trackmesh_types::{
-    Cycle, Description, Domain, GeoPoint, Identity, Picture, Track, TrackId, Transponder,
+    Cycle, Description, Distress, Domain, GeoPoint, Identity, Picture, Track, TrackId, Transponder,
     TransponderId, TransponderStatus,
 };
 
@@ -43,17 +43,15 @@ impl Transponders {
     /// Adds the transmitters to `picture`, which holds the tracks that have radar data.
     pub fn describe_tracks(&mut self, store: &mut Store, picture: &mut Picture) {
         self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
-        let shows_distress = |&key: &TransmitterKey| {
+        let shows_state = |&key: &TransmitterKey| {
             let (transmitter, handle) =
                 (&self.transmitters[key], store.tracks.find_pinned_track(key));
-            transmitter.is_urgent()
+            (transmitter.is_urgent() || matches!(transmitter.id, TransponderId::Icao(_)))
                 && !transmitter.is_silent()
                 && handle.is_some_and(|handle| store.tracks[handle].is_published)
         };
-        picture.unlocated_beacons = self.unlocated.list_beacons(picture.cycle, |mmsi| {
-            self.keys
-                .get(&TransponderId::Mmsi(mmsi))
-                .is_some_and(|keys| keys.iter().any(shows_distress))
+        picture.unlocated_beacons = self.unlocated.list_beacons(picture.cycle, |address| {
+            self.keys.get(&address).is_some_and(|keys| keys.iter().any(shows_state))
         });
         self.follow_tracks(store);
         let find_pinned_track = |&key: &TransmitterKey| {
@@ -117,7 +115,7 @@ impl Transponders {
         let (status, offset_m) = compute_status(transmitter, track, store, handle, cycle);
         let has_radar_squawk = status == TransponderStatus::Silent
             && stated.is_some_and(|stated| stated.fields.squawk.is_some());
-        let transponder = Transponder {
+        let mut transponder = Transponder {
             id: transmitter.id,
             status,
             is_duplicate,
@@ -132,6 +130,10 @@ impl Transponders {
             self.statements.combine_descriptions(track, transmitter, self.listening_cycle);
         let transmitted = &transmitter.description;
         let shown = &combined.as_ref().unwrap_or(transmitted).fields;
+        if transmitted.fields.explains_emergency_flag() && shown.squawk == transmitted.fields.squawk
+        {
+            transponder.distress = Some(Distress::Active);
+        }
         let periods = transmitted.list_shown_periods(shown);
         track.identity = Some(build_identity(transmitter, transponder, shown));
         transmitter.has_hidden_field =

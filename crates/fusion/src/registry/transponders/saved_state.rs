@@ -165,7 +165,7 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
         is_age_unknown: false,
         is_on_ground: transponder.is_on_ground,
         is_altitude_geometric: transponder.is_altitude_geometric,
-        distress: transponder.distress,
+        distress: transponder.distress.filter(|_| !identity.description.explains_emergency_flag()),
     };
     fix.interval_s =
         record.map_or_else(|| infer_interval_s(track, transponder, fix), |r| r.interval_s);
@@ -198,6 +198,7 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
     distress_sources.record_state(None, fix.distress, time);
     Some(Transmitter {
         distress_sources,
+        distress_time: cycle.start_time(),
         other_address: transponder.other_address,
         is_time_known: track.find_known_observation_age_s().is_some(),
         radar_observation: (!is_position_shown || fix_cycle.is_some())

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Boot, Cycle, DatedDescription, Fix, GeoPoint, Identity, LocalPlane, NodeId, Track, TrackId,
-    TrackOrigin, TransponderId, UnixTime,
+    Boot, Cycle, DatedDescription, Distress, Fix, GeoPoint, Identity, LocalPlane, NodeId, Track,
+    TrackId, TrackOrigin, TransponderId, UnixTime,
 };
 
 use super::{
@@ -51,6 +51,8 @@ pub struct Transmitter {
     pub time: UnixTime,
     /// `None` stands for the picture from which it was restored, which names no receiver.
     pub distress_sources: DistressSources<Option<(NodeId, Boot)>>,
+    /// When a report or the restored picture last stated `Distress::Active`, with a fix of any age.
+    pub distress_time: UnixTime,
     /// Between its last fixes. It decays, since a tracker trails a turn also after its end.
     pub acceleration_mps2: f64,
     /// Otherwise every fix has been inoperative, and `time` only makes the track stale.
@@ -111,6 +113,7 @@ impl Transmitter {
             fix,
             time: fix_time.add_seconds(-age_s),
             distress_sources: DistressSources::default(),
+            distress_time: UnixTime(0),
             acceleration_mps2: 0.0,
             is_time_known: !fix.is_inoperative && !fix.is_age_unknown,
             radar_observation: None,
@@ -179,6 +182,34 @@ impl Transmitter {
         }
     }
 
+    /// Records that `source` has stated `Distress::Active` at `time`. That boot can then end what the
+    /// restored picture or an earlier boot has stated.
+    pub fn confirm_distress(&mut self, (node, boot): (NodeId, Boot), time: UnixTime) {
+        self.distress_time = self.distress_time.max(time);
+        self.distress_sources
+            .retain_sources(|other| other.is_some_and(|it| it.0 != node || it.1 == boot));
+    }
+
+    /// Records the distress state that `source` holds at `time`, while the fixes have stopped.
+    pub fn record_contact_distress(
+        &mut self,
+        source: (NodeId, Boot),
+        has_distress: bool,
+        time: UnixTime,
+    ) {
+        if has_distress {
+            self.confirm_distress(source, time);
+        } else if time.seconds_since(self.distress_time) > self.id.get_distress_lifetime_s() {
+            self.distress_sources = DistressSources::default();
+        }
+        let distress = has_distress.then_some(Distress::Active);
+        self.distress_sources.record_state(Some(source), distress, time);
+        self.fix.distress = match self.distress_sources.is_empty() {
+            true => self.fix.distress.filter(|&distress| distress != Distress::Active),
+            false => Some(Distress::Active),
+        };
+    }
+
     pub fn is_urgent(&self) -> bool {
         is_urgent(self.id, Some(&self.fix), &self.description.fields)
     }
@@ -188,6 +219,7 @@ impl Transmitter {
         (self.fix, self.time, self.receiver) = (successor.fix, successor.time, successor.receiver);
         (self.heard_time, self.radar_observation) = (successor.heard_time, None);
         self.distress_sources = successor.distress_sources.clone();
+        self.distress_time = successor.distress_time;
         self.fix_count += successor.fix_count;
     }
 

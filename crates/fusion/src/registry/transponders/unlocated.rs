@@ -1,39 +1,74 @@
-//! The beacons in distress without a position.
+//! The beacons and aircraft in distress without a position.
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{Boot, Cycle, NodeId, UnlocatedBeacon};
+use trackmesh_types::{Boot, Cycle, NodeId, TransponderId, UnlocatedBeacon};
 
 use crate::transponder::UNLOCATED_HOLD_CYCLES;
 
+/// An aircraft that comes into range can state its squawk this long before its first position.
+const POSITION_TIMEOUT_CYCLES: u64 = 5;
+
+#[derive(Debug)]
+struct Statement {
+    /// It is listed from this cycle on.
+    first_cycle: Cycle,
+    last_cycle: Cycle,
+    /// That which has stated a beacon, if it is known.
+    boot: Option<Boot>,
+}
+
 /// Only the boot of the receiver that has stated a beacon withdraws it, so a cut, a restart or a new
-/// root merge does not end its alarm. Each has the cycle of its last statement, and that boot if known.
+/// root merge does not end its alarm. Any boot withdraws an aircraft, which repeats its distress.
 #[derive(Debug, Default)]
-pub struct UnlocatedBeacons(BTreeMap<UnlocatedBeacon, (Cycle, Option<Boot>)>);
+pub struct UnlocatedBeacons(BTreeMap<UnlocatedBeacon, Statement>);
 
 impl UnlocatedBeacons {
     pub fn restore_beacons(&mut self, beacons: &[UnlocatedBeacon], cycle: Cycle) {
-        self.0.extend(beacons.iter().map(|&beacon| (beacon, (cycle, None))));
+        self.0.extend(beacons.iter().map(|&beacon| {
+            (beacon, Statement { first_cycle: cycle, last_cycle: cycle, boot: None })
+        }));
     }
 
     /// Replaces the beacons that `receiver` has stated in `boot`.
     pub fn set_beacons(&mut self, receiver: NodeId, boot: Boot, mmsis: &[u32], cycle: Cycle) {
-        self.0.retain(|beacon, stated| beacon.receiver != receiver || stated.1 != Some(boot));
-        self.0.extend(
-            mmsis.iter().map(|&mmsi| (UnlocatedBeacon { mmsi, receiver }, (cycle, Some(boot)))),
-        );
+        self.0.retain(|beacon, stated| beacon.receiver != receiver || stated.boot != Some(boot));
+        self.0.extend(mmsis.iter().map(|&mmsi| {
+            (
+                UnlocatedBeacon { mmsi, receiver },
+                Statement { first_cycle: Cycle(0), last_cycle: cycle, boot: Some(boot) },
+            )
+        }));
+    }
+
+    /// Records whether the receiver of `aircraft` hears it in distress in `cycle`, and it has no position.
+    pub fn set_aircraft(&mut self, aircraft: UnlocatedBeacon, is_unlocated: bool, cycle: Cycle) {
+        if is_unlocated {
+            let first_cycle = cycle + POSITION_TIMEOUT_CYCLES;
+            let new = Statement { first_cycle, last_cycle: cycle, boot: None };
+            self.0.entry(aircraft).or_insert(new).last_cycle = cycle;
+        } else {
+            self.0.remove(&aircraft);
+        }
     }
 
     /// Returns each beacon of `cycle` once, in the order of the MMSIs. It omits those whose track
-    /// shows their distress, for which `is_tracked` is true.
+    /// shows their state, for which `is_tracked` is true.
     pub fn list_beacons(
         &mut self,
         cycle: Cycle,
-        is_tracked: impl Fn(u32) -> bool,
+        is_tracked: impl Fn(TransponderId) -> bool,
     ) -> Vec<UnlocatedBeacon> {
-        self.0.retain(|_, (stated_cycle, _)| cycle <= *stated_cycle + UNLOCATED_HOLD_CYCLES);
-        let mut beacons =
-            Vec::from_iter(self.0.keys().copied().filter(|beacon| !is_tracked(beacon.mmsi)));
+        self.0.retain(|beacon, stated| {
+            // No contact withdraws an aircraft whose positions have begun.
+            let is_located =
+                matches!(beacon.get_address(), id @ TransponderId::Icao(_) if is_tracked(id));
+            cycle <= stated.last_cycle + UNLOCATED_HOLD_CYCLES && !is_located
+        });
+        let due = self.0.iter().filter(|(_, stated)| stated.first_cycle <= cycle);
+        let mut beacons = Vec::from_iter(
+            due.map(|(&beacon, _)| beacon).filter(|it| !is_tracked(it.get_address())),
+        );
         beacons.dedup_by_key(|beacon| beacon.mmsi);
         beacons.truncate(UnlocatedBeacon::MAX_COUNT);
         beacons

@@ -127,7 +127,10 @@ fn describe_alarm(Alarm { cause, track, .. }: &Alarm) -> String {
         AlarmCause::Alert { zone, .. } => {
             format!("{} of track {track} in zone {zone}", cause.get_name())
         }
-        AlarmCause::UnlocatedDistress { beacon, .. } => format!("distress of MMSI {}", beacon.mmsi),
+        AlarmCause::UnlocatedDistress { beacon, .. } => match beacon.get_address() {
+            trackmesh_types::TransponderId::Mmsi(mmsi) => format!("distress of MMSI {mmsi}"),
+            address => format!("distress of ICAO address {address}"),
+        },
         AlarmCause::Distress { .. } => format!("distress of track {track}"),
         _ => format!("{} track {track}", format_variant(cause)),
     }

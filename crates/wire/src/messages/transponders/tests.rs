@@ -55,6 +55,7 @@ fn create_report() -> TransponderReport {
             age_cycles: 4,
             is_urgent: false,
             description_digest: 0,
+            has_distress: None,
         }],
         descriptions: vec![(SHIP, DatedDescription::new(name, CYCLE - 30))],
         statements: vec![(7, DatedDescription::new(squawk, CYCLE + 1))],
@@ -143,5 +144,8 @@ fn contacts_keep_their_digests_and_urgency() {
     let plain = report.contacts[0];
     let urgent = ReportedContact { is_urgent: true, description_digest: u16::MAX, ..plain };
     report.contacts = vec![plain, urgent, plain];
+    report
+        .contacts
+        .extend([false, true].map(|it| ReportedContact { has_distress: Some(it), ..urgent }));
     assert_eq!(decode_transponder_report(&encode_transponder_report(&report)).unwrap(), report);
 }
