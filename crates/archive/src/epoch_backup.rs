@@ -112,7 +112,7 @@ fn read_ancestries(directories: &[ArchiveDirectory]) -> Result<Vec<Ancestry<'_>>
     let mut ancestries = Vec::new();
     for directory in directories {
         let (log, _) = read_newest_log(directory.files.as_ref())?;
-        let mut epochs = log.compute_group_state().epoch.superseded;
+        let mut epochs = Vec::from_iter(log.compute_group_state().epoch.list_superseded().copied());
         epochs.extend(directory.epoch);
         epochs.retain(|&epoch| epoch != EpochId::RELEASED);
         if log.get_last_position().index > 0 {

@@ -151,7 +151,8 @@ impl Resize<'_> {
         })
     }
 
-    /// Fails if a replica is heard whose epoch may continue the retired one.
+    /// Fails if a replica is heard whose epoch may continue the retired one, or if another station
+    /// has retired that, and may be about to.
     fn check_successors(&self, status: &GroupStatus) -> anyhow::Result<()> {
         let (replica, epoch) = (&status.replica, &status.replica.epoch);
         let is_successor = |other: &&ForeignReplica| {
@@ -165,7 +166,14 @@ impl Resize<'_> {
                  otherwise `root resize` there",
                 epoch.id
             ),
-            _ => Ok(()),
+            _ => match status.retirer.filter(|&id| id != self.station.get_id()) {
+                Some(retirer) => bail!(
+                    "epoch {} is retired, and replica {retirer}, whose command did that, may have \
+                     continued it. Run `root resize` there. If that station is lost, run `root recover`",
+                    epoch.id
+                ),
+                None => Ok(()),
+            },
         }
     }
 

@@ -56,6 +56,9 @@ pub struct GroupStatus {
     /// The newest saved cycle of this replica or a reachable one. A full disk stops only the own.
     #[serde(default)]
     pub newest_heard_cycle: Option<Cycle>,
+    /// The station whose command has retired the epoch. Only a resize there may continue it.
+    #[serde(default)]
+    pub retirer: Option<NodeId>,
     /// The epoch saves no lower cycle.
     #[serde(default)]
     pub min_cycle: Cycle,

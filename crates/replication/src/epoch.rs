@@ -10,6 +10,19 @@ use trackmesh_types::{Cycle, EpochId, NodeId};
 /// Bounds each list of earlier epochs, and that of former members. The oldest item is dropped.
 pub const MAX_EARLIER_COUNT: usize = 32;
 
+/// In `EpochState::superseded`, this plus a node ID names the station whose command retires the epoch.
+/// c7adeaa applies and saves such an entry, and can decode no new kind of payload.
+const RETIRER_PREFIX: u64 = 0x7265_7469_7265_0000;
+
+/// Returns the value of a `Payload::Supersession` that names `node` as the retirer.
+pub(crate) fn encode_retirer(node: NodeId) -> EpochId {
+    EpochId(RETIRER_PREFIX | u64::from(node.0))
+}
+
+fn decode_retirer(epoch: &EpochId) -> Option<NodeId> {
+    u16::try_from(epoch.0 ^ RETIRER_PREFIX).ok().map(NodeId)
+}
+
 /// Makes `item` the newest of `list`.
 pub(crate) fn push_newest<T: PartialEq>(list: &mut Vec<T>, item: T) {
     list.retain(|other| *other != item);
@@ -42,7 +55,7 @@ pub struct EpochState {
     /// The epoch saves no further picture.
     pub is_retired: bool,
     /// The epochs that a member has left for this one. A member that pins one of them again runs on
-    /// an image of its machine, and counts as a lost disk.
+    /// an image of its machine, and counts as a lost disk. See also `RETIRER_PREFIX`.
     pub superseded: Vec<EpochId>,
     /// The stations that an operator has replaced or omitted. A configuration that names them is
     /// older than the log.
@@ -70,7 +83,17 @@ impl EpochBranch {
 }
 
 impl EpochState {
+    pub fn list_superseded(&self) -> impl Iterator<Item = &EpochId> {
+        self.superseded.iter().filter(|epoch| decode_retirer(epoch).is_none())
+    }
+
+    /// Returns the station whose command has retired the epoch, unless a leader of c7adeaa has logged that.
+    pub(crate) fn find_retirer(&self) -> Option<NodeId> {
+        self.superseded.iter().rev().find_map(decode_retirer).filter(|_| self.is_retired)
+    }
+
     pub(crate) fn start_epoch(&mut self, branch: &EpochBranch) {
+        self.superseded.retain(|epoch| decode_retirer(epoch).is_none());
         push_newest(&mut self.superseded, std::mem::replace(&mut self.id, branch.id));
         (self.min_cycle, self.is_retired) = (self.min_cycle.max(branch.min_cycle), false);
         branch.omitted.iter().for_each(|&node| push_newest(&mut self.former_members, node));

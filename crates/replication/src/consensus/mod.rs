@@ -177,8 +177,10 @@ impl Consensus {
         self.is_retired() || self.retirement_term == Some(self.node.raft.term)
     }
 
-    pub fn propose_retirement(&mut self) {
+    /// `retirer` has submitted the command.
+    pub fn propose_retirement(&mut self, retirer: NodeId) {
         if !self.is_retiring() {
+            self.propose_payload(Payload::Supersession(crate::epoch::encode_retirer(retirer)));
             self.retirement_term = Some(self.propose_payload(Payload::Retirement).term);
         }
     }

@@ -92,7 +92,7 @@ impl Replica {
                 match self.is_leader() {
                     // A last copy could arrive after the operator's next command.
                     _ if is_committed => {}
-                    true => self.execute_command(now, &command),
+                    true => self.execute_command(now, view.leader, &command),
                     false => {
                         let LeaderView { leader, term, status_sent_at, .. } = view;
                         self.borrow_sender()
@@ -111,7 +111,7 @@ impl Replica {
         Ok(is_complete)
     }
 
-    pub(super) fn execute_command(&mut self, now: Instant, command: &Command) {
+    pub(super) fn execute_command(&mut self, now: Instant, sender: NodeId, command: &Command) {
         if !self.is_leader() {
             return;
         }
@@ -130,7 +130,7 @@ impl Replica {
             Command::SetRetention(cycle_count) => {
                 self.borrow_retention().propose_retention(cycle_count)
             }
-            Command::Retire => self.consensus.propose_retirement(),
+            Command::Retire => self.consensus.propose_retirement(sender),
         }
     }
 

@@ -32,14 +32,15 @@ impl Replica {
     /// member. If two epochs with the same lowest member save at once, that station has left the first,
     /// so the second has one more earlier epoch, and takes a later index.
     pub fn select_id_range(&self, parent_index: u64) -> u64 {
-        let EpochState { superseded, former_members, .. } = &self.consensus.applied.group.epoch;
+        let state @ EpochState { former_members, .. } = &self.consensus.applied.group.epoch;
         let members = self.consensus.applied.group.membership.list_nodes();
         let rank = former_members.iter().filter(|&id| Some(id) < members.iter().min()).count();
         let class_count = (former_members.len() + members.len()).max(MAX_MEMBER_COUNT);
         let reported = self.peers.iterate_heard(self.deadlines.tick);
         let reported = reported.flat_map(|peer| &peer.status.earlier_epochs);
-        let earlier_epochs =
-            BTreeSet::from_iter(superseded.iter().chain(&self.earlier_epochs).chain(reported));
+        let earlier_epochs = BTreeSet::from_iter(
+            state.list_superseded().chain(&self.earlier_epochs).chain(reported),
+        );
         let generation = (earlier_epochs.len().saturating_sub(1))
             .max((parent_index as usize).saturating_sub(rank).div_ceil(class_count));
         (generation * class_count + rank + 1) as u64
@@ -141,7 +142,7 @@ impl Replica {
             && !state.is_retired
             && (std::ptr::eq(self.select_peers(to), &self.foreign_peers)
                 || self.peers.iterate_heard(now).all(|peer| peer.status.standing.get_node() != to));
-        state.superseded.iter().filter(|_| is_needed).map(|epoch| epoch.0).collect()
+        state.list_superseded().filter(|_| is_needed).map(|epoch| epoch.0).collect()
     }
 
     /// Returns the earlier pins of this station that its log has yet to record.

@@ -91,7 +91,7 @@ impl Replica {
                 let is_current = term == self.get_term()
                     && self.last_command.as_ref().is_none_or(|(_, at)| *at < status_sent_at);
                 if is_current && self.find_relation(sender).is_same_history() {
-                    self.execute_command(now, &command);
+                    self.execute_command(now, sender.get_node(), &command);
                 }
             }
             Body::LogRequest { source, position, committed_index } => {

@@ -220,6 +220,13 @@ impl Replica {
             replica,
             reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
             history_sources: self.list_history_sources(now),
+            retirer: self
+                .consensus
+                .applied
+                .group
+                .epoch
+                .find_retirer()
+                .filter(|_| self.is_retired()),
             min_cycle: self.get_min_cycle(),
             is_blocked_by_full_disks: self.list_blocked_members(now).is_some(),
             retention_cycles,

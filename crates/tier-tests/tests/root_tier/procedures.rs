@@ -192,18 +192,22 @@ fn a_resize_detects_a_damaged_log_that_is_sealed_while_it_awaits_joins() {
     assert_eq!(tier.list_missing_cycles(0), []);
 }
 
-/// The retirement does not name the station that is to continue the epoch.
 #[test]
-#[should_panic(expected = "both resizes have begun an epoch")]
 fn only_one_of_two_overlapping_resizes_begins_an_epoch() {
-    let mut tier = Tier::new(&[0, 1, 2], 1);
-    tier.schedule_action(millis(100), |tier| {
-        tier.run_procedure(1, |station| resize_tier(station, &list_node_ids(&[1]))).0.unwrap();
-        tier.cluster.isolate_station(1);
-        tier.run_for(seconds(20));
-    });
-    let (result, _) = tier.run_procedure(0, |station| resize_tier(station, &list_node_ids(&[0])));
-    assert!(result.is_err(), "both resizes have begun an epoch");
+    for delay_ms in [0, 30, 100] {
+        let mut tier = Tier::new(&[0, 1, 2], 1);
+        let has_second_succeeded = std::rc::Rc::new(std::cell::Cell::new(false));
+        let outcome = has_second_succeeded.clone();
+        tier.schedule_action(millis(delay_ms), move |tier| {
+            let members = list_node_ids(&[1]);
+            outcome.set(tier.run_procedure(1, |station| resize_tier(station, &members)).0.is_ok());
+            tier.cluster.isolate_station(1);
+            tier.run_for(seconds(20));
+        });
+        let (result, _) =
+            tier.run_procedure(0, |station| resize_tier(station, &list_node_ids(&[0])));
+        assert_ne!(result.is_ok(), has_second_succeeded.get(), "{delay_ms} ms: {result:?}");
+    }
 }
 
 #[test]
