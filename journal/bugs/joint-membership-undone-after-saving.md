@@ -6,7 +6,7 @@
 
 **Cause.** A recovery took a log that ends in a joint membership to mean that the change had not happened. But its end can be in another log alone, and a recovery from that log gives C a vote at once, without B storing any entry. The model missed it, because its leader needed a restart to coordinate, and no bounds had both two restarts and five entries.
 
-**Fix.** A joint membership makes a recovery wait for the nodes of both its lists. A member that it readmits takes part in the round. A new station must have answered since the start of every incarnation in the round, so a better log on it is seen. A round also counts only its future voters as disks that can write, or it would repeat beside a full disk.
+**Fix.** A joint membership makes a recovery wait for its incoming voters. A member that it readmits takes part in the round. A new station must have answered since the start of every incarnation in the round, so a better log on it is seen. A round also counts only its future voters as disks that can write, or it would repeat beside a full disk.
 
 **Rejected.** A round that gives C no vote until the end is known to be committed. When B is replaced beside an excluded member, that leaves one voter.
 

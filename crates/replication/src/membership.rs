@@ -104,8 +104,9 @@ pub struct Exclusions {
     /// By its last committed membership and by each later one, in both lists of a joint one. A
     /// recovery does not wait for them.
     pub committed: Vec<NodeId>,
-    /// The other nodes of the joint memberships among those. Another log may hold the end of such a
-    /// change, so a recovery must hear them, even if they are no members.
+    /// The incoming voters of the joint memberships among those. Another log may hold the end of such
+    /// a change, so a recovery must hear them, even if they are no members. Every commit from the
+    /// joint membership on needs their majority, so an outgoing voter holds none alone.
     pub joint_nodes: BTreeSet<NodeId>,
 }
 
@@ -125,7 +126,8 @@ impl Exclusions {
                 Vec::from_iter(voters.filter(|it| !it.is_excluded()).map(|it| it.get_node()));
             exclusions.committed.retain(|id| exclusions.newest.contains(id) && !nodes.contains(id));
             if !membership.outgoing_voters.is_empty() {
-                exclusions.joint_nodes.extend(nodes);
+                let incoming = membership.voters.iter().filter(|it| !it.is_excluded());
+                exclusions.joint_nodes.extend(incoming.map(|it| it.get_node()));
             }
         }
         exclusions

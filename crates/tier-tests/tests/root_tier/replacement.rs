@@ -252,3 +252,39 @@ fn no_recovery_undoes_a_replacement_while_its_new_station_is_absent() {
         cluster.expect_convergence(&[leader, follower, new], seconds(10));
     }
 }
+
+#[test]
+fn a_restart_at_the_end_of_a_replacement_does_not_wait_for_the_old_station() {
+    let mut tested_count = 0;
+    for delay_ms in (0..900).step_by(60) {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        let (follower, old) = (followers[0], followers[1]);
+        let new = start_new_station(&mut cluster, old);
+        cluster.kill_station(old);
+        for index in [leader, follower, new] {
+            cluster.stations[index].drive.set_sync_delay(cluster.now, millis(100));
+        }
+        cluster.run_for(seconds(1));
+        request_replacement(&mut cluster, leader, old, new);
+        cluster.run_for(millis(delay_ms));
+        [leader, follower, new].into_iter().for_each(|index| cluster.kill_station(index));
+        // A recovery undoes a joint membership whose end is in no log.
+        let is_awaited = |index: usize| {
+            let mut archive = cluster.open_archive(index, true);
+            let log = trackmesh_replication::Storage::take_log(&mut archive);
+            let mut group = log.checkpoint.group;
+            log.entries.iter().for_each(|entry| group.apply_entry(entry));
+            let membership = group.membership;
+            !membership.outgoing_voters.is_empty()
+                || membership.voters.iter().all(|it| it.get_node() != NodeId(new as u16))
+        };
+        if !is_awaited(leader) && !is_awaited(follower) {
+            [leader, follower].into_iter().for_each(|index| cluster.restart_station(index));
+            restart_new_station(&mut cluster, old, new);
+            cluster.expect_progress(seconds(5));
+            tested_count += 1;
+        }
+    }
+    assert!(tested_count > 0);
+}
