@@ -74,6 +74,8 @@ async fn is_leading_or_cut_off(hub: &Hub) -> Result<bool, ApiError> {
         (Some(Scope::Partial { .. }), None) => {
             // A replica that awaits `root join` has no leader, although it reaches the majority.
             !replica.epoch.foreign_replicas.iter().any(|other| other.is_saving)
+                // A root on a slow link loses its leader again and again.
+                && !replica.is_lagging
                 && hub.user_lease.start_time.elapsed() >= DISCOVERY_TIMEOUT
         }
         _ => false,

@@ -27,6 +27,10 @@ const RETRY_TICKS: u32 = 5;
 
 const MAX_PEER_COUNT: usize = 16;
 const PEER_EXPIRY: Duration = Duration::from_secs(10);
+/// A healthy replica trails the majority by at most this many saved cycles.
+const MAX_LAG_CYCLES: u64 = 3;
+/// A link that is too slow for the pictures passes a status within this time.
+const LAG_EXPIRY: Duration = Duration::from_secs(60);
 const DISTANCE_RISE_PER_SAMPLE: Duration = Duration::from_micros(25);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 32;
 /// A pause of either side causes up to two long samples, which must not slow the next failover.
@@ -160,6 +164,8 @@ pub struct Peers {
     pub longest_step: Duration,
     /// When an unknown incarnation was last heard.
     pub last_arrival_at: Instant,
+    /// The last saved cycle of a majority that was far ahead of the own, and when it was heard.
+    lag: Option<(Cycle, Instant)>,
 }
 
 impl Peers {
@@ -175,7 +181,20 @@ impl Peers {
             is_backbone,
             longest_step: Duration::ZERO,
             last_arrival_at: Instant(0),
+            lag: None,
         }
+    }
+
+    /// Compares `own_cycle`, the newest saved one, with a `status` of the same history.
+    pub fn record_lag(&mut self, now: Instant, status: &Status, own_cycle: Option<Cycle>) {
+        let is_far_ahead = |&cycle: &Cycle| cycle > own_cycle.unwrap_or_default() + MAX_LAG_CYCLES;
+        let cycle = status.history.lineage.newest_cycle.filter(|_| status.is_saving);
+        self.lag = cycle.filter(is_far_ahead).map(|cycle| (cycle, now)).or(self.lag);
+    }
+
+    /// See `ReplicaStatus::is_lagging`.
+    pub fn is_lagging(&self, now: Instant, own_cycle: Option<Cycle>) -> bool {
+        self.lag.is_some_and(|(cycle, time)| own_cycle < Some(cycle) && now < time + LAG_EXPIRY)
     }
 
     /// Returns whether `status` comes from an incarnation that was not the known one.

@@ -289,6 +289,9 @@ pub struct ReplicaStatus {
     pub excluded_members: Vec<NodeId>,
     #[serde(default)]
     pub slow_links: Vec<SlowLink>,
+    /// It has lately heard that the majority has saved several cycles more, and still lacks them.
+    #[serde(skip)]
+    pub is_lagging: bool,
 }
 
 impl SpoolStatus {

@@ -209,7 +209,12 @@ impl Replica {
             return;
         }
         self.request_sample(&status);
-        if !self.compute_relation(&status).is_same_history() {
+        let is_same_history = self.compute_relation(&status).is_same_history();
+        if is_same_history {
+            let own_cycle = self.consensus.applied.picture.as_ref().map(|picture| picture.cycle);
+            self.peers.record_lag(now, &status, own_cycle);
+        }
+        if !is_same_history {
             (status.settings, status.pending_limit) = (None, None);
         } else if self.write_error.is_some() && majority_age.is_some() {
             self.retention.announced_expiry = self.retention.announced_expiry.max(deletion_limit);

@@ -57,6 +57,8 @@ impl Replica {
             _ => is_partial.then_some(PartialHistory::Temporary),
         };
         let waiting_for = self.describe_wait(obstacle);
+        let newest_saved_cycle =
+            self.consensus.applied.picture.as_ref().map(|picture| picture.cycle);
         ReplicaStatus {
             epoch: EpochStatus {
                 id: self.get_epoch(),
@@ -74,12 +76,8 @@ impl Replica {
             member_faults: Some(members.iter().filter_map(|&id| self.find_fault(id)).collect()),
             members,
             excluded_members: self.consensus.get_exclusions().committed,
-            newest_saved_cycle: self
-                .consensus
-                .applied
-                .picture
-                .as_ref()
-                .map(|picture| picture.cycle),
+            newest_saved_cycle,
+            is_lagging: self.peers.is_lagging(self.deadlines.tick, newest_saved_cycle),
             slow_links: self.list_slow_links(self.deadlines.tick),
             history_complete,
             partial_history,

@@ -236,3 +236,20 @@ fn every_replica_reports_a_follower_behind_a_slow_link_until_it_has_caught_up() 
     let has_recovered = |cluster: &Cluster| list_links(cluster) == [[]; 3];
     assert!(cluster.run_until(seconds(60), has_recovered).is_some());
 }
+
+#[test]
+fn a_follower_is_lagging_for_a_minute_after_it_was_behind_and_not_after_a_clean_cut() {
+    for is_link_degraded in [false, true] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        cluster.expect_progress(seconds(2));
+        let follower = cluster.list_followers()[0];
+        cluster.track_count = 200;
+        cluster.stations[follower].max_message_bytes = is_link_degraded.then_some(800);
+        cluster.run_for(seconds(10));
+        cluster.isolate_station(follower);
+        cluster.run_for(seconds(20));
+        assert_eq!(cluster.get_status(follower).is_lagging, is_link_degraded);
+        cluster.run_for(seconds(45));
+        assert!(!cluster.get_status(follower).is_lagging);
+    }
+}
