@@ -32,8 +32,10 @@ const JUMPS_PER_UNMOVED_TRACK: usize = 8;
 
 /// Returns whether `input` is a jump, which `resolve_jumps` will add to `handle` or drop.
 pub fn defer_jump(store: &mut Store, handle: Handle, cycle: Cycle, input: &Input) -> bool {
-    let radar = input.source.and_then(|source| store.radars.get_mut(&source.radar));
-    let Some((radar, source)) = radar.zip(input.source) else { return false };
+    // The parts of merges by hand can be far from their tracks, and many at the same offset.
+    let source = input.source.filter(|&source| !store.is_locked(source));
+    let radar = source.and_then(|source| store.radars.get_mut(&source.radar));
+    let Some((radar, source)) = radar.zip(source) else { return false };
     let is_jump = is_jump(radar, &store.tracks[handle], cycle, input);
     if is_jump {
         radar.alignment.jumps.insert(source.number, Jump { track: handle, cycle, input: *input });

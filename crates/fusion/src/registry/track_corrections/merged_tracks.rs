@@ -11,7 +11,7 @@ use crate::{
     registry::{
         hints::MixingError,
         store::Store,
-        track::{GeodeticState, Handle, MAX_LATE_CYCLES, TrackData},
+        track::{GeodeticState, Handle, KeptRow, MAX_LATE_CYCLES, TrackData, TrackState},
     },
 };
 
@@ -46,7 +46,14 @@ impl Editor<'_> {
             };
             let fused = track.inputs.iter().filter(|input| input.source.is_none());
             let new = match own.is_empty() {
-                true => fused.filter_map(|input| observe(input.measurement)).find(continues_part),
+                true => (fused.filter_map(|input| observe(input.measurement)).find(continues_part))
+                    .or_else(|| {
+                        let own_rows = list_late_rows(track).filter(|row| is_own(row.source));
+                        Observation::from_data(
+                            store,
+                            own_rows.max_by_key(|row| row.data.cycle)?.data,
+                        )
+                    }),
                 false => observe(fuse_measurements(&own).fused),
             };
             if let Some(new) =
@@ -123,7 +130,16 @@ impl Editor<'_> {
     }
 }
 
-/// Fuses all inputs of the track of `merge`, and adds their spread to its error.
+/// Returns the recent rows of the sources that have no input in the data of `track`. A picture closes
+/// once each track has some data, so the rows of one part can follow every picture.
+fn list_late_rows(track: &TrackState) -> impl Iterator<Item = &KeptRow> {
+    track.kept_rows.iter().filter(|row| {
+        track.data.is_some_and(|data| row.data.cycle + MAX_LATE_CYCLES >= data.cycle)
+            && track.get_live_sources().contains(&row.source)
+    })
+}
+
+/// Fuses all inputs and late rows of the track of `merge`, and adds their spread to its error.
 pub fn fuse_merged_track(store: &mut Store, merge: &TrackCorrection, handle: Handle) {
     let track = &store.tracks[handle];
     // Of a merge with an ended track or a transponder, only one part has radar data.
@@ -131,7 +147,9 @@ pub fn fuse_merged_track(store: &mut Store, merge: &TrackCorrection, handle: Han
         let mut sources = track.get_live_sources().iter();
         sources.any(|&source| store.is_source_of(merge, part, source))
     });
-    let measurements: Measurements = track.inputs.iter().map(|input| input.measurement).collect();
+    let late = list_late_rows(track).filter_map(|row| Some(row.data.predict_to(track.data?.cycle)));
+    let measurements: Measurements =
+        track.inputs.iter().map(|input| input.measurement).chain(late).collect();
     if !has_two_parts || measurements.len() < 2 {
         return;
     }

@@ -2,6 +2,8 @@
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
+use trackmesh_fusion::add_correction;
+
 use super::*;
 
 /// Exceeds the noise of a track, with that of its dead reckoning over a short cut.
@@ -293,4 +295,56 @@ fn random_corrections_and_undos_under_faults_agree_with_the_truth() {
         }
     }
     assert!(undo_count > 600, "{undo_count}");
+}
+
+#[test]
+fn many_merges_of_three_parts_with_equal_offsets_lapse_when_one_part_leaves() {
+    const GROUP_COUNT: usize = 24;
+    let get_direction = |index: usize| {
+        let (sin, cos) = (index as f64 * std::f64::consts::TAU / 3.0).sin_cos();
+        [cos, sin]
+    };
+    let parts = (0..3 * GROUP_COUNT).map(|index| {
+        let centre_m = [index / 3 % 5, index / 3 / 5].map(|cell| cell as f64 * 8e3 - 16e3);
+        let direction = get_direction(index % 3);
+        Target::new([0, 1].map(|axis| centre_m[axis] + 500.0 * direction[axis]), [0.0; 2])
+    });
+    let buoys = (0..40).map(|index| {
+        let east_m = 1000 * index - 20_000 + 37 * (index * index % 7);
+        Target::new([east_m, 900 * (index % 3) - 21_000].map(f64::from), [0.0; 2])
+    });
+    let mut sector = Sector::new(1, 3, parts.chain(buoys).collect());
+    for (index, radar) in sector.radars.iter_mut().enumerate() {
+        radar.hidden_targets = (0..3 * GROUP_COUNT).filter(|it| it % 3 != index).collect();
+        radar.azimuth_sigma_deg = 0.05;
+    }
+    let find_track = |sector: &Sector, picture: &Picture, target: usize| {
+        picture.tracks.iter().find(|it| sector.list_targets(it).contains(&target)).unwrap().clone()
+    };
+    let mut picture = sector.run_cycles(20);
+    for other_index in [1, 2] {
+        for group in 0..GROUP_COUNT {
+            let [track, other] =
+                [0, other_index].map(|it| find_track(&sector, &picture, 3 * group + it).id);
+            add_correction(&mut picture, (3 * group + other_index) as u64, &Merge { track, other })
+                .unwrap();
+        }
+        sector.registry.set_track_corrections(picture.annotations.corrections.clone());
+        picture = sector.run_cycles(3);
+    }
+    sector.late_radar = Some(1);
+    let departing = Vec::from_iter((0..18).map(|group| 3 * group + group % 3));
+    for &target in &departing {
+        sector.targets[target].velocity_mps = get_direction(target % 3).map(|it| 40.0 * it);
+    }
+    for _ in 0..45 {
+        picture = sector.run_cycle();
+        assert!(picture.radars.iter().all(|radar| radar.age_cycles == 0), "a radar is suspended");
+    }
+    for target in departing {
+        let position = sector.plane.unproject(sector.targets[target].position_m);
+        let track = find_track(&sector, &picture, target);
+        let error_m = GeoPoint::from(track.position).to_ecef().distance_m(position);
+        assert!(error_m <= MAX_ERROR_M, "target {target} is hidden by {track:?}");
+    }
 }
