@@ -159,12 +159,13 @@ impl Codec for ClusterMessage {
     ) -> Result<Self, DecodeError> {
         let Preamble { id, origin, absences, predictions } = preamble;
         let is_deferred = reader.read_bool()?;
-        let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
-        let labels: Vec<_> = labels.map(Some).chain(vec![None; read_row_count(reader)?]).collect();
-        let estimates = read_estimates(reader, constants, &predictions, labels.len())?;
-        let member_lists = read_members(reader, id.cycle, labels.len(), &predictions)?;
-        let tracks = (labels.into_iter().zip(estimates).zip(member_lists))
-            .map(|((label, estimate), members)| ClusterTrack { label, estimate, members })
+        let new_labels = read_labels(reader)?;
+        let row_count = predictions.len() + new_labels.len() + read_row_count(reader)?;
+        let estimates = read_estimates(reader, constants, &predictions, row_count)?;
+        let member_lists = read_members(reader, id.cycle, row_count, &predictions)?;
+        let mut labels = predictions.iter().map(|row| row.label).chain(new_labels);
+        let tracks = (estimates.zip(member_lists))
+            .map(|(estimate, members)| ClusterTrack { label: labels.next(), estimate, members })
             .collect();
         Ok(Self {
             report: ClusterReport { cycle: id.cycle, origin, tracks },
@@ -280,9 +281,10 @@ fn read_estimates(
     constants: &mut Constants,
     predictions: &[BaseRow],
     row_count: usize,
-) -> Result<Vec<Estimate>, DecodeError> {
+) -> Result<impl Iterator<Item = Estimate> + use<>, DecodeError> {
     let mut rows = read_kinds(reader, predictions, row_count - predictions.len())?;
-    let mut codes: Vec<VarianceCodes> = predictions.iter().map(|row| row.variance_codes).collect();
+    let mut codes = Vec::with_capacity(row_count);
+    codes.extend(predictions.iter().map(|row| row.variance_codes));
     codes.resize(row_count, VarianceCodes::default());
     let mut residuals = Vec::with_capacity(row_count);
     for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
@@ -293,7 +295,7 @@ fn read_estimates(
     }
     let get_factors = fit_step_factors(&rows, &codes);
     read_values(reader, constants, &mut rows, predictions.len(), get_factors)?;
-    Ok(rows.into_iter().zip(codes).map(|(row, codes)| build_estimate(row, codes)).collect())
+    Ok(rows.into_iter().zip(codes).map(|(row, codes)| build_estimate(row, codes)))
 }
 
 fn build_estimate(row: Kinematics, codes: VarianceCodes) -> Estimate {

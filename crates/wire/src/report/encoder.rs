@@ -35,11 +35,18 @@ pub struct ReportEncoder<M> {
     cycles: BTreeMap<Cycle, Vec<SentMessage>>,
     /// Holds the sent messages as the receivers decode them.
     mirror: ReportDecoder<M>,
+    /// The newest cycle, until `prepare_bases` has freed the messages that it cannot refer to.
+    unpruned_cycle: Option<Cycle>,
 }
 
 impl<M: Report> ReportEncoder<M> {
     pub fn new(sender: NodeId) -> Self {
-        Self { sender, cycles: BTreeMap::new(), mirror: ReportDecoder::default() }
+        Self {
+            sender,
+            cycles: BTreeMap::new(),
+            mirror: ReportDecoder::default(),
+            unpruned_cycle: None,
+        }
     }
 
     /// Returns messages of at most `max_bytes` that together hold `message`, for `receiver` or,
@@ -64,8 +71,7 @@ impl<M: Report> ReportEncoder<M> {
         let cycle = message.get_cycle();
         if !self.cycles.contains_key(&cycle) {
             self.prepare_bases();
-            self.cycles.retain(|&other, _| is_retained(other, cycle));
-            self.mirror.remove_old_messages(cycle);
+            self.unpruned_cycle = Some(cycle);
         }
         let sequence = self.cycles.entry(cycle).or_default().len() as u32;
         let id = MessageId { cycle, sender: self.sender, sequence };
@@ -89,6 +95,10 @@ impl<M: Report> ReportEncoder<M> {
 
     /// Does the work that the next cycle's first `encode` would otherwise begin with.
     pub fn prepare_bases(&mut self) {
+        if let Some(cycle) = self.unpruned_cycle.take() {
+            self.cycles.retain(|&other, _| is_retained(other, cycle));
+            self.mirror.remove_old_messages(cycle);
+        }
         for (&cycle, messages) in &mut self.cycles {
             for (sequence, sent) in (0..).zip(messages).filter(|(_, sent)| sent.labels.is_none()) {
                 let id = MessageId { cycle, sender: self.sender, sequence };

@@ -1,7 +1,6 @@
 //! The local tracks that the rows of a head's message name.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use rustc_hash::FxHashMap;
 use trackmesh_types::{ClusterTrack, Cycle, Member, NodeId, Reporter, SourceAges, TrackNumber};
 
 use super::{
@@ -34,7 +33,7 @@ pub fn write_members(
     tracks: &[&ClusterTrack],
     predictions: &[BaseRow],
 ) {
-    let (mut versions, mut others) = (BTreeMap::new(), Vec::new());
+    let (mut versions, mut others) = (FxHashMap::default(), Vec::new());
     let mut repeat_flags = Vec::with_capacity(predictions.len());
     for (&track, row) in tracks.iter().zip(predictions) {
         let is_repeat = find_row_source(&track.members) == Some(row.source)
@@ -46,7 +45,9 @@ pub fn write_members(
         repeat_flags.push(i64::from(!is_repeat));
     }
     write_column(writer, Distribution::Geometric, repeat_flags.into_iter());
-    let lags = versions.into_values().map(|version| cycle.cycles_since(version) as i64);
+    let mut versions = Vec::from_iter(versions);
+    versions.sort_unstable();
+    let lags = versions.into_iter().map(|(_, version)| cycle.cycles_since(version) as i64);
     write_column(writer, Distribution::Geometric, lags);
     others.extend(&tracks[predictions.len()..]);
     if !others.is_empty() {
@@ -54,33 +55,40 @@ pub fn write_members(
     }
 }
 
-pub fn read_members(
+/// Returns the members of each of `row_count` rows.
+pub fn read_members<'a>(
     reader: &mut BitReader,
     cycle: Cycle,
     row_count: usize,
-    predictions: &[BaseRow],
-) -> Result<Vec<Vec<Member>>, DecodeError> {
+    predictions: &'a [BaseRow],
+) -> Result<impl Iterator<Item = Vec<Member>> + use<'a>, DecodeError> {
     let flags = read_column(reader, Distribution::Geometric, predictions.len())?;
-    let mut repeats = Vec::from_iter(
-        (predictions.iter().zip(flags)).map(|(row, flag)| (flag == 0).then_some(row.source)),
-    );
-    repeats.resize(row_count, None);
-    let radars = BTreeSet::from_iter(repeats.iter().filter_map(|&source| Some(source?.radar?.0)));
-    let lags = read_column(reader, Distribution::Geometric, radars.len())?;
-    let lags = BTreeMap::from_iter(radars.into_iter().zip(lags));
-    let mut others = match repeats.iter().filter(|source| source.is_none()).count() {
+    let (mut lags, mut other_count) = (FxHashMap::default(), row_count);
+    for (row, _) in predictions.iter().zip(&flags).filter(|&(_, &flag)| flag == 0) {
+        other_count -= 1;
+        if let Some((radar, _)) = row.source.radar {
+            lags.insert(radar, 0);
+        }
+    }
+    let mut radars = Vec::from_iter(lags.keys().copied());
+    radars.sort_unstable();
+    let values = read_column(reader, Distribution::Geometric, radars.len())?;
+    lags.extend(radars.into_iter().zip(values));
+    let mut others = match other_count {
         0 => Vec::new(),
         other_count => read_member_lists(reader, cycle, other_count)?,
     }
     .into_iter();
-    let to_members = |RowSource { radar, number }| {
-        Vec::from_iter(radar.map(|(radar, boot)| {
-            let reporter = Reporter { radar, boot, label_version: cycle - lags[&radar] as u64 };
-            Member { reporter, number, ages: SourceAges::default() }
-        }))
-    };
-    let lists = repeats.into_iter().map(|source| source.map(to_members).or_else(|| others.next()));
-    Ok(lists.flatten().collect())
+    Ok((0..row_count).map(move |index| match flags.get(index) {
+        Some(0) => {
+            let RowSource { radar, number } = predictions[index].source;
+            radar.map_or_else(Vec::new, |(radar, boot)| {
+                let reporter = Reporter { radar, boot, label_version: cycle - lags[&radar] as u64 };
+                vec![Member { reporter, number, ages: SourceAges::default() }]
+            })
+        }
+        _ => others.next().unwrap_or_default(),
+    }))
 }
 
 /// Writes a table of the distinct reporters, then each member as an index into it and a number.
@@ -171,6 +179,12 @@ fn read_member_lists(
         Ok(Member { reporter, number: number.map(|number| number as TrackNumber), ages })
     };
     (member_counts.into_iter())
-        .map(|count| rows.by_ref().take(count as usize).map(&mut read_member).collect())
+        .map(|count| {
+            let mut members = Vec::with_capacity(count as usize);
+            for row in rows.by_ref().take(count as usize) {
+                members.push(read_member(row)?);
+            }
+            Ok(members)
+        })
         .collect()
 }
