@@ -21,6 +21,8 @@ const CLUTTER_DECAY_FACTOR: f64 = 0.96;
 /// A target this near to the limit of a radar's range may be outside it.
 const RANGE_MARGIN_M: f64 = 150.0;
 const CELL_SIZE_M: f64 = 8000.0;
+/// Makes the coordinates of cells positive, so that truncation rounds them down.
+const CELL_OFFSET: f64 = 1e6;
 /// A radar with a longer range is listed for every cell.
 const MAX_INDEXED_RANGE_M: f64 = 100e3;
 
@@ -54,14 +56,14 @@ impl DetectionModel {
         self.track_count += other.track_count;
     }
 
-    pub fn count_shared_track(&mut self, is_missed: bool) {
-        self.shared_count += 1.0;
-        self.missed_count += f64::from(is_missed);
+    pub fn count_shared_tracks(&mut self, track_count: u32, is_missed: bool) {
+        self.shared_count += f64::from(track_count);
+        self.missed_count += f64::from(track_count * u32::from(is_missed));
     }
 
-    pub fn count_covered_track(&mut self, is_unconfirmed: bool) {
-        self.covered_count += 1.0;
-        self.unconfirmed_count += f64::from(is_unconfirmed);
+    pub fn count_covered_tracks(&mut self, track_count: u32, is_unconfirmed: bool) {
+        self.covered_count += f64::from(track_count);
+        self.unconfirmed_count += f64::from(track_count * u32::from(is_unconfirmed));
     }
 
     pub fn get_miss_probability(&self) -> f64 {
@@ -92,6 +94,14 @@ impl Coverage {
         (dot(offset_m, offset_m) < (self.range_m - RANGE_MARGIN_M).max(0.0).powi(2))
             & self.domains.contains(domain)
     }
+
+    fn may_cover_cell(&self, cell: [i32; 2]) -> bool {
+        let offset_m = [0, 1].map(|axis| {
+            let low_m = (f64::from(cell[axis]) - CELL_OFFSET) * CELL_SIZE_M;
+            self.position_m[axis].clamp(low_m, low_m + CELL_SIZE_M) - self.position_m[axis]
+        });
+        dot(offset_m, offset_m) <= self.range_m * self.range_m
+    }
 }
 
 /// Finds the radars that cover a position.
@@ -115,7 +125,8 @@ impl CoverageMap {
             let [low, high] = [-radar.range_m, radar.range_m]
                 .map(|offset_m| find_cell(radar.position_m.map(|value| value + offset_m)));
             for x in low[0]..=high[0] {
-                (low[1]..=high[1]).for_each(|y| map.cells.entry([x, y]).or_default().push(index));
+                let cells = (low[1]..=high[1]).filter(|&y| radar.may_cover_cell([x, y]));
+                cells.for_each(|y| map.cells.entry([x, y]).or_default().push(index));
             }
         }
         Self { radars, ..map }
@@ -126,6 +137,16 @@ impl CoverageMap {
         position_m: [f64; 2],
         domain: Domain,
     ) -> impl ExactSizeIterator<Item = &Coverage> {
+        let indexes = self.list_indexes(position_m, domain).into_iter();
+        indexes.map(|index| &self.radars[usize::from(index)])
+    }
+
+    pub fn get_radars(&self) -> &[Coverage] {
+        &self.radars
+    }
+
+    /// Like `list_radars`, and returns the indexes in `get_radars`.
+    pub fn list_indexes(&self, position_m: [f64; 2], domain: Domain) -> SmallVec<[u16; 64]> {
         let mut indexes = SmallVec::<[u16; 64]>::from_slice(
             self.cells.get(&find_cell(position_m)).map_or(&[], |indexes| indexes),
         );
@@ -137,7 +158,7 @@ impl CoverageMap {
             count += usize::from(self.radars[usize::from(slice[count])].covers(position_m, domain));
         }
         indexes.truncate(count);
-        indexes.into_iter().map(|index| &self.radars[usize::from(index)])
+        indexes
     }
 
     /// Returns the weight of `radar`, or 0 if it does not cover the target. A radar can hold a target
@@ -158,7 +179,7 @@ impl CoverageMap {
 }
 
 fn find_cell(position_m: [f64; 2]) -> [i32; 2] {
-    position_m.map(|value| (value / CELL_SIZE_M + 1e6) as i32)
+    position_m.map(|value| (value / CELL_SIZE_M + CELL_OFFSET) as i32)
 }
 
 #[cfg(test)]
@@ -170,7 +191,7 @@ mod tests {
         let mut model = DetectionModel::default();
         for _ in 0..10 {
             model.begin_cycle();
-            (0..100).for_each(|index| model.count_shared_track(index % 5 == 0));
+            (0..100).for_each(|index| model.count_shared_tracks(1, index % 5 == 0));
         }
         assert!((model.get_miss_probability() - 0.2).abs() < 0.005);
     }

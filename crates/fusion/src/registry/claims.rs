@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, LogTime, NodeId, Source, TrackNumber};
 use super::{
     binding::{NewSources, PendingBinding},
     prefetch::{iterate_in_batches, prefetch_tracks},
-    radar::RadarState,
+    radar::{Binding, RadarState},
     store::Store,
     track::Handle,
     track_table::MIN_PARALLEL_COUNT,
@@ -29,7 +29,7 @@ pub fn apply_claims(
     let (bindings, sources): (Vec<_>, Vec<Vec<_>>) =
         batch.map(|&(radar, request)| prepare_bindings(store, radar, request)).unzip();
     let (sources, cycle) = (sources.iter().flatten().map(|(h, new)| (*h, new)), store.open_cycle);
-    store.tracks.states.update_tracks(sources, |_, track, sources| {
+    store.tracks.states.update_tracks(sources, cycle, |_, track, sources| {
         track.list_new_sources(&NewSources::from_iter(sources.copied()), cycle);
         None::<()>
     });
@@ -86,10 +86,12 @@ fn find_vacant_track(store: &Store, source: Source, claim: LabelClaim) -> Option
 
 /// Returns whether the binding of `claim` has its label, and `radar` has claimed that.
 fn accept_claim(radar: &mut RadarState, request: &SyncRequest, claim: &LabelClaim) -> bool {
-    let Some(binding) = radar.bindings.get_mut(&claim.number) else { return false };
-    let is_accepted = binding.label == Some(claim.label) && binding.changed == Cycle(0);
-    if is_accepted && binding.assigned_cycle == Cycle(0) {
-        binding.is_redundant = request.sheds_spare_sources();
-    }
-    is_accepted
+    let accept = |binding: &mut Binding| {
+        let is_accepted = binding.label == Some(claim.label) && binding.changed == Cycle(0);
+        if is_accepted && binding.assigned_cycle == Cycle(0) {
+            binding.is_redundant = request.sheds_spare_sources();
+        }
+        is_accepted
+    };
+    radar.bindings.update_binding(claim.number, accept) == Some(true)
 }

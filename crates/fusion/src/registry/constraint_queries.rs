@@ -39,10 +39,20 @@ impl Store {
 
     /// Returns whether `track` is a merged one, or is kept apart from another.
     pub fn is_corrected(&self, track: &TrackState) -> bool {
+        self.has_constraint(track.id, &track.sources)
+    }
+
+    /// Returns whether `is_corrected` holds for any track.
+    pub fn has_constraints(&self) -> bool {
+        !self.constraints.distinct_ids.is_empty() || !self.constraints.locked_sources.is_empty()
+    }
+
+    /// Like `is_corrected`, for the track with `id` and `sources`.
+    pub fn has_constraint(&self, id: Option<TrackId>, sources: &[Source]) -> bool {
         let constraints = &self.constraints;
-        track.id.is_some_and(|id| constraints.distinct_ids.contains_key(&id))
+        id.is_some_and(|id| constraints.distinct_ids.contains_key(&id))
             || (!constraints.locked_sources.is_empty()
-                && track.sources.iter().any(|&source| self.is_locked(source)))
+                && sources.iter().any(|&source| self.is_locked(source)))
     }
 
     /// Returns whether the tracks of `handles` must not merge.

@@ -8,13 +8,13 @@ use trackmesh_types::{
 };
 
 use super::{
+    binding_table::Acknowledgement,
     radar::{Binding, RadarState, locate_sensor},
     restore::restore_last_state,
     store::Store,
 };
 use crate::sync::{
     LabelCursor, LabelUpdate, PageReceipt, REVOKED_LABEL, SyncRequest, UploadedLabel,
-    compute_label_digest,
 };
 
 const MAX_TENTATIVE_COUNT: usize = 4000;
@@ -120,6 +120,7 @@ pub fn record_request(
             state.alignment.record_position(position, request.cycle);
         }
     }
+    state.bindings.record_acknowledgement(Acknowledgement::from_request(request));
     let ends = update_bindings(state, &request.log_page, [logged_cycle, request.cycle]);
     PageEffects { is_log_current, ends }
 }
@@ -163,7 +164,9 @@ fn update_bindings(
     };
     let (stated_ends, mut ends): (Vec<_>, _) =
         (page.ends.iter().filter_map(find_end).collect(), Vec::new());
-    for (&number, binding) in bindings.iter_mut().filter(|&(&number, _)| page.covers_number(number))
+    let mut births = Vec::new();
+    for (number, binding) in
+        bindings.iterate_candidates(false).filter(|it| page.covers_number(it.0))
     {
         // The page lists the end of every source that is older than its base.
         if binding.birth.is_some_and(|birth| birth <= page.base_sequence)
@@ -174,13 +177,16 @@ fn update_bindings(
         let birth = log.find_source(number).map(|live| page.time.move_to(live.birth));
         let has_ended = match birth.map(|birth| (birth, binding.compare_birth(birth))) {
             Some((birth, Ordering::Equal)) => {
-                (binding.birth, binding.first_cycle) = (Some(birth.sequence), birth.cycle);
+                births.push((number, birth));
                 false
             }
             Some((_, Ordering::Less)) => true,
             _ => binding.birth.map_or(page.base_sequence == 0, |birth| birth <= page.time.sequence),
         };
         ends.extend(has_ended.then_some((number, logged_cycle.max(binding.first_cycle) + 1)));
+    }
+    for (number, LogTime { sequence, cycle }) in births {
+        bindings.update_binding(number, |it| (it.birth, it.first_cycle) = (Some(sequence), cycle));
     }
     uncounted_numbers
         .retain(|number| bindings[number].birth.is_some_and(|birth| birth > log.sequence));
@@ -247,12 +253,12 @@ fn adopt_label(
             false => store.tracks.end_track(old_track, EndReason::Lost, request.cycle),
         }
     }
-    let binding =
-        store.radars.get_mut(&source.radar).and_then(|r| r.bindings.get_mut(&source.number));
-    if let Some(binding) = binding.filter(|binding| binding.label.is_none_or(|id| id == label)) {
-        // The radar has this label already, so no update needs to repeat it.
-        (binding.label, binding.changed) = (Some(label), Cycle(0));
-    }
+    store.get_radar_mut(source).bindings.update_binding(source.number, |binding| {
+        if binding.label.is_none_or(|id| id == label) {
+            // The radar has this label already, so no update needs to repeat it.
+            (binding.label, binding.changed) = (Some(label), Cycle(0));
+        }
+    });
     store.await_track(track, request.cycle + 1);
 }
 
@@ -312,12 +318,14 @@ pub fn create_update(
     }
     // The reply cannot name a source that is newer than the request.
     let is_logged = |binding: &Binding| binding.birth <= Some(state.log.sequence);
-    let unlogged = state.bindings.values().filter(|b| b.label.is_some() && !is_logged(b));
+    let unlogged = state.bindings.iterate_candidates(false).map(|(_, binding)| binding);
+    let unlogged = unlogged.filter(|b| b.label.is_some() && !is_logged(b));
     let version = unlogged.map(|binding| binding.changed - 1).fold(version, Ord::min);
     let requested = state.tentative.iter().filter(|(_, tentative)| tentative.is_requested);
     let mut tentative_numbers: Vec<TrackNumber> = requested.map(|(&number, _)| number).collect();
     let (mut changes, mut is_complete) = (Vec::new(), !state.log.has_early_ends());
-    for (&number, binding) in &state.bindings {
+    let needs_all = !uploaded.is_empty() || request.cursor.is_some_and(|it| it.changed > version);
+    for (number, binding) in state.bindings.iterate_candidates(needs_all) {
         let Some(label) = binding.label else { continue };
         let position = LabelCursor { changed: binding.changed, number };
         if binding.changed > version {
@@ -337,13 +345,12 @@ pub fn create_update(
     tentative_numbers.sort_unstable();
     tentative_numbers.dedup();
     tentative_numbers.truncate(MAX_TENTATIVE_COUNT);
-    let labels = state.bindings.iter().filter_map(|(&number, b)| Some((number, b.label?)));
     LabelUpdate {
         version,
         continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
         changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
         tentative_numbers,
-        digest: (is_complete && !is_truncated).then(|| compute_label_digest(labels)),
+        digest: (is_complete && !is_truncated).then(|| state.bindings.get_label_digest()),
         ..update
     }
 }

@@ -55,7 +55,7 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
     let updates =
         chunks.iter().flat_map(|rows| rows.updated_tracks.iter().copied().zip(&rows.updates));
     let Store { tracks, radars, projection, open_cycle, .. } = &mut *store;
-    let effects = tracks.states.update_tracks(updates, |handle, track, updates| {
+    let effects = tracks.states.update_tracks(updates, *open_cycle, |handle, track, updates| {
         let (mut is_changed, mut singles, mut jumps) =
             (false, SmallVec::<[_; 8]>::new(), Vec::new());
         // A single source is tested against the fused data of its cycle.

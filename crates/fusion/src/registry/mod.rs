@@ -9,6 +9,7 @@ pub(crate) mod alignment_state;
 mod backlog;
 mod bias_reply;
 mod binding;
+mod binding_table;
 mod claims;
 mod common_bias;
 mod constraint_queries;
@@ -34,6 +35,7 @@ mod passes;
 mod picture;
 mod pin;
 mod pinned_tracks;
+mod pool;
 mod possibly;
 mod prefetch;
 mod problem;
@@ -85,6 +87,7 @@ use self::{
     expiry::ExpiryClock,
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
     passes::{associate_early, associate_tracks},
+    pool::run_in_pool,
     radar::RadarState,
     responsibility::Responsibility,
     retests::Retests,
@@ -244,13 +247,19 @@ impl Registry {
                 self.survey.update_coverage(&self.store, cycle);
             }
             let selected = self.early_passes.start_pass(&self.store, progress.missing_count);
-            let solved = associate_early(&mut self.store, &mut self.survey, selected);
+            let solved = run_in_pool(self.store.tracks.states.len(), || {
+                associate_early(&mut self.store, &mut self.survey, selected)
+            });
             self.early_passes.record_solved(solved.into_iter());
         }
     }
 
     /// Closes `cycle`, which must be later than the cycle of the last picture.
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
+        run_in_pool(self.store.tracks.states.len(), || self.close_cycle(cycle))
+    }
+
+    fn close_cycle(&mut self, cycle: Cycle) -> Picture {
         self.store.open_cycle = cycle;
         if let Scope::Partial { root, .. } = self.store.scope {
             // An ID states the cycle of its issue, so that the older one survives when partitions meet.
@@ -293,6 +302,10 @@ impl Registry {
 
     /// Tests every tentative source and every suspect track. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, cycle: Cycle) {
+        run_in_pool(self.store.tracks.states.len(), || self.test_tracks(cycle));
+    }
+
+    fn test_tracks(&mut self, cycle: Cycle) {
         self.remove_obsolete_state();
         self.store.centre_projection();
         jumps::accept_isolated_jumps(&mut self.store);
@@ -447,7 +460,7 @@ impl Registry {
         let mut silent_sources = Vec::new();
         for (&radar, state) in &mut store.radars {
             // Otherwise each radar keeps the capacity for the largest crowd that it ever passed.
-            state.bindings.shrink_to(2 * state.bindings.len());
+            state.bindings.shrink_capacity();
             state.tentative.shrink_to(2 * state.tentative.len() + 8);
             if state.heard_cycle < oldest_cycle {
                 let to_source = |&number| Source { radar, boot: state.boot, number };

@@ -1,48 +1,32 @@
 //! Closes a cycle: publishes new tracks, ends old ones, and converts the rest to a picture.
 
-use std::sync::Arc;
+mod conversion;
+pub mod drafts;
+mod listing;
+pub mod state_records;
 
-use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
+use trackmesh_types::{Cycle, EndReason, NodeId, Picture, Scope, Source, TrackId};
 
+use self::{
+    conversion::{convert_track, is_reported_again},
+    listing::{Listing, Outcome},
+};
 use super::{
     overdue::is_still_overdue,
-    possibly::list_possibly,
-    prefetch::{BATCH_LENGTH, iterate_in_batches, prefetch_bound_tracks, prefetch_tracks},
-    radar::RadarState,
+    prefetch::{BATCH_LENGTH, prefetch_bound_tracks},
     restart_window::{
         MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_restart,
         compute_end_cycle, find_clutter_end_cycle,
     },
     store::Store,
-    track::{GeodeticState, Handle, Input, TrackState},
+    track::{Handle, Input, TrackState},
 };
-use crate::{
-    association::choice::MAX_DOUBT_CYCLES,
-    estimate::CovarianceExt,
-    model::{
-        motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
-        slant::SlantPlot,
-    },
-};
+use crate::association::choice::MAX_DOUBT_CYCLES;
 
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
-/// No number of radars averages this away: the mean of their position biases, and the offset of the
-/// echo of a small target.
-const COMMON_ERROR_M: f64 = 5.0;
-/// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
-const ALTITUDE_HOLD_CYCLES: u64 = 10;
-/// The tracks of one parallel task.
-const CHUNK_TRACK_COUNT: usize = 1024;
-
-/// What the picture of the open cycle does with a published track.
-enum Outcome {
-    Listed { track: Track, end_cycle: Option<Cycle>, is_awaited: bool },
-    Ended(EndReason),
-}
 
 /// Returns the picture of the open cycle. Tracks expire once their data is
 /// from before `expiry_cycle`.
@@ -57,34 +41,27 @@ pub fn build_picture(
     // The survivor of a merge stays for one picture, so that clients can follow the merge.
     let survivors: FxHashSet<Handle> =
         store.tracks.ended.iter().filter_map(|end| store.tracks.resolve_label(end.id)).collect();
-    let mut published = std::mem::take(&mut store.tracks.published);
-    published.sort_by_key(|&(id, _)| id);
-    let decide_outcome = |&(id, handle): &(TrackId, Handle)| {
-        let track = store.tracks.states.get(handle)?;
+    let published = store.tracks.take_sorted_published();
+    let decide_outcome = |id: TrackId, handle: Handle| {
+        let Some(track) = store.tracks.states.get(handle) else { return Outcome::Unlisted };
         let reason = find_end_reason(store, track, previous_cycle, expiry_cycle);
         if let Some(reason) = reason.filter(|_| !survivors.contains(&handle)) {
-            return Some(Outcome::Ended(reason));
+            return Outcome::Ended(reason);
         }
         let is_fresh = track.data.is_some_and(|data| data.cycle == cycle);
-        Some(Outcome::Listed {
-            track: convert_track(store, id, track)?,
+        convert_track(store, id, track).map_or(Outcome::Unlisted, |converted| Outcome::Listed {
+            track: converted,
             end_cycle: track.has_ended.then(|| compute_end_cycle(store, track, previous_cycle)),
             is_awaited: (is_fresh || track.awaited_cycle > cycle || is_still_overdue(track, cycle))
                 && !track.has_ended,
         })
     };
-    let decide_outcomes = |chunk: &[(TrackId, Handle)]| {
-        let prefetch = |batch: &[(_, Handle)]| prefetch_tracks(store, batch.iter().map(|t| t.1));
-        let mut outcomes = Vec::with_capacity(chunk.len());
-        outcomes.extend(iterate_in_batches(chunk, prefetch).map(decide_outcome));
-        outcomes
-    };
-    let outcomes: Vec<_> = published.par_chunks(CHUNK_TRACK_COUNT).map(decide_outcomes).collect();
-    picture.tracks.reserve(published.len());
-    store.tracks.published.reserve(published.len());
-    for ((id, handle), outcome) in published.into_iter().zip(outcomes.into_iter().flatten()) {
-        match outcome {
-            Some(Outcome::Listed { track, end_cycle, is_awaited }) => {
+    let draft_cycle = (store.scope == Scope::Global && expiry_cycle <= cycle).then_some(cycle);
+    let listing = Listing::new(store, &published, draft_cycle, decide_outcome);
+    let mut removed_tracks = Vec::new();
+    for ((id, handle), outcome) in listing.iterate_outcomes() {
+        match *outcome {
+            Outcome::Listed { ref track, end_cycle, is_awaited } => {
                 if track.origin.is_some() {
                     store.tracks[handle].origin = None;
                 }
@@ -93,13 +70,11 @@ pub fn build_picture(
                     picture.ending.push((id, end_cycle));
                 }
                 store.work_counts.stale_count += usize::from(track.age_cycles > 0);
-                picture.tracks.push(track);
                 store.tracks.set_awaited(handle, is_awaited);
-                store.tracks.published.push((id, handle));
                 continue;
             }
-            Some(Outcome::Ended(reason)) => end_track(store, handle, reason, expiry_cycle),
-            None => {
+            Outcome::Ended(reason) => end_track(store, handle, reason, expiry_cycle),
+            Outcome::Unlisted => {
                 let track = store.tracks.states.get(handle);
                 for source in track.map_or(&[][..], TrackState::get_live_sources) {
                     *unpublished_counts.entry(source.radar).or_default() += 1;
@@ -107,8 +82,9 @@ pub fn build_picture(
             }
         }
         // `Transponders::describe_tracks` lists a pinned track without radar data.
-        store.tracks.published.extend(is_pinned(store, handle).then_some((id, handle)));
+        removed_tracks.extend((!is_pinned(store, handle)).then_some(handle));
     }
+    picture.tracks = listing.finish(&mut store.tracks, &removed_tracks);
     picture.ended = store.tracks.take_ended_tracks(|source| {
         let radar = store.radars.get(&source.radar).filter(|radar| radar.boot == source.boot)?;
         Some(radar.bindings.get(&source.number)?.track)
@@ -267,91 +243,4 @@ fn end_track(store: &mut Store, handle: Handle, reason: EndReason, expiry_cycle:
         }
     }
     store.tracks.end_track(handle, reason, store.open_cycle);
-}
-
-fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track> {
-    let (data, cycle) = (track.data.as_ref()?, store.open_cycle);
-    let measurement = data.predict_to(cycle);
-    let (estimate, age_cycles) = (&measurement.estimate, cycle.cycles_since(data.cycle));
-    let converted = track.geodetic.filter(|_| data.cycle == cycle);
-    let GeodeticState { position, velocity_dm_s, velocity_remainder } =
-        converted.or_else(|| GeodeticState::compute(&store.projection, estimate))?;
-    let mut variance = estimate.position_covariance.trace()
-        + COMMON_ERROR_M.powi(2)
-        + track.mixing_error.get_variance_m2(cycle)
-        + SlantPlot::compute_slant_variance(&measurement);
-    if age_cycles > 0 {
-        let seconds = estimate.observation_age_s;
-        variance += compute_manoeuvre_probability(seconds)
-            * compute_manoeuvre_error(estimate.velocity_mps, seconds).position_covariance.trace();
-    }
-    variance = variance.max(track.min_variance_m2.into());
-    let altitude_m = find_altitude_m(store, track);
-    let sources = list_sources(store, track);
-    Some(Track {
-        id,
-        domain: altitude_m.map_or(estimate.domain, |_| Domain::Air),
-        position,
-        velocity_dm_s,
-        velocity_remainder,
-        altitude_m: altitude_m.map(|altitude_m| altitude_m.round() as i32),
-        accuracy_m: (variance.sqrt().round() as u32).max(1),
-        age_cycles: age_cycles as u32,
-        observation_age_s: match track.undated_cycle == Some(data.cycle) {
-            true => Track::UNKNOWN_AGE_S,
-            false => (estimate.observation_age_s.round() as u32).max(age_cycles as u32),
-        },
-        sources,
-        origin: track.origin,
-        possibly: list_possibly(&store.tracks, track, cycle),
-        identity: None,
-    })
-}
-
-/// Returns the newest measured altitude, for as long as a working radar of `track` can still hold it.
-fn find_altitude_m(store: &Store, track: &TrackState) -> Option<f64> {
-    let (altitude, data) = (track.find_altitude()?, track.data?);
-    let oldest_cycle = altitude.cycle + ALTITUDE_HOLD_CYCLES;
-    let can_hold = |radar: &RadarState| {
-        let max_age_s = radar.sensor.map_or(0, |sensor| sensor.max_observation_age_s);
-        radar.is_working(store.open_cycle) && radar.sync_cycle <= oldest_cycle + max_age_s.into()
-    };
-    let mut radars = track.sources.iter().filter_map(|source| store.radars.get(&source.radar));
-    (data.cycle <= oldest_cycle || radars.any(can_hold)).then_some(altitude.metres)
-}
-
-/// Returns whether the number of the ended `source` names another track. A radar that returns binds a
-/// reused number before the report that may resume the old track, so that takes `MIN_RESTART_CYCLES`.
-fn is_reported_again(store: &Store, source: Source) -> bool {
-    store.find_binding(source).is_some_and(|binding| {
-        let radar = &store.radars[&source.radar];
-        store.tracks[binding.track].data.is_some()
-            && radar.is_active(store.open_cycle)
-            && radar.synced_since + MIN_RESTART_CYCLES <= store.open_cycle
-    })
-}
-
-/// Returns the sources of an ended track whose radars have not given their numbers to others, or else
-/// those whose radars have only just stated that.
-fn list_unused_names(store: &Store, track: &TrackState) -> Arc<[Source]> {
-    let sources = track.sources.iter().copied();
-    let unused: Arc<[_]> = sources.clone().filter(|&s| store.find_binding(s).is_none()).collect();
-    if unused.is_empty() {
-        sources.filter(|&s| !is_reported_again(store, s)).collect()
-    } else {
-        unused
-    }
-}
-
-/// A partition cannot know whether a radar outside it has ended a source, so it lists such sources
-/// only for a track that has no other.
-fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
-    let sources: Arc<[Source]> = match store.scope {
-        _ if track.has_ended => list_unused_names(store, track),
-        Scope::Partial { .. } => {
-            track.sources.iter().copied().filter(|&source| !store.is_outside(source)).collect()
-        }
-        Scope::Global => return track.sources.clone(),
-    };
-    if sources.is_empty() { track.sources.clone() } else { sources }
 }

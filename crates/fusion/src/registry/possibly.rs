@@ -1,5 +1,6 @@
 //! Finds the current tracks that may be duplicates, and writes all hints into the picture.
 
+use rayon::prelude::*;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Picture, Track, TrackId};
 
@@ -9,6 +10,7 @@ use super::{
     radar::RadarState,
     store::Store,
     track::{Handle, TrackState},
+    track_table::MIN_PARALLEL_COUNT,
     tracks::TrackManager,
 };
 use crate::association::{associator::CONFIRMATION_MARGIN, row::Row};
@@ -35,7 +37,8 @@ pub fn list_possibly(tracks: &TrackManager, track: &TrackState, cycle: Cycle) ->
 
 /// Removes from `possibly` the tracks that `picture` ends, or that a partition has not published.
 pub fn remove_absent_hints(picture: &mut Picture) {
-    for index in 0..picture.tracks.len() {
+    let tracks = picture.tracks.par_iter().with_min_len(MIN_PARALLEL_COUNT);
+    for index in tracks.positions(|track| !track.possibly.is_empty()).collect::<Vec<_>>() {
         let ids = picture.tracks[index].possibly.iter().copied();
         let is_present = |&id: &TrackId| picture.find_track(id).is_some();
         if !ids.clone().all(|id| is_present(&id)) {

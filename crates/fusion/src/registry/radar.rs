@@ -1,14 +1,16 @@
 //! What the root merge knows of one radar: its sources with their bindings, and its sensor.
 
-use std::cmp::Ordering;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth, Scope,
-    SourceState, TrackId, TrackNumber,
+    Boot, Cycle, Ecef, GeoPoint, LogTime, NodeId, RadarCoverage, RadarHealth, Scope, SourceState,
+    TrackId, TrackNumber,
 };
 
-use super::{alignment_state::AlignmentState, log_prefix::LogPrefix, track::Handle};
+pub use super::binding_table::Binding;
+use super::{
+    alignment_state::AlignmentState, binding_table::BindingTable, log_prefix::LogPrefix,
+    track::Handle,
+};
 use crate::{
     association::history::History,
     sensor::DetectionModel,
@@ -29,61 +31,6 @@ const MAX_UNLISTED_SHARE: f64 = 0.08;
 const MIN_WITHHELD_COUNT: usize = 50;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Binding {
-    pub track: Handle,
-    /// Of the source, whose serial number it completes. `None` if the binding is from a picture
-    /// without root state, until the radar has stated the birth.
-    pub birth: Option<LogSequence>,
-    /// The first cycle of the source. Without `birth`, the last cycle in which its radar was heard.
-    pub first_cycle: Cycle,
-    /// Since when the source is bound to `track`.
-    pub bound_cycle: Cycle,
-    /// The label that its radar is to use, and the first picture that shows it.
-    pub label: Option<TrackId>,
-    pub changed: Cycle,
-    /// Its radar may still use an earlier label.
-    pub is_relabelled: bool,
-    /// Other sources are responsible for the track. It last changed after `assigned_cycle`.
-    pub is_redundant: bool,
-    pub assigned_cycle: Cycle,
-}
-
-impl Binding {
-    /// Returns the binding of a source that was born at `birth`, as of `cycle`.
-    pub fn new(track: Handle, birth: LogTime, label: Option<TrackId>, cycle: Cycle) -> Self {
-        Self {
-            track,
-            birth: Some(birth.sequence),
-            first_cycle: birth.cycle,
-            bound_cycle: cycle,
-            label,
-            changed: cycle,
-            is_relabelled: false,
-            is_redundant: false,
-            assigned_cycle: Cycle(0),
-        }
-    }
-
-    /// Returns the earliest cycle in which the source can have begun.
-    pub fn get_earliest_cycle(&self) -> Cycle {
-        self.birth.map_or(Cycle(0), |_| self.first_cycle)
-    }
-
-    /// Orders its source and the one with the same track number that was born at `birth`.
-    pub fn compare_birth(&self, birth: LogTime) -> Ordering {
-        match self.birth {
-            Some(sequence) => sequence.cmp(&birth.sequence),
-            None => self.first_cycle.cmp(&birth.cycle).min(Ordering::Equal),
-        }
-    }
-
-    /// Returns whether an end of its track number at `end` can be that of its source.
-    pub fn is_ended_by(&self, end: LogTime) -> bool {
-        self.birth < Some(end.sequence)
-    }
-}
-
 /// A source whose binding is not confirmed.
 #[derive(Debug, Default)]
 pub struct Tentative {
@@ -100,7 +47,7 @@ pub struct Tentative {
 pub struct RadarState {
     pub boot: Boot,
     pub log: LogPrefix,
-    pub bindings: FxHashMap<TrackNumber, Binding>,
+    pub bindings: BindingTable,
     pub tentative: FxHashMap<TrackNumber, Tentative>,
     /// The bound sources that were born after the prefix in `log`. The stated track count lacks them.
     pub uncounted_numbers: FxHashSet<TrackNumber>,
@@ -335,7 +282,7 @@ mod tests {
         let mut radar = RadarState::restore(&coverage, cycle);
         radar.sensor.as_mut().unwrap().track_count = 27;
         let binding = Binding::new(Handle::default(), LogTime { sequence: 1, cycle }, None, cycle);
-        radar.bindings.extend((0..28).map(|number| (number, binding)));
+        (0..28).for_each(|number| radar.bindings.insert(number, binding));
         let ages = [2, 3]
             .map(|count| radar.to_coverage(id, (Scope::Global, cycle), count).unwrap().age_cycles);
         assert_eq!(ages, [0, 1]);

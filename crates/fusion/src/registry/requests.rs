@@ -61,12 +61,8 @@ impl Registry {
                     let relabelled =
                         FxHashSet::from_iter(update.changes.iter().map(|change| change.0));
                     let is_relabelled = |number| relabelled.contains(&number);
-                    update.assignment = responsibility.create_update(
-                        radar,
-                        state,
-                        request.assignment_cycle,
-                        is_relabelled,
-                    );
+                    update.assignment =
+                        responsibility.create_update(radar, state, request, is_relabelled);
                 }
                 (index, update)
             });

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     estimate::{CovarianceExt, split_vector, subtract},
-    sync::{Assignment, compute_crowd_limit, compute_dither},
+    sync::{Assignment, SyncRequest, compute_crowd_limit, compute_dither},
 };
 
 /// A track whose sources are unchanged is reassessed once in this many cycles, or more rarely if that
@@ -128,9 +128,9 @@ impl Responsibility {
         let changes = changes.into_iter().flatten().map(|source| (source.radar, source.number));
         store.update_by_radar(changes, |radar, numbers| {
             for number in numbers {
-                if let Some(binding) = radar.bindings.get_mut(&number) {
+                radar.bindings.update_binding(number, |binding| {
                     (binding.is_redundant, binding.assigned_cycle) = (!binding.is_redundant, cycle);
-                }
+                });
             }
         });
     }
@@ -147,20 +147,23 @@ impl Responsibility {
         tracks.filter_map(|track| track.id).collect()
     }
 
-    /// Returns what a radar lacks that has the assignment of `known_cycle`. `is_relabelled` tells
+    /// Returns what a radar lacks after `request`, the last that `state` has recorded. `is_relabelled` tells
     /// whether the same reply gives a number its label, which also makes it responsible.
     pub fn create_update(
         &self,
         radar: NodeId,
         state: &RadarState,
-        known_cycle: Cycle,
+        request: &SyncRequest,
         is_relabelled: impl Fn(u16) -> bool,
     ) -> Option<Assignment> {
         let (first_cycle, cycle) = self.cycles?;
+        let known_cycle = request.assignment_cycle;
         // The radar may have an assignment of another root merge.
         let is_complete = known_cycle <= first_cycle;
         let mut update = Assignment { cycle, is_complete, ..Assignment::default() };
-        for (&number, binding) in &state.bindings {
+        // The reply to an upload can relabel any number.
+        let needs_all = is_complete || request.upload.is_some();
+        for (number, binding) in state.bindings.iterate_candidates(needs_all) {
             let has_changed = binding.assigned_cycle > known_cycle;
             if binding.is_redundant && (is_complete || has_changed || is_relabelled(number)) {
                 update.redundant_numbers.push(number);

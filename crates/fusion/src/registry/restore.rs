@@ -10,9 +10,10 @@ use trackmesh_types::{
 use super::{
     alignment_state::AlignmentState,
     hints::Hints,
+    picture::state_records::RECENT_LABEL_CYCLES,
     projection::Projection,
     radar::{Binding, RadarState},
-    saved_state::{DataQuality, RECENT_LABEL_CYCLES, SavedState},
+    saved_state::{DataQuality, SavedState},
     store::Store,
     track::{Handle, MAX_LATE_CYCLES, TrackData, TrackState},
     track_table::{SHARD_LENGTH, Shard},

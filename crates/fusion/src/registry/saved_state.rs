@@ -7,27 +7,21 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use trackmesh_types::{
     Covariance, Cycle, LiveSource, LogTime, NodeId, Picture, RootState, SourceState, StateRecord,
-    StateTableId, TrackId,
+    StateTableId, Track, TrackId,
 };
 
 use super::{
     log_prefix::LogPrefix,
+    picture::state_records::{StateRecords, find_last_vacancy_end, is_recent},
+    prefetch::{iterate_in_batches, prefetch_tracks},
     projection::Projection,
     radar::{MIN_RADAR_COUNT, RadarState},
     store::Store,
     track::{Handle, TrackData, TrackState},
+    track_table::DraftIndex,
 };
-use crate::{
-    association::{element::Vacancy, group::MAX_BREAK_CYCLES},
-    estimate::CovarianceExt,
-};
+use crate::{association::element::Vacancy, estimate::CovarianceExt};
 
-/// For this long after its `label_cycle`, a track has a record in `RecentTracks`. A radar with
-/// older labels gets all of them again from a new root merge.
-pub const RECENT_LABEL_CYCLES: u64 = 4;
-/// So it has after the start of its data, for as long as the association counts it as young,
-/// and while it has hints, or a correction whose undo can bring them back.
-const RECENT_START_CYCLES: u64 = 16;
 const VACANCY_FIELD_COUNT: usize = 5;
 const AGE_UNIT_S: f64 = 0.25;
 /// Of the velocity sigma. The other errors are in metres.
@@ -42,15 +36,25 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
     store.radars.values_mut().for_each(|radar| radar.log.record_picture(cycle));
     let mut radars: Vec<_> = store.radars.iter().collect();
     radars.sort_unstable_by_key(|&(&id, _)| id);
-    let lists = radars.par_iter().with_min_len(MIN_RADAR_COUNT);
-    let lists: Vec<_> = lists.map(|&(&id, radar)| (id, list_live_sources(radar))).collect();
-    state.live_sources.extend(lists);
-    let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
-    state.set_table(StateTableId::Radars, records.collect());
+    let mut encode_radars = || {
+        let lists = radars.par_iter().with_min_len(MIN_RADAR_COUNT);
+        let lists: Vec<_> = lists.map(|&(&id, radar)| (id, list_live_sources(radar))).collect();
+        state.live_sources.extend(lists);
+        let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
+        state.set_table(StateTableId::Radars, records.collect());
+    };
     let encode_chunk = |chunk: &[(TrackId, Handle)]| {
         let (mut recent, mut stale, mut vacancies) = (Vec::new(), Vec::new(), Vec::new());
-        let mut retests = Vec::new();
+        let (mut retests, mut others) = (Vec::new(), Vec::new());
         for &(TrackId(id), handle) in chunk {
+            let draft = store.tracks.states.find_draft(handle, cycle);
+            match draft.filter(|&draft| !needs_state(store, draft)) {
+                Some((_, records)) => retests.extend(records.has_retest.then_some((id, [0; 0]))),
+                None => others.push((id, handle)),
+            }
+        }
+        let prefetch = |batch: &[(u64, Handle)]| prefetch_tracks(store, batch.iter().map(|t| t.1));
+        for &(id, handle) in iterate_in_batches(&others, prefetch) {
             let Some(track) = store.tracks.states.get(handle) else { continue };
             let data = track.data.as_ref().filter(|data| data.cycle < cycle);
             recent.extend(encode_recent_track(store, track, cycle).map(|fields| (id, fields)));
@@ -60,14 +64,31 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
             vacancies.extend(encode_vacancies(track, cycle).map(|fields| (id, fields)));
             retests.extend((track.retest_cycle >= cycle).then_some((id, [0; 0])));
         }
+        retests.sort_by_key(|&(id, _)| id);
         ((recent, retests), (stale, vacancies))
     };
-    let ((recent, retests), (stale, vacancies)): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) =
-        store.tracks.published.par_chunks(CHUNK_TRACK_COUNT).map(encode_chunk).unzip();
-    state.set_table(StateTableId::RecentTracks, recent.into_iter().flatten().collect());
-    state.set_table(StateTableId::StaleTracks, stale.into_iter().flatten().collect());
-    state.set_table(StateTableId::Vacancies, vacancies.into_iter().flatten().collect());
-    state.set_table(StateTableId::PendingRetests, retests.into_iter().flatten().collect());
+    let encode_tracks = || {
+        let ((recent, retests), (stale, vacancies)): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) =
+            store.tracks.published.par_chunks(CHUNK_TRACK_COUNT).map(encode_chunk).unzip();
+        [
+            (StateTableId::RecentTracks, recent.into_iter().flatten().collect()),
+            (StateTableId::StaleTracks, stale.into_iter().flatten().collect()),
+            (StateTableId::Vacancies, vacancies.into_iter().flatten().collect()),
+            (StateTableId::PendingRetests, retests.into_iter().flatten().collect()),
+        ]
+    };
+    let (tables, ()) = match store.tracks.published.len() {
+        ..=CHUNK_TRACK_COUNT => (encode_tracks(), encode_radars()),
+        _ => rayon::join(encode_tracks, encode_radars),
+    };
+    tables.into_iter().for_each(|(id, table)| state.set_table(id, table));
+}
+
+/// Returns whether the `records` of the track with the draft `index` must be encoded from its state.
+fn needs_state(store: &Store, (index, records): (DraftIndex, StateRecords)) -> bool {
+    let is_corrected = |track: &Track| store.has_constraint(Some(track.id), &track.sources);
+    records.has_fields
+        || (store.has_constraints() && is_corrected(store.tracks.states.get_draft(index)))
 }
 
 /// Returns the cycle of the first list that held `source`, if that is live in `state`.
@@ -93,9 +114,17 @@ fn list_live_sources(radar: &RadarState) -> Arc<[LiveSource]> {
         let logged = radar.log.find_source(number).filter(|logged| logged.birth == birth);
         Some(logged.copied().unwrap_or(LiveSource { number, birth, state: SourceState::Current }))
     });
-    let mut sources: Vec<_> = unlogged.chain(radar.log.sources.iter().copied()).collect();
-    sources.sort_by_key(|source| source.number);
-    sources.dedup_by_key(|source| source.number);
+    let mut unlogged: Vec<_> = unlogged.collect();
+    unlogged.sort_unstable_by_key(|source| source.number);
+    let mut logged = &radar.log.sources[..];
+    let mut sources = Vec::with_capacity(logged.len() + unlogged.len());
+    for source in unlogged {
+        let (lower, higher) = logged.split_at(logged.partition_point(|s| s.number < source.number));
+        sources.extend_from_slice(lower);
+        sources.push(source);
+        logged = &higher[usize::from(higher.first().is_some_and(|s| s.number == source.number))..];
+    }
+    sources.extend_from_slice(logged);
     sources.into()
 }
 
@@ -126,10 +155,7 @@ fn encode_radar(radar: &RadarState, cycle: Cycle) -> [i64; 14] {
 }
 
 fn encode_recent_track(store: &Store, track: &TrackState, cycle: Cycle) -> Option<[i64; 5]> {
-    let is_recent = track.label_cycle + RECENT_LABEL_CYCLES > cycle
-        || track.fresh_since + RECENT_START_CYCLES > cycle
-        || !track.hints.is_empty()
-        || store.is_corrected(track);
+    let is_recent = is_recent(track, cycle) || store.is_corrected(track);
     let reference = track.label_cycle.max(track.fresh_since);
     let cycles = [track.label_cycle, track.known_since, track.fresh_since, track.absent_since];
     let [label, known, fresh, absent] = cycles.map(|other| encode_cycle(other, reference));
@@ -160,13 +186,8 @@ fn encode_stale_data(projection: &Projection, data: &TrackData) -> Option<[i64; 
     ])
 }
 
-/// A fresh track saves only the vacancies of a reboot. The others make a restart likelier than an
-/// acquisition, which decides little beside current data, and would add 5% to each log entry.
 fn encode_vacancies(track: &TrackState, cycle: Cycle) -> Option<Vec<i64>> {
-    let is_stale = track.has_ended || track.data.is_some_and(|data| data.cycle < cycle);
-    let has_rebooted = |v: &Vacancy| v.is_reboot && v.end_cycle + MAX_BREAK_CYCLES > cycle;
-    let last_end = track.vacancies.iter().map(|vacancy| vacancy.end_cycle).max();
-    let last_end = last_end.filter(|_| is_stale || track.vacancies.iter().any(has_rebooted))?;
+    let last_end = find_last_vacancy_end(track, cycle)?;
     let encode_vacancy = |vacancy: &Vacancy| -> [i64; VACANCY_FIELD_COUNT] {
         let cycles = [vacancy.first_cycle, vacancy.end_cycle, vacancy.earliest_end_cycle];
         let [first, end, earliest_end] = cycles.map(|cycle| encode_cycle(cycle, last_end));

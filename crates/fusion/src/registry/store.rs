@@ -128,11 +128,11 @@ impl Store {
         let (label, cycle) = (self.tracks[track].id, self.open_cycle);
         tracing::trace!(%cycle, scope = %self.scope, ?sources, ?track, ?label, "rebinding");
         for &source in sources {
-            if let Some(binding) = self.get_radar_mut(source).bindings.get_mut(&source.number) {
+            self.get_radar_mut(source).bindings.update_binding(source.number, |binding| {
                 (binding.track, binding.bound_cycle, binding.changed) = (track, cycle, cycle);
                 binding.is_relabelled = binding.label.is_some();
                 binding.label = label.or(binding.label);
-            }
+            });
         }
         self.tracks[track].add_sources(sources);
         self.record_label_change(track, sources);
@@ -142,11 +142,12 @@ impl Store {
     pub fn label_sources(&mut self, track: Handle, id: TrackId) {
         let cycle = self.open_cycle;
         for source in self.tracks[track].get_live_sources() {
-            let radar = self.radars.get_mut(&source.radar);
-            let binding = radar.and_then(|radar| radar.bindings.get_mut(&source.number));
-            if let Some(binding) = binding.filter(|binding| binding.label != Some(id)) {
-                (binding.label, binding.changed) = (Some(id), cycle);
-            }
+            let Some(radar) = self.radars.get_mut(&source.radar) else { continue };
+            radar.bindings.update_binding(source.number, |binding| {
+                if binding.label != Some(id) {
+                    (binding.label, binding.changed) = (Some(id), cycle);
+                }
+            });
         }
         self.record_label_change(track, &self.tracks[track].sources.clone());
     }
@@ -165,7 +166,7 @@ impl Store {
         let radar = self.radars.get_mut(&source.radar).filter(|radar| radar.boot == source.boot)?;
         radar.tentative.remove(&source.number);
         radar.uncounted_numbers.remove(&source.number);
-        radar.bindings.remove(&source.number).map(|binding| binding.track)
+        radar.bindings.remove(source.number).map(|binding| binding.track)
     }
 
     /// Ends `source`, which the list of `end_cycle` lacked, as the root has learned in `cycle`.
@@ -334,10 +335,11 @@ impl Store {
     /// Fuses the tracks with new inputs, and makes the sources that do not fit tentative.
     pub fn fuse_changed_tracks(&mut self) {
         let changed_tracks = self.changed_tracks.iter().map(|&handle| (handle, &()));
-        let misfits = self.tracks.states.update_tracks(changed_tracks, |_, track, _| {
-            let misfits = track.geodetic.is_none().then(|| track.fuse_inputs(&self.projection));
-            misfits.filter(|sources| !sources.is_empty())
-        });
+        let misfits =
+            self.tracks.states.update_tracks(changed_tracks, self.open_cycle, |_, track, _| {
+                let misfits = track.geodetic.is_none().then(|| track.fuse_inputs(&self.projection));
+                misfits.filter(|sources| !sources.is_empty())
+            });
         self.changed_tracks.clear();
         misfits.into_iter().flatten().for_each(|source| self.reopen_confirmed(source));
     }
@@ -364,6 +366,7 @@ impl Store {
             self.radars.values().map(|radar| radar.bindings.len()).sum::<usize>()
         );
         for radar in self.radars.values() {
+            radar.bindings.assert_invariants();
             let mut numbers = radar.tentative.keys().chain(&radar.uncounted_numbers);
             assert!(numbers.all(|number| radar.bindings.contains_key(number)));
         }

@@ -272,6 +272,7 @@ impl Survey {
                 findings.young_tracks.push(handle);
             }
         }
+        findings.counts.finish_counts(&store.radars, &self.coverage);
         findings
     }
 

@@ -214,6 +214,7 @@ impl TrackState {
         if self.inputs.spilled() {
             prefetch_value(&self.inputs[..self.inputs.len().min(2)]);
         }
+        self.kept_rows.iter().for_each(|row| prefetch_value(&row.data.cycle));
         // The reference count precedes the list.
         let list = self.sources.as_ptr().cast::<usize>().wrapping_sub(2);
         branches::prefetch_read_data::<_, 0>(list);

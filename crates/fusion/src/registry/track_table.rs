@@ -4,8 +4,12 @@ use std::ops::{Index, IndexMut};
 
 use rayon::prelude::*;
 use slotmap::SlotMap;
+use trackmesh_types::{Cycle, Track};
 
-use super::track::{Handle, TrackState};
+use super::{
+    picture::{drafts::DraftShard, state_records::StateRecords},
+    track::{Handle, TrackState},
+};
 use crate::prefetch::prefetch_value;
 
 /// Fewer updates take under a millisecond, which does not pay for waking other threads.
@@ -18,6 +22,10 @@ const MIN_SHARD_COUNT: usize = 4;
 
 pub type Shard = Vec<Option<TrackState>>;
 
+/// Names a draft until the next mutable access to its track.
+#[derive(Clone, Copy)]
+pub struct DraftIndex(u32);
+
 /// Iterates in the order of the slots of the handles. Growth moves no full shard.
 #[derive(Debug, Default)]
 pub struct TrackTable {
@@ -25,6 +33,8 @@ pub struct TrackTable {
     indexes: SlotMap<Handle, u32>,
     free_indexes: Vec<u32>,
     shards: Vec<Shard>,
+    /// One for each of `shards`.
+    drafts: Vec<DraftShard>,
 }
 
 impl TrackTable {
@@ -47,7 +57,26 @@ impl TrackTable {
 
     pub fn get_mut(&mut self, handle: Handle) -> Option<&mut TrackState> {
         let (shard, offset) = split_index(*self.indexes.get(handle)?);
+        self.drafts[shard].invalidate_draft(offset);
         self.shards[shard][offset].as_mut()
+    }
+
+    /// Returns the draft of a track for the picture of `cycle`, unless it may have changed since
+    /// `update_tracks`.
+    pub fn find_draft(&self, handle: Handle, cycle: Cycle) -> Option<(DraftIndex, StateRecords)> {
+        let index = *self.indexes.get(handle)?;
+        let (shard, offset) = split_index(index);
+        Some((DraftIndex(index), self.drafts[shard].find_records(offset, cycle)?))
+    }
+
+    pub fn get_draft(&self, DraftIndex(index): DraftIndex) -> &Track {
+        let (shard, offset) = split_index(index);
+        self.drafts[shard].get_track(offset)
+    }
+
+    pub fn prefetch_draft(&self, DraftIndex(index): DraftIndex) {
+        let (shard, offset) = split_index(index);
+        self.drafts[shard].prefetch_track(offset);
     }
 
     pub fn insert(&mut self, track: TrackState) -> Handle {
@@ -56,6 +85,7 @@ impl TrackTable {
         if shard == self.shards.len() {
             // Most partitions never fill the first shard.
             self.shards.push(Vec::with_capacity(if shard == 0 { 0 } else { SHARD_LENGTH }));
+            self.drafts.push(DraftShard::default());
         }
         match self.shards[shard].get_mut(offset) {
             Some(slot) => *slot = Some(track),
@@ -77,6 +107,7 @@ impl TrackTable {
         let indexes = start..start + shard.len();
         shard.reserve_exact(if start == 0 { 0 } else { SHARD_LENGTH - shard.len() });
         self.shards.push(shard);
+        self.drafts.push(DraftShard::default());
         indexes.map(|index| self.indexes.insert(index as u32)).collect()
     }
 
@@ -84,6 +115,7 @@ impl TrackTable {
         let index = self.indexes.remove(handle)?;
         self.free_indexes.push(index);
         let (shard, offset) = split_index(index);
+        self.drafts[shard].invalidate_draft(offset);
         self.shards[shard][offset].take()
     }
 
@@ -96,6 +128,7 @@ impl TrackTable {
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut TrackState> {
+        self.drafts.iter_mut().for_each(DraftShard::invalidate_all_drafts);
         self.shards.iter_mut().flatten().flatten()
     }
 
@@ -103,9 +136,19 @@ impl TrackTable {
         self.shards.par_iter().with_min_len(MIN_SHARD_COUNT).flat_map_iter(|s| s.iter().flatten())
     }
 
-    pub fn par_values_mut(&mut self) -> impl ParallelIterator<Item = &mut TrackState> {
-        let shards = self.shards.par_iter_mut().with_min_len(MIN_SHARD_COUNT);
-        shards.flat_map_iter(|shard| shard.iter_mut().flatten())
+    /// Returns the tracks for which `is_selected` holds. The others keep their drafts.
+    pub fn select_values_mut(
+        &mut self,
+        is_selected: fn(&TrackState) -> bool,
+    ) -> impl ParallelIterator<Item = &mut TrackState> {
+        let shards = self.shards.par_iter_mut().zip(&mut self.drafts).with_min_len(MIN_SHARD_COUNT);
+        shards.flat_map_iter(move |(shard, drafts)| {
+            shard.iter_mut().enumerate().filter_map(move |(offset, slot)| {
+                let track = slot.as_mut().filter(|track| is_selected(track))?;
+                drafts.invalidate_draft(offset);
+                Some(track)
+            })
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Handle, &TrackState)> + Clone {
@@ -113,25 +156,34 @@ impl TrackTable {
     }
 
     /// Calls `update` once for each existing track of `items`, with its items in their order. Returns
-    /// the results that are `Some`, in an order that does not depend on the number of threads.
+    /// the results that are `Some`, in an order that does not depend on the number of threads. It
+    /// also converts those tracks for the picture of `draft_cycle`.
     pub fn update_tracks<'a, T: Sync + 'a, R: Send>(
         &mut self,
         items: impl Iterator<Item = (Handle, &'a T)>,
+        draft_cycle: Cycle,
         update: impl Fn(Handle, &mut TrackState, &mut dyn Iterator<Item = &'a T>) -> Option<R> + Sync,
     ) -> Vec<R> {
         let locate_item = |(handle, item)| Some((*self.indexes.get(handle)?, handle, item));
         let mut items: Vec<Item<T>> = items.filter_map(locate_item).collect();
         if items.len() < MIN_PARALLEL_COUNT {
             items.sort_by_key(|item| item.0);
-            return update_run(&mut self.shards, 0, &items, &update);
+            return update_run(
+                (&mut self.shards, &mut self.drafts),
+                0,
+                &items,
+                draft_cycle,
+                &update,
+            );
         }
         let capacity = 2 * items.len() / self.shards.len();
         let mut buckets = Vec::from_iter(self.shards.iter().map(|_| Vec::with_capacity(capacity)));
         items.into_iter().for_each(|item| buckets[split_index(item.0).0].push(item));
-        let shards = self.shards.par_chunks_mut(1).zip(buckets).enumerate();
+        let shards = self.shards.par_chunks_mut(1).zip(self.drafts.par_chunks_mut(1));
+        let shards = shards.zip(buckets).enumerate();
         let results = shards.map(|(index, (shard, mut bucket)): (_, (_, Vec<Item<T>>))| {
             bucket.sort_by_key(|item| item.0);
-            update_run(shard, index, &bucket, &update)
+            update_run(shard, index, &bucket, draft_cycle, &update)
         });
         results.collect::<Vec<_>>().into_iter().flatten().collect()
     }
@@ -151,9 +203,10 @@ type Item<'a, T> = (u32, Handle, &'a T);
 
 /// Applies the sorted `items` to `shards`, the first of which is `first_shard` of its table.
 fn update_run<'a, T, R>(
-    shards: &mut [Shard],
+    (shards, drafts): (&mut [Shard], &mut [DraftShard]),
     first_shard: usize,
     items: &[Item<'a, T>],
+    draft_cycle: Cycle,
     update: impl Fn(Handle, &mut TrackState, &mut dyn Iterator<Item = &'a T>) -> Option<R>,
 ) -> Vec<R> {
     let (mut results, mut start) = (Vec::new(), 0);
@@ -167,6 +220,8 @@ fn update_run<'a, T, R>(
         for &(index, _, item) in &items[std::mem::replace(&mut loaded_count, end)..end] {
             prefetch_value(get_slot(index));
             prefetch_value(item);
+            let (shard, offset) = split_index(index);
+            drafts[shard - first_shard].prefetch_track(offset);
         }
         let end = (start + PREFETCH_DISTANCE).min(items.len());
         for item in &items[std::mem::replace(&mut listed_count, end)..end] {
@@ -176,6 +231,7 @@ fn update_run<'a, T, R>(
         let ((shard, offset), handle) = (split_index(run[0].0), run[0].1);
         if let Some(track) = &mut shards[shard - first_shard][offset] {
             results.extend(update(handle, track, &mut run.iter().map(|item| item.2)));
+            drafts[shard - first_shard].update_draft(offset, track, draft_cycle);
         }
     }
     results
@@ -211,8 +267,6 @@ fn split_index(index: u32) -> (usize, usize) {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::Cycle;
-
     use super::*;
 
     #[test]
@@ -227,6 +281,7 @@ mod tests {
                 (1..=2).flat_map(|digit| handles.iter().map(move |&h| (h, digit))).collect();
             let updated = table.update_tracks(
                 items.iter().map(|(h, digit)| (*h, digit)),
+                Cycle(0),
                 |handle, track, digits| {
                     digits.for_each(|digit| track.end_cycle.0 = 10 * track.end_cycle.0 + digit);
                     Some(handle)

@@ -52,6 +52,8 @@ pub struct TrackManager {
     pub(super) pinned: SecondaryMap<TransmitterKey, Handle>,
     /// The tracks of the last picture, sorted by ID. Like the next, it may name deleted tracks.
     pub published: Vec<(TrackId, Handle)>,
+    /// Those after this many of `published` have been added since the last picture, in any order.
+    sorted_count: usize,
     pub unpublished: Vec<Handle>,
     /// Since the last picture.
     pub ended: Vec<EndedTrack>,
@@ -59,7 +61,7 @@ pub struct TrackManager {
     pub departures: Vec<(TrackId, Source)>,
 
     /// The tracks whose data the open cycle waits for.
-    awaited: SecondaryMap<Handle, ()>,
+    pub(super) awaited: SecondaryMap<Handle, ()>,
 }
 
 impl Index<Handle> for TrackManager {
@@ -86,6 +88,7 @@ impl TrackManager {
             next_id,
             pinned: SecondaryMap::default(),
             published: Vec::new(),
+            sorted_count: 0,
             unpublished: Vec::new(),
             ended: Vec::new(),
             departures: Vec::new(),
@@ -167,6 +170,20 @@ impl TrackManager {
         id
     }
 
+    /// Takes `published`, sorted by ID. Call `set_sorted_published` before the next track is published.
+    pub fn take_sorted_published(&mut self) -> Vec<(TrackId, Handle)> {
+        let (mut published, sorted_count) =
+            (take(&mut self.published), take(&mut self.sorted_count));
+        if !published[sorted_count.saturating_sub(1)..].is_sorted_by_key(|&(id, _)| id) {
+            published.sort_by_key(|&(id, _)| id);
+        }
+        published
+    }
+
+    pub fn set_sorted_published(&mut self, published: Vec<(TrackId, Handle)>) {
+        (self.sorted_count, self.published) = (published.len(), published);
+    }
+
     fn issue_id(&mut self) -> TrackId {
         // A partition root that restarts within a cycle can adopt IDs of its own range.
         while self.handles.contains_key(&self.next_id) {
@@ -242,7 +259,7 @@ impl TrackManager {
         if self.scope == Scope::Global || self.retired_ids.len() > MAX_RETIRED_IDS {
             self.retired_ids.retain(|_, cycle| *cycle >= oldest_cycle);
         }
-        let tracks = self.states.par_values_mut().filter(|track| !track.aliases.is_empty());
+        let tracks = self.states.select_values_mut(|track| !track.aliases.is_empty());
         let aliases = tracks.flat_map_iter(|t| t.aliases.extract_if(.., |a| a.1 < oldest_cycle));
         for (label, _) in aliases.collect::<Vec<_>>() {
             self.handles.remove(&label);

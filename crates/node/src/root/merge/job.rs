@@ -89,6 +89,17 @@ impl Task {
         }
     }
 
+    pub fn get_stage_name(&self) -> &'static str {
+        match self {
+            Self::Restore(_) => "restore a standby",
+            Self::Reports { .. } => "take in reports",
+            Self::AssociateEarly => "early passes",
+            Self::Close(_) => "close",
+            Self::Maintain(_) | Self::BiasStatistics(_) => "work after the picture",
+            _ => "requests",
+        }
+    }
+
     pub fn get_arrival_cycle(&self) -> Option<Cycle> {
         match self {
             Self::Reports { arrival_cycle, .. } => Some(*arrival_cycle),

@@ -43,14 +43,7 @@ impl RecordedTask {
     }
 
     pub fn get_stage_name(&self) -> &'static str {
-        match self.step[0] {
-            Task::Restore(_) => "restore a standby",
-            Task::Reports { .. } => "take in reports",
-            Task::AssociateEarly => "early passes",
-            Task::Close(_) => "close",
-            Task::Maintain(_) | Task::BiasStatistics(_) => "work after the picture",
-            _ => "requests",
-        }
+        self.step[0].get_stage_name()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Chooses the tasks of each job of the root merge, and takes in their outcomes.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use trackmesh_fusion::{SinkLoad, TransponderReply};
 use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
@@ -78,6 +78,7 @@ impl Merge {
         let tasks = self.select_tasks(context);
         let mut fuser = self.fuser.take_if(|_| !tasks.is_empty())?;
         self.urgent_ids.take().into_iter().for_each(|ids| fuser.set_urgent_tracks(ids));
+        tracing::trace!(task_count = tasks.len(), stages = ?BTreeSet::from_iter(tasks.iter().map(Task::get_stage_name)), "started a job");
         let (merge_id, released_cycle) = (self.id, self.released_cycle);
         let start_time = context.now.monotonic;
         Some(Job {
