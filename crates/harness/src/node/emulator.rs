@@ -143,7 +143,7 @@ impl Emulator {
 
     /// Appends the frames whose airtime has ended by `now`.
     pub fn receive_frames(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
-        self.read_sockets(now);
+        self.read_sockets(now, true);
         for interface in INTERFACES {
             self.reserve_arrivals(now, interface);
             let channel = &mut self.channels[interface as usize];
@@ -154,10 +154,16 @@ impl Emulator {
         }
     }
 
-    fn read_sockets(&mut self, now: Instant) {
+    /// Reads only the watched sockets. Returns `false` if `receive_frames` is due at `now`.
+    pub fn hold_early_frames(&mut self, now: Instant) -> bool {
+        self.read_sockets(now, self.is_deferrable_urgent);
+        self.next_deadline() > now
+    }
+
+    fn read_sockets(&mut self, now: Instant, includes_deferrable: bool) {
         self.last_read_time = now;
-        for (socket, is_deferrable) in [(&self.deferrable_socket, true), (&self.main_socket, false)]
-        {
+        let sockets = [(&self.deferrable_socket, true), (&self.main_socket, false)];
+        for (socket, is_deferrable) in sockets.into_iter().skip(usize::from(!includes_deferrable)) {
             self.receiver.receive(socket, |datagram| {
                 if let Some((&interface, bytes)) = datagram.bytes.split_first()
                     && let Some((arrival, bytes)) = bytes.split_first_chunk()

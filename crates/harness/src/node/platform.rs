@@ -157,6 +157,11 @@ impl Link for EmulatedPlatform {
         }
     }
 
+    fn hold_early_frames(&mut self, now: Instant) -> bool {
+        let now = self.update_faults(now);
+        self.emulator.hold_early_frames(now)
+    }
+
     fn send(&mut self, now: Instant, frame: Frame) {
         let now = self.update_faults(now);
         if !self.is_killed {

@@ -106,6 +106,8 @@ pub(super) enum Exit {
 struct Readiness {
     has_requests: bool,
     has_feed_input: bool,
+    /// No deadline has passed, and no other descriptor is readable.
+    has_only_link_input: bool,
 }
 
 impl<P: Platform> EventLoop<P> {
@@ -157,6 +159,12 @@ impl<P: Platform> EventLoop<P> {
                 return Ok(Exit::Restart);
             }
             let readiness = self.wait_for_input()?;
+            self.wake_count += 1;
+            if readiness.has_only_link_input
+                && self.platform.hold_early_frames(clock::read_monotonic_clock())
+            {
+                continue;
+            }
             meter.measure_task(Activity::Computing, || {
                 self.handle_wake_up(readiness, &mut frames)
             })?;
@@ -171,7 +179,6 @@ impl<P: Platform> EventLoop<P> {
         readiness: Readiness,
         frames: &mut Vec<ReceivedFrame>,
     ) -> anyhow::Result<()> {
-        self.wake_count += 1;
         let wake_time = clock::read_monotonic_clock();
         self.platform.receive(wake_time, frames);
         let is_feed_due = readiness.has_feed_input || self.feed_deadline <= wake_time;
@@ -242,10 +249,11 @@ impl<P: Platform> EventLoop<P> {
             result => result.context("cannot wait for input")?,
         };
         let is_ready = |entry: &PollFd<'_>| entry.any().unwrap_or(true);
-        Ok(Readiness {
-            has_requests: is_ready(&entries[0]),
-            has_feed_input: entries[feed_indices].iter().any(is_ready),
-        })
+        let has_requests = is_ready(&entries[0]);
+        let has_feed_input = entries[feed_indices].iter().any(is_ready);
+        let has_only_link_input =
+            !(has_requests || has_feed_input) && clock::read_monotonic_clock() < deadline;
+        Ok(Readiness { has_requests, has_feed_input, has_only_link_input })
     }
 
     fn read_clocks(&mut self) -> Now {

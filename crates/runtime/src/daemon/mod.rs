@@ -228,8 +228,10 @@ impl Daemon {
             further_radars.stored_errors = file.errors.clone();
         }
         node.start_fleet_agent(agent_config);
-        let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
-        let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);
+        let mut feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
+        // Each sleep lists the descriptors of the feed, and misses the caches at every pointer.
+        let feed =
+            if feeds.len() > 1 { Some(Box::new(feeds) as Box<dyn Feed>) } else { feeds.pop() };
         // By default the kernel ends each sleep up to 50 µs late. A failure costs only that time.
         let _ = nix::sys::prctl::set_timerslack(TIMER_SLACK_NS);
         let event_loop =

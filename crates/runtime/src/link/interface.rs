@@ -20,6 +20,12 @@ pub trait Link {
     /// due.
     fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>);
 
+    /// Call it first if only a descriptor of the link has ended a sleep. An emulated link gets its
+    /// frames before their arrival times. It keeps them, and returns `true` if none is due at `now`.
+    fn hold_early_frames(&mut self, _now: Instant) -> bool {
+        false
+    }
+
     /// Sends or queues `frame`, or drops it if the send queue is full.
     fn send(&mut self, now: Instant, frame: Frame);
 

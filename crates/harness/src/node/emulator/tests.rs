@@ -113,6 +113,19 @@ fn sending_delays_receiving_and_a_full_queue_drops() {
 }
 
 #[test]
+fn an_early_frame_is_held_and_still_waits_for_the_airtime_of_unread_beacons() {
+    let ([mut root, mut neighbour, mut source, _], _reservation) = bind_emulators(0.0);
+    send_frames(&mut neighbour, 0, None, 40);
+    send_frames(&mut source, 20_000, Some(1), 1);
+    assert!(root.hold_early_frames(Instant(20_000)));
+    assert_eq!(root.received_count, 1);
+    let deadline = root.next_deadline();
+    assert!(!root.hold_early_frames(deadline));
+    let [time_us] = list_delivery_times_us(&mut root)[..] else { panic!("expected one frame") };
+    assert!(time_us > deadline.0 && root.received_count == 41, "{time_us}, {deadline:?}");
+}
+
+#[test]
 fn beacons_cause_no_wake_up_but_use_airtime() {
     let ([mut root, mut first, mut second, mut source], _reservation) = bind_emulators(0.0);
     send_frames(&mut first, 0, None, 40);
