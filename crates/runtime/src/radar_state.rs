@@ -1,10 +1,14 @@
 //! A recent cycle of a radar, kept across its restarts.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
 
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use trackmesh_types::Cycle;
-
-use crate::boot::replace_file;
 
 /// The file has a line that is not used, and a line with the cycle. Its name and its first line are
 /// those of the release that stored a cycle offset there.
@@ -32,15 +36,31 @@ impl RadarStateFile {
         self.cycle = cycle;
         let (path, text) = (self.path.clone(), format!("0\n{cycle}\n"));
         Some(move || {
-            if let Err(error) = replace_file(&path, text.as_bytes()) {
+            if let Err(error) = exchange_file(&path, text.as_bytes()) {
                 tracing::warn!(%error, path = %path.display(), "cannot store the cycle");
             }
         })
     }
 }
 
+/// Replaces the content of `path` atomically and durably, by exchanging it with a second file that
+/// stays. A new file every few seconds takes ext4 up to 1 ms to find an inode that it may reuse.
+fn exchange_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let spare_path = path.with_extension("tmp");
+    let mut file = File::options().write(true).create(true).truncate(false).open(&spare_path)?;
+    file.write_all(content)?;
+    file.set_len(content.len() as u64)?;
+    file.sync_all()?;
+    // It fails if `path` does not exist yet, and on some file systems.
+    renameat2(AT_FDCWD, &spare_path, AT_FDCWD, path, RenameFlags::RENAME_EXCHANGE)
+        .or_else(|_| fs::rename(&spare_path, path))?;
+    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+}
+
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
 
     #[test]
@@ -53,6 +73,21 @@ mod tests {
         write_file();
         let file = RadarStateFile::open(directory.path());
         assert_eq!(file.cycle, Cycle(1_800_000_000));
+    }
+
+    #[test]
+    fn two_files_take_turns_and_a_shorter_cycle_replaces_a_longer_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = RadarStateFile::open(directory.path());
+        // An open file keeps the file system from giving its inode to a new one.
+        let files = [1_800_000_000, 1_800_000_004, 8].map(|cycle| {
+            file.prepare_write(Cycle(cycle)).unwrap()();
+            assert_eq!(RadarStateFile::open(directory.path()).cycle, Cycle(cycle));
+            File::open(&file.path).unwrap()
+        });
+        let inodes = files.map(|file| file.metadata().unwrap().ino());
+        assert!(inodes[0] != inodes[1] && inodes[0] == inodes[2], "{inodes:?}");
+        assert_eq!(fs::read_to_string(&file.path).unwrap(), "0\n8\n");
     }
 
     #[test]
