@@ -1,4 +1,6 @@
-//! Non-blocking UDP sockets that receive in batches.
+//! Non-blocking UDP sockets that send and receive in batches.
+
+mod batch_sender;
 
 use std::{
     io::IoSliceMut,
@@ -15,6 +17,7 @@ use smallvec::SmallVec;
 use socket2::{Domain, Socket, Type};
 use trackmesh_types::UnixTime;
 
+pub use self::batch_sender::BatchSender;
 use crate::clock;
 
 /// The largest UDP payload over IPv4.

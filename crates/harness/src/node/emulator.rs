@@ -21,7 +21,7 @@ use rand_pcg::Pcg64Mcg;
 use trackmesh_runtime::{
     keys::generate_random_bytes,
     link::ReceivedFrame,
-    socket::{BatchReceiver, bind_socket},
+    socket::{BatchReceiver, BatchSender, bind_socket},
 };
 use trackmesh_scenario::{LinkFaults, Network, Scenario, SharedChannel, Transceiver};
 use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId, SendQueue};
@@ -71,6 +71,8 @@ pub struct Emulator {
     main_socket: UdpSocket,
     deferrable_socket: UdpSocket,
     receiver: BatchReceiver,
+    /// A deployed node sends its backbone frames in the same batches.
+    backbone_sender: BatchSender,
     /// Indexed like `INTERFACES`.
     channels: [Channel; 2],
     rng: Pcg64Mcg,
@@ -119,6 +121,7 @@ impl Emulator {
                 placement.get_bind_address(id, Port::Deferrable).into(),
             )?,
             receiver: BatchReceiver::new(HEADER_BYTES + radio.mtu_bytes.max(backbone.mtu_bytes)),
+            backbone_sender: BatchSender::default(),
             min_delay: delays.take(1 + usize::from(has_backbone)).min().unwrap_or_default(),
             channels,
             rng: Pcg64Mcg::from_seed(seed),
@@ -249,11 +252,21 @@ impl Emulator {
             if self.rng.random::<f64>() >= loss {
                 let arrival = delay_start + transceiver.draw_delay(&mut self.rng);
                 datagram[1..][..size_of::<u64>()].copy_from_slice(&arrival.0.to_le_bytes());
+                let (socket, address) =
+                    (&self.main_socket, self.placement.get_address(receiver, port));
                 // The host of the receiver may be down, which loses the frame.
-                let _ =
-                    self.main_socket.send_to(&datagram, self.placement.get_address(receiver, port));
+                let _ = match frame.interface {
+                    Interface::Radio => socket.send_to(&datagram, address).map(drop),
+                    Interface::Backbone => {
+                        self.backbone_sender.send_datagram(socket, address.into(), &datagram)
+                    }
+                };
             }
         }
+    }
+
+    pub fn flush_frames(&mut self) {
+        let _ = self.backbone_sender.flush_batch(&self.main_socket);
     }
 
     pub fn get_radio_queue(&self, now: Instant) -> SendQueue {

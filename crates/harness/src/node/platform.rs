@@ -169,6 +169,10 @@ impl Link for EmulatedPlatform {
         }
     }
 
+    fn flush_frames(&mut self, _now: Instant) {
+        self.emulator.flush_frames();
+    }
+
     fn get_radio_queue(&mut self, now: Instant) -> SendQueue {
         let queue = self.emulator.get_radio_queue(self.to_scenario_time(now));
         SendQueue { last_departure: self.to_monotonic_time(queue.last_departure), ..queue }

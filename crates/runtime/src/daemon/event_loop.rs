@@ -350,6 +350,7 @@ impl<P: Platform> EventLoop<P> {
 
     fn drain_node(&mut self) {
         let has_unsent_frames = self.send_frames();
+        self.platform.flush_frames(self.node_time);
         self.update_access_state();
         while let Some(output) = self.node.poll_output() {
             self.handle_output(output);

@@ -29,6 +29,9 @@ pub trait Link {
     /// Sends or queues `frame`, or drops it if the send queue is full.
     fn send(&mut self, now: Instant, frame: Frame);
 
+    /// Call it after the last of a series of frames, which may otherwise wait for a further one.
+    fn flush_frames(&mut self, now: Instant);
+
     fn get_radio_queue(&mut self, now: Instant) -> SendQueue;
 
     /// While `is_urgent` is set, deferrable frames end a sleep like all others.

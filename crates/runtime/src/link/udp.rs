@@ -2,6 +2,8 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Display,
+    io,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::AsFd,
     sync::mpsc,
@@ -22,7 +24,10 @@ use crate::{
     config::{BackboneConfig, RadioConfig},
     log_limit::LogLimit,
     multicast::MulticastMembership,
-    socket::{BatchReceiver, Descriptors, MAX_DATAGRAM_BYTES, bind_configured_socket, bind_socket},
+    socket::{
+        BatchReceiver, BatchSender, Descriptors, MAX_DATAGRAM_BYTES, bind_configured_socket,
+        bind_socket,
+    },
 };
 
 const RADIO_QUEUE_FRAMES: usize = 256;
@@ -55,6 +60,7 @@ struct Radio {
 
 struct Backbone {
     socket: UdpSocket,
+    sender: BatchSender,
     addresses: BackboneAddresses,
     address_updates: Option<mpsc::Receiver<BackboneAddresses>>,
     limiter: RateLimiter,
@@ -86,24 +92,28 @@ impl UdpLink {
     }
 
     fn send_due_frames(&mut self, now: Instant) {
-        // A failed send is a lost frame, which the mesh handles. The interface may come back.
-        let mut send = |socket: &UdpSocket, frame: Frame, address: Option<SocketAddr>| {
-            if let Some(address) = address
-                && let Err(error) = socket.send_to(&frame.bytes, address)
-                && let Some(error_count) = self.log_limit.admit_message(now)
-            {
-                tracing::warn!(%address, %error, error_count, "cannot send a frame");
-            }
-        };
         while let Some(frame) = self.radio.limiter.poll_frame(now) {
-            let address = self.radio.get_destination(&frame).map(SocketAddr::V4);
-            send(&self.radio.unicast_socket, frame, address);
+            if let Some(address) = self.radio.get_destination(&frame) {
+                let result = self.radio.unicast_socket.send_to(&frame.bytes, address);
+                self.log_send_error(now, address, result.map(drop));
+            }
         }
-        while let Some(backbone) = &mut self.backbone
-            && let Some(frame) = backbone.limiter.poll_frame(now)
+        while let Some(Backbone { socket, sender, addresses, limiter, .. }) = &mut self.backbone
+            && let Some(frame) = limiter.poll_frame(now)
         {
-            let address = frame.receiver.and_then(|id| backbone.addresses.get(&id).copied());
-            send(&backbone.socket, frame, address);
+            if let Some(&address) = frame.receiver.and_then(|id| addresses.get(&id)) {
+                let result = sender.send_datagram(socket, address, &frame.bytes);
+                self.log_send_error(now, address, result);
+            }
+        }
+    }
+
+    /// A failed send is a lost frame, which the mesh handles. The interface may come back.
+    fn log_send_error(&mut self, now: Instant, address: impl Display, result: io::Result<()>) {
+        if let Err(error) = result
+            && let Some(error_count) = self.log_limit.admit_message(now)
+        {
+            tracing::warn!(%address, %error, error_count, "cannot send a frame");
         }
     }
 
@@ -129,6 +139,7 @@ impl Link for UdpLink {
             *addresses = update;
         }
         self.send_due_frames(now);
+        self.flush_frames(now);
         // The kernel loops the broadcasts of this node back to it.
         let own_source = Some((self.radio.own_address, self.radio.config.port).into());
         let clocks = clock::read_clocks();
@@ -164,6 +175,13 @@ impl Link for UdpLink {
             (Interface::Backbone, None) => {}
         }
         self.send_due_frames(now);
+    }
+
+    fn flush_frames(&mut self, now: Instant) {
+        if let Some(Backbone { socket, sender, .. }) = &mut self.backbone {
+            let result = sender.flush_batch(socket);
+            self.log_send_error(now, "the backbone", result);
+        }
     }
 
     fn get_radio_queue(&mut self, now: Instant) -> SendQueue {
@@ -258,6 +276,7 @@ impl Backbone {
         let limiter = RateLimiter::new(config.to_link_config(), BACKBONE_QUEUE_FRAMES);
         Ok(Self {
             socket,
+            sender: BatchSender::default(),
             addresses,
             address_updates: None,
             limiter,
