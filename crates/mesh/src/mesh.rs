@@ -40,6 +40,8 @@ use crate::{
 const MAX_PLANNED_SHARE: f64 = 0.8;
 /// The load of a neighbour counts for this long after it was last heard.
 const LOAD_LIFETIME: Micros = 1500 * MILLISECOND;
+/// A backbone of 1 Gbit/s sends this many fragments in under 0.2 ms.
+const MAX_BURST_FRAMES: usize = 16;
 
 /// One node's part of the mesh.
 ///
@@ -114,6 +116,9 @@ impl Mesh {
 
     /// Returns the next frame to send.
     pub fn poll_transmit(&mut self, now: Now, radio_queue: SendQueue) -> Option<Frame> {
+        if let Some(frame) = self.transport.burst.pop_front() {
+            return Some(frame);
+        }
         self.advance_time(now);
         self.borrow_transmitter().record_queue(radio_queue);
         if let Some(frame) = self.borrow_transmitter().pop_control_frame(radio_queue) {
@@ -144,8 +149,25 @@ impl Mesh {
             }
             self.transport.last_class = first_class.unwrap_or(self.transport.last_class);
             if let Some(frame) = self.borrow_transmitter().make_data_frame(key, first_class) {
+                if first_class == Some(Class::ControlFragment) {
+                    self.fill_burst(key);
+                }
                 return Some(frame);
             }
+        }
+    }
+
+    /// Seals the next fragments for a backbone link. A choice among all links for each of them would
+    /// take longer than its airtime.
+    fn fill_burst(&mut self, key: PeerKey) {
+        let mut expected_packet = None;
+        while self.transport.burst.len() + 1 < MAX_BURST_FRAMES
+            && let Some(packet) = self.borrow_scheduler().find_ready_fragment(key)
+            && expected_packet.replace(packet + 1).is_none_or(|expected| expected == packet)
+            && let Some(frame) =
+                self.borrow_transmitter().make_data_frame(key, Some(Class::ControlFragment))
+        {
+            self.transport.burst.push_back(frame);
         }
     }
 

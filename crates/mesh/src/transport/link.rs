@@ -301,7 +301,10 @@ impl Link {
     }
 
     fn remove_flight(&mut self, stamp: Micros) -> Option<Flight> {
-        if let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp) {
+        // Most stamps are repetitions, and so precede all flights.
+        if self.flights.front().is_some_and(|oldest| oldest.stamp <= stamp)
+            && let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp)
+        {
             self.flight_airtime -= self.flights[index].airtime;
             return self.flights.remove(index);
         }

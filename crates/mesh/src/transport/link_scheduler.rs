@@ -147,6 +147,16 @@ impl LinkScheduler<'_> {
         }
     }
 
+    /// Returns the packet that the link `key` sends next, if it is a fragment of a control message
+    /// for the backbone, and may leave now.
+    pub fn find_ready_fragment(&self, key: PeerKey) -> Option<PacketId> {
+        let link = &self.peers.get(&key).filter(|_| key.interface == Interface::Backbone)?.link;
+        let ((class, packet, _), time) =
+            self.get_ready_time(key.interface, link, Class::Control)?;
+        let is_unsegmented = link.frame_limit.get_max_body_bytes().is_none();
+        (class == Class::ControlFragment && time <= self.now && is_unsegmented).then_some(packet)
+    }
+
     pub fn is_waiting_for_acks(&self) -> bool {
         self.get_active_links().any(|(key, link)| {
             key.interface == Interface::Radio && link.is_waiting_for_acks(self.now, self.radio)

@@ -26,6 +26,8 @@ pub struct Datagrams {
 pub struct TransportState {
     /// Sealed control frames, which leave before any packet.
     pub outbox: VecDeque<Frame>,
+    /// Sealed backbone frames that are in flight already, and leave before all others.
+    pub burst: VecDeque<Frame>,
     pub datagrams: Datagrams,
     pub next_sequence: u32,
     pub next_packet_id: PacketId,
@@ -51,6 +53,7 @@ impl TransportState {
     pub fn new(next_sequence: u32) -> Self {
         Self {
             outbox: VecDeque::new(),
+            burst: VecDeque::new(),
             datagrams: Datagrams::default(),
             next_sequence,
             next_packet_id: 0,

@@ -134,20 +134,23 @@ impl OutgoingTransfer {
         self.repair_at =
             self.repair_at.min(now + limits.status_timeout * Micros::from(1 + self.repair_count));
         let status_interval = (limits.window_fragments / 4).max(1);
-        let encode = |(position, &index): (usize, &u32)| {
+        let lifetime_ms = ((self.expires_at - now) / MILLISECOND) as u32;
+        let count = self.count_fragments();
+        let mut bytes =
+            Vec::with_capacity(indices.len() * (self.fragment_bytes + FragmentHeader::MAX_BYTES));
+        let append_fragment = |(position, &index): (usize, &u32)| {
             let requests_status = position < repair_count || (index + 1) % status_interval == 0;
-            let lifetime_ms = ((self.expires_at - now) / MILLISECOND) as u32;
-            let count = self.count_fragments();
-            let start = index as usize * self.fragment_bytes;
-            let mut bytes = Vec::with_capacity(self.fragment_bytes + FragmentHeader::MAX_BYTES);
+            let (offset, start) = (bytes.len(), index as usize * self.fragment_bytes);
             encode_into(
                 &mut bytes,
                 &FragmentHeader { transfer, index, count, lifetime_ms, requests_status },
             );
             bytes.extend(&self.payload[start..self.payload.len().min(start + self.fragment_bytes)]);
-            Bytes::from(bytes)
+            offset..bytes.len()
         };
-        indices.iter().enumerate().map(encode).collect()
+        let ranges = Vec::from_iter(indices.iter().enumerate().map(append_fragment));
+        let bytes = Bytes::from(bytes);
+        ranges.into_iter().map(|range| bytes.slice(range)).collect()
     }
 }
 
@@ -221,7 +224,12 @@ impl Reassembler {
             && !transfer.later_fragments.contains_key(&header.index);
         let previous_first_missing = transfer.first_missing;
         if is_new {
-            transfer.later_fragments.insert(header.index, data.to_vec());
+            if header.index == transfer.first_missing {
+                transfer.prefix.extend_from_slice(data);
+                transfer.first_missing += 1;
+            } else {
+                transfer.later_fragments.insert(header.index, data.to_vec());
+            }
             transfer.byte_count += charged_bytes;
             self.buffered_bytes += charged_bytes;
             while let Some(fragment) = transfer.later_fragments.remove(&transfer.first_missing) {

@@ -271,6 +271,13 @@ impl Transmitter<'_> {
                 }
                 taken_entries.push(entry_key);
                 spare_ids.extend(entry_key.0.is_spare().then_some(copy.packet));
+                // A backbone has more airtime than the search for a shorter packet would save.
+                if key.interface == Interface::Backbone
+                    && entry_key.0 == Class::ControlFragment
+                    && body.len() > capacity / 2
+                {
+                    break;
+                }
                 continue;
             }
             body.truncate(length);
