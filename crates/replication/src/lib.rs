@@ -29,6 +29,7 @@ mod reads;
 mod recovery;
 mod refill;
 mod relation;
+mod relay_monitor;
 mod replica;
 mod storage;
 mod term;

@@ -1,7 +1,9 @@
-//! What the distances between replicas imply on a slow network: who relays entries, and who leads.
+//! What the distances between replicas imply: who relays entries, and who leads.
 //!
 //! Shore stations lie along a coast, so the radio paths from one of them to the others overlap. A
 //! copy for each follower would cross the first links four times.
+
+use std::time::Duration;
 
 use trackmesh_types::NodeId;
 
@@ -11,6 +13,8 @@ use crate::Incarnation;
 const HANDOVER_SHARE: f64 = 0.75;
 /// and by more than this many milliseconds, which excludes a backbone.
 const HANDOVER_MARGIN_MS: f64 = 80.0;
+/// The time in which a relay reassembles an entry and queues it again.
+const RELAY_DELAY: Duration = Duration::from_millis(1);
 
 /// The round trip without queues from one replica to each that it reaches, in milliseconds.
 #[derive(Clone, Debug, Default)]
@@ -60,6 +64,28 @@ impl Topology {
                 None => return hops,
             }
         }
+    }
+
+    /// For a backbone, on which `root` sends its copies in the order of `receivers`, each for
+    /// `airtime`. Returns a receiver that would have its copy from the first one before the last of
+    /// those copies arrives. The first two always have theirs directly, so a majority needs no relay.
+    pub fn select_relayed_receiver(
+        &self,
+        root: NodeId,
+        receivers: &[NodeId],
+        airtime: Duration,
+    ) -> Option<NodeId> {
+        let [relay, _, candidates @ ..] = receivers else { return None };
+        let find_delay =
+            |from, to| Some(Duration::from_millis(self.find_distance(from, to)?.into()) / 2);
+        let departure = 2 * airtime + find_delay(root, *relay)? + RELAY_DELAY;
+        let is_earlier = |&&candidate: &&NodeId| {
+            let delays = find_delay(*relay, candidate).zip(find_delay(root, candidate));
+            delays.is_some_and(|(relayed_delay, direct_delay)| {
+                departure + relayed_delay < airtime * receivers.len() as u32 + direct_delay
+            })
+        };
+        candidates.iter().rfind(is_earlier).copied()
     }
 
     /// Returns the most central of `voters`, if it is much more so than `leader`.

@@ -13,7 +13,8 @@ use raft::{
 use trackmesh_types::Instant;
 
 use crate::{
-    Incarnation, delivery_timer::DeliveryTimer, throughput::Throughput, window::LogWindow,
+    Incarnation, delivery_timer::DeliveryTimer, relay_monitor::RelayMonitor,
+    throughput::Throughput, window::LogWindow,
 };
 
 /// Followers and reports share the link of the leader, and relays are half duplex. The factor is
@@ -42,14 +43,15 @@ pub struct Transfers {
     in_flight: BTreeMap<(u64, Content), Transfer>,
     /// The last entry for which each receiver has sent a receipt.
     receipts: BTreeMap<u64, u64>,
+    pub relay_monitor: RelayMonitor,
     pub delivery_timer: DeliveryTimer,
     pub throughput: Throughput,
 }
 
 impl Transfers {
     pub fn new(link_rate_bit_s: f64) -> Self {
-        let (in_flight, receipts, delivery_timer, throughput) = Default::default();
-        Self { link_rate_bit_s, in_flight, receipts, delivery_timer, throughput }
+        let (in_flight, receipts, relay_monitor, delivery_timer, throughput) = Default::default();
+        Self { link_rate_bit_s, in_flight, receipts, relay_monitor, delivery_timer, throughput }
     }
 
     pub fn compute_airtime(&self, byte_count: usize) -> Duration {
@@ -121,6 +123,7 @@ impl Transfers {
         }
         let [first, last] = [0, message.index].map(|i| (message.from, Content::EntriesAfter(i)));
         if !message.reject {
+            self.relay_monitor.record_confirmation(now, message.from, message.index);
             self.finish_transfers(message.from, message.index);
         } else if let Some(rejected) = self.in_flight.remove(&last) {
             // Those entries arrived first, so earlier ones are lost unless they are much larger.
@@ -151,6 +154,7 @@ impl Transfers {
         if node.raft.state != raft::StateRole::Leader {
             self.in_flight.clear();
             self.receipts.clear();
+            self.relay_monitor = RelayMonitor::default();
             self.throughput.clear_measurements();
         } else {
             let followers = node.raft.prs().iter().filter(|&(&id, _)| id != node.raft.id);

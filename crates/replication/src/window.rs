@@ -6,8 +6,10 @@ use raft::{
     GetEntriesContext, RaftState, StorageError,
     eraftpb::{self, EntryType},
 };
+use serde::Deserialize;
+use trackmesh_types::Cycle;
 
-use crate::{Entry, LogPosition, Payload};
+use crate::{EncodedPicture, Entry, LogPosition, Payload};
 
 /// The bounds on the applied entries that stay in memory. A follower that lags by more gets a
 /// checkpoint, which is as large as about ten entries unless it has many annotations.
@@ -25,9 +27,22 @@ pub fn convert_to_raft_entry(entry: &Entry) -> eraftpb::Entry {
     eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
 }
 
+/// The first variants of `Payload`, with the bytes of a picture borrowed.
+#[derive(Deserialize)]
+enum BorrowedPayload<'a> {
+    Empty,
+    Picture { cycle: Cycle, bytes: &'a [u8] },
+}
+
+/// A picture shares its bytes with `entry`.
 pub fn convert_from_raft_entry(entry: &eraftpb::Entry) -> Entry {
-    // Only the entry that the library adds at the start of a term has no encoded payload.
-    let payload = postcard::from_bytes(&entry.data).unwrap_or(Payload::Empty);
+    let payload = match postcard::from_bytes(&entry.data) {
+        Ok(BorrowedPayload::Picture { cycle, bytes }) => {
+            Payload::Picture(EncodedPicture { cycle, bytes: entry.data.slice_ref(bytes) })
+        }
+        // Only the entry that the library adds at the start of a term has no encoded payload.
+        _ => postcard::from_bytes(&entry.data).unwrap_or(Payload::Empty),
+    };
     Entry { position: LogPosition { term: entry.term, index: entry.index }, payload }
 }
 
@@ -132,6 +147,17 @@ mod tests {
     use raft::Storage;
 
     use super::*;
+
+    #[test]
+    fn a_converted_picture_shares_the_bytes_of_its_raft_entry() {
+        let picture = EncodedPicture { cycle: Cycle(1 << 40), bytes: vec![3; 1000].into() };
+        let entry = Entry { position: LogPosition::default(), payload: Payload::Picture(picture) };
+        let raft_entry = convert_to_raft_entry(&entry);
+        let converted = convert_from_raft_entry(&raft_entry);
+        assert_eq!(converted, entry);
+        let address = converted.get_picture().unwrap().bytes.as_ptr();
+        assert!(raft_entry.data.as_ptr_range().contains(&address));
+    }
 
     #[test]
     fn the_entries_after_a_checkpoint_stay_until_they_outweigh_it() {

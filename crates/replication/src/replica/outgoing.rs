@@ -25,8 +25,10 @@ use crate::{
 };
 
 const MIN_LIFETIME: Duration = Duration::from_secs(1);
-/// A message that occupies the link for less than this is neither relayed nor sent as bulk.
+/// A message that occupies the link for less than this is not sent as bulk, nor relayed on a radio.
 const LONG_AIRTIME: Duration = Duration::from_millis(10);
+/// On a backbone, a shorter message would spend longer in a relay than behind the other copies.
+const MIN_RELAYED_BACKBONE_AIRTIME: Duration = Duration::from_micros(500);
 /// While pictures are saved at least this often, no commit waits for a follower that lags.
 const HEALTHY_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A follower that lacks more committed entries than this is catching up.
@@ -85,8 +87,10 @@ impl Sender<'_> {
             if self.transfers.is_redundant(now, message, self.peers.is_backbone) {
                 continue;
             }
+            let min_airtime =
+                if self.peers.is_backbone { MIN_RELAYED_BACKBONE_AIRTIME } else { LONG_AIRTIME };
             // A repetition goes directly, because a relay may be the cause.
-            if airtime > LONG_AIRTIME
+            if airtime > min_airtime
                 && self.transfers.is_first_attempt(message)
                 && !self.is_background_catch_up(now, message)
             {
@@ -98,6 +102,7 @@ impl Sender<'_> {
         for copies in relayable.into_values() {
             match copies[..] {
                 [message] => self.send_raft_message(now, message, None),
+                _ if self.peers.is_backbone => self.send_on_backbone(now, copies),
                 _ => self.send_along_tree(now, &copies),
             }
         }
@@ -156,13 +161,47 @@ impl Sender<'_> {
             && self.last_saved_at.is_some_and(|saved_at| now - saved_at < HEALTHY_SAVE_INTERVAL)
     }
 
+    /// `copies` are appends of the same entries. They leave one after another, so the first receiver
+    /// can pass its copy on while this replica sends the others.
+    fn send_on_backbone(&mut self, now: Instant, mut copies: Vec<&Message>) {
+        let is_reachable = |message: &Message| {
+            let mut standings = self.peers.iterate_reachable(now).map(|peer| peer.status.standing);
+            standings.any(|standing| standing.incarnation.0 == message.to && standing.can_write)
+        };
+        let fastest = self.transfers.relay_monitor.get_fastest_follower();
+        copies.sort_by_key(|message| (!is_reachable(message), message.to != fastest, message.to));
+        let get_node = |message: &Message| Incarnation(message.to).get_node();
+        let receivers = copies.iter().filter(|message| is_reachable(message));
+        let receivers = Vec::from_iter(receivers.map(|message| get_node(message)));
+        let own = self.consensus.get_incarnation().get_node();
+        let airtime = self.transfers.compute_airtime(count_entry_bytes(copies[0]));
+        let relayed =
+            self.peers.create_topology(now, own).select_relayed_receiver(own, &receivers, airtime);
+        let monitor = &mut self.transfers.relay_monitor;
+        if monitor.admit_relay(now)
+            && let Some(index) = receivers.iter().position(|&node| Some(node) == relayed)
+        {
+            let [child, relay] = [index, 0].map(|index| copies.remove(index));
+            monitor.record_relayed_copy(now, child.to, child.index + child.entries.len() as u64);
+            let hops = [
+                Hop { parent: own, receiver: Incarnation(relay.to), depth: 1 },
+                Hop { parent: get_node(relay), receiver: Incarnation(child.to), depth: 2 },
+            ];
+            self.send_along_hops(now, &[relay, child], &hops);
+        }
+        copies.into_iter().for_each(|message| self.send_raft_message(now, message, None));
+    }
+
     /// `copies` are appends of the same entries.
     fn send_along_tree(&mut self, now: Instant, copies: &[&Message]) {
-        let Some(converted) = RaftMessage::from_raft(copies[0], None) else { return };
-        let own = self.consensus.get_incarnation();
+        let own = self.consensus.get_incarnation().get_node();
         let receivers: Vec<_> = copies.iter().map(|message| Incarnation(message.to)).collect();
-        let hops =
-            self.peers.create_topology(now, own.get_node()).plan_tree(own.get_node(), &receivers);
+        let hops = self.peers.create_topology(now, own).plan_tree(own, &receivers);
+        self.send_along_hops(now, copies, &hops);
+    }
+
+    fn send_along_hops(&mut self, now: Instant, copies: &[&Message], hops: &[Hop]) {
+        let Some(converted) = RaftMessage::from_raft(copies[0], None) else { return };
         for message in copies {
             let depth =
                 hops.iter().find(|hop| hop.receiver.0 == message.to).map_or(1, |hop| hop.depth);
@@ -170,7 +209,7 @@ impl Sender<'_> {
             let timeout = self.compute_timeout(byte_count * usize::from(depth));
             self.transfers.record_sent(now, message, byte_count, timeout);
         }
-        self.relay_message(own, &hops, &converted);
+        self.relay_message(self.consensus.get_incarnation(), hops, &converted);
     }
 
     /// Sends `message` to the children of this replica in `hops`.

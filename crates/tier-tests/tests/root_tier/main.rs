@@ -17,6 +17,7 @@ mod random_faults;
 mod random_operations;
 mod read_only_logs;
 mod recovery_matrix;
+mod relays;
 mod released_tier;
 mod replacement;
 mod retention;
