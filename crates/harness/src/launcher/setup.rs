@@ -35,7 +35,10 @@ const CLIENT_BYTES_PER_TARGET: usize = 360;
 const NODE_BYTES: usize = 4 << 20;
 /// The sum over all radars and heads that hold a target.
 const RADAR_BYTES_PER_TARGET: usize = 40_000;
-const ROOT_BYTES_PER_TARGET: usize = 6000;
+/// A leader peaks at 0.5, 1.7 and 4.6 GB with 20,000, 100,000 and 300,000 targets.
+const ROOT_BYTES_PER_TARGET: usize = 14_000;
+/// The buffers of a root's threads add as much as up to this many targets.
+const MAX_ROOT_OVERHEAD_TARGET_COUNT: usize = 15_000;
 const MAX_PREFAULT_BYTES: usize = 12 << 30;
 
 /// Resolves `name[:port]` to an IPv4 address.
@@ -146,6 +149,10 @@ fn prefault_memory(scenario: &Scenario) {
     memory::prefault_free_pages(byte_count.min(MAX_PREFAULT_BYTES));
 }
 
+fn estimate_root_heap_bytes(target_count: usize) -> usize {
+    ROOT_BYTES_PER_TARGET * (target_count + target_count.min(MAX_ROOT_OVERHEAD_TARGET_COUNT))
+}
+
 fn count_targets(scenario: &Scenario) -> usize {
     scenario.targets.iter().map(|group| group.count.unwrap_or(0) as usize).sum()
 }
@@ -185,7 +192,7 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         is_recorded: !options.is_endless,
         api_token: None,
         api_write_token: String::new(),
-        root_heap_bytes: ROOT_BYTES_PER_TARGET * count_targets(&options.scenario),
+        root_heap_bytes: estimate_root_heap_bytes(count_targets(&options.scenario)),
         log_arguments: options.log_arguments.clone(),
         restart_program: options.restart_program.clone(),
         placement,
