@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{LocalPlane, RadarReport, ReportedTrack, TrackId, TrackKey};
+use rustc_hash::FxHashSet;
+use trackmesh_types::{
+    Domain, GeoPoint, LocalPlane, RadarReport, ReportedTrack, TrackId, TrackKey, TrackNumber,
+};
 
 use super::{
     entries::{Entries, Indexes},
@@ -14,7 +17,7 @@ use super::{
 };
 use crate::{
     association::{associator::CONFIRMATION_MARGIN, row::Row},
-    estimate::split_vector,
+    estimate::{dot, split_vector, subtract},
     model::slant::SlantPlot,
     sync::LabelClaim,
 };
@@ -23,6 +26,8 @@ use crate::{
 const MIN_HELD_CYCLES: u32 = 1;
 /// An announced track can be that of a source up to this multiple of the farthest source's range.
 const RANGE_FACTOR: f64 = 1.05;
+/// The fused position of a label is within this distance of one of its rows, unless they are slant plots.
+const MAX_FUSION_OFFSET_M: f64 = 2000.0;
 /// If a smaller share of the announced tracks in its range matches, the radar is probably misaligned,
 /// and the matches are chance.
 const MIN_MATCHED_SHARE: f64 = 0.6;
@@ -31,11 +36,18 @@ const MIN_MATCHED_SHARE: f64 = 0.6;
 /// one cycle, and `own_report` has every track of its radar.
 pub fn correlate_tracks(
     mut own_report: RadarReport,
-    announcements: Vec<RadarReport>,
+    mut announcements: Vec<RadarReport>,
 ) -> Vec<LabelClaim> {
     let (cycle, radar) = (own_report.cycle, own_report.reporter.radar);
     let ranges_m = own_report.tracks.iter().map(|track| split_vector(track.position_m).0);
     let range_m = ranges_m.fold(0.0, f64::max);
+    if own_report.tracks.iter().all(|track| find_claimable_number(track).is_none()) {
+        return Vec::new();
+    }
+    remove_distant_labels(&mut announcements, own_report.origin.into(), RANGE_FACTOR * range_m);
+    if announcements.is_empty() {
+        return Vec::new();
+    }
     let mut entries = Entries::new(LocalPlane::new(own_report.origin.into()), None);
     entries
         .reserve_entries(announcements.iter().chain([&own_report]).map(|it| it.tracks.len()).sum());
@@ -65,13 +77,7 @@ pub fn correlate_tracks(
         .unzip();
     let sources: Vec<_> =
         new_entries.iter().map(|&index| create_item(&entries, &[index])).collect();
-    let find_number = |&index: &u32| match *get_track(index) {
-        ReportedTrack { key: TrackKey::Unlabelled(number), ages, .. } => {
-            (ages.held_cycles >= MIN_HELD_CYCLES).then_some(number)
-        }
-        _ => None,
-    };
-    let numbers: Vec<_> = new_entries.iter().map(find_number).collect();
+    let numbers = Vec::from_iter(new_entries.iter().map(|&i| find_claimable_number(get_track(i))));
     // In a crowd these take as much memory as the assignment, and the sum would be a radar's peak.
     drop((entries, groups));
     let to_claim = |row: &Row<()>| {
@@ -92,5 +98,84 @@ pub fn correlate_tracks(
         claims
     } else {
         Vec::new()
+    }
+}
+
+fn find_claimable_number(track: &ReportedTrack) -> Option<TrackNumber> {
+    match track.key {
+        TrackKey::Unlabelled(number) if track.ages.held_cycles >= MIN_HELD_CYCLES => Some(number),
+        _ => None,
+    }
+}
+
+/// Removes the labels that cannot be within `range_m` of `radar`, and the reports that this empties.
+/// A radio reaches farther than a sensor, so they are as a rule most of `announcements`.
+fn remove_distant_labels(announcements: &mut Vec<RadarReport>, radar: GeoPoint, range_m: f64) {
+    let (radar, mut near_labels) = (radar.to_ecef(), FxHashSet::default());
+    for report in announcements.iter() {
+        let radar_m = LocalPlane::new(report.origin.into()).project(radar);
+        let may_be_near = |track: &&ReportedTrack| {
+            let offset_m = subtract(track.position_m, radar_m);
+            dot(offset_m, offset_m) < (range_m + MAX_FUSION_OFFSET_M).powi(2)
+                || (track.domain != Domain::Surface && track.altitude_m.is_none())
+        };
+        near_labels.extend(report.tracks.iter().filter(may_be_near).map(|t| t.key.get_label()));
+    }
+    announcements.retain_mut(|report| {
+        report.tracks.retain(|track| near_labels.contains(&track.key.get_label()));
+        !report.tracks.is_empty()
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{BiasEstimate, Cycle, NodeId, Reporter, SourceAges};
+
+    use super::*;
+
+    /// Each of `rows` is a label, its domain, and its distance east of the radar at `east_m`.
+    fn create_announcement(east_m: f64, rows: &[(u64, Domain, f64)]) -> RadarReport {
+        let create_track = |&(label, domain, offset_m): &(u64, Domain, f64)| ReportedTrack {
+            key: TrackKey::Labelled(TrackId(label)),
+            domain,
+            position_m: [offset_m, 0.0],
+            velocity_mps: [0.0; 2],
+            altitude_m: None,
+            prediction_s: 0.0,
+            acceleration_mps2: 0.0,
+            is_steady: false,
+            is_redundant: false,
+            ages: SourceAges::default(),
+            range_sigma_m: 15.0,
+            cross_range_sigma_m: 15.0,
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 60.0,
+        };
+        let origin = LocalPlane::new(GeoPoint::default()).unproject([east_m, 0.0]).to_geo_point();
+        RadarReport {
+            cycle: Cycle(9),
+            reporter: Reporter { radar: NodeId(2), boot: 1, label_version: Cycle(8) },
+            origin: origin.into(),
+            bias: BiasEstimate::default(),
+            tracker_lag_s: 0.0,
+            has_slant_velocities: false,
+            is_realigned: false,
+            tracks: rows.iter().map(create_track).collect(),
+        }
+    }
+
+    #[test]
+    fn a_label_keeps_all_its_rows_if_one_is_near_or_a_slant_plot() {
+        let (ship, aircraft) = (Domain::Surface, Domain::Air);
+        let mut announcements = vec![
+            create_announcement(20e3, &[(1, ship, -8.5e3), (2, ship, -5e3), (3, aircraft, 0.0)]),
+            create_announcement(25e3, &[(1, ship, -12e3), (2, ship, -10e3)]),
+            create_announcement(-25e3, &[(4, ship, 5e3)]),
+        ];
+        remove_distant_labels(&mut announcements, GeoPoint::default(), 10e3);
+        let list_labels = |report: &RadarReport| {
+            Vec::from_iter(report.tracks.iter().filter_map(|track| Some(track.key.get_label()?.0)))
+        };
+        assert_eq!(Vec::from_iter(announcements.iter().map(list_labels)), [vec![1, 3], vec![1]]);
     }
 }
