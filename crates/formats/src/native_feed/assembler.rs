@@ -33,11 +33,11 @@ impl ListAssembler {
         if self.parts.len() < usize::from(header.part_count) {
             return Ok(None);
         }
-        let join = |mut tracks: Vec<LocalTrack>, part| {
-            tracks.extend(part);
-            tracks
-        };
-        let tracks = self.take_parts().into_values().reduce(join).unwrap_or_default();
+        let track_count = self.track_count;
+        let mut parts = self.take_parts().into_values();
+        let mut tracks = parts.next().unwrap_or_default();
+        tracks.reserve_exact(track_count - tracks.len());
+        parts.for_each(|part| tracks.extend(part));
         check_unique_numbers(&tracks)?;
         Ok(Some(tracks))
     }

@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 
 use trackmesh_cluster::UndeliverableReport;
 use trackmesh_mesh::{Destination, Priority};
-use trackmesh_types::{
-    Absence, Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, Scope,
-};
+use trackmesh_types::{Absence, Cycle, Ecef, LocalPlane, NodeId, RadarReport, Scope};
 use trackmesh_wire::{
     RADAR_REPORT_TAG, RadarMessage, ReportEncoder, messages::report_receipt::ReportReceipt,
     read_message_id,
@@ -26,7 +24,7 @@ use crate::{
 /// The part of a report that goes to one head.
 #[derive(Default)]
 struct Share {
-    tracks: Vec<ReportedTrack>,
+    track_indexes: Vec<usize>,
     absences: Vec<Absence>,
 }
 
@@ -184,25 +182,21 @@ impl Dispatcher {
         last_transmission: Option<Transmission>,
     ) {
         let RadarMessage { mut report, absences, is_deferred } = message;
+        let all_tracks = std::mem::take(&mut report.tracks);
         let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
-        let tracks = std::mem::take(&mut report.tracks);
-        let track_heads = Vec::from_iter(heads.by_ref().take(tracks.len()));
-        // A growing share would be copied several times.
-        let mut track_counts = BTreeMap::<Option<NodeId>, usize>::new();
-        track_heads.iter().for_each(|&head| *track_counts.entry(head).or_default() += 1);
-        for (head, track_count) in track_counts {
-            shares.entry(head).or_default().tracks.reserve_exact(track_count);
-        }
-        for (track, head) in tracks.into_iter().zip(track_heads) {
-            shares.entry(head).or_default().tracks.push(track);
+        for (index, head) in (0..all_tracks.len()).zip(heads.by_ref()) {
+            shares.entry(head).or_default().track_indexes.push(index);
         }
         for (absence, head) in absences.into_iter().zip(heads) {
             shares.entry(head).or_default().absences.push(absence);
         }
+        // The shares take turns in one buffer, which stays in the cache.
+        let max_count = shares.values().map(|share| share.track_indexes.len()).max();
+        let mut tracks = Vec::with_capacity(max_count.unwrap_or(0));
         let max_bytes = get_max_report_bytes(context);
         self.encoder.exclude_unacknowledged(report.cycle, context.mesh.list_unacknowledged());
         let mut packets = Vec::new();
-        for (head, Share { tracks, absences }) in shares {
+        for (head, Share { track_indexes, absences }) in shares {
             let Some(head) = head else { continue };
             let needs_detour = clustering.needs_detour(report.cycle, head);
             if needs_detour {
@@ -211,6 +205,8 @@ impl Dispatcher {
             } else if !is_partition_root(context, head) {
                 self.direct_cycle = report.cycle;
             }
+            tracks.clear();
+            tracks.extend(track_indexes.into_iter().map(|index| all_tracks[index]));
             let message = RadarMessage {
                 report: RadarReport { tracks, ..report.clone() },
                 absences,
@@ -220,6 +216,7 @@ impl Dispatcher {
             let attempt = last.map_or(Attempt::None, |last| last.attempt);
             let sequence = last_transmission.and_then(|last| last.sequence);
             let parts = self.encoder.encode_replacement(Some(head), &message, max_bytes, sequence);
+            tracks = message.report.tracks;
             if needs_detour {
                 self.encoder.discard_bases(Some(head));
             }
