@@ -133,6 +133,11 @@ fn spawn_thread(
     let panic_message = format!("the {name} thread panicked");
     let spawned = builder.spawn(move || {
         let _span = span.entered();
+        if worker == Worker::Codec
+            && let Err(error) = join_own_pool()
+        {
+            return send_task_result(Err(error));
+        }
         for task in tasks {
             let result = catch_unwind(AssertUnwindSafe(task)).ok().context(panic_message.clone());
             result.transpose().into_iter().for_each(&send_task_result);
@@ -142,6 +147,15 @@ fn spawn_thread(
         send_result(Err(error));
     }
     queue
+}
+
+/// Makes this thread the first of a pool of the global one's size. There, a picture would wait
+/// until every parallel step of the root merge that began before it has run out of work.
+fn join_own_pool() -> anyhow::Result<()> {
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+    let pool = builder.thread_name(|_| "codec".into()).use_current_thread().build();
+    // The threads serve until the process ends.
+    pool.map(std::mem::forget).context("cannot start the pool of the codec thread")
 }
 
 #[cfg(test)]
@@ -165,6 +179,22 @@ mod tests {
         assert!(matches!(workers.take_input(), Ok(Some(Input::Timeout))));
         assert!(workers.take_input().is_err());
         assert_eq!(workers.get_panic_count(), 1);
+    }
+
+    #[test]
+    fn a_parallel_codec_task_finishes_while_the_global_pool_is_occupied() {
+        let (mut workers, lock) = (create_workers(), Arc::new(std::sync::RwLock::new(())));
+        let (guard, (sender, receiver)) = (lock.write().unwrap(), mpsc::channel());
+        let waiting_lock = lock.clone();
+        rayon::spawn_broadcast(move |_| {
+            sender.send(()).unwrap();
+            drop(waiting_lock.read());
+        });
+        receiver.iter().take(rayon::current_num_threads()).count();
+        workers.start_task(Worker::Codec, || rayon::join(|| Some(Input::Timeout), || ()).0);
+        workers.wait_until_idle(Worker::Codec, Duration::from_secs(60));
+        assert!(matches!(workers.take_input(), Ok(Some(Input::Timeout))));
+        drop(guard);
     }
 
     #[test]
