@@ -58,7 +58,7 @@ impl CodecTask {
                 CodecOutcome::Decoded { position, picture: picture.map(Arc::new) }
             }
             Self::Copy(original) => {
-                CodecOutcome::Copied(PictureCopy { copy: Picture::clone(&original), original })
+                CodecOutcome::Copied(PictureCopy { copy: copy_picture(&original), original })
             }
             Self::CreateCheckpoint { message, state } => {
                 CodecOutcome::CheckpointCreated { message, checkpoint: state.create_checkpoint() }
@@ -69,5 +69,28 @@ impl CodecTask {
                 CodecOutcome::Restored { sender, message, state }
             }
         }
+    }
+}
+
+/// Leaves room for new tracks. The first one would otherwise move the whole list while it is decoded.
+fn copy_picture(original: &Picture) -> Picture {
+    let mut tracks = Vec::with_capacity(original.tracks.len() + original.tracks.len() / 32);
+    tracks.extend_from_slice(&original.tracks);
+    let (control_state, root_state) = (original.control_state.clone(), original.root_state.clone());
+    Picture { tracks, control_state, root_state, ..original.filter_tracks(|_| false) }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::Cycle;
+    use trackmesh_wire::generate_sample_picture;
+
+    use super::*;
+
+    #[test]
+    fn the_copy_of_a_picture_is_equal_and_has_room_for_new_tracks() {
+        let picture = generate_sample_picture(None, Cycle(100), 320, 1);
+        let copy = copy_picture(&picture);
+        assert!(copy == picture && copy.tracks.capacity() >= 330);
     }
 }

@@ -318,6 +318,7 @@ fn lists_of_several_parts_round_trip_in_any_order_and_with_long_gaps() {
         edit_picture(&mut picture.tracks);
         let bytes = encode_picture(&picture, Some(&base));
         assert!(decode_picture(&bytes, Some(&base)).as_ref() == Ok(&picture));
+        assert!(decode_picture_in_parallel(&bytes, base.clone()).as_ref() == Ok(&picture));
         // An edit of sorted lists is minimal, wherever the parts begin.
         if [&base, &picture].iter().all(|it| it.tracks.is_sorted_by_key(|track| track.id)) {
             let mut sections = Sections::new(&bytes).unwrap();
