@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
+use rayon::prelude::*;
 use trackmesh_types::{Cycle, Picture, Scope, Source, StateTableId, TrackId};
 
 use super::store::Store;
@@ -23,15 +24,25 @@ impl Retests {
     /// Schedules all sources of each track that has a pending retest in `saved`. A partition has only
     /// the predictions of the rival tracks, and leaves the retests to the leader.
     pub fn restore(store: &mut Store, saved: &Picture) -> Self {
-        let mut retests = Self::default();
-        let records = saved.root_state.get_table(StateTableId::PendingRetests).iter();
-        for record in records.filter(|_| store.scope == Scope::Global).collect::<Vec<_>>() {
-            let Some(handle) = store.tracks.resolve_label(TrackId(record.key)) else { continue };
-            for &source in store.tracks[handle].sources.clone().iter() {
-                retests.insert_source(store, source, saved.cycle + RESTORED_DELAY_CYCLES);
-            }
+        let keys = saved.root_state.get_table(StateTableId::PendingRetests).get_keys();
+        let keys = if store.scope == Scope::Global { keys } else { &[] };
+        let shared_store = &*store;
+        let list_retests = |&key: &u64| {
+            let handle = shared_store.tracks.resolve_label(TrackId(key));
+            let sources = handle.map_or(&[][..], |handle| &shared_store.tracks[handle].sources);
+            sources.iter().filter_map(|&source| {
+                let due_cycle = compute_due_cycle(source, saved.cycle + RESTORED_DELAY_CYCLES);
+                Some((due_cycle, source, shared_store.find_binding(source)?.track))
+            })
+        };
+        let mut retests: Vec<_> = keys.par_iter().flat_map_iter(list_retests).collect();
+        for &(due_cycle, _, handle) in &retests {
+            let track = &mut store.tracks[handle];
+            track.retest_cycle = track.retest_cycle.max(due_cycle);
         }
-        retests
+        // A set is built from a sorted list in linear time.
+        retests.par_sort_unstable();
+        Self(retests.into_iter().map(|(due_cycle, source, _)| (due_cycle, source)).collect())
     }
 
     pub fn schedule_source(&mut self, store: &mut Store, source: Source) {
@@ -50,10 +61,14 @@ impl Retests {
 
     fn insert_source(&mut self, store: &mut Store, source: Source, first_cycle: Cycle) {
         let Some(handle) = store.find_binding(source).map(|binding| binding.track) else { return };
-        // The track number spreads the retests after a cold start over many cycles.
-        let spread_cycles = u64::from(source.number) % (RETEST_CYCLES.end - RETEST_CYCLES.start);
-        let (due_cycle, track) = (first_cycle + spread_cycles, &mut store.tracks[handle]);
+        let (due_cycle, track) =
+            (compute_due_cycle(source, first_cycle), &mut store.tracks[handle]);
         track.retest_cycle = track.retest_cycle.max(due_cycle);
         self.0.insert((due_cycle, source));
     }
+}
+
+/// The track number spreads the retests after a cold start over many cycles.
+fn compute_due_cycle(source: Source, first_cycle: Cycle) -> Cycle {
+    first_cycle + u64::from(source.number) % (RETEST_CYCLES.end - RETEST_CYCLES.start)
 }
