@@ -334,8 +334,13 @@ impl Sink {
 
     fn update_standby(&mut self, context: &mut Context) {
         if context.is_due(self.standby.next_deadline())
-            && let Some(saved) = self.replica.as_ref().and_then(Replica::get_newest_saved)
+            && let Some(replica) = &self.replica
+            && let Some(mut saved) = replica.get_newest_saved()
         {
+            if !replica.is_likely_successor(context.now.monotonic) {
+                // Its restoration frees the registry that this replica may have from an earlier cycle.
+                saved = Picture::create_empty(saved.cycle, Scope::Global).into();
+            }
             let merge = self.create_merge(context, Scope::Global, Some(saved.clone()));
             let job = self.standby.start_restoration(context, saved, merge);
             context.outputs.extend(job.map(Output::Job));

@@ -64,6 +64,8 @@ const CHECKPOINT_INTERVAL: u64 = 60;
 const CHECKPOINT_DELAY: Duration = Duration::from_millis(300);
 /// A follower copies a saved picture after this time, in which its clients have received it.
 const COPY_DELAY: Duration = Duration::from_millis(100);
+/// The first follower can fail together with the leader, or lose the election with a shorter log.
+const SUCCESSOR_COUNT: usize = 2;
 const BACKLOG_THRESHOLD: Duration = Duration::from_millis(700);
 const MIN_MAJORITY_GRACE: Duration = Duration::from_millis(1000);
 const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
@@ -269,6 +271,17 @@ impl Replica {
             && self.consensus.is_voter()
             && !self.consensus.is_retired()
             && self.majority_at.is_some_and(|at| now - at < grace.min(MAX_MAJORITY_GRACE))
+    }
+
+    /// Returns whether this replica is among the first two followers that would campaign for the
+    /// next term. The election timeouts grow with the incarnations.
+    pub fn is_likely_successor(&self, now: Instant) -> bool {
+        let (own, leader) = (self.consensus.get_incarnation(), self.consensus.get_leader());
+        let is_earlier = |standing: &Standing| {
+            let Standing { incarnation, is_voter, can_write, .. } = *standing;
+            is_voter && can_write && incarnation < own && Some(incarnation) != leader
+        };
+        self.peers.list_standings(now).into_iter().filter(is_earlier).count() < SUCCESSOR_COUNT
     }
 
     /// Returns whether another replica leads, and has been waiting long for a picture to be saved.

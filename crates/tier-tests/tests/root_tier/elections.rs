@@ -55,3 +55,19 @@ fn a_bare_majority_on_a_lossy_radio_leaves_no_gap_of_over_three_seconds() {
         (0..200).for_each(|_| cluster.expect_progress(seconds(3)));
     }
 }
+
+#[test]
+fn two_followers_are_likely_successors_and_one_of_them_wins_each_election() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(5, BACKBONE, seed);
+        for _ in 0..2 {
+            cluster.run_for(millis(2500));
+            let mut successors = cluster.list_followers();
+            successors.retain(|&index| cluster.get_replica(index).is_likely_successor(cluster.now));
+            assert_eq!(successors.len(), 2);
+            cluster.kill_station(cluster.find_leader().unwrap());
+            cluster.expect_progress(seconds(2));
+            assert!(successors.contains(&cluster.find_leader().unwrap()));
+        }
+    }
+}

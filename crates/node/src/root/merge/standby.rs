@@ -10,6 +10,8 @@ use crate::{arrivals::ArrivalTimes, context::Context};
 
 /// A picture is restored from this time of its cycle on, when the clients have it.
 const RESTORATION_PHASE: Duration = Duration::from_millis(350);
+/// A picture that is saved late is restored after this time, for the same reason.
+const MIN_RESTORATION_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Standby {
     arrival_times: ArrivalTimes,
@@ -44,7 +46,8 @@ impl Standby {
     /// Call it when the picture of `cycle` is saved.
     pub fn schedule_restoration(&mut self, context: &Context, cycle: Cycle) {
         let phase_time = context.get_cycle_start(cycle) + RESTORATION_PHASE;
-        self.deadline = phase_time.min(context.now.monotonic + RESTORATION_PHASE);
+        let now = context.now.monotonic;
+        self.deadline = phase_time.clamp(now + MIN_RESTORATION_DELAY, now + RESTORATION_PHASE);
     }
 
     pub fn next_deadline(&self) -> Instant {
