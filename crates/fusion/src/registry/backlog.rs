@@ -6,12 +6,14 @@
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use slotmap::SecondaryMap;
 use trackmesh_types::{Cycle, LoadLevel, NodeId, Source};
 
 use super::{
     radar::{MIN_RADAR_COUNT, RadarState, Tentative},
     store::Store,
     track::{Handle, TrackState},
+    track_table::MIN_PARALLEL_COUNT,
 };
 use crate::{
     estimate::{split_vector, subtract},
@@ -225,21 +227,23 @@ pub fn request_tentative_sources(
         }
         tentative.values_mut().enumerate().map(move |(index, source)| {
             let rank = states.get(index).map_or(0.0, |&track| compute_rank(track, source));
+            source.is_requested = !is_limited;
             (rank, handles.get(index).copied().flatten(), source)
         })
     });
     let mut sources: Vec<_> = sources.collect();
     if is_limited {
         // A source that is tested without the others of a mixed track leaves it, and forms a duplicate.
-        let mut track_ranks = FxHashMap::default();
-        for &(rank, track, _) in &sources {
-            track_ranks.entry(track).and_modify(|it: &mut f32| *it = it.min(rank)).or_insert(rank);
+        let mut track_ranks = SecondaryMap::<Handle, f32>::new();
+        for (rank, track) in sources.iter().filter_map(|it| Some((it.0, it.1?))) {
+            track_ranks
+                .entry(track)
+                .map(|it| it.and_modify(|it| *it = it.min(rank)).or_insert(rank));
         }
-        sources.iter_mut().for_each(|(rank, track, _)| *rank = track_ranks[track]);
+        let chunks = sources.par_iter_mut().with_min_len(MIN_PARALLEL_COUNT);
+        chunks.for_each(|(rank, track, _)| *rank = track.map_or(*rank, |it| track_ranks[it]));
         sources.select_nth_unstable_by(max_count, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-    }
-    for (index, (.., source)) in sources.into_iter().enumerate() {
-        source.is_requested = index < max_count;
+        sources.iter_mut().take(max_count).for_each(|(.., source)| source.is_requested = true);
     }
 }
 

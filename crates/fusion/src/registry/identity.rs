@@ -29,6 +29,10 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
     let mut contenders = Vec::<(Handle, usize, f64)>::new();
     let (mut rows, mut candidates) = (FxHashMap::<Handle, usize>::default(), Vec::new());
     for (group, members) in groups.iter().enumerate() {
+        if let Some(track) = find_intact_track(store, problem, members) {
+            owners[group].push(track);
+            continue;
+        }
         let mut votes = SmallVec::<[(Handle, f64); 4]>::new();
         for Origin { track, sources, .. } in members.elements.iter().map(|&e| &problem.origins[e]) {
             let state = &store.tracks[*track];
@@ -87,6 +91,17 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
         }
     }
     owners
+}
+
+/// Returns the track with an ID whose elements are exactly those of `group`. It needs no votes.
+fn find_intact_track(store: &Store, problem: &Problem, group: &Group<Handle>) -> Option<Handle> {
+    let mut origins = group.elements.iter().map(|&element| &problem.origins[element]);
+    let handle = origins.clone().next()?.track;
+    let (track, source_count) = (&store.tracks[handle], origins.clone().map(|it| it.sources.len()));
+    (track.id.is_some()
+        && source_count.sum::<usize>() == track.sources.len()
+        && origins.all(|origin| origin.track == handle))
+    .then_some(handle)
 }
 
 /// Returns how well `group` fits the prediction of `track`, if that has just resumed, or reboots have

@@ -87,7 +87,7 @@ use self::{
     expiry::ExpiryClock,
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
     passes::{associate_early, associate_tracks},
-    pool::run_in_pool,
+    pool::{join_steps, run_in_pool, run_with_polling},
     radar::RadarState,
     responsibility::Responsibility,
     retests::Retests,
@@ -256,7 +256,7 @@ impl Registry {
 
     /// Closes `cycle`, which must be later than the cycle of the last picture.
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
-        run_in_pool(self.store.tracks.states.len(), || self.close_cycle(cycle))
+        run_with_polling(self.store.tracks.states.len(), || self.close_cycle(cycle))
     }
 
     fn close_cycle(&mut self, cycle: Cycle) -> Picture {
@@ -290,9 +290,13 @@ impl Registry {
         let mut picture =
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
         self.transponders.describe_tracks(&mut self.store, &mut picture);
-        saved_state::save_state(&mut self.store, &mut picture);
+        let ((), hinted_indexes) = join_steps(
+            picture.tracks.len(),
+            || saved_state::save_state(&mut self.store, &mut picture.root_state),
+            || possibly::list_hinted_indexes(&picture.tracks),
+        );
         frame_errors::add_frame_errors(&self.store, &mut picture);
-        possibly::remove_absent_hints(&mut picture);
+        possibly::remove_absent_hints(&mut picture, hinted_indexes);
         self.track_corrections.complete_picture(&mut self.store, &mut picture);
         (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         (self.store.open_cycle, self.held_count) = (cycle + 1, self.store.tracks.unpublished.len());
@@ -306,6 +310,7 @@ impl Registry {
     }
 
     fn test_tracks(&mut self, cycle: Cycle) {
+        self.store.tracks.prepare_picture_buffer();
         self.remove_obsolete_state();
         self.store.centre_projection();
         jumps::accept_isolated_jumps(&mut self.store);

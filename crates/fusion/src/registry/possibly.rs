@@ -35,10 +35,15 @@ pub fn list_possibly(tracks: &TrackManager, track: &TrackState, cycle: Cycle) ->
     ids[..].into()
 }
 
+pub fn list_hinted_indexes(tracks: &[Track]) -> Vec<usize> {
+    let tracks = tracks.par_iter().with_min_len(MIN_PARALLEL_COUNT);
+    tracks.positions(|track| !track.possibly.is_empty()).collect()
+}
+
 /// Removes from `possibly` the tracks that `picture` ends, or that a partition has not published.
-pub fn remove_absent_hints(picture: &mut Picture) {
-    let tracks = picture.tracks.par_iter().with_min_len(MIN_PARALLEL_COUNT);
-    for index in tracks.positions(|track| !track.possibly.is_empty()).collect::<Vec<_>>() {
+/// Only the tracks with `hinted_indexes` can name those.
+pub fn remove_absent_hints(picture: &mut Picture, hinted_indexes: Vec<usize>) {
+    for index in hinted_indexes {
         let ids = picture.tracks[index].possibly.iter().copied();
         let is_present = |&id: &TrackId| picture.find_track(id).is_some();
         if !ids.clone().all(|id| is_present(&id)) {

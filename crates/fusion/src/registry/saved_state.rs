@@ -13,6 +13,7 @@ use trackmesh_types::{
 use super::{
     log_prefix::LogPrefix,
     picture::state_records::{StateRecords, find_last_vacancy_end, is_recent},
+    pool::join_steps,
     prefetch::{iterate_in_batches, prefetch_tracks},
     projection::Projection,
     radar::{MIN_RADAR_COUNT, RadarState},
@@ -29,14 +30,14 @@ const VELOCITY_UNIT_MPS: f64 = 0.02;
 /// The tracks of one parallel task.
 const CHUNK_TRACK_COUNT: usize = 2048;
 
-/// Sets the root state of `picture`, which `store` has just built.
-pub fn save_state(store: &mut Store, picture: &mut Picture) {
-    let (cycle, state) = (picture.cycle, &mut picture.root_state);
+/// Fills the root `state` of the picture that `store` has just built.
+pub fn save_state(store: &mut Store, state: &mut RootState) {
+    let cycle = store.open_cycle;
     state.cycle = cycle;
     store.radars.values_mut().for_each(|radar| radar.log.record_picture(cycle));
     let mut radars: Vec<_> = store.radars.iter().collect();
     radars.sort_unstable_by_key(|&(&id, _)| id);
-    let mut encode_radars = || {
+    let encode_radars = || {
         let lists = radars.par_iter().with_min_len(MIN_RADAR_COUNT);
         let lists: Vec<_> = lists.map(|&(&id, radar)| (id, list_live_sources(radar))).collect();
         state.live_sources.extend(lists);
@@ -77,10 +78,7 @@ pub fn save_state(store: &mut Store, picture: &mut Picture) {
             (StateTableId::PendingRetests, retests.into_iter().flatten().collect()),
         ]
     };
-    let (tables, ()) = match store.tracks.published.len() {
-        ..=CHUNK_TRACK_COUNT => (encode_tracks(), encode_radars()),
-        _ => rayon::join(encode_tracks, encode_radars),
-    };
+    let (tables, ()) = join_steps(store.tracks.published.len(), encode_tracks, encode_radars);
     tables.into_iter().for_each(|(id, table)| state.set_table(id, table));
 }
 

@@ -1,7 +1,7 @@
 //! The track manager: creates tracks, gives them their IDs, and deletes them.
 
 use std::{
-    mem::take,
+    mem::{MaybeUninit, take},
     ops::{Index, IndexMut},
 };
 
@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, Source, TrackId, TrackOrigin};
+use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, Source, Track, TrackId, TrackOrigin};
 
 use super::{
     pin::TransmitterKey,
@@ -21,6 +21,7 @@ use super::{
 const MAX_NEW_SHARE: f64 = 0.05;
 /// Bounds the memory of a partition that never heals.
 const MAX_RETIRED_IDS: usize = 200_000;
+const PAGE_BYTES: usize = 4096;
 
 /// How many of the tracks that had data in the last cycle have no newer data yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,6 +56,8 @@ pub struct TrackManager {
     /// Those after this many of `published` have been added since the last picture, in any order.
     sorted_count: usize,
     pub unpublished: Vec<Handle>,
+    /// Empty, with the capacity for the tracks of the next picture.
+    pub(super) picture_buffer: Vec<Track>,
     /// Since the last picture.
     pub ended: Vec<EndedTrack>,
     /// The sources that the last picture listed under an ID, and that have left its track since.
@@ -89,6 +92,7 @@ impl TrackManager {
             pinned: SecondaryMap::default(),
             published: Vec::new(),
             sorted_count: 0,
+            picture_buffer: Vec::new(),
             unpublished: Vec::new(),
             ended: Vec::new(),
             departures: Vec::new(),
@@ -182,6 +186,16 @@ impl TrackManager {
 
     pub fn set_sorted_published(&mut self, published: Vec<(TrackId, Handle)>) {
         (self.sorted_count, self.published) = (published.len(), published);
+    }
+
+    /// Allocates the tracks of the next picture, and takes their page faults ahead of the close. One
+    /// huge page takes up to 9 ms in a virtual machine whose host backs memory on demand.
+    pub fn prepare_picture_buffer(&mut self) {
+        self.picture_buffer = Vec::with_capacity(self.states.len() + self.states.len() / 64);
+        let slots = self.picture_buffer.spare_capacity_mut();
+        let first_slots = slots.iter_mut().step_by(PAGE_BYTES / size_of::<Track>());
+        first_slots.for_each(|slot| *slot = MaybeUninit::zeroed());
+        std::hint::black_box(slots);
     }
 
     fn issue_id(&mut self) -> TrackId {

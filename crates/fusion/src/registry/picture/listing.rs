@@ -6,6 +6,7 @@ use trackmesh_types::{Cycle, EndReason, Track, TrackId};
 use crate::{
     prefetch::prefetch_reference_count,
     registry::{
+        pool::join_steps,
         prefetch::{iterate_in_batches, prefetch_tracks},
         store::Store,
         track::Handle,
@@ -104,8 +105,8 @@ impl<'a> Listing<'a> {
     /// Returns the listed tracks, and makes the next cycle wait for those with a draft. All tracks stay
     /// published except `removed_tracks`, which are in the order of `iterate_outcomes`.
     pub fn finish(self, tracks: &mut TrackManager, removed_tracks: &[Handle]) -> Vec<Track> {
-        let TrackManager { states, awaited, .. } = tracks;
-        let mut await_drafts = || {
+        let TrackManager { states, awaited, picture_buffer, .. } = tracks;
+        let await_drafts = || {
             for Chunk { tracks, outcomes, .. } in &self.chunks {
                 let mut start = 0;
                 for end in outcomes.iter().map(|it| it.0).chain([tracks.len()]) {
@@ -114,12 +115,11 @@ impl<'a> Listing<'a> {
                 }
             }
         };
-        let clone_tracks = || self.clone_tracks(states);
+        let clone_tracks = || self.clone_tracks(states, std::mem::take(picture_buffer));
         let list_published = || self.list_published(removed_tracks);
-        let ((), (published, listed)) = match self.chunks.len() {
-            ..=1 => (await_drafts(), (list_published(), clone_tracks())),
-            _ => rayon::join(await_drafts, || rayon::join(list_published, clone_tracks)),
-        };
+        let count = states.len();
+        let ((), (published, listed)) =
+            join_steps(count, await_drafts, || join_steps(count, list_published, clone_tracks));
         tracks.set_sorted_published(published);
         let outcome_count: usize = self.chunks.iter().map(|chunk| chunk.outcomes.len()).sum();
         let min_length = if outcome_count < MIN_PARALLEL_DROP_COUNT { usize::MAX } else { 1 };
@@ -147,7 +147,7 @@ impl<'a> Listing<'a> {
     }
 
     /// Only an iterator of known length lets all cores write into one list.
-    fn clone_tracks(&self, states: &TrackTable) -> Vec<Track> {
+    fn clone_tracks(&self, states: &TrackTable, mut tracks: Vec<Track>) -> Vec<Track> {
         let mut starts = vec![0];
         for chunk in &self.chunks {
             starts.push(starts[starts.len() - 1] + chunk.locations.len());
@@ -173,6 +173,10 @@ impl<'a> Listing<'a> {
             }
         };
         let indexes = (0..starts[self.chunks.len()]).into_par_iter();
-        indexes.with_min_len(CHUNK_TRACK_COUNT).map_init(|| 0, clone_track).collect()
+        indexes
+            .with_min_len(CHUNK_TRACK_COUNT)
+            .map_init(|| 0, clone_track)
+            .collect_into_vec(&mut tracks);
+        tracks
     }
 }

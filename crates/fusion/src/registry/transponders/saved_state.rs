@@ -112,9 +112,14 @@ pub fn save_identities(
     let states =
         states.map(|shown| (shown.record.track.0, std::mem::take(&mut shown.state_fields)));
     picture.root_state.set_table(StateTableId::Transmitters, states.collect());
+    // No other track has an identity.
+    let ids = transmitters.iter().map(|shown| shown.record.track);
+    let mut ids = Vec::from_iter(ids.chain(statements.list_described_tracks()));
+    ids.sort_unstable();
+    ids.dedup();
     let mut transmitters = transmitters.into_iter().peekable();
     let (mut transponders, mut records) = (Vec::new(), Vec::new());
-    for track in &picture.tracks {
+    for track in ids.iter().filter_map(|&id| picture.find_track(id)) {
         let Some(identity) = &track.identity else { continue };
         let shown = transmitters.next_if(|shown| shown.record.track == track.id);
         transponders.extend(shown.as_ref().map(|shown| shown.record));

@@ -119,6 +119,10 @@ impl Statements {
         });
     }
 
+    pub fn list_described_tracks(&self) -> impl Iterator<Item = TrackId> {
+        self.by_track.keys().copied()
+    }
+
     /// Combines what radars state of `track`, if anything, with what `transmitter` has sent.
     ///
     /// Of two values the one that began later is shown, until the other is observed after its end.
