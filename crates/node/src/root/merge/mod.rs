@@ -5,6 +5,7 @@ mod deferral;
 pub mod detours;
 pub mod failures;
 mod job;
+mod maintenance;
 mod queue;
 mod queue_order;
 mod replay;
@@ -103,6 +104,8 @@ pub struct Merge {
     /// When a release last ended that wait.
     hold_ended_at: Option<Instant>,
     maintenance_deadline: Instant,
+    /// Of the last job with the work after a picture.
+    maintenance_duration: Duration,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
@@ -167,6 +170,7 @@ impl Merge {
             busy_until: Instant(0),
             intake_cycle: Cycle(0),
             maintenance_deadline: Instant::NEVER,
+            maintenance_duration: Duration::ZERO,
             heads: BTreeMap::new(),
             detours,
             totals: None,

@@ -12,6 +12,7 @@ use super::{
         is_nearly_complete,
     },
     job::{Job, Outcome, Task},
+    maintenance::compute_maintenance_time,
 };
 use crate::{Evaluation, Event, Stage, context::Context, message::SyncReply};
 
@@ -19,14 +20,7 @@ use crate::{Evaluation, Event, Stage, context::Context, message::SyncReply};
 const START_DELAY: Duration = Duration::from_millis(30);
 /// An urgent first picture closes this long after the start of the merge, at the latest.
 const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
-/// The work between cycles waits for the deferred rows of the heads, for as long again as the cycle
-/// took. It starts by this time, when the first requests arrive, but not within the delay below.
-const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(510);
-const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
-/// It also waits for this multiple of the last cycle's time of the deferred rows, up to the limit.
-const DEFERRED_TIME_FACTOR: f64 = 1.2;
-const MAX_DEFERRED_TIME: Duration = Duration::from_millis(950);
-/// For this long after a picture, that work waits for the queued tasks.
+/// For this long after a picture, the work that follows it waits for the queued tasks.
 const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// After a longer close, that work also waits for the requests that wait for the picture.
 const MAX_FAST_CLOSE_DURATION: Duration = Duration::from_millis(150);
@@ -138,7 +132,8 @@ impl Merge {
                     results.transponder_replies.push((requester, reply))
                 }
                 Outcome::Maintained { cycle, radars, transponder_losses } => {
-                    self.transponder_losses = transponder_losses;
+                    (self.transponder_losses, self.maintenance_duration) =
+                        (transponder_losses, duration);
                     (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);
                     self.finish_cycle(context, cycle);
                 }
@@ -147,13 +142,17 @@ impl Merge {
                     context.emit_stage(picture.cycle, Stage::RootFused);
                     self.closed_at = job.start_time;
                     self.was_close_slow = now - job.start_time > MAX_FAST_CLOSE_DURATION;
-                    let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
-                    let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
-                    let deferred_time = self.deferred_times.get_last_time().unwrap_or_default();
-                    let deferred_time =
-                        deferred_time.mul_f64(DEFERRED_TIME_FACTOR).min(MAX_DEFERRED_TIME);
-                    let delay = elapsed.min(room).max(deferred_time.saturating_sub(elapsed));
-                    self.maintenance_deadline = job.start_time + delay.max(MAINTENANCE_DELAY);
+                    let cycle_start = context.get_cycle_start(picture.cycle);
+                    // A backlog lengthens that work, and its sources need their deferred rows.
+                    let last_duration =
+                        Some(self.maintenance_duration).filter(|_| self.backlog.is_empty());
+                    let start_time = compute_maintenance_time(
+                        job.start_time - cycle_start,
+                        self.deferred_times.get_last_time().unwrap_or_default(),
+                        last_duration.unwrap_or_default(),
+                        self.get_typical_time().unwrap_or_default(),
+                    );
+                    self.maintenance_deadline = cycle_start.min(job.start_time) + start_time;
                     results.picture = Some(picture);
                 }
             }
