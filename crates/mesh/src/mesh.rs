@@ -4,6 +4,7 @@
 mod datagrams;
 mod hellos;
 mod neighbours;
+mod overhearing;
 mod parts;
 mod receive;
 mod sink;
@@ -108,6 +109,7 @@ impl Mesh {
         self.run_hello_timers();
         self.probe_replicas();
         self.borrow_transmitter().start_link_tests();
+        self.take_standby_packets();
         self.run_transport(|transport| {
             transport.retry_parked_packets();
             transport.advance_transfers();
@@ -124,7 +126,9 @@ impl Mesh {
         if let Some(frame) = self.borrow_transmitter().pop_control_frame(radio_queue) {
             return Some(frame);
         }
-        self.pop_link_frame().or_else(|| self.pop_datagram_frame())
+        (self.pop_link_frame())
+            .or_else(|| self.pop_packet_ack_frame())
+            .or_else(|| self.pop_datagram_frame())
     }
 
     fn pop_link_frame(&mut self) -> Option<Frame> {
@@ -183,12 +187,22 @@ impl Mesh {
         self.borrow_transmitter().make_combined_frame(&links, due_class.is_some())
     }
 
+    /// Returns a frame that acknowledges overheard packets, if one is due.
+    fn pop_packet_ack_frame(&mut self) -> Option<Frame> {
+        if self.now < self.transport.custody.ack_due_at {
+            return None;
+        }
+        let links = self.borrow_scheduler().list_combinable_links();
+        self.borrow_transmitter().make_combined_frame(&links, false)
+    }
+
     pub fn next_deadline(&self) -> Instant {
         let deadlines = [
             self.election.sink.update_at,
             self.routing.schedule.get_next_deadline(),
             self.get_probe_deadline(),
             self.transport.link_test_at,
+            self.transport.custody.get_next_deadline(),
             self.get_datagram_deadline(),
             self.transport.parked_packets.first().map_or(NEVER, |&(time, _)| time),
             self.transport.outgoing.get_next_deadline(),

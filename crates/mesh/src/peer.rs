@@ -125,6 +125,8 @@ pub struct Peer {
     outbound_share: f32,
     pub position: Option<GeoPoint>,
     length: LinkLength,
+    /// On a channel with collisions, see [`LinkLength::compute_exposure`].
+    pub exposure: f32,
     pub payload: Vec<u8>,
     /// The peer's network time minus its local time.
     pub time_offset: Option<Micros>,
@@ -180,6 +182,7 @@ impl Default for Peer {
             outbound_share: 0.5,
             position: None,
             length: LinkLength::default(),
+            exposure: 0.0,
             payload: Vec::new(),
             time_offset: None,
             cycle_offset: 0,
@@ -256,6 +259,10 @@ impl Peer {
             self.inbound.received_weight *= 1.0 - obsolete_share;
             self.inbound.sent_weight *= 1.0 - obsolete_share;
         }
+    }
+
+    pub fn update_exposure(&mut self, reach_m: f64) {
+        self.exposure = self.length.compute_exposure(reach_m);
     }
 
     /// Returns how many broadcasts were lost since the last one, unless the link explains the loss.
@@ -394,7 +401,9 @@ impl Peer {
     /// and the square also counts the airtime that it takes from other packets.
     pub fn get_cost(&self) -> Cost {
         let transmission_count = 1.0 / self.get_quality().clamp(0.05, GOOD_QUALITY);
-        (f32::from(HOP_COST) * transmission_count * transmission_count) as Cost
+        let measured_cost = (f32::from(HOP_COST) * transmission_count * transmission_count) as Cost;
+        // The estimate of the quality averages over the idle part of the cycle too.
+        measured_cost.max((f32::from(GOOD_LINK_COST) * (1.0 + self.exposure)) as Cost)
     }
 
     /// Returns the number of beacons that are overdue, in the direction that has the most.

@@ -57,6 +57,7 @@ impl<'a> MeshView<'a> {
             now,
             packet_capacity,
             global_epoch,
+            reach_m: self.routing.reach_m,
             locator,
             clock,
             radio,

@@ -56,7 +56,11 @@ impl Mesh {
             access.neighbour_count = self.routing.schedule.neighbour_count;
         }
         self.radio.queue.meter.finish_interval(now);
-        self.radio.queue.meter.report.path_busy_share = (self.get_path_busy_share() * 255.0) as u8;
+        let path_busy_share = self.get_path_busy_share();
+        self.radio.queue.meter.report.path_busy_share = (path_busy_share * 255.0) as u8;
+        if let Some(access) = &mut self.radio.access {
+            access.record_busy_share(path_busy_share as f32);
+        }
         self.radio.is_saturated = self.get_channel_load().busy_share > SATURATED_SHARE;
         let cycle = self.borrow_view().get_cycle();
         if std::mem::replace(&mut self.routing.schedule.last_beacon_cycle, cycle) != cycle {

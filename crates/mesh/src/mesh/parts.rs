@@ -189,7 +189,7 @@ impl Mesh {
 
     pub(super) fn borrow_transmitter(&mut self) -> Transmitter<'_> {
         let Self { session, radio, backbone, peers, counters, .. } = self;
-        let TransportState { outbox, active_links, link_test_at, packets, .. } =
+        let TransportState { outbox, active_links, link_test_at, packets, custody, .. } =
             &mut self.transport;
         let TimeState { clock, local_clock, .. } = &self.time;
         Transmitter {
@@ -205,6 +205,7 @@ impl Mesh {
             active_links,
             link_test_at,
             packets,
+            custody,
             counters,
         }
     }

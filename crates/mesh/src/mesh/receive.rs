@@ -56,19 +56,25 @@ impl Mesh {
         }
     }
 
+    pub(super) fn admits_packet(&mut self, arrival: Arrival, priority: Priority) -> bool {
+        arrival.lateness <= MAX_LATENESS
+            && self.accepts_packet(arrival, priority == Priority::Control)
+            && !(priority == Priority::Tracks && self.refuses_tracks(arrival.peer))
+    }
+
     fn handle_body(&mut self, arrival: Arrival, body: Body) {
         let Body { packets, records, byte_count: body_bytes } = body;
         let mut priority = None;
         let duplicate_count = self.counters.messages_duplicated;
         for (header, payload) in packets {
-            if !arrival.is_broadcast
-                && arrival.lateness <= MAX_LATENESS
-                && self.accepts_packet(arrival, header.priority == Priority::Control)
-                && !(header.priority == Priority::Tracks && self.refuses_tracks(arrival.peer))
-            {
+            if !arrival.is_broadcast && self.admits_packet(arrival, header.priority) {
                 priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
                 self.run_transport(|transport| transport.receive_packet(arrival, header, payload));
             }
+        }
+        let has_sections = records.iter().any(|record| matches!(record, Record::Section(..)));
+        if arrival.is_broadcast && self.radio.has_collisions() {
+            self.overhear_records(arrival, &records);
         }
         for record in records {
             match record {
@@ -82,16 +88,20 @@ impl Mesh {
                 Record::Section(node, bytes) if node == self.id && arrival.is_broadcast => {
                     self.handle_encoded_body(Arrival { is_broadcast: false, ..arrival }, bytes)
                 }
-                Record::Airtime(report) => {
-                    self.borrow_transmitter().handle_airtime_report(arrival, report, body_bytes)
-                }
+                Record::Airtime(report) => self.borrow_transmitter().handle_airtime_report(
+                    arrival,
+                    report,
+                    body_bytes,
+                    has_sections,
+                ),
                 Record::AckFor(..) | Record::Section(..) | Record::Segment(..) => {}
                 Record::BackbonePeers(ids) if arrival.peer.interface == Interface::Backbone => {
                     self.peers
                         .entry(arrival.peer)
                         .and_modify(|peer| peer.neighbour_ids = ids.into_iter().collect());
                 }
-                Record::BackbonePeers(_) => {}
+                Record::BackbonePeers(_) | Record::Custody(_) => {}
+                Record::FailureNotice(_) => {}
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => {
                     self.run_routing(|routing| routing.handle_advertisement(arrival, record))
@@ -110,7 +120,11 @@ impl Mesh {
             let is_urgent = is_radio && priority == Priority::Tracks;
             // The acknowledgement of a second copy already repeats that of the first.
             let is_copy = self.counters.messages_duplicated > duplicate_count;
-            let is_repeated = is_radio && body_bytes > MIN_BYTES_FOR_SECOND_ACK && !is_copy;
+            // Without slots, later frames soon repeat an acknowledgement anyway.
+            let is_repeated = is_radio
+                && body_bytes > MIN_BYTES_FOR_SECOND_ACK
+                && !is_copy
+                && !self.radio.is_unslotted();
             peer.link.record_received_frame(self.now, arrival.stamp, ack_delay, is_repeated);
             self.transport.active_links.insert(arrival.peer);
             if is_urgent {

@@ -1,8 +1,8 @@
 //! Decides to which next hops one attempt goes, and in how many copies.
 
 use smallvec::SmallVec;
-use trackmesh_types::Interface;
-use trackmesh_wire::messages::frame::{Cost, PacketHeader, PayloadKind, Target};
+use trackmesh_types::{Interface, NodeId};
+use trackmesh_wire::messages::frame::{Cost, NO_SLOT_INDEX, PacketHeader, PayloadKind, Target};
 
 use super::{
     next_hop::{Candidate, Router},
@@ -27,11 +27,17 @@ const COPY_OVERHEAD_BYTES: usize = 120;
 const MIN_LOSS: f32 = 0.1;
 /// A message is near its expiry if the rest of its lifetime is under this many times its route's delay.
 const EXPIRY_MARGIN: i64 = 3;
+/// A fully exposed link to a backup hop costs this many further good links.
+const BACKUP_EXPOSURE_WEIGHT: f32 = 1.5;
+/// Two nodes within this share of the reach as a rule hear each other.
+const NEIGHBOUR_REACH_SHARE: f64 = 0.8;
 
 /// The copies of one attempt that go to one next hop.
 pub struct Transmission {
     pub peer: PeerKey,
     pub heading: Heading,
+    /// On a channel with collisions, the node that takes the packet if `peer` does not.
+    pub backup_hop: Option<NodeId>,
     pub copy_count: u8,
     /// All copies but the first are sent only if the radio has nothing else to send.
     pub has_spare_copies: bool,
@@ -83,6 +89,7 @@ impl Router<'_> {
         let make_transmission = |hop: &Candidate, copy_count| Transmission {
             peer: hop.peer,
             heading: hop.heading,
+            backup_hop: self.choose_backup_hop(packet, hop, &candidates),
             copy_count,
             has_spare_copies: !is_retry && header.priority == Priority::Tracks,
             is_near_expiry,
@@ -90,6 +97,45 @@ impl Router<'_> {
         plan.push(make_transmission(best, copy_count));
         plan.extend(alternative.map(|other| make_transmission(other, copy_count.min(2))));
         plan
+    }
+
+    /// Returns a node that is nearer to the target and hears `next_hop`. It is needed when the frame
+    /// collides at `next_hop`, so a short link counts more than a short route.
+    fn choose_backup_hop(
+        &self,
+        packet: &Packet,
+        next_hop: &Candidate,
+        candidates: &[Candidate],
+    ) -> Option<NodeId> {
+        // Both hops relay some packets, which only tracks are worth.
+        if !self.radio.is_unslotted()
+            || self.peers[&next_hop.peer].link.peer_slot_index.is_some_and(|it| it != NO_SLOT_INDEX)
+            || next_hop.peer.interface != Interface::Radio
+            || packet.header.priority != Priority::Tracks
+        {
+            return None;
+        }
+        let is_eligible = |other: &&Candidate| {
+            other.peer != next_hop.peer
+                && other.peer.interface == Interface::Radio
+                && !other.heading.is_detour
+                && other.heading.target == next_hop.heading.target
+                && self.are_neighbours(other.peer, next_hop.peer)
+        };
+        let get_rank = |other: &&Candidate| {
+            let penalty = BACKUP_EXPOSURE_WEIGHT * self.peers[&other.peer].exposure;
+            (other.score + (penalty * f32::from(GOOD_LINK_COST)) as i64, other.peer)
+        };
+        candidates.iter().filter(is_eligible).min_by_key(get_rank).map(|other| other.peer.id)
+    }
+
+    /// Collisions keep many links out of `neighbour_ids`, so the distance counts too.
+    fn are_neighbours(&self, first: PeerKey, second: PeerKey) -> bool {
+        let positions = self.peers[&first].position.zip(self.peers[&second].position);
+        self.peers[&first].neighbour_ids.contains(&second.id)
+            || positions.is_some_and(|(first, second)| {
+                first.to_ecef().distance_m(second.to_ecef()) < NEIGHBOUR_REACH_SHARE * self.reach_m
+            })
     }
 
     fn has_better_gateway(&self, header: &PacketHeader, cost: Cost) -> bool {

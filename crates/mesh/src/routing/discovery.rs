@@ -84,6 +84,9 @@ impl Routing<'_> {
             && arrival.peer.interface == Interface::Radio
         {
             peer.record_length(self.now, ends.into(), &mut self.routing.reach_m);
+            if self.radio.has_collisions() {
+                peer.update_exposure(self.routing.reach_m);
+            }
         }
         peer.payload.clear();
         peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));

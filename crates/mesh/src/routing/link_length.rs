@@ -9,6 +9,10 @@ use crate::time::{MILLISECOND, Micros};
 
 /// The history of the longest link is halved when its length changes by this share.
 const DECORRELATION_SHARE: f64 = 0.04;
+/// Hidden senders spare a link of up to the first share of the reach. From the second on, about two
+/// fifths of the neighbours of its receiver are hidden.
+const CAPTURED_SHARE: f64 = 0.36;
+const EXPOSED_SHARE: f64 = 0.8;
 /// A radar learns its position once a cycle.
 const MIN_SAMPLE_INTERVAL: Micros = 800 * MILLISECOND;
 
@@ -21,6 +25,13 @@ pub struct LinkLength {
 }
 
 impl LinkLength {
+    /// Returns how far hidden senders can disturb the link, from 0 to 1. Its receiver captures a frame
+    /// from a sender that is much nearer than all of them.
+    pub fn compute_exposure(&self, reach_m: f64) -> f32 {
+        let share = self.last_sample.map_or(0.0, |(_, length_m)| length_m / reach_m.max(1.0));
+        ((share - CAPTURED_SHARE) / (EXPOSED_SHARE - CAPTURED_SHARE)).clamp(0.0, 1.0) as f32
+    }
+
     /// Returns the new `obsolete_share`, if a sample was due. `reach_m` is the longest link that this node has heard.
     pub fn add_sample(
         &mut self,

@@ -106,6 +106,8 @@ pub struct Router<'a> {
     pub packet_capacity: usize,
     /// The epoch of this node while its global candidacy is active.
     pub global_epoch: Option<EpochId>,
+    /// The longest link that this node has heard.
+    pub reach_m: f64,
     pub locator: SinkLocator<'a>,
     pub clock: &'a NetworkClock,
     pub radio: &'a Medium,
@@ -312,6 +314,8 @@ impl Router<'_> {
         let try_count = (packet.count_tries(key) as Cost).saturating_sub(tolerated_count);
         let penalty = (peer.count_missed_beacons(self.now).pow(2) + lost_count) * SUSPICION_COST
             + (try_count + Cost::from(heading.is_detour)) * HOP_COST / 2;
+        // A hidden sender as a rule disturbs a receiver for longer than a timeout.
+        let penalty = penalty + if self.radio.is_unslotted() { try_count * HOP_COST } else { 0 };
         let cost = remaining_cost.saturating_add(peer.get_cost() + penalty + loop_cost);
         let delay =
             link.get_pending_airtime() / 2 + if remaining_cost > 0 { queue_delay } else { 0 };

@@ -20,7 +20,7 @@ const MIN_ACK_BYTES: usize = 11;
 const STAMP_BYTES: usize = 5;
 const ID_BYTES: usize = 3;
 /// A combined frame repeats the acknowledgements of the frames that arrived in this many airtimes.
-const ACK_REPEAT_FRAMES: Micros = 30;
+pub(super) const ACK_REPEAT_FRAMES: Micros = 30;
 
 /// Returns an acknowledgement that fits in `room` bytes, and records it as sent.
 fn take_ack(link: &mut Link, now: Micros, radio: &Medium, room: usize) -> Option<Ack> {

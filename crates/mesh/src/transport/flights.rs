@@ -43,12 +43,18 @@ impl Transmitter<'_> {
             *self.link_test_at = self.now + SECOND - self.clock.get_phase(self.now + lead_time);
         }
         let is_urgent = tracks.is_some();
+        let has_backup_hop = (copies.iter())
+            .any(|copy| self.packets.get(&copy.packet).is_some_and(|it| it.backup_hop.is_some()));
+        let answer_delay = (self.radio.access.as_ref()).map_or(0, |access| {
+            access.get_answer_delay(self.radio.get_round_trip(), has_backup_hop)
+        });
         link.add_flight(Flight {
             stamp: self.session.last_stamp,
             departed_at,
             airtime,
             body_bytes: segment_bytes,
             is_urgent,
+            answer_delay,
             copies,
         });
     }

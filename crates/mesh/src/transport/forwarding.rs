@@ -134,7 +134,7 @@ impl Transport<'_> {
             return self.counters.messages_duplicated += 1;
         }
         let seen =
-            SeenPacket { is_delivered, deviation: get_deviation(&header), next_hops: [None; 2] };
+            SeenPacket { is_delivered, deviation: get_deviation(&header), ..SeenPacket::default() };
         self.transport.seen_packets.insert(now, name, seen);
         if name.origin != self.id
             && self.transport.reverse_paths.record_packet(now, name, header.hop_count, arrival.peer)
@@ -398,11 +398,19 @@ impl Transport<'_> {
             access.record_new_packet(self.now);
         }
         packet.tried_hops.push(key);
+        packet.backup_hop = transmission.backup_hop;
+        packet
+            .backup_hops
+            .extend(packet.backup_hop.filter(|hop| !packet.backup_hops.contains(hop)));
         self.transport.active_links.insert(key);
-        if let Some(seen) = self.transport.seen_packets.get_mut(packet.header.name)
-            && seen.next_hops[0] != Some(key.id)
-        {
-            seen.next_hops = [Some(key.id), seen.next_hops[0]];
+        if let Some(seen) = self.transport.seen_packets.get_mut(packet.header.name) {
+            let hops =
+                [(&mut seen.next_hops, Some(key.id)), (&mut seen.backup_hops, packet.backup_hop)];
+            for (last_hops, hop) in hops {
+                if hop.is_some() && last_hops[0] != hop {
+                    *last_hops = [hop, last_hops[0]];
+                }
+            }
         }
     }
 

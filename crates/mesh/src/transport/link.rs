@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
-use trackmesh_wire::messages::frame::{Ack, Cost};
+use trackmesh_wire::messages::frame::{Ack, Cost, NO_SLOT_INDEX};
 
 use super::{
     access::{Backoff, RandomAccess},
@@ -66,6 +66,8 @@ pub struct Flight {
     pub body_bytes: usize,
     /// It carries tracks over the radio.
     pub is_urgent: bool,
+    /// On a channel with collisions, how long a neighbour without a slot may wait before it answers.
+    pub answer_delay: Micros,
     pub copies: SmallVec<[PacketCopy; 2]>,
 }
 
@@ -102,7 +104,7 @@ pub struct Link {
     /// The smoothed share of the short frames that have timed out.
     short_loss_share: f32,
     pub backoff: Backoff,
-    /// On a channel with collisions, the slot in which the peer sends.
+    /// On a channel with collisions, the last `AirtimeReport::slot_index` of the peer.
     pub peer_slot_index: Option<u8>,
     pub probes: Probes,
     pub frame_limit: FrameLimit,
@@ -317,6 +319,11 @@ impl Link {
         let Some(flight) = self.flights.front() else { return NEVER };
         let idle_timeout = medium.get_idle_timeout();
         if let Some(RandomAccess { slots, .. }) = &medium.access {
+            if self.peer_slot_index == Some(NO_SLOT_INDEX) {
+                let queue_delay = self.estimate_queue_delay(flight.departed_at, medium) / 2;
+                let delay = idle_timeout + flight.answer_delay + queue_delay;
+                return flight.departed_at + flight.airtime + delay;
+            }
             let arrival = flight.departed_at + flight.airtime + idle_timeout / 2;
             let ack_time = (self.peer_slot_index).map_or(arrival + slots.get_period(), |index| {
                 slots.find_last_start(index, arrival)

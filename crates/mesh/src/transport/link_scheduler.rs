@@ -87,6 +87,9 @@ impl LinkScheduler<'_> {
                 self.find_next_entry(key.interface, link, Class::Control)?;
             (hold_until <= self.now).then_some((entry, key))
         };
+        if self.radio.access.as_ref().is_some_and(|access| access.is_throttled()) {
+            return Vec::new();
+        }
         let links = self.get_active_links().filter(|(key, link)| link.is_combinable(key.interface));
         let mut entries: Vec<_> = links.filter_map(get_entry).collect();
         entries.sort_unstable();

@@ -152,6 +152,11 @@ impl Medium {
         self.access.is_some()
     }
 
+    /// Returns whether the channel has collisions, and room for the duplicates that alternative hops cause.
+    pub fn is_unslotted(&self) -> bool {
+        self.access.as_ref().is_some_and(|access| !access.is_slotted)
+    }
+
     /// Returns whether other senders use the same frequency.
     pub fn is_shared(&self) -> bool {
         self.has_collisions() || self.queue.is_contended()
@@ -237,7 +242,7 @@ impl Medium {
         if let Some(access) = &mut self.access {
             access.record_airtime(airtime);
             if is_datagram {
-                access.start_pause(stamp, airtime, false);
+                access.start_pause(stamp, airtime, Default::default());
             }
         }
         self.queue.push_frame(QueuedFrame {
@@ -258,7 +263,7 @@ impl Medium {
         let airtime = compute_airtime(self.config, frame_bytes);
         self.queue.record_reception(airtime);
         if let Some(access) = &mut self.access {
-            access.record_airtime(airtime);
+            access.record_reception(airtime);
         }
     }
 
@@ -287,7 +292,7 @@ impl Medium {
     /// Returns how long an acknowledgement waits for others to share its frame.
     pub fn get_ack_delay(&self, now: Micros) -> Micros {
         if let Some(access) = &self.access {
-            return access.slots.find_send_time(now) - now;
+            return access.draw_ack_delay();
         }
         match self.interface {
             Interface::Backbone => BACKBONE_ACK_DELAY,

@@ -3,6 +3,7 @@
 pub mod access;
 pub mod acks;
 pub mod combined_frames;
+pub mod custody;
 pub mod driver_queue;
 pub mod flights;
 pub mod forwarding;
@@ -11,6 +12,7 @@ pub mod link_scheduler;
 pub mod load;
 pub mod medium;
 pub mod packet;
+mod packet_acks;
 pub mod part;
 pub mod slots;
 pub mod state;

@@ -68,6 +68,9 @@ pub struct Packet {
     pub pending_count: u8,
     /// The next hops since the packet was last parked, once for each attempt.
     pub tried_hops: SmallVec<[PeerKey; 4]>,
+    /// The backup hop of this attempt, and those of all attempts.
+    pub backup_hop: Option<NodeId>,
+    pub backup_hops: SmallVec<[NodeId; 4]>,
     pub park_count: u8,
 }
 
@@ -83,6 +86,8 @@ impl Packet {
             attempt: 0,
             pending_count: 0,
             tried_hops,
+            backup_hop: None,
+            backup_hops: SmallVec::new(),
             park_count: 0,
         }
     }
@@ -143,6 +148,8 @@ pub struct SeenPacket {
     pub deviation: Deviation,
     /// The last next hops to which this node sent the packet.
     pub next_hops: [Option<NodeId>; 2],
+    /// The last backup hops that it named.
+    pub backup_hops: [Option<NodeId>; 2],
 }
 
 impl SeenPacket {
@@ -150,7 +157,8 @@ impl SeenPacket {
     /// comes from a next hop of the first: then it may be the first one on its way back.
     pub fn needs_relay(&self, header: &PacketHeader, sender: NodeId) -> bool {
         !self.is_delivered
-            && (get_deviation(header) > self.deviation || self.next_hops.contains(&Some(sender)))
+            && (get_deviation(header) > self.deviation
+                || [self.next_hops, self.backup_hops].as_flattened().contains(&Some(sender)))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Time slots on a channel with collisions, which nodes take by their distance from the sink.
+//! Time slots on a saturated channel with collisions, which nodes take by their distance from the sink.
 //!
 //! Most hidden senders of a packet are the later relays on its own route. With three slots, nodes
 //! that send together are zero or three hops apart, and a packet for the sink finds the next slot
@@ -9,7 +9,7 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::time::{MILLISECOND, Micros};
 
-const SLOT_COUNT: u8 = 3;
+pub const SLOT_COUNT: u8 = 3;
 /// A slot lasts for about the delay of a hop and this many full frames, and no frame starts in the
 /// last of them. All nodes must agree on the length, so it depends on no measurement.
 const SLOT_FRAMES: Micros = 4;

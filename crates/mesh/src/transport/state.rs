@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Frame, FrameKind, NodeId};
 
 use super::{
+    custody::CustodyState,
     packet::{Class, Packet, PacketId, SeenPackets},
     transfer::{OutgoingTransfers, Reassembler},
 };
@@ -41,6 +42,7 @@ pub struct TransportState {
     /// The class of the packets in the last frame that had any.
     pub last_class: Class,
     pub seen_packets: SeenPackets,
+    pub custody: CustodyState,
     pub reverse_paths: ReversePaths,
     /// Of the tracks for the sink.
     pub arrivals: ArrivalMeter,
@@ -63,6 +65,7 @@ impl TransportState {
             link_test_at: NEVER,
             last_class: Class::Control,
             seen_packets: SeenPackets::default(),
+            custody: CustodyState::default(),
             reverse_paths: ReversePaths::default(),
             arrivals: ArrivalMeter::default(),
             outgoing: OutgoingTransfers::default(),

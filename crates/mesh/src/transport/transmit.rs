@@ -10,6 +10,7 @@ use trackmesh_wire::messages::frame::{
 };
 
 use super::{
+    custody::CustodyState,
     link::{PacketCopy, QueueEntry, QueueKey, split_body},
     medium::{Medium, get_medium, select_medium},
     packet::{Class, Heading, Packet, PacketId},
@@ -43,6 +44,7 @@ pub struct Transmitter<'a> {
     pub active_links: &'a mut BTreeSet<PeerKey>,
     pub link_test_at: &'a mut Micros,
     pub packets: &'a mut FxHashMap<PacketId, Packet>,
+    pub custody: &'a mut CustodyState,
     pub counters: &'a mut Counters,
 }
 
@@ -183,7 +185,7 @@ impl Transmitter<'_> {
             self.radio
                 .access
                 .iter_mut()
-                .for_each(|access| access.start_pause(self.now, airtime, false));
+                .for_each(|access| access.start_pause(self.now, airtime, Default::default()));
         }
         Some(self.record_frame(frame, acknowledging_peer))
     }

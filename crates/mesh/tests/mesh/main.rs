@@ -7,6 +7,7 @@ mod epochs;
 mod frame_limits;
 mod network;
 mod outages;
+mod overhearing;
 mod random_clocks;
 mod sealing;
 mod time;

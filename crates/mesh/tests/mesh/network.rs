@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, Priority, SinkOffer};
 use trackmesh_types::{
-    Frame, GeoPoint, Instant, Interface, KeyRing, LinkConfig, NetworkKey, NodeId, Now, Scope,
-    SendQueue, UnixTime,
+    ChannelModel, Frame, GeoPoint, Instant, Interface, KeyRing, LinkConfig, NetworkKey, NodeId,
+    Now, Scope, SendQueue, UnixTime,
 };
 
 pub const MILLISECOND: u64 = 1_000;
@@ -27,6 +27,8 @@ pub struct Conditions {
     pub outage_share: f64,
     pub outage_duration: u64,
     pub rate_bit_s: f64,
+    /// What the stations are configured for. No frames collide in any case.
+    pub channel: ChannelModel,
     /// `None` disables the backbone.
     pub backbone_loss: Option<f64>,
     pub backbone_mtu_bytes: usize,
@@ -41,6 +43,7 @@ impl Default for Conditions {
             outage_share: 0.03,
             outage_duration: 2 * SECOND,
             rate_bit_s: 10e6,
+            channel: ChannelModel::Separate,
             backbone_loss: Some(0.0),
             backbone_mtu_bytes: 1200,
             backbone_delay: 2 * MILLISECOND,
@@ -200,7 +203,10 @@ impl Network {
             id: self.stations[index].id,
             seed: self.rng.random(),
             keys: make_keys(1, None),
-            radio: LinkConfig::new(self.conditions.rate_bit_s, 1200),
+            radio: LinkConfig {
+                channel: self.conditions.channel,
+                ..LinkConfig::new(self.conditions.rate_bit_s, 1200)
+            },
             backbone: has_backbone
                 .then_some(LinkConfig::new(1e9, self.conditions.backbone_mtu_bytes)),
             is_replica,

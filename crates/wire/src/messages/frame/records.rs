@@ -14,8 +14,10 @@ pub const MAX_PATH_LENGTH: usize = 5;
 /// The tag of a [`Record::Section`], its receiver and its length.
 pub const SECTION_OVERHEAD_BYTES: usize = 7;
 /// The number of variants of [`Record`], and so the first tag that this build skips.
-pub const RECORD_KIND_COUNT: u8 = 11;
+pub const RECORD_KIND_COUNT: u8 = 13;
 pub const AIRTIME_RECORD_BYTES: usize = 5;
+/// The `AirtimeReport::slot_index` of a node that sends at any time.
+pub const NO_SLOT_INDEX: u8 = 3;
 /// What a combined frame adds to its only packet.
 pub const COMBINING_OVERHEAD_BYTES: usize = SECTION_OVERHEAD_BYTES + AIRTIME_RECORD_BYTES;
 
@@ -42,6 +44,10 @@ pub enum Record<'a> {
     Section(NodeId, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// Ends a broadcast with sections or acknowledgements, on a channel with collisions.
     Airtime(AirtimeReport),
+    /// In a broadcast: an encoded [`FailureNotice`](super::FailureNotice).
+    FailureNotice(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// In a broadcast with an `Airtime` record: an encoded [`Custody`](super::Custody).
+    Custody(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
 }
 
 /// Lets the neighbours of a sender measure the load of their channel, lost frames included.
@@ -50,8 +56,9 @@ pub struct AirtimeReport {
     /// The wrapping totals of the sender's frames with such a report, this one included.
     pub frame_count: u8,
     pub sent_airtime: u8,
+    /// The slot in which the sender sends, or [`NO_SLOT_INDEX`].
     pub slot_index: u8,
-    /// The load that the sender hears in its slot.
+    /// The load that the sender hears, in its slot if it has one.
     pub load: u8,
 }
 
@@ -80,10 +87,11 @@ pub struct SegmentHeader {
 }
 
 /// Names a packet in the whole network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PacketName {
     pub origin: NodeId,
     /// Counts up from a random value at each start of the origin.
+    #[serde(with = "postcard::fixint::le")]
     pub sequence: u32,
 }
 
