@@ -153,9 +153,9 @@ pub struct ReportingState {
 
 impl ReportingState {
     /// Returns whether the rows that a picture does not wait for follow it, in messages of their own.
-    /// A saturated channel has no time after the picture, and no room for those messages.
+    /// An overloaded channel has no time after the picture, and no room for those messages.
     pub fn defers_rows(&self) -> bool {
-        f64::from(self.offered_airtime_ms) > CROWDED_AIRTIMES_MS[0] && !self.level.is_saturated()
+        f64::from(self.offered_airtime_ms) > CROWDED_AIRTIMES_MS[0] && !self.level.is_overloaded()
     }
 
     /// Returns how many radars report a target ahead of the picture, on average.
