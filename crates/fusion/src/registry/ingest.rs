@@ -164,9 +164,10 @@ fn precedes_responsible_sources(
     source: Option<Source>,
 ) -> bool {
     let is_recent = |data: &TrackData| data.cycle < cycle && cycle <= data.cycle + MAX_LATE_CYCLES;
-    let find_binding = |source: Source| radars.get(&source.radar)?.bindings.get(&source.number);
-    track.data.as_ref().is_some_and(is_recent)
-        && source.and_then(find_binding).is_some_and(|binding| binding.is_redundant)
+    let is_redundant = |source: Source| {
+        radars.get(&source.radar).is_some_and(|radar| radar.knows_redundancy(source.number))
+    };
+    track.data.as_ref().is_some_and(is_recent) && source.is_some_and(is_redundant)
 }
 
 pub fn add_absences(store: &mut Store, absences: &[Absence], cycle: Cycle) {
@@ -196,8 +197,11 @@ fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> 
             let end = LogTime { sequence: end.sequence, cycle };
             let track = store.find_binding(source).filter(|b| b.is_ended_by(end))?.track;
             store.end_reported_source(source, end, cycle);
-            let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
-            (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
+            let may_report = |source: &Source| {
+                let radar = &store.radars[&source.radar];
+                radar.is_active(cycle) && !radar.knows_redundancy(source.number)
+            };
+            (!store.tracks[track].get_live_sources().iter().any(may_report)).then_some(track)?
         }
     };
     (cycle >= store.open_cycle).then(|| store.tracks.set_awaited(track, false))

@@ -59,6 +59,8 @@ pub struct RadarState {
     /// The newest request with `has_next_page`, and the labels of an upload that is still incomplete.
     pub last_page: (Cycle, Boot, u32),
     pub uploaded_labels: FxHashMap<TrackNumber, TrackId>,
+    /// The radar has stated that it knows the reporting responsibility as of this cycle.
+    pub assignment_cycle: Cycle,
     /// The newest cycle in which a report stood in for a request.
     pub omitted_cycle: Cycle,
     /// The result of `get_logged_cycle` at the end of the previous boot.
@@ -98,6 +100,13 @@ impl SensorState {
 }
 
 impl RadarState {
+    /// Returns whether the radar knows that its source `number` is redundant. Until then it reports
+    /// that source as responsible, and its head sends no later row of the track.
+    pub fn knows_redundancy(&self, number: TrackNumber) -> bool {
+        (self.bindings.get(&number))
+            .is_some_and(|it| it.is_redundant && it.assigned_cycle <= self.assignment_cycle)
+    }
+
     pub fn new(boot: Boot, heard_cycle: Cycle) -> Self {
         Self { boot, heard_cycle, ..Self::default() }
     }

@@ -58,6 +58,7 @@ impl Registry {
                 let mut update =
                     exchange::create_update(state, request, effects.is_log_current, scope, version);
                 if update.page_receipt.is_none() {
+                    state.assignment_cycle = request.assignment_cycle;
                     let relabelled =
                         FxHashSet::from_iter(update.changes.iter().map(|change| change.0));
                     let is_relabelled = |number| relabelled.contains(&number);

@@ -84,3 +84,39 @@ fn a_redundant_source_alone_does_not_move_its_track_to_a_neighbour() {
         .map(|picture| picture.tracks.iter().find(|track| Some(track.id) == label).unwrap());
     assert_eq!((current.position, current.age_cycles), (last.position, 1));
 }
+
+#[test]
+fn a_source_refreshes_its_track_until_its_radar_has_learned_that_it_is_redundant() {
+    let mut network = create_crowd(5);
+    network.reporting.iter_mut().for_each(|state| state.offered_airtime_ms = 100);
+    network.run_cycle();
+    network.radars.iter_mut().for_each(|radar| radar.loses_requests = true);
+    network.run_cycles(2);
+    for (index, radar) in network.radars.iter_mut().enumerate() {
+        radar.has_dead_head = index != 7;
+    }
+    network.send_reports();
+    assert_eq!(network.reported_count, 8 * TARGET_COUNT, "a radar has the new assignment");
+    assert_eq!(network.registry.get_progress().missing_count, 0);
+}
+
+#[test]
+fn a_picture_does_not_wait_for_a_track_whose_responsible_sources_have_ended() {
+    let mut network = create_crowd(100);
+    let cycle = network.cycle + 1;
+    let [rows, _] = list_rows(&mut network, cycle);
+    let sequence = cycle.cycles_since(crate::network::FIRST_CYCLE) as u32;
+    let label = rows[0].1.key;
+    let number = (network.radars[0].number_by_target.values().copied())
+        .find(|&number| network.radars[0].labels.get_label(number) == label.get_label())
+        .unwrap();
+    network.registry.begin_cycle(cycle);
+    let mut missing_counts = Vec::new();
+    for (reporter, _) in rows.iter().filter(|(_, track)| track.key == label) {
+        let end = SourceEnd { number, sequence };
+        let absence = Absence::Ended { radar: reporter.radar, boot: reporter.boot, end };
+        network.registry.add_absences(&[absence], cycle);
+        missing_counts.push(network.registry.get_progress().missing_count);
+    }
+    assert_eq!(missing_counts, [TARGET_COUNT, TARGET_COUNT, TARGET_COUNT - 1]);
+}
