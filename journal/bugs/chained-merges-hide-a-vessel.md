@@ -6,7 +6,7 @@
 
 **Cause.** A merge followed its parts only through the inputs that its track had at the close of a cycle. But a picture closes once each track has some data, and a row that follows it is no input of the next. Besides, the parts of many merges at one offset looked like the jump of a misaligned radar, which was then suspended in every second cycle.
 
-**Fix.** A merge also uses the rows of the last two cycles that its track has kept. The sources of a merge are no jumps.
+**Fix.** A merge also uses the rows of the last two cycles that its track has kept. The sources of a merge are no evidence of a misalignment.
 
 **Wrong guess.** The exemption from the jump test alone: 9 of 18 vessels stayed hidden on real processes.
 

@@ -136,6 +136,9 @@ pub struct Jump {
     pub track: Handle,
     pub cycle: Cycle,
     pub input: Input,
+    /// Its source is a part of a merge by hand. Many of those can be far from their tracks at the
+    /// same offset, so it is no evidence of a misalignment, and shares the outcome of the other jumps.
+    pub is_merged: bool,
 }
 
 /// The current tracks in the coverage of one radar.

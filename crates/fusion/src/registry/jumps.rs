@@ -32,13 +32,13 @@ const JUMPS_PER_UNMOVED_TRACK: usize = 8;
 
 /// Returns whether `input` is a jump, which `resolve_jumps` will add to `handle` or drop.
 pub fn defer_jump(store: &mut Store, handle: Handle, cycle: Cycle, input: &Input) -> bool {
-    // The parts of merges by hand can be far from their tracks, and many at the same offset.
-    let source = input.source.filter(|&source| !store.is_locked(source));
-    let radar = source.and_then(|source| store.radars.get_mut(&source.radar));
-    let Some((radar, source)) = radar.zip(source) else { return false };
+    let is_merged = input.source.is_some_and(|source| store.is_locked(source));
+    let radar = input.source.and_then(|source| store.radars.get_mut(&source.radar));
+    let Some((radar, source)) = radar.zip(input.source) else { return false };
     let is_jump = is_jump(radar, &store.tracks[handle], cycle, input);
     if is_jump {
-        radar.alignment.jumps.insert(source.number, Jump { track: handle, cycle, input: *input });
+        let jump = Jump { track: handle, cycle, input: *input, is_merged };
+        radar.alignment.jumps.insert(source.number, jump);
         store.tracks.set_awaited(handle, false);
     }
     is_jump
@@ -62,14 +62,15 @@ pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
         if radar.alignment.jumps.is_empty() && radar.alignment.jumping_since.is_none() {
             continue;
         }
-        let jumps = take_valid_jumps(radar);
+        let (merged, jumps): (Vec<_>, Vec<_>) =
+            take_valid_jumps(radar).into_iter().partition(|jump| jump.is_merged);
         if radar.alignment.is_removing() {
             continue;
         }
         if radar.alignment.expects_jumps(cycle) || !judge_jumps(radar, &store.tracks, &jumps, cycle)
         {
             (radar.alignment.jumping_since, radar.alignment.jump_count) = (None, 0);
-            accepted.extend(jumps);
+            accepted.extend(jumps.into_iter().chain(merged));
         }
     }
     add_jumps(store, accepted);
@@ -82,7 +83,8 @@ pub fn accept_isolated_jumps(store: &mut Store) {
     for radar in store.radars.values_mut() {
         let state = &radar.alignment;
         let is_aligned = state.jumping_since.is_none() && state.commanded.is_none();
-        if is_aligned && state.jumps.len() < compute_min_jump_count(radar) {
+        let jump_count = state.jumps.values().filter(|jump| !jump.is_merged).count();
+        if is_aligned && jump_count < compute_min_jump_count(radar) {
             accepted.extend(take_valid_jumps(radar));
         }
     }
@@ -100,8 +102,9 @@ fn take_valid_jumps(radar: &mut RadarState) -> Vec<Jump> {
 }
 
 fn add_jumps(store: &mut Store, jumps: Vec<Jump>) {
-    for Jump { track, cycle, input } in jumps {
-        if let Some(radar) = input.source.and_then(|source| store.radars.get_mut(&source.radar)) {
+    for Jump { track, cycle, input, is_merged } in jumps {
+        let source = input.source.filter(|_| !is_merged);
+        if let Some(radar) = source.and_then(|source| store.radars.get_mut(&source.radar)) {
             radar.alignment.keep_earlier_track(store.tracks[track].data);
         }
         store.add_input(track, cycle, input);

@@ -348,3 +348,32 @@ fn many_merges_of_three_parts_with_equal_offsets_lapse_when_one_part_leaves() {
         assert!(error_m <= MAX_ERROR_M, "target {target} is hidden by {track:?}");
     }
 }
+
+#[test]
+fn a_merge_outlasts_a_step_in_the_heading_of_one_of_its_radars() {
+    let parts = [0.0, 866.0].map(|east_m| Target::new([east_m - 14e3, 14e3], [0.0; 2]));
+    let buoys = (0..25).map(|index| {
+        let east_m = 1900 * (index % 5) + 137 * (index * index % 7) + 6000;
+        let north_m = 2100 * (index / 5) + 191 * (index * index % 5) + 5000;
+        Target::new([east_m, north_m].map(f64::from), [0.0; 2])
+    });
+    let mut sector = Sector::new(1, 3, parts.into_iter().chain(buoys).collect());
+    for (index, radar) in sector.radars.iter_mut().enumerate() {
+        radar.hidden_targets = (0..2).filter(|&target| target != index).collect();
+        radar.azimuth_sigma_deg = 0.05;
+    }
+    let list_ids = |sector: &Sector, picture: &Picture| {
+        [0, 1].map(|target| {
+            picture.tracks.iter().find(|it| sector.list_targets(it).contains(&target)).unwrap().id
+        })
+    };
+    let mut picture = sector.run_cycles(20);
+    let [track, other] = list_ids(&sector, &picture);
+    add_correction(&mut picture, 1, &Merge { track, other }).unwrap();
+    sector.registry.set_track_corrections(picture.annotations.corrections.clone());
+    sector.run_cycles(8);
+    sector.radars[1].true_bias.heading_deg = 10.0;
+    let picture = sector.run_cycles(15);
+    assert!(sector.registry.list_radar_statuses(sector.cycle)[1].misalignment.is_some());
+    assert_eq!(list_ids(&sector, &picture), [track.min(other); 2]);
+}
