@@ -318,12 +318,15 @@ impl AlignmentState {
         self.adopt_displacement(errors);
     }
 
-    /// Takes over the displacement in `errors`, unless other radars have confirmed a newer position.
+    /// Takes over the displacement in `errors`, unless other radars have confirmed a newer position,
+    /// or the radar has declared its error since.
     pub fn adopt_displacement(&mut self, errors: &KnownErrors) {
         let Some(Displacement { origin, stated: (position, cycle) }) = errors.displacement else {
             return;
         };
-        if self.last_position.is_some_and(|last| last.cycle > cycle) && self.is_corroborated {
+        if errors.declared != self.declared
+            || (self.last_position.is_some_and(|last| last.cycle > cycle) && self.is_corroborated)
+        {
             return;
         }
         let [origin_position, position] =
@@ -446,9 +449,9 @@ impl AlignmentState {
             // A radar keeps no correction across a restart.
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
             // The radar may have been repaired while it was off.
+            let correction = self.commanded.filter(|&kept| is_gross_correction(kept, 0.5));
             let removal =
-                (self.commanded.filter(|&kept| is_gross_correction(kept, 0.5)).or(self.gross_bias))
-                    .map(negate_alignment);
+                correction.or(self.gross_bias).or(self.adopted_bias).map(negate_alignment);
             self.suspected_error = self.suspected_error.or(removal);
         }
     }
@@ -553,6 +556,20 @@ mod tests {
         assert_eq!(state.commanded, correction);
         state.record_applied(2, correction, Cycle(21));
         assert!(!state.is_suspended());
+    }
+
+    #[test]
+    fn a_repeated_request_revives_no_displacement_that_a_declaration_has_cleared() {
+        let create_position =
+            |lat_e5| (trackmesh_types::FixedPoint { lat_e5, lon_e5: 0 }, Cycle(10));
+        let displacement =
+            Some(Displacement { origin: create_position(0), stated: create_position(50_000) });
+        let mut state = AlignmentState::default();
+        for _ in 0..2 {
+            state.adopt_displacement(&KnownErrors { displacement, ..KnownErrors::default() });
+            state.record_declaration(Some(Alignment::default()));
+            assert_eq!(state.measure_jump_m(), 0.0);
+        }
     }
 
     #[test]

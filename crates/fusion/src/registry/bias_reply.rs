@@ -19,7 +19,10 @@ impl Registry {
         if state.record_declaration(request.declared_alignment) || is_outdated {
             solver.remove_radar(radar);
         }
-        if let Some(Alignment { heading_deg, offset_m }) = state.adopted_bias.take() {
+        if let Some(Alignment { heading_deg, offset_m }) = state.adopted_bias {
+            // A request without the state of its sensor has not recorded a restart.
+            state.record_boot(request.boot);
+            state.adopted_bias = None;
             let mean = Bias { heading_deg, position_m: offset_m, ..Bias::default() };
             solver.restore_estimate(radar, mean);
         }

@@ -261,3 +261,34 @@ fn a_repaired_radar_that_restarts_in_a_partition_from_an_old_picture_gets_no_cor
     restart_first_radar(&mut sector);
     assert_accurate_tracks(&mut sector, false);
 }
+
+/// Returns a sector whose first radar has a heading error of 2° in its bias estimate.
+fn create_biased_heading_sector() -> Sector {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.radars.iter_mut().for_each(|radar| radar.azimuth_sigma_deg = 0.05);
+    sector.radars[0].true_bias.heading_deg = 2.0;
+    sector.run_cycles(50);
+    sector
+}
+
+#[test]
+fn a_partition_suspects_the_stored_bias_of_a_restarted_radar() {
+    let mut sector = create_biased_heading_sector();
+    sector.radars[1..].iter_mut().for_each(|radar| radar.is_silent = true);
+    let scope = Scope::Partial { root: trackmesh_types::NodeId(0), since: sector.cycle };
+    (sector.registry, sector.solver) = (Registry::new(scope, None, 600), Default::default());
+    sector.radars[0].true_bias = Bias::default();
+    restart_first_radar(&mut sector);
+    let picture = sector.run_cycles(20);
+    assert_eq!(compute_false_share(&sector, &picture), 0.0);
+}
+
+#[test]
+#[should_panic(expected = "the removed bias is applied")]
+fn a_radar_whose_moderate_bias_is_repaired_during_a_restart_has_a_valid_accuracy() {
+    let mut sector = create_biased_heading_sector();
+    sector.radars[0].true_bias = Bias::default();
+    restart_first_radar(&mut sector);
+    let picture = sector.run_cycles(3);
+    assert_eq!(compute_false_share(&sector, &picture), 0.0, "the removed bias is applied");
+}
