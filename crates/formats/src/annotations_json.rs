@@ -252,7 +252,7 @@ impl AlarmJson {
                     TransponderId::Icao(_) => (None, Some(id.to_string())),
                 };
                 beacon = Some(BeaconJson { mmsi, icao, receiver: unlocated.receiver.0 });
-                Some(DistressSignal::from_address(id))
+                Some(unlocated.get_signal())
             }
             _ => None,
         };

@@ -35,7 +35,7 @@ impl DistressSignal {
 /// A beacon or an aircraft in distress that has stated no position, and therefore has no track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnlocatedBeacon {
-    /// For an aircraft, its ICAO address plus `Self::ICAO_FLAG`.
+    /// For an aircraft, its ICAO address plus `Self::ICAO_FLAG`, and the flag of squawk 7500 or 7600.
     pub mmsi: u32,
     /// A node that hears it.
     pub receiver: NodeId,
@@ -46,17 +46,30 @@ impl UnlocatedBeacon {
     pub const MAX_COUNT: usize = 100;
     /// An MMSI has 30 bits.
     const ICAO_FLAG: u32 = 1 << 31;
+    const INTERFERENCE_FLAG: u32 = 1 << 30;
+    const RADIO_FAILURE_FLAG: u32 = 1 << 29;
+    const ICAO_MASK: u32 = Self::RADIO_FAILURE_FLAG - 1;
 
-    pub fn new(address: TransponderId, receiver: NodeId) -> Self {
-        match address {
-            TransponderId::Mmsi(mmsi) => Self { mmsi, receiver },
-            TransponderId::Icao(icao) => Self { mmsi: icao | Self::ICAO_FLAG, receiver },
+    pub fn from_aircraft(icao: u32, signal: DistressSignal, receiver: NodeId) -> Self {
+        let signal_flag = match signal {
+            DistressSignal::UnlawfulInterference => Self::INTERFERENCE_FLAG,
+            DistressSignal::RadioFailure => Self::RADIO_FAILURE_FLAG,
+            _ => 0,
+        };
+        Self { mmsi: (icao & Self::ICAO_MASK) | Self::ICAO_FLAG | signal_flag, receiver }
+    }
+
+    pub fn get_signal(self) -> DistressSignal {
+        match self.mmsi.checked_sub(Self::ICAO_FLAG) {
+            Some(Self::INTERFERENCE_FLAG..) => DistressSignal::UnlawfulInterference,
+            Some(Self::RADIO_FAILURE_FLAG..) => DistressSignal::RadioFailure,
+            _ => DistressSignal::from_address(self.get_address()),
         }
     }
 
     pub fn get_address(self) -> TransponderId {
         match self.mmsi.checked_sub(Self::ICAO_FLAG) {
-            Some(icao) => TransponderId::Icao(icao),
+            Some(code) => TransponderId::Icao(code & Self::ICAO_MASK),
             None => TransponderId::Mmsi(self.mmsi),
         }
     }

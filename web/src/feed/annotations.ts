@@ -29,6 +29,9 @@ const BEACON_SIGNALS: Partial<Record<string, Alarm["signal"]>> = {
 };
 /** Equals `UnlocatedBeacon::ICAO_FLAG`. */
 const ICAO_FLAG = 2 ** 31;
+/** The two bits below `ICAO_FLAG` are an index of `AIRCRAFT_SIGNALS`. */
+const SIGNAL_UNIT = 2 ** 29;
+const AIRCRAFT_SIGNALS = ["emergency", "radio_failure", "unlawful_interference"] as const;
 const ALARM_CAUSES = ["entry", "stale", "ended", "distress", "unlocated_distress"] as const;
 
 /** `reader` is at the count of the optional sections. */
@@ -146,14 +149,15 @@ function readAlarm(reader: BitReader): Alarm {
   return beacon ? { ...alarm, ...beacon, track: null, sighting: null } : alarm;
 }
 
-/** The signal equals `DistressSignal::from_address`. */
+/** The signal equals `UnlocatedBeacon::get_signal`. */
 function readBeacon(reader: BitReader) {
   const [address, receiver] = [readUnsigned(reader), readUnsigned(reader)];
   // Whether the signal is ongoing.
   readBoolean(reader);
   if (address >= ICAO_FLAG) {
-    const icao = (address - ICAO_FLAG).toString(16).toUpperCase().padStart(6, "0");
-    return { icao, receiver, signal: "emergency" as const };
+    const icao = (address % SIGNAL_UNIT).toString(16).toUpperCase().padStart(6, "0");
+    const signal = AIRCRAFT_SIGNALS[Math.floor((address - ICAO_FLAG) / SIGNAL_UNIT)];
+    return { icao, receiver, signal };
   }
   const mmsi = String(address).padStart(9, "0");
   return { mmsi, receiver, signal: BEACON_SIGNALS[mmsi.slice(0, 3)] ?? "emergency" };

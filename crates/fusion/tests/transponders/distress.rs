@@ -314,3 +314,23 @@ fn an_aircraft_without_a_position_is_listed_until_its_flag_ends_or_its_positions
     assert_eq!(harbour.run_flag_cycles(10, true, true), [1, 0]);
     assert_eq!(harbour.run_flag_cycles(3, true, false), [0, 0]);
 }
+
+#[test]
+fn an_aircraft_without_a_position_is_listed_with_the_signal_of_its_squawk() {
+    let mut harbour = Harbour::create_without_echo();
+    let cases = [
+        (0o7600, DistressSignal::RadioFailure),
+        (0o7700, DistressSignal::Emergency),
+        (0o7500, DistressSignal::UnlawfulInterference),
+    ];
+    for (squawk, signal) in cases {
+        for _ in 0..8 {
+            let report = harbour.build_aircraft_report(None, squawk);
+            harbour.add_input_report((0, 0), &SelfReport { fix: None, ..report });
+            harbour.run_cycles(1);
+        }
+        let beacons = harbour.picture.unlocated_beacons.iter();
+        let listed = Vec::from_iter(beacons.map(|it| (it.get_address(), it.get_signal())));
+        assert_eq!(listed, [(AIRCRAFT, signal)]);
+    }
+}

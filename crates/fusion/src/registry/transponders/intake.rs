@@ -4,8 +4,8 @@ use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use trackmesh_types::{
-    Cycle, DatedDescription, Distress, Fix, GeoPoint, NodeId, ReportedContact, ReportedFix, Source,
-    TrackOrigin, TransponderId, TransponderLoss, UnixTime, UnlocatedBeacon,
+    Cycle, DatedDescription, Distress, DistressSignal, Fix, GeoPoint, NodeId, ReportedContact,
+    ReportedFix, Source, TrackOrigin, TransponderId, TransponderLoss, UnixTime,
 };
 
 use super::{
@@ -54,9 +54,14 @@ impl Transponders {
         }
         for contact in &report.contacts {
             let ReportedContact { id, age_cycles, description_digest, has_distress, .. } = *contact;
-            if has_distress.is_some() {
-                let is_unlocated = contact.is_urgent && !self.keys.contains_key(&id);
-                self.unlocated.set_aircraft(UnlocatedBeacon::new(id, node), is_unlocated, cycle);
+            if let (TransponderId::Icao(icao), Some(_)) = (id, has_distress) {
+                // An urgent contact comes with its description.
+                let signal = (contact.is_urgent && !self.keys.contains_key(&id)).then(|| {
+                    let described = report.descriptions.iter().find(|it| it.0 == id);
+                    (described.and_then(|it| it.1.fields.find_squawk_signal()))
+                        .unwrap_or(DistressSignal::Emergency)
+                });
+                self.unlocated.set_aircraft(node, icao, signal, cycle);
             }
             // Such a message does not tell several transmitters of an address apart.
             if let Some(&[key]) = self.keys.get(&id).map(|keys| &keys[..]) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{Boot, Cycle, NodeId, TransponderId, UnlocatedBeacon};
+use trackmesh_types::{Boot, Cycle, DistressSignal, NodeId, TransponderId, UnlocatedBeacon};
 
 use crate::transponder::UNLOCATED_HOLD_CYCLES;
 
@@ -41,14 +41,22 @@ impl UnlocatedBeacons {
         }));
     }
 
-    /// Records whether the receiver of `aircraft` hears it in distress in `cycle`, and it has no position.
-    pub fn set_aircraft(&mut self, aircraft: UnlocatedBeacon, is_unlocated: bool, cycle: Cycle) {
-        if is_unlocated {
-            let first_cycle = cycle + POSITION_TIMEOUT_CYCLES;
-            let new = Statement { first_cycle, last_cycle: cycle, boot: None };
-            self.0.entry(aircraft).or_insert(new).last_cycle = cycle;
-        } else {
-            self.0.remove(&aircraft);
+    /// Records the `signal` that `receiver` hears from the aircraft `icao` in `cycle`. It is `None`
+    /// for one that is not in distress, or has a position.
+    pub fn set_aircraft(
+        &mut self,
+        receiver: NodeId,
+        icao: u32,
+        signal: Option<DistressSignal>,
+        cycle: Cycle,
+    ) {
+        use DistressSignal::*;
+        let to_key = |signal| UnlocatedBeacon::from_aircraft(icao, signal, receiver);
+        let signals = [Emergency, RadioFailure, UnlawfulInterference];
+        let last = signals.into_iter().find_map(|signal| self.0.remove(&to_key(signal)));
+        if let Some(signal) = signal {
+            let first_cycle = last.map_or(cycle + POSITION_TIMEOUT_CYCLES, |it| it.first_cycle);
+            self.0.insert(to_key(signal), Statement { first_cycle, last_cycle: cycle, boot: None });
         }
     }
 
