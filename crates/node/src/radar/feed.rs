@@ -11,6 +11,9 @@ use trackmesh_types::{Cycle, FeedFault, Instant, Now, TrackList, UnixTime};
 const MAX_LEAD_S: f64 = 0.1;
 /// A list that arrives later than this after the start of its cycle is late.
 const LIST_TIMEOUT: Duration = Duration::from_millis(90);
+/// The held list is reported no sooner than this after a timeout has found the next one missing. The
+/// driver polls its input in between. It can be preempted between its last poll and a timeout.
+const INPUT_POLL_TIME: Duration = Duration::from_millis(1);
 /// A feed whose lists have all been late for this long is not waited for.
 const STEADY_LATENESS_TIME: Duration = Duration::from_millis(2500);
 /// A feed without a list for this long has failed.
@@ -50,6 +53,8 @@ pub struct Feed {
     last_arrival: Option<Instant>,
     /// The first arrival of an unbroken run of late lists. The backlog after a pause is a new run.
     late_since: Option<Instant>,
+    /// The last cycle whose list a timeout has found missing, and the time of that timeout.
+    missing_list: Option<(Cycle, Instant)>,
     /// When a list was last reported that was new enough to hold a current track.
     last_current_report: Option<Instant>,
     driver_fault: Option<FeedFault>,
@@ -118,11 +123,16 @@ impl Feed {
     }
 
     /// Returns the newest list if the wait for that of the current cycle is over.
-    ///
-    /// Call it only when the driver has delivered the waiting input, which may hold that list.
     pub fn handle_timeout(&mut self, now: Now, network_time: UnixTime) -> Option<CycleList> {
-        let is_due = self.next_deadline(now, network_time) <= now.monotonic;
-        is_due.then(|| self.take_report(now, network_time))?
+        if now.monotonic < self.next_deadline(now, network_time) {
+            return None;
+        }
+        let cycle = get_current_cycle(network_time);
+        if self.is_steadily_late() || self.missing_list.is_some_and(|missing| missing.0 == cycle) {
+            return self.take_report(now, network_time);
+        }
+        self.missing_list = Some((cycle, now.monotonic));
+        None
     }
 
     pub fn next_deadline(&self, now: Now, network_time: UnixTime) -> Instant {
@@ -137,9 +147,13 @@ impl Feed {
         });
         let is_reported = is_reported || self.reported_cycles.contains(&Some(cycle));
         let cycle = if is_reported { cycle + 1 } else { cycle };
-        let wait = if self.is_steadily_late() { Duration::ZERO } else { LIST_TIMEOUT };
+        let (wait, min_deadline) = match self.missing_list.filter(|missing| missing.0 == cycle) {
+            _ if self.is_steadily_late() => (Duration::ZERO, now.monotonic),
+            Some((_, time)) => (LIST_TIMEOUT, time + INPUT_POLL_TIME),
+            None => (LIST_TIMEOUT - INPUT_POLL_TIME, now.monotonic),
+        };
         let remaining_us = cycle.start_time().0 + wait.as_micros() as i64 - network_time.0;
-        now.monotonic + Duration::from_micros(remaining_us.max(0) as u64)
+        min_deadline.max(now.monotonic + Duration::from_micros(remaining_us.max(0) as u64))
     }
 
     fn is_steadily_late(&self) -> bool {
@@ -201,6 +215,12 @@ mod tests {
     fn to_now(time_ms: u64) -> Now {
         let wall = FIRST_CYCLE.start_time().add_seconds(time_ms as f64 / 1e3);
         Now { monotonic: Instant(time_ms * 1000), wall }
+    }
+
+    /// Handles the timeout that finds the list missing, and the one after the poll of the input.
+    fn report_held_list(feed: &mut Feed, now: Now, network_time: UnixTime) -> Option<CycleList> {
+        assert!(feed.handle_timeout(now, network_time).is_none());
+        feed.handle_timeout(Now { monotonic: now.monotonic + INPUT_POLL_TIME, ..now }, network_time)
     }
 
     impl Driver {
@@ -279,6 +299,18 @@ mod tests {
     }
 
     #[test]
+    fn a_timeout_that_precedes_the_waiting_list_after_a_preemption_reports_no_old_list() {
+        let mut driver = Driver::default();
+        driver.send_lists(&[2]);
+        driver.time_ms = 2120;
+        let now = to_now(driver.time_ms);
+        let report = driver.feed.handle_timeout(now, now.wall);
+        driver.record_report(report);
+        driver.send_list(2120, 2000, &[]);
+        assert_eq!(driver.list_timings(), [(1002, 1000, 0), (2120, 2000, 0)]);
+    }
+
+    #[test]
     fn a_steadily_late_list_is_data_of_the_next_cycle_with_its_true_age() {
         let mut driver = Driver::default();
         driver.send_lists(&[920; 5]);
@@ -350,7 +382,7 @@ mod tests {
         driver.send_list(1000, 1000, &[1]);
         let now = Now { monotonic: to_now(1100).monotonic, wall: to_now(4100).wall };
         driver.feed.record_suspensions(now, now.wall, Duration::from_secs(3));
-        let report = driver.feed.handle_timeout(now, now.wall).unwrap();
+        let report = report_held_list(&mut driver.feed, now, now.wall).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 3.0);
     }
 
@@ -358,8 +390,8 @@ mod tests {
     fn a_network_time_that_steps_back_and_forth_repeats_no_report() {
         let mut driver = Driver::default();
         driver.send_list(4000, 4000, &[1]);
-        driver.feed.handle_timeout(to_now(4100), to_now(2100).wall);
-        assert!(driver.feed.handle_timeout(to_now(4600), to_now(4600).wall).is_none());
+        report_held_list(&mut driver.feed, to_now(4100), to_now(2100).wall);
+        assert!(report_held_list(&mut driver.feed, to_now(4600), to_now(4600).wall).is_none());
     }
 
     #[test]
@@ -380,7 +412,7 @@ mod tests {
         let queued = TrackList { time: to_now(2000).wall, ..driver.last_list.unwrap() };
         driver.feed.add_list(now, now.wall, queued);
         driver.feed.record_suspensions(now, network_time, Duration::from_millis(2150));
-        let report = driver.feed.handle_timeout(now, network_time).unwrap();
+        let report = report_held_list(&mut driver.feed, now, network_time).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 2.0);
     }
 }
