@@ -30,4 +30,35 @@ Simulated, seeds 1 to 24, with `warmup_s = 1`, before and after. Both changes we
 
 **Tests.** `crates/fusion/tests/lateness.rs`. Both failed before.
 
-**Not done.** Ghosts from late pages of the source log, the wrong ages of `capacity`, and a label version in fused rows. Time and memory at full size were not measured.
+**Not done.** A label version in fused rows. Time and memory at full size were not measured.
+
+## Restarts whose rows are late
+
+The independent test of the changes above still saw 5 to 11 changed IDs in a run, on real processes at 0.15 Mbit/s. The invariant had been built for rows of bound
+sources. A restarted track is a new source, and two timers ran from its birth, however late its first row was.
+See [the untrue end](bugs/late-restart-loses-its-id.md), and [the second ID](bugs/late-restart-skips-its-wait.md).
+
+| option for the end | verdict |
+|---|---|
+| Wait while the radar has any unbound birth of the window | In a backlog it always has, so every vanished target is a ghost. Not built |
+| Send restarts ahead of the other new tracks | Reports fail for 10 s at a time while requests pass. Not built |
+| The request names the restarts, and the root waits for their reports | Right, but stale for as long as reports fail, and then too old to resume. Not built |
+| **The request that passes the window carries their rows** | The root cannot know that the window has passed without having them |
+
+One radar with 400 ships and 8 breaks a second, at 20% loss, simulated. Violations of `stable_ids` in 6 seeds:
+
+| Mbit/s | before | with the rows |
+|---|---|---|
+| 0.08 | 11 | 4 |
+| 0.04 | 68 | 7 |
+| 0.02, where most replies are lost | 94 | 72 |
+
+**Wrong at first.** The root waited while the radar had more unlabelled restarts than a request holds. At 0.02 Mbit/s no label arrived, and ghosts tripled. It now waits until each has
+been in two requests. The rows also made fresh tracks that no load accounted for, so the root now states them as headless.
+
+## Still open
+
+- The three traced changes at 0.04 Mbit/s had a second break soon after the first, so that no row of the source between them was left to send.
+- `overload` at b0aae58e (110 cycles, one seed) and 12 seeds of `channel_surge` had no ghost and no untrue end outside their excused time, so requests that are over 2 cycles old are still dropped.
+- That run had 4 moved IDs. In each, a new source joined the track of a target that passed within 200 m, while its radar's own source of that target was still withheld or redundant. Only the
+  radar knows that rival, so a fix needs it in the report. It was not tried.

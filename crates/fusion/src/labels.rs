@@ -436,6 +436,7 @@ impl LabelTable {
             has_unsaved_claims: self.version < self.claimed_cycle,
             lost_cycle: self.log.get_lost_cycle(),
             last_states: if is_joining { self.last_states.clone() } else { Vec::new() },
+            restarts: None,
         }
     }
 

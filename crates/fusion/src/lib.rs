@@ -41,12 +41,12 @@ pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{
     Backlog, MERGE_SOURCE_COUNT, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress,
-    Registry, WorkLimits, find_birth_cycle, find_synced_cycle, frame_errors::FrameErrors,
-    get_primary_count, has_new_sources, is_bulk,
+    RESTART_WINDOW_CYCLES, Registry, WorkLimits, find_birth_cycle, find_synced_cycle,
+    frame_errors::FrameErrors, get_primary_count, has_new_sources, is_bulk,
 };
 pub use source_log::ListedSource;
 pub use sync::{
     Assignment, ErrorProfile, LabelClaim, LabelCursor, LabelUpdate, PageReceipt, PageSize,
-    ReportingState, SensorState, SinkLoad, SyncRequest, TileCredit, UploadedLabel,
+    ReportingState, Restarts, SensorState, SinkLoad, SyncRequest, TileCredit, UploadedLabel,
 };
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

@@ -9,8 +9,8 @@
 use std::time::Duration;
 
 use trackmesh_types::{
-    Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, LogPage, LogReceipt,
-    RadarHealth, RadarReport, Scope, Track, TrackId, TrackNumber,
+    Alignment, Boot, ClusterReport, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, LogPage,
+    LogReceipt, RadarHealth, RadarReport, Scope, Track, TrackId, TrackNumber,
 };
 
 use crate::{
@@ -300,6 +300,17 @@ pub struct SyncRequest {
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
     pub last_states: Vec<(Cycle, Track)>,
+    pub restarts: Option<Restarts>,
+}
+
+/// The unlabelled tracks of a radar that have begun near one of its ended tracks, within the window of
+/// a restart. Their reports may be late, and the root merge would end that track without them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Restarts {
+    /// One row for each, of the last list.
+    pub report: ClusterReport,
+    /// Later requests have the rows of further ones.
+    pub has_more: bool,
 }
 
 impl SyncRequest {

@@ -73,3 +73,20 @@ fn two_sources_that_have_exchanged_their_ships_return_although_their_rows_are_a_
         }
     }
 }
+
+#[test]
+fn a_restart_whose_first_row_is_late_gets_no_second_id_while_its_evidence_is_collected() {
+    for seed in 0..10 {
+        let mut sector = Sector::new(seed, 1, create_grid(30, 400.0));
+        let picture = sector.run_cycles(10);
+        let expected_ids = BTreeSet::from_iter(sector.get_pure_ids(&picture));
+        sector.radars[0].hidden_targets = (0..30).step_by(3).collect();
+        sector.run_cycle();
+        sector.radars[0].hidden_targets.clear();
+        for cycle_index in 0..10 {
+            sector.radars[0].loses_reports = cycle_index < 3;
+            let ids = BTreeSet::from_iter(sector.run_cycle().tracks.iter().map(|track| track.id));
+            assert_eq!(ids, expected_ids, "seed {seed}, cycle {cycle_index}");
+        }
+    }
+}

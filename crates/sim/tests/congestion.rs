@@ -59,3 +59,32 @@ fn a_crowd_on_a_channel_with_collisions_holds_every_promise() {
     let on_air = report.resources.airtime.on_air_per_cycle;
     assert!(on_air[&FrameKind::Retry].bytes < on_air[&FrameKind::Data].bytes, "{on_air:#?}");
 }
+
+/// Returns the changed IDs among about 300 restarts of the tracks of one radar, whose radio is full.
+fn count_changed_ids(seed: u64) -> u64 {
+    let text = "duration_s = 45\nwarmup_s = 15\nradio = { rate_mbit_s = 0.04, loss = 0.2 }\n\
+        roots = [{ position_km = [20, 10] }]\n\
+        [[radars]]\nkind = 'truck'\ncount = 1\narea_km = [10, 10, 10.1, 10.1]\nspeed_mps = [0, 0]\n\
+        radio_range_km = 40\ntrack_break_rate = 0.02\nfalse_track_rate = 0\n\
+        [[targets]]\ndomain = 'surface'\ncount = 400\narea_km = [4, 4, 16, 16]\nspeed_mps = [1, 3]\n\
+        turn_rate_deg_s = 0";
+    let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("restarts.toml")).unwrap() };
+    let directory = tempfile::tempdir().unwrap();
+    let (report, _) = common::check_run(&scenario, Options::default(), directory.path());
+    report.promises.stable_ids.violations
+}
+
+/// Without the rows of restarts in the requests, these seeds change about 55 IDs.
+#[test]
+fn tracks_that_restart_behind_a_full_radio_keep_their_ids() {
+    let change_count: u64 = (1..=4).map(count_changed_ids).sum();
+    assert!(change_count <= 12, "{change_count} IDs have changed");
+}
+
+#[test]
+#[should_panic(expected = "has changed an ID")]
+fn a_track_that_restarts_twice_behind_a_full_radio_keeps_its_id() {
+    for seed in 1..=20 {
+        assert!(count_changed_ids(seed) == 0, "seed {seed} has changed an ID");
+    }
+}

@@ -96,6 +96,14 @@ impl Hints {
         self.0.is_empty()
     }
 
+    /// Returns whether the track probably continues one that it was first compared with after `cycle`.
+    pub fn has_predecessor_since(&self, cycle: Cycle) -> bool {
+        self.iter().any(|hint| {
+            matches!(hint.kind, HintKind::Predecessor(it) if it.first_cycle > cycle)
+                && hint.log_odds > 0.0
+        })
+    }
+
     /// Keeps the hints of `HintKind::Rival` as if they had been scored in `cycle`.
     pub fn renew_rivals(&mut self, cycle: Cycle) {
         for hint in self.0.iter_mut().filter(|hint| matches!(hint.kind, HintKind::Rival)) {

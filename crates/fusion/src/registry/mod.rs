@@ -77,6 +77,7 @@ use trackmesh_types::{
 pub use self::{
     backlog::{Backlog, MERGE_SOURCE_COUNT, PRIMARY_SOURCE_COUNT, get_primary_count},
     radar_updates::MIN_PARALLEL_REQUEST_COUNT,
+    restart_window::RESTART_WINDOW_CYCLES,
     rows::{has_new_sources, is_bulk},
     saved_state::{find_birth_cycle, find_synced_cycle},
     store::WorkLimits,

@@ -170,6 +170,9 @@ pub fn is_publishable(store: &Store, track: &TrackState) -> bool {
             || track.inputs.iter().any(is_reported);
         return !track.has_ended && is_known && is_alive;
     }
+    // The evidence for a resumption counts from the first row, however late that was.
+    let awaits_evidence = store.open_cycle < track.known_since + 2 * MAX_DOUBT_CYCLES
+        && track.hints.has_predecessor_since(store.open_cycle - MAX_DOUBT_CYCLES);
     let is_due = |&source: &Source| {
         let (binding, radar) = (store.find_binding(source)?, store.radars.get(&source.radar)?);
         // A radar that has just been heard again has yet to report the ends that resolve a doubt.
@@ -179,7 +182,9 @@ pub fn is_publishable(store: &Store, track: &TrackState) -> bool {
             false if data.cycle < store.open_cycle => return None,
             false => binding.bound_cycle + 1,
         };
-        let is_overdue = first_cycle + MAX_DOUBT_CYCLES <= store.open_cycle;
+        let is_late = first_cycle + MAX_DOUBT_CYCLES <= track.known_since;
+        let is_overdue =
+            first_cycle + MAX_DOUBT_CYCLES <= store.open_cycle && !(is_late && awaits_evidence);
         Some(!track.is_doubtful || binding.label.is_some() || is_overdue)
     };
     !track.is_incomplete && track.sources.iter().any(|source| is_due(source) == Some(true))
@@ -220,7 +225,9 @@ fn find_end_reason(
         // A root merge that has skipped cycles may have missed the restart too.
         let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
             && track.sources.iter().all(could_report_restart);
-        let cycle_count = if was_heard { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES };
+        // A restart whose first row was late needs a second cycle of evidence.
+        let is_decided = was_heard && track.claimed_cycle < cycle;
+        let cycle_count = if is_decided { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES };
         let is_reported_again = |&source: &Source| is_reported_again(store, source);
         let end_cycle = compute_end_cycle(store, track, previous_cycle);
         if end_cycle + cycle_count <= cycle || track.sources.iter().all(is_reported_again) {

@@ -63,6 +63,10 @@ pub struct RadarState {
     pub assignment_cycle: Cycle,
     /// The newest cycle in which a report stood in for a request.
     pub omitted_cycle: Cycle,
+    /// The last request has stated restarts whose rows have not arrived.
+    pub has_pending_restarts: bool,
+    /// The last cycle in which a track that it held has ended, or has waited for those restarts.
+    pub ended_track_cycle: Cycle,
     /// The result of `get_logged_cycle` at the end of the previous boot.
     pub previous_logged_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.

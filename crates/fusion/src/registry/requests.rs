@@ -5,6 +5,7 @@ use trackmesh_types::{Cycle, NodeId};
 
 use super::{
     Registry, claims, exchange, radar::RadarState, radar_updates::MIN_PARALLEL_REQUEST_COUNT,
+    restart_window::add_restarts,
 };
 use crate::sync::{LabelUpdate, SyncRequest};
 
@@ -45,9 +46,10 @@ impl Registry {
         let mut claimants = Vec::new();
         for &(radar, (_, request, ref effects)) in &pages {
             exchange::update_tracks(store, radar, request, effects);
-            let may_claim =
-                effects.is_log_current && !request.has_next_page && !request.claims.is_empty();
-            claimants.extend(may_claim.then_some((radar, request)));
+            if effects.is_log_current && !request.has_next_page {
+                self.new_source_count += add_restarts(store, radar, request);
+                claimants.extend((!request.claims.is_empty()).then_some((radar, request)));
+            }
         }
         let rejections = claims::apply_claims(store, &claimants);
         let mut rejections = claimants.iter().zip(rejections).peekable();

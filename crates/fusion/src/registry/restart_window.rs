@@ -1,18 +1,22 @@
 //! Whether an ended track may have restarted without the knowledge of the root merge.
 //!
 //! A radar that is cut off just after an end looks the same whether or not its local track restarts.
-//! So the track stays stale until the source log has passed the cycles in which that can happen.
+//! So the track stays stale until the source log has passed the cycles in which that can happen. The
+//! request that passes them has the rows of the restarts that are still unlabelled.
 
-use trackmesh_types::{Cycle, LiveSource, Source, SourceState};
+use trackmesh_types::{
+    ClusterReport, ClusterTrack, Cycle, LiveSource, NodeId, Source, SourceState,
+};
 
-use super::{radar::RadarState, store::Store, track::TrackState};
+use super::{ingest::add_reports, radar::RadarState, store::Store, track::TrackState};
 use crate::{
     association::group::MAX_BREAK_CYCLES,
     estimate::{split_vector, subtract},
+    sync::{Restarts, SyncRequest},
 };
 
 /// A local track that restarts within this many cycles of its end must keep its ID.
-const RESTART_WINDOW_CYCLES: u64 = 3;
+pub const RESTART_WINDOW_CYCLES: u64 = 3;
 /// A radar that has been heard for this long after an end has had the time to report a restart.
 pub const MIN_RESTART_CYCLES: u64 = 2;
 /// A track stays for this many cycles after its last source has ended, so that it can resume.
@@ -21,6 +25,36 @@ pub const RESUMPTION_CYCLES: u64 = 5;
 pub const MAX_RESUMPTION_CYCLES: u64 = 8;
 /// A radar holds the targets within the first of these shares of its range, and none beyond the second.
 const RANGE_SHARES: [f64; 2] = [0.8, 1.2];
+
+/// Takes in the restarts in the last page `request` of `radar`. Returns the number of new sources.
+pub fn add_restarts(store: &mut Store, radar: NodeId, request: &SyncRequest) -> usize {
+    let Some(state) = store.radars.get_mut(&radar) else { return 0 };
+    // The restart of a track that has other sources waits for its report.
+    let ended_cycle = state.ended_track_cycle.max(store.base_cycle);
+    let is_needed = request.cycle <= ended_cycle + MAX_BREAK_CYCLES;
+    let restarts = request.restarts.as_ref().filter(|_| is_needed);
+    // No picture may have data of a later cycle.
+    state.has_pending_restarts =
+        restarts.is_some_and(|it| it.has_more || it.report.cycle > store.open_cycle);
+    if state.has_pending_restarts {
+        state.ended_track_cycle = request.cycle;
+    }
+    let Some(Restarts { report, .. }) = restarts else { return 0 };
+    let is_missing = |row: &&ClusterTrack| {
+        let ([member], None) = (&row.members[..], row.label) else { return false };
+        let source = member.number.map(|number| Source { radar, boot: request.boot, number });
+        let track = source.and_then(|it| Some(&store.tracks[store.find_binding(it)?.track]));
+        let lacks_row = |it: &TrackState| {
+            !it.is_published && it.data.is_none_or(|data| data.cycle < report.cycle)
+        };
+        (member.reporter.radar, member.reporter.boot) == (radar, request.boot)
+            && report.cycle <= store.open_cycle
+            && track.is_none_or(lacks_row)
+    };
+    let tracks = Vec::from_iter(report.tracks.iter().filter(is_missing).cloned());
+    store.work_counts.restart_count += tracks.len();
+    add_reports(store, &[&ClusterReport { tracks, ..*report }])
+}
 
 /// Returns whether the radar of a source of the ended `track` may hold a restart that it has not stated.
 pub fn awaits_restart(store: &Store, track: &TrackState) -> bool {
@@ -56,7 +90,9 @@ pub fn compute_end_cycle(
         return store.open_cycle;
     }
     let is_unreachable = |(source, radar): (Source, &RadarState)| {
-        !radar.is_active(store.open_cycle) || is_unlocated(source, radar)
+        !radar.is_active(store.open_cycle)
+            || radar.has_pending_restarts
+            || is_unlocated(source, radar)
     };
     let is_postponed =
         window_end + 1 < store.open_cycle && list_awaited_sources(store, track).any(is_unreachable);
@@ -104,7 +140,9 @@ fn list_awaited_sources<'a>(
             && radar.get_logged_cycle() <= window_end;
         if radar.boot == source.boot {
             // Once the number is in use again, no track may list the ended source.
-            return (radar.get_logged_cycle() < window_end || has_unreported_sources)
+            return (radar.get_logged_cycle() < window_end
+                || radar.has_pending_restarts
+                || has_unreported_sources)
                 && store.find_binding(source).is_none();
         }
         radar.previous_logged_cycle < window_end

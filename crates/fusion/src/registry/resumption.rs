@@ -119,6 +119,10 @@ pub fn resume_tracks(
                 problem.add_whole_tracks(store, survey, &handles);
             }
             store.tracks[pair.predecessor].is_superseded |= is_final;
+            if evidence.first_cycle == cycle && log_odds > 0.0 && !pair.resumption.has_manoeuvred()
+            {
+                store.tracks[pair.predecessor].claimed_cycle = cycle;
+            }
             may_merge |= !pair.resumption.has_manoeuvred();
             hints.push(hint);
         }

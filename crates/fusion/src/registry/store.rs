@@ -34,6 +34,8 @@ pub struct WorkCounts {
     pub assessed_count: usize,
     /// The tracks that a picture has listed without data of its cycle.
     pub stale_count: usize,
+    /// The rows of restarts that a request has brought ahead of the heads.
+    pub restart_count: usize,
 }
 
 /// What a root merge has time for, by the durations of its jobs.
@@ -228,6 +230,9 @@ impl Store {
             is_reboot: !ended.is_reusable,
         });
         if track.has_ended {
+            for vacancy in &track.vacancies {
+                self.radars.entry(vacancy.radar).and_modify(|it| it.ended_track_cycle = cycle);
+            }
             self.tracks.set_awaited(handle, false);
         } else if is_late {
             track.forget_ended_sources(may_be_reused);

@@ -200,6 +200,8 @@ pub struct TrackState {
     pub min_variance_m2: f32,
     /// It has ended, and a new track that may be its target has failed to prove that.
     pub is_superseded: bool,
+    /// The last cycle in which a new track has first been found likely to continue it.
+    pub claimed_cycle: Cycle,
     /// The evidence that its confirmed sources belong to other tracks.
     pub history: History<Handle>,
     /// The last cycle for which a retest of one of its sources is scheduled.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{Combiner, LabelTable, ListedSource, Registry, ReportingState, SensorState};
+use trackmesh_fusion::{
+    Combiner, LabelTable, ListedSource, Registry, ReportingState, Restarts, SensorState,
+};
 use trackmesh_types::*;
 
 pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -21,6 +23,8 @@ pub struct Radar {
     /// The reports to the head are lost, and the requests to the root merge are not.
     pub has_dead_head: bool,
     pub loses_requests: bool,
+    /// For its next request.
+    pub restarts: Option<Restarts>,
     /// Its feed is silent, and its requests go on.
     pub has_no_list: bool,
     pub observation_age_s: u32,
@@ -133,7 +137,8 @@ impl Network {
                 has_barometric_altitude: false,
             });
             loop {
-                let request = radar.labels.create_request(cycle, radar.boot, sensor, scope);
+                let mut request = radar.labels.create_request(cycle, radar.boot, sensor, scope);
+                request.restarts = radar.restarts.take();
                 let byte_count =
                     request.log_page.count_events() + 10 * request.upload.iter().flatten().count();
                 let is_delivered =

@@ -1,6 +1,8 @@
 //! Sources that end or restart while the root merge cannot hear of it.
 
-use trackmesh_fusion::{Combiner, Registry, build_own_picture};
+use trackmesh_fusion::{
+    Combiner, ErrorProfile, Registry, ReportingState, Restarts, build_own_picture,
+};
 use trackmesh_types::*;
 
 use crate::network::{
@@ -337,4 +339,39 @@ fn a_track_that_breaks_just_after_a_long_cut_keeps_its_id() {
         network.radars[0].number_by_target.insert(0, 100);
         assert_eq!(list_ids(&network.run_cycles(4)), expected_ids, "{break_cycle_count} cycles");
     }
+}
+
+/// The track of target 0 restarts while no report arrives. The requests of the next `pending_count`
+/// cycles state that its row is to come, and later ones carry it. Returns whether the IDs are kept.
+fn keeps_id_with_restart_rows(pending_count: u64) -> bool {
+    let mut network = Network::new(1, 2);
+    network.reporting = Some(ReportingState {
+        is_level_outdated: false,
+        offered_airtime_ms: 0,
+        level: LoadLevel(100),
+        errors: ErrorProfile::default(),
+        has_altitude: true,
+        reported_count: 2,
+        withheld_count: 0,
+    });
+    let expected_ids = list_ids(&network.run_cycles(12));
+    network.radars[0].has_dead_head = true;
+    network.radars[0].number_by_target.insert(0, 100);
+    (0..pending_count + 10).all(|index| {
+        network.send_reports();
+        let (radar, cycle) = (&mut network.radars[0], network.cycle);
+        let mut combiner = Combiner::default();
+        combiner.add_report(&mut create_labelled_report(NodeId(0), radar, cycle));
+        let has_more = index < pending_count;
+        radar.restarts = combiner.flush(cycle).map(|mut report| {
+            report.tracks.retain(|_| !has_more);
+            Restarts { report, has_more }
+        });
+        list_ids(&network.close_cycle()) == expected_ids
+    })
+}
+
+#[test]
+fn a_restart_whose_rows_arrive_only_in_requests_keeps_its_id_however_late_they_are() {
+    assert_eq!([3, 4, 5, 12].map(keeps_id_with_restart_rows), [true; 4]);
 }

@@ -8,5 +8,6 @@ pub mod ends;
 pub mod feed;
 pub mod known_errors;
 pub mod rate_control;
+pub mod restarts;
 pub mod role;
 pub mod transponders;

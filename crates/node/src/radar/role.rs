@@ -29,6 +29,7 @@ use crate::{
         feed::{CycleList, Feed},
         known_errors::KnownErrorStore,
         rate_control::{Channel, RateControl, estimate_airtime_ms},
+        restarts::RestartFinder,
     },
 };
 
@@ -95,6 +96,7 @@ pub struct Radar {
     /// As of the last list.
     reporting: Option<ReportingState>,
     ends: EndReporter,
+    restarts: RestartFinder,
     /// The last cycle whose report stands in for the request.
     omitted_cycle: Cycle,
     /// The tracks that `prepare_report` has left out, of the last list and of all lists.
@@ -136,6 +138,7 @@ impl Radar {
             reporting: None,
             shedding: Shedding::default(),
             ends: EndReporter::default(),
+            restarts: RestartFinder::default(),
             omitted_cycle: Cycle(0),
             rejected_count: 0,
             total_rejected_count: 0,
@@ -372,6 +375,7 @@ impl Radar {
         self.labels.is_level_outdated = reporting.is_level_outdated;
         self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
         let withheld = self.labels.label_report(report);
+        self.restarts.record_report(report, &withheld.direct);
         self.shedding.redundant_count = withheld.redundant_count;
         self.shedding.skipped_count = withheld.skipped_count;
         self.shedding.omitted_request_count =
@@ -409,6 +413,7 @@ impl Radar {
         let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
         pending.count() <= MAX_PENDING_COUNT * if level.is_overloaded() { 2 } else { 1 }
             && !self.ends.has_bulk_ends
+            && !self.restarts.has_restarts()
             && !self.labels.defers_rows
             // Nothing confirms an end in a report, and the radar may fail before its next request.
             && (level.is_saturated() || !self.labels.has_unsaved_ends())
@@ -475,6 +480,11 @@ impl Radar {
         let has_ended = |track: &&LocalTrack| ends.contains_key(&track.number);
         let tracks = last_list.tracks.iter().filter(has_ended).copied().collect();
         let ended = TrackList { tracks, unobserved_numbers: Vec::new(), ..*last_list };
+        let was_reported = |&LocalTrack { number, .. }: &LocalTrack| {
+            !self.labels.is_new_redundant_end(ends[&number]) && !self.admission.is_waiting(number)
+        };
+        let reported = ended.tracks.iter().copied().filter(was_reported);
+        self.restarts.record_list(cycle, &list.tracks, reported, &self.labels);
         let last_report = self.create_report(context, *last_cycle, &ended);
         self.labels.keep_last_states(build_own_picture(&last_report, 0, &self.labels));
         let to_absence =
@@ -626,6 +636,9 @@ impl Radar {
         self.correlator.add_claims(&mut self.labels);
         let mut request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         request.declared_alignment = self.declared_alignment;
+        if !request.has_next_page {
+            request.restarts = self.restarts.create_restarts(&self.labels);
+        }
         request.add_known_errors(self.known_errors.newest, sink.scope);
         let is_urgent = self.lacks_many_labels() || request.has_next_page;
         if is_urgent {

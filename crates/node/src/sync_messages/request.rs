@@ -2,14 +2,15 @@
 
 use serde::{Deserialize, Deserializer, Serializer, de::Error};
 use trackmesh_fusion::{
-    ErrorProfile, LabelClaim, LabelCursor, PageSize, ReportingState, SensorState, SyncRequest,
-    UploadedLabel,
+    ErrorProfile, LabelClaim, LabelCursor, PageSize, ReportingState, Restarts, SensorState,
+    SyncRequest, UploadedLabel,
 };
 use trackmesh_types::{
     Cycle, DomainSet, FeedFault, FixedPoint, LoadLevel, NodeId, RadarHealth, TrackNumber,
 };
 use trackmesh_wire::{
-    DecodeError, decode_label_changes, encode_label_changes,
+    ClusterMessage, DecodeError, ReportDecoder, ReportEncoder, decode_label_changes,
+    encode_label_changes,
     messages::{
         WireMessage, narrow_integer,
         source_log::{decode_log_page, encode_log_page},
@@ -18,6 +19,9 @@ use trackmesh_wire::{
 };
 
 use super::known_errors::{decode_known_errors, encode_known_errors};
+
+/// The restarts of a request are far shorter, so they form one message.
+const MAX_RESTART_BYTES: usize = 16_384;
 
 pub fn serialize<S: Serializer>(request: &SyncRequest, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(&encode_request(request).to_bytes())
@@ -61,6 +65,8 @@ pub fn encode_request(request: &SyncRequest) -> RequestMessage {
         claimed_labels: encode_claims(false),
         doubtful_labels: encode_claims(true),
         last_states: request.last_states.iter().map(|it| encode_last_state(cycle, it)).collect(),
+        restart_report: request.restarts.as_ref().and_then(encode_restarts),
+        has_more_restarts: request.restarts.as_ref().is_some_and(|restarts| restarts.has_more),
         declared_alignment: request.declared_alignment.map(encode_alignment),
         known_errors: request.known_errors.as_deref().map(encode_known_errors).map(Box::new),
     }
@@ -79,6 +85,10 @@ pub fn decode_request(message: &RequestMessage) -> Result<SyncRequest, DecodeErr
         Ok(labels.into_iter().map(|(number, label)| UploadedLabel { number, label }).collect())
     };
     let last_states = message.last_states.iter().map(|state| decode_last_state(cycle, state));
+    let decode_restarts = |bytes: &[u8]| {
+        let ClusterMessage { report, .. } = ReportDecoder::default().decode(bytes)?;
+        Ok::<_, DecodeError>(Restarts { report, has_more: message.has_more_restarts })
+    };
     Ok(SyncRequest {
         sequence: message.sequence,
         cycle,
@@ -106,7 +116,14 @@ pub fn decode_request(message: &RequestMessage) -> Result<SyncRequest, DecodeErr
         upload: message.uploaded_labels.as_deref().map(decode_upload).transpose()?,
         claims,
         last_states: last_states.collect::<Result<_, _>>()?,
+        restarts: message.restart_report.as_deref().map(decode_restarts).transpose()?,
     })
+}
+
+fn encode_restarts(Restarts { report, .. }: &Restarts) -> Option<Vec<u8>> {
+    let radar = report.tracks.first()?.members.first()?.reporter.radar;
+    let message = ClusterMessage::from(report.clone());
+    ReportEncoder::new(radar).encode(None, &message, MAX_RESTART_BYTES).pop()
 }
 
 /// `cycle` is that of the message.

@@ -62,6 +62,7 @@ fn create_steady_request() -> SyncRequest {
         upload: None,
         claims: Vec::new(),
         last_states: Vec::new(),
+        restarts: None,
     }
 }
 

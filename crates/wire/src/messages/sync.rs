@@ -54,6 +54,11 @@ pub struct RequestMessage {
     pub has_unsaved_claims: bool,
     #[prost(uint64, optional, tag = "40")]
     pub lost_cycle: Option<u64>,
+    /// One message of a head's report, without a base.
+    #[prost(bytes, optional, tag = "42")]
+    pub restart_report: Option<Vec<u8>>,
+    #[prost(bool, tag = "43")]
+    pub has_more_restarts: bool,
     #[prost(message, optional, boxed, tag = "41")]
     pub known_errors: Option<Box<KnownErrorsMessage>>,
 }

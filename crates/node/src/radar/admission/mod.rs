@@ -189,6 +189,11 @@ impl Admission {
         waiting.count() > MAX_ORDINARY_COUNT
     }
 
+    /// Returns whether the track `number` of the last list has not been sent yet.
+    pub fn is_waiting(&self, number: TrackNumber) -> bool {
+        matches!(self.states.get(&number), Some(State::WaitingSince(_)))
+    }
+
     /// Takes those unlabelled tracks out of `report` that have to wait, or whose label is under way.
     ///
     /// Without `limits`, every track is sent in each cycle until its label arrives.

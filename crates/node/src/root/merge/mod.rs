@@ -115,6 +115,8 @@ pub struct Merge {
     urgent_ids: Option<Vec<TrackId>>,
     /// The last picture with very many new tracks.
     burst_cycle: Cycle,
+    /// `WorkCounts::restart_count` at the last picture.
+    restart_count: usize,
 }
 
 impl Merge {
@@ -178,6 +180,7 @@ impl Merge {
             throttle: Throttle::default(),
             urgent_ids: None,
             burst_cycle: Cycle(0),
+            restart_count: 0,
         }
     }
 

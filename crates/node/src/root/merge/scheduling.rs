@@ -105,6 +105,10 @@ impl Merge {
         self.throttle.record_job(duration, counts.row_count, has_tested);
         if let Some(Outcome::Picture(picture)) = job.outcomes.last() {
             self.throttle.record_picture([picture.cycle, context.get_cycle()], counts.bound_count);
+            let last_count = std::mem::replace(&mut self.restart_count, counts.restart_count);
+            if let track_count @ 1.. = (counts.restart_count - last_count) as u32 {
+                context.emit_event(Event::HeadlessTracks { cycle: picture.cycle, track_count });
+            }
         }
         self.fuser.insert(job.fuser).set_work_limits(self.throttle.get_limits());
         self.completed_at =
