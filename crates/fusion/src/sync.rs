@@ -213,12 +213,15 @@ pub struct TileCredit {
     pub position: u32,
     /// So many more open in each of the next `TileCredit::MAX_CYCLES`.
     pub step: u32,
+    /// The first labels return before the last tiles open. Their claims would take the time of the root
+    /// merge from the missing targets, so they follow as the position passes from `END` to twice that.
+    pub postpones_claims: bool,
 }
 
 impl TileCredit {
     pub const END: u32 = 1 << 12;
     /// The reply that renews the credit follows a picture, and so misses the next cycle.
-    const MAX_CYCLES: u64 = 2;
+    pub const MAX_CYCLES: u64 = 2;
 
     /// Returns the position before which the tiles are open in `cycle`.
     pub fn compute_limit(self, cycle: Cycle) -> u32 {
@@ -226,9 +229,17 @@ impl TileCredit {
         self.position.saturating_add(self.step.saturating_mul(cycle_count))
     }
 
+    /// The same for the announcements of labels. Postponed ones begin with the last primary sources.
+    pub fn compute_announcement_limit(self, cycle: Cycle) -> u32 {
+        let limit = self.compute_limit(cycle).saturating_add(self.step);
+        if self.postpones_claims { limit.saturating_sub(Self::END) } else { Self::END }
+    }
+
     /// The same for the secondary sources, which first wait for the labels of their targets.
     pub fn compute_secondary_limit(self, cycle: Cycle) -> u32 {
-        self.compute_limit(cycle).saturating_sub(self.step.saturating_mul(Self::MAX_CYCLES as u32))
+        let label_lag = self.step.saturating_mul(Self::MAX_CYCLES as u32);
+        let lag = if self.postpones_claims { label_lag.max(Self::END) } else { label_lag };
+        self.compute_limit(cycle).saturating_sub(lag)
     }
 }
 

@@ -130,7 +130,7 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
                 && correction.is_none_or(|correction| correction.codes.is_none())
         };
         let shared = sample.filter(|b| store.tracks[b.track].sources.iter().any(is_independent));
-        let is_corroborated = shared.count() >= min_count
+        let is_corroborated = shared.take(min_count).count() >= min_count
             && radar.alignment.applied_since + MERGE_CYCLES < saved.cycle;
         radar.alignment.restore_position(radar.boot, position, radar.sync_cycle, is_corroborated);
     }
@@ -144,6 +144,7 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
     let (mut corrections, mut suspects, mut retests) = (Vec::new(), Vec::new(), Vec::new());
     for (&id, radar) in &mut store.radars {
         expire_corroboration(radar, cycle);
+        let has_withheld_sources = radar.has_withheld_sources();
         let state = &mut radar.alignment;
         if let Some(mean) =
             get_gross_bias(state).filter(|_| solver.get_initial_estimate(id).is_none())
@@ -172,7 +173,9 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
             let has_turn = (cycle.0 + u64::from(id.0)).is_multiple_of(RETRY_CYCLES.into());
             let is_due = count_doubt(state);
             retests.extend((state.applied.is_some() && (has_turn || is_due)).then_some(id));
-            suspects.extend(is_due.then_some(id));
+            // In a paced start, a healthy radar lacks many tracks and has some alone.
+            let is_suspect = state.agreement.is_contradiction() || !has_withheld_sources;
+            suspects.extend((is_due && is_suspect).then_some(id));
             continue;
         }
         (state.contradiction_cycles, state.doubt_cycles, state.searched_doubt_cycles) = (0, 0, 0);

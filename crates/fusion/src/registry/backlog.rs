@@ -150,7 +150,12 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog
         let states =
             track.sources.iter().filter_map(|s| store.radars.get(&s.radar)?.get_reporting());
         let level = states.map(|state| state.level).max().unwrap_or_default();
+        // Sources that fit each other and no other track are not regrouped.
+        let may_regroup = track.sources.len() == 1
+            || track.is_doubtful
+            || track.mixing_error.get_variance_m2(store.open_cycle) > 0.0;
         let lacks_sources = has_backlog
+            && may_regroup
             && !has_been_repeated
             && track.sources.len() < get_primary_count(level)
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;

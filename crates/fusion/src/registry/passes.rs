@@ -11,7 +11,7 @@ use super::{
     radar::MIN_RADAR_COUNT,
     regions::{Region, Selection, split_into_regions},
     resumption::resume_tracks,
-    store::Store,
+    store::{Store, WorkLimits},
     survey::{Survey, select_turn},
     track::{Handle, KeptRow},
     track_table::MIN_PARALLEL_COUNT,
@@ -43,7 +43,9 @@ pub fn select_new_tracks(store: &Store, held_count: usize, cycle: Cycle) -> Vec<
 /// Returns the suspects, and the tracks of the movable sources.
 pub fn select_doubtful_tracks(store: &Store, survey: &Survey, cycle: Cycle) -> Vec<Selection> {
     let mut selected = list_movable_sources(store, cycle);
-    selected.extend(survey.suspects.iter().map(|&handle| (handle, true)));
+    let WorkLimits { max_test_count, postpones_tests, .. } = store.work_limits;
+    let max_count = if postpones_tests { max_test_count } else { usize::MAX };
+    selected.extend(select_turn(&survey.suspects, max_count, cycle).map(|handle| (handle, true)));
     selected.sort_unstable_by_key(|&(handle, is_suspect)| (handle, !is_suspect));
     selected.dedup_by_key(|selection| selection.0);
     selected
@@ -55,7 +57,9 @@ fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
     let radars = Vec::from_iter(&store.radars);
     let tracks = radars.par_iter().with_min_len(MIN_RADAR_COUNT).flat_map_iter(|&(&id, radar)| {
         let find_track = |&number| Some((radar.bindings.get(&number)?.track, number));
-        let sources: Vec<_> = radar.tentative.keys().filter_map(find_track).collect();
+        let tentative = radar.tentative.iter();
+        let tested = tentative.filter(|it| it.1.is_requested || !store.work_limits.postpones_tests);
+        let sources: Vec<_> = tested.map(|(number, _)| number).filter_map(find_track).collect();
         let prefetch = |batch: &[(Handle, _)]| {
             let tracks = batch.iter().map(|source| &store.tracks[source.0]);
             tracks.for_each(|track| prefetch_value(&track.inputs));

@@ -45,11 +45,13 @@ pub struct WorkLimits {
     pub share: f64,
     /// The tentative sources that it requests in a cycle.
     pub max_test_count: usize,
+    /// Many targets are still to be introduced, so it tests only those sources and a few suspects.
+    pub postpones_tests: bool,
 }
 
 impl Default for WorkLimits {
     fn default() -> Self {
-        Self { share: 1.0, max_test_count: usize::MAX }
+        Self { share: 1.0, max_test_count: usize::MAX, postpones_tests: false }
     }
 }
 

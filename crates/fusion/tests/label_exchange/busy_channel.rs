@@ -83,13 +83,13 @@ fn in_a_backlog_a_new_track_waits_for_its_other_sources() {
 }
 
 #[test]
-fn in_a_backlog_a_new_track_waits_only_for_its_primary_sources() {
+fn in_a_backlog_a_new_track_without_a_rival_waits_only_for_its_second_source() {
     let count_tracks = |heard_count| {
         let mut network = create_partial_network(600);
         (1..heard_count).for_each(|index| network.radars[index].has_dead_head = false);
         network.run_cycle().tracks.len()
     };
-    assert_eq!([2, 3].map(count_tracks), [0, 600]);
+    assert_eq!([1, 2, 3].map(count_tracks), [0, 600, 600]);
 }
 
 #[test]

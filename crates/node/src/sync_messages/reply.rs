@@ -158,9 +158,14 @@ impl WireMessage for Box<SyncReply> {
             head_count: totals.head_count,
             backlog_cycles: load.backlog_cycles.into(),
             merge_cycles: load.merge_cycles.into(),
-            tile_credit: (load.tile_credit).map(|TileCredit { cycle, position, step }| {
-                TileCreditMessage { cycle: cycle.0, position, step }
-            }),
+            tile_credit: (load.tile_credit).map(
+                |TileCredit { cycle, position, step, postpones_claims }| TileCreditMessage {
+                    cycle: cycle.0,
+                    position,
+                    step,
+                    postpones_claims,
+                },
+            ),
             arrival_time: (load.arrival_time)
                 .map(|time| time.div_duration_f64(ARRIVAL_TIME_STEP).ceil() as u32),
         });
@@ -174,10 +179,14 @@ impl WireMessage for Box<SyncReply> {
             let [backlog_cycles, merge_cycles] = [totals.backlog_cycles, totals.merge_cycles]
                 .map(|cycle_count| cycle_count.try_into().unwrap_or(u8::MAX));
             let arrival_time = totals.arrival_time.map(|step_count| ARRIVAL_TIME_STEP * step_count);
-            let tile_credit =
-                (totals.tile_credit).map(|TileCreditMessage { cycle, position, step }| {
-                    TileCredit { cycle: Cycle(cycle), position, step }
-                });
+            let tile_credit = (totals.tile_credit).map(
+                |TileCreditMessage { cycle, position, step, postpones_claims }| TileCredit {
+                    cycle: Cycle(cycle),
+                    position,
+                    step,
+                    postpones_claims,
+                },
+            );
             let totals = NetworkTotals { radar_count, track_count, head_count };
             (totals, SinkLoad { backlog_cycles, merge_cycles, tile_credit, arrival_time })
         });

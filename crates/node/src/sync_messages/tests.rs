@@ -264,7 +264,12 @@ fn every_field_of_a_reply_round_trips() {
 
 #[test]
 fn a_tile_credit_and_an_outdated_level_round_trip() {
-    let tile_credit = Some(TileCredit { cycle: Cycle(1_800_000_003), position: 700, step: 350 });
+    let tile_credit = Some(TileCredit {
+        cycle: Cycle(1_800_000_003),
+        position: 700,
+        step: 350,
+        postpones_claims: true,
+    });
     let mut reply = SyncReply::new(create_steady_update(), None);
     let expected = Some((TOTALS, SinkLoad { tile_credit, ..SinkLoad::default() }));
     reply.totals = expected;

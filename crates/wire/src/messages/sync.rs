@@ -228,6 +228,8 @@ pub struct TileCreditMessage {
     pub position: u32,
     #[prost(uint32, tag = "3")]
     pub step: u32,
+    #[prost(bool, tag = "4")]
+    pub postpones_claims: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -180,6 +180,8 @@ pub struct Admission {
     max_secondary_count: usize,
     /// The last list has had such a backlog on an overloaded channel.
     pub postpones_announcements: bool,
+    /// The introduced sources whose announcements wait for the credit, each with the position of its tile.
+    unannounced: Vec<(TrackNumber, u32)>,
 }
 
 impl Admission {
@@ -201,14 +203,19 @@ impl Admission {
         let sent = State::SentIn(report.cycle);
         let Some(limits) = limits else {
             let states = list_unlabelled(report).map(|(number, _)| (number, sent)).collect();
+            let introduced_numbers = self.take_announcements(u32::MAX);
             *self = Self { states, ..Self::default() };
-            return Outcome::default();
+            return Outcome { introduced_numbers, ..Outcome::default() };
         };
         let neighbourhood = Neighbourhood::new(report.origin, &limits.neighbours);
         let classes = self.classify_sources(report, &neighbourhood, limits);
         self.postpones_announcements =
             limits.is_overloaded() && classes[0].demand.waiting_count > MAX_ORDINARY_COUNT;
-        let [mut introduced_numbers, _] = self.grant_sources(classes, report.cycle, limits);
+        let [granted, _] = self.grant_sources(classes, report.cycle, limits);
+        self.unannounced.extend(granted);
+        let credit = limits.load.tile_credit;
+        let tile_limit = credit.map_or(u32::MAX, |it| it.compute_announcement_limit(report.cycle));
+        let mut introduced_numbers = self.take_announcements(tile_limit);
         let announced = list_unlabelled(report).filter(|(_, track)| {
             limits.is_overloaded()
                 && neighbourhood.count_nearer_radars(track) < OVERLOADED_ANNOUNCER_COUNT
@@ -223,6 +230,12 @@ impl Admission {
         let positions_m = responsible.iter().map(|track| track.position_m).collect();
         let samples = sample_positions(&neighbourhood.plane, positions_m);
         Outcome { samples, spare_count: spare.len() as u32, introduced_numbers }
+    }
+
+    /// Returns the introduced sources in the tiles before `tile_limit`, once.
+    fn take_announcements(&mut self, tile_limit: u32) -> Vec<TrackNumber> {
+        let open = self.unannounced.extract_if(.., |&mut (_, position)| position < tile_limit);
+        open.map(|(number, _)| number).collect()
     }
 
     /// Updates `states`, and returns the primary and the secondary sources.
@@ -311,13 +324,14 @@ impl Admission {
         (waiting_count as f64) < REMAINDER_SHARE * self.max_secondary_count as f64
     }
 
-    /// Marks as many candidates of each class as sent in `cycle` as its credit allows, and returns them.
+    /// Marks as many candidates of each class as sent in `cycle` as its credit allows, and returns them,
+    /// each with the position of its tile.
     fn grant_sources(
         &mut self,
         classes: [Class; 2],
         cycle: Cycle,
         limits: &Limits,
-    ) -> [Vec<TrackNumber>; 2] {
+    ) -> [Vec<(TrackNumber, u32)>; 2] {
         let has_backlog =
             classes.each_ref().map(|class| class.demand.waiting_count > MAX_ORDINARY_COUNT);
         // A radar that is far from its targets has no primary sources, but its neighbours do.
@@ -336,10 +350,12 @@ impl Admission {
             } else if !candidates.is_empty() {
                 candidates.sort_unstable();
                 candidates.truncate(self.credits[index].grant_sources(demand, supply));
-                granted[index].extend(candidates.iter().map(|&(.., number)| number));
+                let sources = candidates.into_iter();
+                granted[index].extend(sources.map(|(_, key, n)| (n, get_tile_position(key))));
             }
         }
-        self.states.extend(granted.iter().flatten().map(|&number| (number, State::SentIn(cycle))));
+        self.states
+            .extend(granted.iter().flatten().map(|&(number, _)| (number, State::SentIn(cycle))));
         granted
     }
 }

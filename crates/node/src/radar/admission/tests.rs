@@ -243,8 +243,12 @@ fn the_remainder_of_the_claims_leaves_at_once_only_on_a_free_channel() {
 
 #[test]
 fn with_a_tile_credit_two_radars_introduce_each_target_in_the_same_cycle() {
-    let credit =
-        TileCredit { cycle: Cycle(FIRST_CYCLE - 1), position: 0, step: TileCredit::END / 4 };
+    let credit = TileCredit {
+        cycle: Cycle(FIRST_CYCLE - 1),
+        position: 0,
+        step: TileCredit::END / 4,
+        postpones_claims: false,
+    };
     let turns = [0, PRIMARY_SOURCE_COUNT].map(|neighbour_count| {
         admit_tracks(3, 2, |cycle| {
             let mut limits = create_limits(4, cycle);
@@ -259,4 +263,32 @@ fn with_a_tile_credit_two_radars_introduce_each_target_in_the_same_cycle() {
     let counts = Vec::from_iter(turns[0].iter().map(Vec::len));
     assert!(counts[..2].iter().all(|count| count.abs_diff(250) < 40), "{counts:?}");
     assert_eq!(counts[2], 0, "the credit has not been renewed");
+}
+
+#[test]
+fn with_a_tile_credit_announcements_and_secondary_sources_follow_all_primary_sources() {
+    let (mut admission, mut labelled) = (Admission::default(), Vec::new());
+    let counts: [_; 8] = std::array::from_fn(|index| {
+        let (cycle, step) = (Cycle(FIRST_CYCLE + index as u64), TileCredit::END / 4);
+        let mut limits = create_limits(4, cycle);
+        limits.load.tile_credit = Some(TileCredit {
+            cycle: cycle - 1,
+            position: index as u32 * step,
+            step,
+            postpones_claims: true,
+        });
+        let to_key = |number: u16| match labelled.contains(&number) {
+            true => TrackKey::Labelled(TrackId(number.into())),
+            false => TrackKey::Unlabelled(number),
+        };
+        let mut report = create_report(cycle, NUMBERS.map(to_key));
+        let outcome = admission.limit_report(&mut report, Some(&limits));
+        let sent = Vec::from_iter(report.tracks.iter().filter_map(|it| it.key.get_number()));
+        labelled.extend(&sent);
+        [outcome.introduced_numbers.len(), count_secondary(&[sent])[0]]
+    });
+    assert_eq!(counts[..3], [[0, 0]; 3]);
+    assert_eq!(counts[3][1], 0);
+    assert!(counts[3..7].iter().all(|count| count[0].abs_diff(125) < 40), "{counts:?}");
+    assert_eq!(counts.iter().map(|count| count[0]).sum::<usize>(), 501);
 }

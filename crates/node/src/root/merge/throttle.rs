@@ -22,6 +22,8 @@ const MAX_FACTOR: f64 = 1.25;
 const GOAL_TEST_TIME: Duration = Duration::from_millis(600);
 /// So many tentative sources are the rivals in a few conflicts.
 const MIN_TEST_COUNT: usize = 64;
+/// While targets are missing, the tests are those of the sharpest conflicts.
+const MAX_INTRODUCTION_TEST_COUNT: usize = 1000;
 /// Of a backlog, this share are primary sources. Claims bind the others at a tenth of the cost.
 const PRIMARY_SHARE: f64 = 0.33;
 /// The credit waits for its first sources for at most this many pictures, as during the first election.
@@ -55,13 +57,31 @@ pub struct Throttle {
 
 impl Throttle {
     pub fn get_limits(&self) -> WorkLimits {
-        self.limits
+        match self.is_introducing() {
+            true => WorkLimits {
+                max_test_count: self.limits.max_test_count.min(MAX_INTRODUCTION_TEST_COUNT),
+                postpones_tests: true,
+                ..self.limits
+            },
+            false => self.limits,
+        }
+    }
+
+    /// Returns whether some tiles of a long backlog are not open for their primary sources yet.
+    fn is_introducing(&self) -> bool {
+        matches!(self.state, State::Running(credit) if credit.postpones_claims && credit.position < TileCredit::END)
     }
 
     /// Returns the credit for a reply in `cycle`.
     pub fn create_credit(&self, cycle: Cycle) -> Option<TileCredit> {
         match self.state {
-            State::Waiting(_) => Some(TileCredit { cycle, position: 0, step: self.compute_step() }),
+            State::Waiting(_) => Some(TileCredit {
+                cycle,
+                position: 0,
+                step: self.compute_step(self.limits.share),
+                postpones_claims: self.compute_step(1.0) * (TileCredit::MAX_CYCLES as u32)
+                    < TileCredit::END,
+            }),
             State::Running(credit) => Some(credit),
             State::Unlimited | State::Finished => None,
         }
@@ -88,7 +108,7 @@ impl Throttle {
     pub fn record_job(&mut self, duration: Duration, row_count: usize, has_tested: bool) {
         self.busy_time += duration;
         let row_count = row_count - std::mem::replace(&mut self.row_count, row_count);
-        if has_tested {
+        if has_tested && !self.is_introducing() {
             let count =
                 row_count.max(MIN_TEST_COUNT) as f64 * GOAL_TEST_TIME.div_duration_f64(duration);
             self.limits.max_test_count = match duration < GOAL_TEST_TIME / 4 {
@@ -113,11 +133,20 @@ impl Throttle {
             _ => first_credit,
         };
         let Some(credit) = credit else { return };
-        let (position, step) = (credit.compute_limit(cycle), self.compute_step());
+        let position = credit.compute_limit(cycle);
+        // The claims of a tile cost a fraction of its primary sources, so only a late picture slows them.
+        let is_claiming = credit.postpones_claims && position >= TileCredit::END;
+        let share = if is_claiming { 1.0 } else { self.limits.share };
+        let step = self.compute_step(share);
         // After a late picture one step of the credit is queued already, and the radars get one more.
         let credit = match cycle > picture_cycle {
-            true => TileCredit { cycle: cycle - 1, position: position.saturating_sub(step), step },
-            false => TileCredit { cycle, position, step },
+            true => TileCredit {
+                cycle: cycle - 1,
+                position: position.saturating_sub(step),
+                step,
+                ..credit
+            },
+            false => TileCredit { cycle, position, step, ..credit },
         };
         self.state = match credit.compute_secondary_limit(cycle + 1) < TileCredit::END {
             true => State::Running(credit),
@@ -138,9 +167,8 @@ impl Throttle {
         self.limits.share = share.clamp(MIN_SHARE, 1.0);
     }
 
-    fn compute_step(&self) -> u32 {
-        let share =
-            self.limits.share * MERGE_SOURCE_COUNT / (PRIMARY_SHARE * self.max_unbound_count);
+    fn compute_step(&self, share: f64) -> u32 {
+        let share = share * MERGE_SOURCE_COUNT / (PRIMARY_SHARE * self.max_unbound_count);
         (share.min(1.0) * f64::from(TileCredit::END)).ceil() as u32
     }
 }
@@ -203,6 +231,35 @@ mod tests {
             throttle.get_limits().max_test_count
         });
         assert_eq!(counts, [2000, MIN_TEST_COUNT, usize::MAX]);
+    }
+
+    #[test]
+    fn tests_wait_for_the_last_primary_sources_and_claims_follow_at_the_nominal_rate() {
+        let mut throttle = Throttle::default();
+        throttle.record_backlog(UNBOUND_COUNT / 2.0);
+        let states: [_; 10] = std::array::from_fn(|index| {
+            let cycle = Cycle(101 + index as u64);
+            throttle.record_job(Duration::from_millis(2500), 0, false);
+            throttle.record_picture([cycle; 2], (index + 1) * 200_000);
+            let credit = throttle.create_credit(cycle);
+            (
+                throttle.get_limits().postpones_tests,
+                credit.map(|it| 100 * it.step / TileCredit::END),
+            )
+        });
+        assert_eq!(states[..6], [(true, Some(12)); 6]);
+        assert_eq!(states[6..9], [(false, Some(25)); 3]);
+        assert_eq!(states[9], (false, None));
+    }
+
+    #[test]
+    fn claims_are_postponed_only_if_the_primary_sources_need_over_two_cycles() {
+        let results = [5.0, 3.0].map(|divisor| {
+            let mut throttle = Throttle::default();
+            throttle.record_backlog(UNBOUND_COUNT / divisor);
+            throttle.create_credit(Cycle(100)).unwrap().postpones_claims
+        });
+        assert_eq!(results, [false, true]);
     }
 
     #[test]
