@@ -56,8 +56,12 @@ One radar with 400 ships and 8 breaks a second, at 20% loss, simulated. Violatio
 **Wrong at first.** The root waited while the radar had more unlabelled restarts than a request holds. At 0.02 Mbit/s no label arrived, and ghosts tripled. It now waits until each has
 been in two requests. The rows also made fresh tracks that no load accounted for, so the root now states them as headless.
 
+On real processes, the tester's script changed 6 IDs at b0aae58e, all by an untrue end. With the rows alone, three seeds changed 8, 6 and 2, none by an end. With the longer
+wait too, before it was limited to rows that are 2 cycles late, they changed 0, 2 and 4. Each such pair is a second ID for one or two pictures, which is then merged.
+
 ## Still open
 
+- Those second IDs. In each, one radar restarts its track while the rows of the other radar are late. They were not traced further.
 - The three traced changes at 0.04 Mbit/s had a second break soon after the first, so that no row of the source between them was left to send.
 - `overload` at b0aae58e (110 cycles, one seed) and 12 seeds of `channel_surge` had no ghost and no untrue end outside their excused time, so requests that are over 2 cycles old are still dropped.
 - That run had 4 moved IDs. In each, a new source joined the track of a target that passed within 200 m, while its radar's own source of that target was still withheld or redundant. Only the

@@ -32,6 +32,13 @@ These builds made no test at all in place of 1,000, and also published single so
 | 1, 3 and 4 | 9; 3 | 13, with the change of the suspects; 7 |
 | **1 to 4** | 9; 0 | 12 and 13; 6 and 9 |
 
+The whole of `capacity`, simulated at factor 1 on seed 7101, against b0aae58e. Other work on the merge lies between the two.
+
+| | formed in | missing targets in cycles 6 to 10 | delay of the pictures of cycles 4 to 6, s |
+|---|---|---|---|
+| b0aae58e | 10 | 5,619, 1,850, 1,148, 414, 61 | 1.6, 1.6, 1.6 |
+| all four changes | 8 | 1,018, 338, 229, 102, 59 | 1.3, 1.4, 1.4 |
+
 Change 3 by itself, on the recording of `scale`: picture 3 has 99,785 tracks for 99,424. On 20 seeds of one corridor it left 192 targets missing in cycle 3 for 357, with no double
 for 2, and 22 ambiguous changes of IDs for 17. Publishing single sources too gave 183 and 27.
 
