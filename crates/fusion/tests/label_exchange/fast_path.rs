@@ -120,3 +120,10 @@ fn a_picture_does_not_wait_for_a_track_whose_responsible_sources_have_ended() {
     }
     assert_eq!(missing_counts, [TARGET_COUNT, TARGET_COUNT, TARGET_COUNT - 1]);
 }
+
+#[test]
+fn a_crowd_defers_rows_until_its_channel_is_overloaded() {
+    let state = create_crowd(100).reporting.unwrap();
+    let results = [0, 80, 85].map(|level| ReportingState { level: LoadLevel(level), ..state });
+    assert_eq!(results.map(|state| state.defers_rows()), [true, true, false]);
+}
