@@ -94,3 +94,102 @@ A slot for each node was not built either: about 100 nodes within two hops give 
 
 With 60 radars, 12 clients on them and a kill of the leader, 3 of 4 seeds have gaps of just over 3 s there, 8 in all; on a `shared` channel
 none has. The cause was not traced. Adding a period of the slots to the relays' timeout made it worse: 18 gaps, some without a fault.
+
+## Later: backup hops, and slots only under saturation
+
+All figures are simulated closing times in ms. The *slice* is 120 km of `csma` with the corridor, 244 radars and 3 roots. Runs are chaotic:
+on the slice, medians of ten cycles that differ by under 60 ms mean nothing.
+
+### The account
+
+A trace of every frame and packet gave the airtime of the senders within 25 km of the corridor, from the start of a steady cycle to its close.
+
+| ms of airtime: first attempts / needed retries / retries of what had arrived | `shared-channel`, closes at 130 | slice of `csma` at b0aae58e, closes at 728 |
+|---|---|---|
+| radars' reports | 52 / 15 / 10 | 93 / 55 / 44 |
+| heads' reports | 27 / 9 / 14 | 73 / 34 / 34 |
+| acknowledgements alone | 17 | 32 |
+| deferred rows, clustering, requests, beacons | 15 | 127 |
+| all | 159 | 492 |
+
+Half of the corridor's head messages had arrived by 380 ms. The last ones had met four to seven timeouts on one link, of 30 to 60 ms each,
+because a retry waited for the receiver's slot and then for its own. Links of 12 to 21 km lost 40% of their frames in spite of the slots: the
+hidden senders of a receiver are also those beside the route, which have the sender's slot. Most cycles then closed at the deadline, for a few
+tracks that [never came](bugs/picture-waits-for-withheld-rows.md).
+
+### A packet-level model
+
+The model replayed the messages of three traced cycles, at 25 ms of CPU a cycle. With slots it closed at 677. A cross-entropy search of about 17
+constants for each design gave:
+
+| | no backup hop | one |
+|---|---|---|
+| slots | 516 | 422, with slots of 2.6 ms |
+| no slots | not searched; 620 to 640 by hand | 430 |
+
+So with a backup hop the slots only batched acknowledgements. Each row below changes the design without slots, which closed at 404:
+
+| change | closes at |
+|---|---|
+| every link in reach costs the same | 593 |
+| each acknowledgement is sent once, not in three frames | 548 |
+| no backup hop; one only for retries; two | 529; 489; 451 |
+| a backup hop chosen without regard to its distance | 474 |
+| pauses that ignore the number of senders | 460 |
+| a target ignores the packets that it overhears | 438 |
+| copies of retries | collapses on one of three cycles |
+| the backup hop repeats an acknowledgement that it has heard (kept) | 400, and 382 against 408 in a second series |
+| the target as the first hop, shorter timeouts for retries, other spreads | within 15 |
+| 20 µs of overhead for a frame, not 130 | 351 |
+
+The last row is most of the distance to the first prototype's 317, which had no overhead and waited for 99.9% of the tracks.
+
+### In the product
+
+| slice, seed 11, each row adding to the last | median of ten steady cycles |
+|---|---|
+| b0aae58e | 728 |
+| backup hops, overhearing, the cost of length, no slots | 500 to 610 |
+| rows are deferred up to level 85, not 75 | 404, against 610 with the same build |
+| no wait for withheld rows | 442; it removes closes at the deadline, and this run shows no gain |
+| slots at the start and under saturation | 404; seeds 12 and 13: 364 and 410, against 677 and 786 |
+
+| whole scenarios, b0aae58e / now | last ten cycles | last cycle at 900 ms | formed in | accuracy ratio | p99 of the track age |
+|---|---|---|---|---|---|
+| `csma`, seed 11, 40 cycles | about 723 / 418 | under 20 / 21 | 16 / 16 | 0.805 / 0.839 | 764 / 906 |
+| `csma`, fresh seed 31, 45 cycles | 695 / 418 | 27 / 26 | 15 / 15 | 0.826 / 0.865 | 1,897 / 1,905 |
+| `shared-narrowband`, fresh seed 31, 45 cycles | 900 / 724 | | 9 / 9 | 0.755 / 0.768 | 905 / 905 |
+| `reference`, fresh seed 31, 26 cycles | 76 / 74 | | 3 / 3 | 0.521 / 0.522 | 104 / 128, which is one cycle |
+
+Slices of `shared-narrowband` went from 900 to 514 and to 850. The error on `csma` is 4 to 5% larger. The likely causes are a level that is
+about 2 higher, and audit rows that now follow the picture; they were not separated. Unlisted sources after cycle 20 rose from 3,371 to 14,296 and
+from 12,192 to 20,985 on the two `csma` seeds. On three slices they went from 1,494, 3,746 and 7,310 to 877, 877 and 53,334.
+
+### What failed
+
+- **No slots at all.** The slice formed as before, but the whole `csma` in cycle 22, not 16. Under saturation the slots carry 910 ms of airtime a
+  second around the corridor. Without them, backup hops took packets whose acknowledgements were only late, and the radars' reports crossed 6.3
+  links for 3.5. A target load of 0.7 or 0.8 lost so many beacons that partitions formed.
+- **Backup hops for every priority.** The slice formed in cycles 20 and 15, against 10 and 13.
+- **Packets that join an acknowledgement at any time.** That bypassed the pauses: one start had 1,700 ms of airtime a second, most of it retries.
+- **An acknowledgement that names only the packet.** The backup hop of one sender also served the next, which then dropped its copy. A test on
+  lossy links lost 1 packet in 300. It now names the previous hop too.
+- **Backup hops on `shared-channel`.** The model promised 15 ms. The product took 146 against 122, and its start lasted until cycle 17.
+- **Other constants on `shared-channel`**, three seeds of 30 cycles of a slice:
+
+| | mean / slowest tenth |
+|---|---|
+| unchanged | 129 / 184 |
+| new packets yield for 2 waits and at most 10 frames, not 4 and 30 | 130 / 178 |
+| timeouts of 1.6 waits, not 2.8, and acknowledgements held half as long | 134 / 189 |
+| both, and copies of packets under 150 bytes | 129 / 180 |
+
+### What stands in the way
+
+- **The p99 of `csma` is its start.** Until cycle 11 the corridor is 98% busy, and its radars introduce targets at their least rate. In cycles
+  4 to 6 of b0aae58e, clustering messages, the zone relay and control frames took 270 of its 910 ms, and packets of earlier cycles 120. Cycles close at 900 ms until
+  about 21 to 26, and reach the steady state 5 to 15 later. Fewer changes of the tables during a backlog are the next thing to try.
+- **A steady cycle of `csma`** closes at 370 to 500 against a limit of 47. The model stays near 400 under every change of its constants. Radars'
+  reports alone take 200 ms of the corridor's airtime in 380 frames, and half of that is the overhead of frames.
+- **`shared-channel`** closes at 125, and its slowest two cycles of 50 at 175 and 191 (seed 21). The corridor's heads flush at 30 to 65 ms, and four hops
+  take 45 to 60 more. Each slow cycle had two or three timeouts of 30 to 50 ms, or a radar message that yielded for 60 to 130 ms.

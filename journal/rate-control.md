@@ -135,7 +135,7 @@ Rows that the picture does not wait for follow it in *deferred* messages.
 | node | defers |
 |---|---|
 | head | Tentative rows of tracks with confirmed data, if it has 12 or more, by up to 150 ms. The only altitude of a track is never deferred. |
-| radar in a crowd, below level 75 | Redundant sources, and births that three neighbours are nearer to, until the root's usual arrival time, at most 500 ms. |
+| radar in a crowd, below level 85 | Redundant sources, and births that three neighbours are nearer to, until the root's usual arrival time, at most 500 ms. |
 
 In a *crowd*, all sources of a radar's targets would take over 35 ms of airtime. From 50 ms on, three sources of a target are [responsible](../docs/reports.md#reporting-responsibility). The others report together in every fifth cycle, fading out from level 50 to 70, and the head corrects the next cycles by their mean.
 
