@@ -171,7 +171,7 @@ from 12,192 to 20,985 on the two `csma` seeds. On three slices they went from 1,
   second around the corridor. Without them, backup hops took packets whose acknowledgements were only late, and the radars' reports crossed 6.3
   links for 3.5. A target load of 0.7 or 0.8 lost so many beacons that partitions formed.
 - **Backup hops for every priority.** The slice formed in cycles 20 and 15, against 10 and 13.
-- **Packets that join an acknowledgement at any time.** That bypassed the pauses: one start had 1,700 ms of airtime a second, most of it retries.
+- **Packets that join an acknowledgement at any time.** That bypassed the pauses: one start, with backup hops for every priority, had 1,700 ms of airtime a second, most of it retries.
 - **An acknowledgement that names only the packet.** The backup hop of one sender also served the next, which then dropped its copy. A test on
   lossy links lost 1 packet in 300. It now names the previous hop too.
 - **Backup hops on `shared-channel`.** The model promised 15 ms. The product took 146 against 122, and its start lasted until cycle 17.
@@ -187,7 +187,7 @@ from 12,192 to 20,985 on the two `csma` seeds. On three slices they went from 1,
 ### What stands in the way
 
 - **The p99 of `csma` is its start.** Until cycle 11 the corridor is 98% busy, and its radars introduce targets at their least rate. In cycles
-  4 to 6 of b0aae58e, clustering messages, the zone relay and control frames took 270 of its 910 ms, and packets of earlier cycles 120. Cycles close at 900 ms until
+  5 and 6 of b0aae58e, clustering messages, the zone relay and control frames took 270 of its 910 ms, and packets of earlier cycles 120. Cycles close at 900 ms until
   about 21 to 26, and reach the steady state 5 to 15 later. Fewer changes of the tables during a backlog are the next thing to try.
 - **A steady cycle of `csma`** closes at 370 to 500 against a limit of 47. The model stays near 400 under every change of its constants. Radars'
   reports alone take 200 ms of the corridor's airtime in 380 frames, and half of that is the overhead of frames.
