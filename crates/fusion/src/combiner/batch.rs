@@ -113,6 +113,10 @@ impl Batch {
         tracks
     }
 
+    pub fn is_label_refreshed(&self, label: TrackId) -> bool {
+        self.group_by_label.get(&label).is_some_and(|&i| self.groups[i].sent != Content::Nothing)
+    }
+
     /// Returns the cluster tracks of the new sources since the last call. Call `take_tracks` first.
     pub fn take_proposals(&mut self, cycle: Cycle, proposes_labels: bool) -> Vec<ClusterTrack> {
         let sources = self.select_new_sources(proposes_labels);

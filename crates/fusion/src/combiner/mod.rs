@@ -15,7 +15,7 @@ mod source_errors;
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, GeoPoint, RadarReport};
+use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, GeoPoint, RadarReport, TrackId};
 
 use self::{batch::Batch, source_errors::SourceErrors};
 pub use self::{correlation::correlate_tracks, job::Grouping};
@@ -85,6 +85,12 @@ impl Combiner {
     /// Like `flush`, but keeps the new sources for a later `flush`.
     pub fn flush_labelled(&mut self, cycle: Cycle) -> Option<ClusterReport> {
         self.take_report(cycle, |batch, errors| batch.take_tracks(cycle, errors))
+    }
+
+    /// Returns whether a flush of `cycle` has returned confirmed data that the root uses for `label`.
+    /// The row of a single redundant source only tests its binding.
+    pub fn is_label_refreshed(&self, cycle: Cycle, label: TrackId) -> bool {
+        self.batches.get(&cycle).into_iter().flatten().any(|batch| batch.is_label_refreshed(label))
     }
 
     /// Takes the new sources of one plane out of the next `flush`, if they and the labels that they

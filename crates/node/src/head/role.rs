@@ -297,10 +297,10 @@ impl Head {
                     !mem::take(&mut state.has_awaited_rows) && state.deferred_load > 0;
                 let absences = mem::take(&mut state.absences);
                 let message = ClusterMessage { report, absences, is_deferred };
-                self.uplink.send_report(context, message, self.is_rate_limited);
+                self.uplink.send_report(context, &self.combiner, message, self.is_rate_limited);
                 while let Some(report) = flush(&mut self.combiner, cycle) {
                     let message = ClusterMessage { is_deferred, ..report.into() };
-                    self.uplink.send_report(context, message, self.is_rate_limited);
+                    self.uplink.send_report(context, &self.combiner, message, self.is_rate_limited);
                 }
                 (state.flush_deadline, state.labelled_deadline) = (Instant::NEVER, None);
                 if !mem::replace(&mut state.has_flushed, true) && state.is_head {
@@ -309,7 +309,12 @@ impl Head {
             } else if state.labelled_deadline.take_if(|time| context.is_due(*time)).is_some() {
                 // The root radios are idle while the heads wait for their new sources.
                 while let Some(report) = self.combiner.flush_labelled(cycle) {
-                    self.uplink.send_report(context, report.into(), self.is_rate_limited);
+                    self.uplink.send_report(
+                        context,
+                        &self.combiner,
+                        report.into(),
+                        self.is_rate_limited,
+                    );
                 }
             }
         }
@@ -322,7 +327,7 @@ impl Head {
         if let Some(report) = self.grouper.finish_job(now, epoch, &mut self.combiner, job) {
             let is_deferred = self.cycles.get(&report.cycle).is_some_and(|it| it.deferred_load > 0);
             let message = ClusterMessage { is_deferred, ..report.into() };
-            self.uplink.send_report(context, message, self.is_rate_limited);
+            self.uplink.send_report(context, &self.combiner, message, self.is_rate_limited);
         }
         for state in self.cycles.values_mut().filter(|state| state.awaits_job) {
             state.flush_deadline = state.flush_deadline.min(now);

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rustc_hash::FxHashMap;
+use trackmesh_fusion::Combiner;
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{Absence, ClusterReport, ClusterTrack, Cycle, Instant, NodeId, TrackId};
 use trackmesh_wire::{ClusterMessage, ReportEncoder, messages::report_receipt::ReportReceipt};
@@ -50,9 +51,11 @@ impl Uplink {
         deadlines.min().unwrap_or(Instant::NEVER)
     }
 
+    /// The rows of the message are from `combiner`.
     pub fn send_report(
         &mut self,
         context: &mut Context,
+        combiner: &Combiner,
         ClusterMessage { mut report, mut absences, is_deferred }: ClusterMessage,
         is_rate_limited: bool,
     ) {
@@ -60,7 +63,7 @@ impl Uplink {
         let now = context.now.monotonic;
         let delay = (now - context.get_cycle_start(report.cycle)).min(MAX_DEFERRAL);
         if !is_deferred {
-            state.defer_tentative_rows(&mut report, now + delay);
+            state.defer_tentative_rows(&mut report, combiner, now + delay);
         }
         absences.retain(|a| !matches!(a, Absence::Coasting(id) if state.contents.contains_key(id)));
         absences.sort_unstable();
@@ -124,14 +127,25 @@ impl Uplink {
 
 impl CycleState {
     /// Takes those tentative sources out of `report` whose tracks have confirmed data of their kind.
-    fn defer_tentative_rows(&mut self, report: &mut ClusterReport, deadline: Instant) {
+    fn defer_tentative_rows(
+        &mut self,
+        report: &mut ClusterReport,
+        combiner: &Combiner,
+        deadline: Instant,
+    ) {
         let is_tentative = |track: &ClusterTrack| track.members.iter().any(|m| m.number.is_some());
         let get_content = |track: &ClusterTrack| {
             track.estimate.altitude_m.map_or(Content::Position, |_| Content::Altitude)
         };
         for track in &report.tracks {
             let Some(label) = track.label else { continue };
-            let content = if is_tentative(track) { Content::Tentative } else { get_content(track) };
+            let content = if is_tentative(track) {
+                Content::Tentative
+            } else if track.members.is_empty() || combiner.is_label_refreshed(report.cycle, label) {
+                get_content(track)
+            } else {
+                continue;
+            };
             let sent = self.contents.entry(label).or_insert(content);
             *sent = content.max(*sent);
         }
@@ -153,31 +167,41 @@ mod tests {
     use trackmesh_types::*;
 
     use super::*;
+    use crate::radar::admission::tests::create_report;
 
-    fn create_row(
-        label: u64,
-        number: Option<TrackNumber>,
-        altitude_m: Option<f64>,
-    ) -> ClusterTrack {
-        let reporter = Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) };
-        ClusterTrack {
-            label: Some(TrackId(label)),
-            estimate: Estimate { altitude_m, ..Estimate::default() },
-            members: vec![Member { reporter, number, ages: SourceAges::default() }],
-        }
+    const LABEL_COUNT: u64 = 20;
+
+    /// Returns the numbers of sent and of deferred rows, if each label has one confirmed source that
+    /// `change_confirmed` has changed, and one tentative source at `tentative_altitude_m`.
+    fn count_rows(
+        change_confirmed: impl Fn(&mut ReportedTrack),
+        tentative_altitude_m: Option<f64>,
+    ) -> [usize; 2] {
+        let labels = (0..LABEL_COUNT).map(TrackId);
+        let mut confirmed = create_report(Cycle(1), labels.clone().map(TrackKey::Labelled));
+        confirmed.tracks.iter_mut().for_each(change_confirmed);
+        let keys = labels.map(|label| TrackKey::Tentative(label, label.0 as u16));
+        let mut tentative = create_report(Cycle(1), keys);
+        tentative.reporter.radar = NodeId(2);
+        tentative.tracks.iter_mut().for_each(|track| track.altitude_m = tentative_altitude_m);
+        let (mut combiner, mut state) = (Combiner::default(), CycleState::default());
+        [confirmed, tentative].iter_mut().for_each(|report| combiner.add_report(report));
+        let mut report = combiner.flush(Cycle(1)).unwrap();
+        state.defer_tentative_rows(&mut report, &combiner, Instant(5));
+        let deferred = state.deferred.map_or(Vec::new(), |(_, report)| report.tracks);
+        assert!(deferred.iter().all(|track| track.members[0].number.is_some()));
+        [report.tracks.len(), deferred.len()]
     }
 
     #[test]
     fn a_tentative_row_waits_only_if_its_track_has_all_that_it_measures() {
-        let mut expected: Vec<_> = (0..20).map(|label| create_row(label, None, None)).collect();
-        expected.extend([create_row(0, Some(90), Some(900.0)), create_row(50, Some(91), None)]);
-        let tentative: Vec<_> =
-            (0..20).map(|label| create_row(label, Some(label as u16), None)).collect();
-        let tracks = [&tentative[..], &expected[..]].concat();
-        let mut report = ClusterReport { cycle: Cycle(1), origin: FixedPoint::default(), tracks };
-        let mut state = CycleState::default();
-        state.defer_tentative_rows(&mut report, Instant(5));
-        assert_eq!(report.tracks, expected);
-        assert_eq!(state.deferred.map(|(_, report)| report.tracks), Some(tentative));
+        assert_eq!(count_rows(|_| {}, None), [20, 20]);
+        assert_eq!(count_rows(|_| {}, Some(900.0)), [40, 0]);
+        assert_eq!(count_rows(|track| track.altitude_m = Some(900.0), Some(900.0)), [20, 20]);
+    }
+
+    #[test]
+    fn a_single_redundant_source_defers_no_tentative_row() {
+        assert_eq!(count_rows(|track| track.is_redundant = true, None), [40, 0]);
     }
 }
