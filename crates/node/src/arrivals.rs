@@ -35,16 +35,18 @@ impl ArrivalTimes {
             .map_or(0, |&(_, total)| total)
     }
 
+    /// Returns when the share had arrived of the tracks that `cycle` has so far, or `None` while
+    /// its reports are so few that an average one holds all other tracks.
+    pub fn find_bulk_time(&self, cycle: Cycle) -> Option<Duration> {
+        let arrivals = self.open_cycles.get(&cycle)?;
+        let has_enough_reports = arrivals.len() as f64 * (1.0 - self.share) > 1.0;
+        find_share_time(arrivals, self.share).filter(|_| has_enough_reports)
+    }
+
     /// Takes a sample from each cycle before `cycle`, and forgets its arrivals.
     pub fn finish_cycles_before(&mut self, cycle: Cycle) {
         for (_, arrivals) in self.open_cycles.extract_if(..cycle, |_, _| true) {
-            let threshold = arrivals.last().map_or(0.0, |&(_, total)| total as f64 * self.share);
-            self.samples.extend(
-                arrivals
-                    .iter()
-                    .find(|&&(_, total)| total as f64 >= threshold)
-                    .map(|&(time, _)| time),
-            );
+            self.samples.extend(find_share_time(&arrivals, self.share));
         }
         self.samples.drain(..self.samples.len().saturating_sub(SAMPLE_COUNT));
         let mut sorted = Vec::from(self.samples.clone());
@@ -61,6 +63,11 @@ impl ArrivalTimes {
     pub fn get_typical_time(&self) -> Option<Duration> {
         self.typical_time
     }
+}
+
+fn find_share_time(arrivals: &[(Duration, usize)], share: f64) -> Option<Duration> {
+    let threshold = arrivals.last()?.1 as f64 * share;
+    Some(arrivals.get(arrivals.partition_point(|&(_, total)| (total as f64) < threshold))?.0)
 }
 
 #[cfg(test)]

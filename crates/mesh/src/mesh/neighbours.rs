@@ -1,5 +1,7 @@
 //! The interface of the routing: neighbours, positions and advertisements.
 
+use std::time::Duration;
+
 use trackmesh_types::{FrameKind, FrameLimitStatus, GeoPoint, Interface, NodeId};
 use trackmesh_wire::messages::frame::HelloKind;
 
@@ -17,6 +19,14 @@ use crate::{
 const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 
 impl Mesh {
+    /// Returns the time from the start of a cycle after which tracks for the sink would arrive with
+    /// the last ones of that cycle, or `None` without a route to a gateway.
+    pub fn estimate_departure_deadline(&self) -> Option<Duration> {
+        let view = self.borrow_view();
+        let router = view.borrow_router();
+        Some(to_duration(router.estimate_departure_deadline(router.get_gateway_cost())?.max(0)))
+    }
+
     /// Returns the whole cycles that pass at a start before neighbours have each other's beacon
     /// payloads. It depends on the radio rate alone, so all nodes of a network agree on it.
     pub fn count_discovery_cycles(&self) -> u64 {

@@ -191,23 +191,30 @@ impl Router<'_> {
     /// Returns by how much the packet's tracks would reach the sink before the last ones of their
     /// cycle, on a route of `cost` and without a further loss.
     fn estimate_slack(&self, packet: &Packet, cost: Cost) -> Micros {
-        let gateways: SmallVec<[_; 5]> = self.locator.get_gateways().collect();
-        let arrival_times = gateways.iter().map(|gateway| gateway.arrival_time);
-        let Some(latest_time) = arrival_times.clone().max() else { return 0 };
-        // One congested gateway must not take the copies from the packets of all others.
-        let mean_time = arrival_times.sum::<Micros>() / gateways.len() as Micros;
-        let deadline = (3 * mean_time + latest_time * 5 / 4) / 4;
         // A head is about as far from the sink as its radars.
         let onward_cost = match packet.header.target {
-            Target::Sink { .. } => None,
-            _ => gateways
-                .iter()
-                .map(|gateway| gateway.path.cost.saturating_add(HEAD_WAIT_COST))
-                .min(),
+            Target::Sink { .. } => 0,
+            _ => self.get_gateway_cost().saturating_add(HEAD_WAIT_COST),
         };
-        let remaining_time = Micros::from(cost.saturating_add(onward_cost.unwrap_or(0)))
-            * self.radio.get_hop_delay()
-            / Micros::from(GOOD_LINK_COST);
-        packet.cycle * SECOND + deadline - remaining_time - self.clock.to_network_time(self.now)
+        self.estimate_departure_deadline(cost.saturating_add(onward_cost)).map_or(0, |deadline| {
+            packet.cycle * SECOND + deadline - self.clock.to_network_time(self.now)
+        })
+    }
+
+    /// Returns the cost of the route to the nearest gateway, or 0 without one.
+    pub fn get_gateway_cost(&self) -> Cost {
+        self.locator.get_gateways().map(|gateway| gateway.path.cost).min().unwrap_or(0)
+    }
+
+    /// Returns the time from the start of a cycle at which tracks on a route of `cost` have no slack.
+    pub fn estimate_departure_deadline(&self, cost: Cost) -> Option<Micros> {
+        let arrival_times: SmallVec<[_; 5]> =
+            self.locator.get_gateways().map(|gateway| gateway.arrival_time).collect();
+        let latest_time = arrival_times.iter().max()?;
+        // One congested gateway must not take the copies from the packets of all others.
+        let mean_time = arrival_times.iter().sum::<Micros>() / arrival_times.len() as Micros;
+        let route_delay =
+            Micros::from(cost) * self.radio.get_hop_delay() / Micros::from(GOOD_LINK_COST);
+        Some((3 * mean_time + latest_time * 5 / 4) / 4 - route_delay)
     }
 }

@@ -38,6 +38,9 @@ const MAX_UNLABELLED_SHARE: f64 = 0.25;
 /// Reports count as having stopped after a retransmission and the airtime of `QUIET_BITS`.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(25);
 const QUIET_BITS: f64 = 150e3;
+/// Nearer to the sink, a report is early enough even after a wait for a retransmission, which keeps
+/// the accuracy of a small network.
+const MIN_DISTANT_HOP_COUNT: u8 = 4;
 /// An aircraft that is predicted for longer may have turned, which only a newer observation shows.
 const MAX_RELIABLE_PREDICTION_S: f64 = 1.0;
 const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
@@ -51,6 +54,23 @@ const STATISTICS_PAUSE_CYCLES: u64 = 2;
 const STATISTICS_TURN_CYCLES: u64 = 4;
 const REGION_PERIOD_CYCLES: u64 = 4;
 
+#[derive(Clone, Copy)]
+struct FlushTiming {
+    cycle_start: Instant,
+    /// The last cycle's load, and the usual time until `FIRST_REPORT_SHARE` of it.
+    expectation: Option<(u32, Duration)>,
+    /// The time until `FIRST_REPORT_SHARE` of this cycle's load so far, if it has many reports.
+    bulk_time: Option<Duration>,
+    /// The time from which a report reaches the sink with the last ones of its cycle. It is
+    /// `None` near the sink.
+    departure_deadline: Option<Duration>,
+    quiet_time: Duration,
+    /// By how much the processors of the neighbours are often late.
+    stall: Duration,
+    is_saturated: bool,
+}
+
+#[derive(Default)]
 struct CycleState {
     /// The node was a head when a report of the cycle arrived.
     is_head: bool,
@@ -86,17 +106,11 @@ impl CycleState {
     }
 
     /// Returns when to flush unless another report arrives first.
-    ///
-    /// `expectation` is the last cycle's load, and the usual time until `FIRST_REPORT_SHARE` of it.
-    fn compute_flush_deadline(
-        &self,
-        now: Instant,
-        cycle_start: Instant,
-        expectation: Option<(u32, Duration)>,
-        quiet_time: Duration,
-        is_saturated: bool,
-    ) -> Instant {
+    fn compute_flush_deadline(&self, now: Instant, timing: FlushTiming) -> Instant {
+        let FlushTiming { cycle_start, expectation, is_saturated, .. } = timing;
         let is_labelled = self.is_labelled();
+        let quiet_time =
+            timing.quiet_time + if is_labelled { Duration::ZERO } else { timing.stall };
         if self.has_flushed || !self.is_head {
             let is_urgent = (is_labelled && !is_saturated) || !self.is_head;
             let delay = if is_urgent { SUPPLEMENT_DELAY } else { quiet_time };
@@ -105,18 +119,22 @@ impl CycleState {
         let is_nearly_complete =
             expectation.is_some_and(|(load, _)| f64::from(self.load) >= 0.95 * f64::from(load));
         let share = if is_saturated { SATURATED_FIRST_REPORT_SHARE } else { FIRST_REPORT_SHARE };
+        // No supplement corrects a sent track, so a missing report is worth a retransmission.
+        let extra_wait =
+            if self.has_extrapolated_aircraft { RETRANSMISSION_TIME } else { Duration::ZERO };
+        // After a change of its range a head does not know its load. So one without slack waits only
+        // until less than a tenth of its tracks have arrived in the time of a hop.
+        let gap_end = timing.bulk_time.map(|time| time + quiet_time / 6 + timing.stall);
+        let latest_time = (timing.departure_deadline.zip(gap_end).filter(|_| !is_saturated))
+            .map_or(MAX_FIRST_REPORT_TIME, |(deadline, gap_end)| deadline.max(gap_end));
+        let latest_time = now.max(cycle_start + latest_time);
         let deadline = match expectation.filter(|_| is_labelled) {
             Some((load, _)) if f64::from(self.load) >= share * f64::from(load) => now,
             Some((_, typical_time)) => {
-                // No supplement corrects a sent track, so a missing report is worth a retransmission.
-                let extra_wait = if self.has_extrapolated_aircraft {
-                    RETRANSMISSION_TIME
-                } else {
-                    Duration::ZERO
-                };
-                now.max(cycle_start + typical_time.mul_f64(1.3)) + quiet_time / 4 + extra_wait
+                let usual_time = now.max(cycle_start + typical_time.mul_f64(1.3));
+                (usual_time + quiet_time / 4).min(latest_time) + extra_wait
             }
-            None if is_labelled => now + quiet_time / 2,
+            None if is_labelled => (now + quiet_time / 2).min(latest_time + extra_wait),
             None if is_nearly_complete => now + quiet_time,
             None => now + 2 * quiet_time,
         };
@@ -212,19 +230,10 @@ impl Head {
         let expectation = previous_load.zip(self.arrival_times.get_typical_time());
         let state = self.cycles.entry(cycle).or_insert_with(|| CycleState {
             is_head: clustering.is_head(cycle),
-            load: 0,
-            deferred_load: 0,
-            unlabelled_count: 0,
             flush_deadline: Instant::NEVER,
             labelled_deadline: Some(Instant::NEVER),
-            has_overdue_tracks: false,
-            has_extrapolated_aircraft: false,
-            has_flushed: false,
-            has_awaited_rows: false,
-            awaits_job: false,
-            uncalibrated_count: 0,
-            absences: Vec::new(),
             origin: report.origin,
+            ..CycleState::default()
         });
         // A fallback head may have combined overdue tracks of its own earlier in the cycle.
         state.is_head = state.is_head || clustering.is_head(cycle);
@@ -250,19 +259,24 @@ impl Head {
         }
         let waiting_positions = take_waiting_positions(&mut absences, report.origin);
         state.absences.extend(absences);
-        let stall =
-            if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
-        state.flush_deadline = state.compute_flush_deadline(
-            now,
+        if state.is_head {
+            self.arrival_times.record_arrival(cycle, now - cycle_start, report.tracks.len());
+        }
+        let timing = FlushTiming {
             cycle_start,
             expectation,
-            self.quiet_time + stall,
-            self.is_saturated,
-        );
+            bulk_time: self.arrival_times.find_bulk_time(cycle),
+            departure_deadline: (context.mesh.get_sink())
+                .filter(|sink| sink.hop_count >= MIN_DISTANT_HOP_COUNT)
+                .and_then(|_| context.mesh.estimate_departure_deadline()),
+            quiet_time: self.quiet_time,
+            stall: context.mesh.get_usual_stall(),
+            is_saturated: self.is_saturated,
+        };
+        state.flush_deadline = state.compute_flush_deadline(now, timing);
         let deadline = if state.is_labelled() { Instant::NEVER } else { now + self.quiet_time / 2 };
         state.labelled_deadline = state.labelled_deadline.and(Some(deadline));
         if state.is_head {
-            self.arrival_times.record_arrival(cycle, now - cycle_start, report.tracks.len());
             record_load(clustering, &report);
             let velocities = vec![[0.0; 2]; waiting_positions.len()];
             clustering.record_load(cycle, &waiting_positions, &velocities);
@@ -422,4 +436,55 @@ impl Head {
 fn record_load(clustering: &mut Clustering, report: &RadarReport) {
     let velocities = report.tracks.iter().map(|track| track.velocity_mps.map(|value| value as f32));
     clustering.record_load(report.cycle, &compute_positions(report), &Vec::from_iter(velocities));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns when a head flushes that gets 1,000 tracks in `report_count` reports by 20 ms, and
+    /// then 5 in every 8 ms.
+    fn compute_flush_ms(
+        report_count: u32,
+        last_load: Option<u32>,
+        departure_deadline_ms: u64,
+    ) -> u64 {
+        let mut times = ArrivalTimes::new(FIRST_REPORT_SHARE);
+        let mut state =
+            CycleState { is_head: true, flush_deadline: Instant::NEVER, ..CycleState::default() };
+        let bulk =
+            (1..=report_count).map(|i| (u64::from(20 * i / report_count), 1000 / report_count));
+        for (time_ms, count) in bulk.chain((1..=5).map(|index| (20 + 8 * index, 5))) {
+            let now = Instant(time_ms * 1000);
+            if state.flush_deadline < now {
+                break;
+            }
+            state.load += count;
+            times.record_arrival(Cycle(1), now - Instant(0), count as usize);
+            let timing = FlushTiming {
+                cycle_start: Instant(0),
+                expectation: last_load.map(|load| (load, Duration::from_millis(50))),
+                bulk_time: times.find_bulk_time(Cycle(1)),
+                departure_deadline: Some(Duration::from_millis(departure_deadline_ms)),
+                quiet_time: Duration::from_millis(42),
+                stall: Duration::ZERO,
+                is_saturated: false,
+            };
+            state.flush_deadline = state.compute_flush_deadline(now, timing);
+        }
+        state.flush_deadline.0 / 1000
+    }
+
+    #[test]
+    fn a_head_that_does_not_know_its_load_waits_for_single_reports_only_while_it_has_slack() {
+        let flush_times_ms = [10, 40, 200].map(|deadline_ms| {
+            [None, Some(1500), Some(1000)].map(|load| compute_flush_ms(20, load, deadline_ms))
+        });
+        assert_eq!(flush_times_ms, [[25, 25, 18], [40, 40, 18], [81, 75, 18]]);
+    }
+
+    #[test]
+    fn a_head_with_few_radars_waits_for_a_retransmission_even_without_slack() {
+        assert_eq!(compute_flush_ms(4, Some(1500), 10), 75);
+    }
 }
