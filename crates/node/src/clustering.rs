@@ -20,11 +20,13 @@ const MAX_UNCONGESTED_SHARE: f32 = 0.3;
 /// A [`Clusterer`], whose methods document the calling contract, on a [`Mesh`].
 pub struct Clustering {
     clusterer: Clusterer,
+    /// The local tracks of an average head, as of the last totals.
+    mean_head_load: u32,
 }
 
 impl Clustering {
     pub fn new(id: NodeId, policy: ClusteringPolicy, seed: u64, is_replica: bool) -> Self {
-        Self { clusterer: Clusterer::new(id, policy, seed, is_replica) }
+        Self { clusterer: Clusterer::new(id, policy, seed, is_replica), mean_head_load: 0 }
     }
 
     pub fn handle_cycle(&mut self, now: Now, mesh: &mut Mesh, cycle: Cycle) {
@@ -32,7 +34,12 @@ impl Clustering {
     }
 
     pub fn set_totals(&mut self, totals: NetworkTotals) {
+        self.mean_head_load = totals.track_count.checked_div(totals.head_count).unwrap_or(0);
         self.clusterer.set_totals(totals);
+    }
+
+    pub fn get_mean_head_load(&self) -> u32 {
+        self.mean_head_load
     }
 
     pub fn handle_timeout(&mut self, now: Now, mesh: &mut Mesh) {

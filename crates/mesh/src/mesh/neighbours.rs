@@ -19,6 +19,12 @@ use crate::{
 const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 
 impl Mesh {
+    /// Tells the neighbours that `byte_count` bytes of tracks will pass this radio in the next cycle,
+    /// which no measurement shows yet. Call it between the two beacons of a cycle.
+    pub fn expect_tracks(&mut self, byte_count: usize) {
+        self.radio.expect_load(self.radio.get_airtime(byte_count));
+    }
+
     /// Returns the time from the start of a cycle after which tracks for the sink would arrive with
     /// the last ones of that cycle, or `None` without a route to a gateway.
     pub fn estimate_departure_deadline(&self) -> Option<Duration> {

@@ -88,7 +88,7 @@ impl Routing<'_> {
             position: self.routing.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
             load: self.radio.queue.meter.report,
-            track_load_ms: encode_age(self.radio.current_load),
+            track_load_ms: encode_age(self.radio.get_advertised_load()),
             hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
             path_delay_ms: encode_age(self.borrow_view().get_path_delay()),
             flags: (u8::from(self.sends_heartbeats()) * NodeState::SENDS_HEARTBEATS)

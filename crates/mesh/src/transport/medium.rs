@@ -96,6 +96,8 @@ pub struct Medium {
     pub load: Micros,
     /// Like `load`, but it follows the end of an overload at once.
     pub current_load: Micros,
+    /// The `track_airtime` that has been announced for the next cycle.
+    expected_load: Micros,
     /// Until then every radio is expected to have a queue, whatever its profile says.
     pub burst_until: Micros,
     /// The channel around this node is too busy for redundancy.
@@ -124,6 +126,7 @@ impl Medium {
             track_airtime: 0,
             load: 0,
             current_load: 0,
+            expected_load: 0,
             burst_until: LONG_AGO,
             is_saturated: false,
         }
@@ -313,11 +316,22 @@ impl Medium {
         self.track_airtime += airtime;
     }
 
+    /// Anticipates `airtime` of tracks in the next cycle, and over half of that in the later ones.
+    pub fn expect_load(&mut self, airtime: Micros) {
+        (self.expected_load, self.load) = (airtime, self.load.max(airtime * 2 / 3));
+    }
+
+    /// Returns the load by which neighbours choose their copies for this radio.
+    pub fn get_advertised_load(&self) -> Micros {
+        self.current_load.max(self.expected_load)
+    }
+
     /// Updates the load and the queue profile. Call this once a cycle.
     pub fn finish_cycle(&mut self) {
         // The gain is low, because the senders that avoid a loaded radio react seconds later.
         self.load += (self.track_airtime - self.load) / 8;
         self.current_load = self.load.min(std::mem::take(&mut self.track_airtime) * 5 / 4);
+        self.expected_load = 0;
         self.queue.finish_cycle();
         self.peak_stall -= self.peak_stall / 4;
         self.mean_stall -= self.mean_stall / 4;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::Rng;
 use trackmesh_mesh::{Destination, MeshEvent, Priority, SinkOffer};
-use trackmesh_types::NodeId;
+use trackmesh_types::{FrameKind, NodeId};
 
 use crate::{
     advertisements::advertise,
@@ -76,6 +76,23 @@ fn a_message_is_delivered_once_although_copies_are_sent() {
     payloads.sort_unstable();
     assert_eq!(payloads, (0..200).collect::<Vec<_>>());
     assert!(network.get_counter(0, "messages_duplicated") > 0);
+}
+
+#[test]
+fn a_radio_that_expects_many_tracks_gets_no_copies_in_the_next_cycle() {
+    let conditions = Conditions { loss: 0.0, outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new_chain(conditions, 1, 3);
+    network.run_for(4 * SECOND + 500 * MILLISECOND);
+    let has_copies = [None, Some(60_000), None].map(|expected_bytes| {
+        network.call(1, |mesh, _| expected_bytes.into_iter().for_each(|b| mesh.expect_tracks(b)));
+        network.run_for(500 * MILLISECOND);
+        network.recorded_frames = Some(Vec::new());
+        network.send(2, Destination::Node(NodeId(1)), Priority::Tracks, vec![0; 500]);
+        network.run_for(500 * MILLISECOND);
+        let frames = network.recorded_frames.take().unwrap_or_default();
+        frames.iter().any(|(_, frame)| frame.kind == FrameKind::Copy)
+    });
+    assert_eq!(has_copies, [true, false, true]);
 }
 
 #[test]

@@ -53,6 +53,9 @@ const STATISTICS_PAUSE_CYCLES: u64 = 2;
 /// The turn of a group of heads includes one cycle in which settled statistics are due.
 const STATISTICS_TURN_CYCLES: u64 = 4;
 const REGION_PERIOD_CYCLES: u64 = 4;
+/// The bytes on the radio of a new head for each local track: a row without a base, and its share
+/// of the headers, the retries and the head's own report.
+const NEW_HEAD_ROW_BYTES: usize = 17;
 
 #[derive(Clone, Copy)]
 struct FlushTiming {
@@ -379,6 +382,10 @@ impl Head {
         if clustering.is_head(cycle) {
             self.send_summary(context, clustering, cycle, finished_statistics, has_deferred_load);
         } else if clustering.is_head(cycle + 1) {
+            // Its neighbours would otherwise send three copies of each report to an idle radio.
+            context
+                .mesh
+                .expect_tracks(clustering.get_mean_head_load() as usize * NEW_HEAD_ROW_BYTES);
             // The root merge would otherwise name a fallback head beside this one.
             let notice = HeadSummary {
                 cycle: cycle + 1,
