@@ -27,16 +27,6 @@ const SINK_HOP_WEIGHT: f64 = 0.1;
 const IMPAIRMENT_COST: f64 = 6.0;
 /// Keeps a head with its range, for which it has accumulated association evidence.
 const SAME_RANGE_BONUS: f64 = 0.3;
-/// The head of a range that is more hops from the sink lies nearer to it, by up to `MAX_SAVED_HOPS`.
-/// Its report takes longer over a hop than the short reports of its radars, and half of those would
-/// travel away from the sink (`journal/slowest-cycles.md`).
-const MIN_DISTANT_HOPS: f64 = 4.5;
-const MAX_SAVED_HOPS: f64 = 1.5;
-/// The direction of the sink is fitted to the candidates within this many hops of a range.
-const FIT_RADIUS_HOPS: f64 = 2.0;
-/// A radar with more tracks than this share of a head's load is in a hotspot.
-const MAX_LIGHT_SHARE: f64 = 0.3;
-const MIN_FIT_COUNT: usize = 10;
 const COST_STEPS_PER_HOP: f64 = 1000.0;
 const MAX_COST: f64 = 1e6;
 
@@ -58,20 +48,10 @@ pub(crate) fn select_heads(
     target_load: f64,
 ) -> Vec<NodeId> {
     let max_score = candidates.iter().map(|(c, _)| c.beacon.score).fold(1, u32::max);
-    let find_target = |vacancy: &Vacancy| {
-        // The long reports of a hotspot would all pass the few relays between it and the head.
-        let is_near_hotspot = candidates.iter().any(|(candidate, _)| {
-            f64::from(candidate.beacon.track_count) > MAX_LIGHT_SHARE * target_load
-                && compute_distance(candidate.get_position(), vacancy.centroid) < 1.5 * hop_length_m
-        });
-        let target = shift_towards_sink(vacancy.centroid, candidates, hop_length_m);
-        target.filter(|_| !is_near_hotspot).unwrap_or(vacancy.centroid)
-    };
-    let targets: Vec<_> = vacancies.iter().map(find_target).collect();
     let costs = Matrix::from_fn(vacancies.len(), candidates.len(), |(row, column)| {
         let (vacancy, (candidate, extra_cost)) = (&vacancies[row], &candidates[column]);
         let beacon = candidate.beacon;
-        let distance_m = compute_distance(candidate.get_position(), targets[row]);
+        let distance_m = compute_distance(candidate.get_position(), vacancy.centroid);
         let drift_m = f64::from(beacon.speed_mps.min(MAX_CHARGED_SPEED_MPS)) * SPEED_HORIZON_S;
         let is_incumbent = vacancy.incumbent == Some(candidate.id);
         let cost = (distance_m + drift_m) / hop_length_m
@@ -86,34 +66,4 @@ pub(crate) fn select_heads(
     });
     let (_, columns) = kuhn_munkres_min(&costs);
     columns.into_iter().map(|column| candidates[column].0.id).collect()
-}
-
-/// Returns the best position for the head of a range at `centroid`, from a plane that is fitted to
-/// the candidates' hop counts. A single count changes with each route, which must not move a head.
-/// Returns `None` if the counts do not follow the distance, as along a chain or round an obstacle.
-fn shift_towards_sink(
-    centroid: [f64; 2],
-    candidates: &[(Candidate, f64)],
-    hop_length_m: f64,
-) -> Option<[f64; 2]> {
-    // East and north of `centroid` in hops, and the hops to the sink.
-    let to_sample = |(candidate, _): &(Candidate, f64)| {
-        let [x, y] = [0, 1].map(|i| (candidate.get_position()[i] - centroid[i]) / hop_length_m);
-        let hop_count = f64::from(candidate.beacon.sink_hop_count);
-        (hop_count > 0.0 && libm::hypot(x, y) < FIT_RADIUS_HOPS).then_some([x, y, hop_count])
-    };
-    let samples: Vec<_> = candidates.iter().filter_map(to_sample).collect();
-    if samples.len() < MIN_FIT_COUNT {
-        return None;
-    }
-    let means = [0, 1, 2].map(|i| samples.iter().map(|s| s[i]).sum::<f64>() / samples.len() as f64);
-    let [xx, xy, yy, xh, yh] = [(0, 0), (0, 1), (1, 1), (0, 2), (1, 2)]
-        .map(|(i, j)| samples.iter().map(|s| (s[i] - means[i]) * (s[j] - means[j])).sum::<f64>());
-    let gradient = [yy * xh - xy * yh, xx * yh - xy * xh].map(|term| term / (xx * yy - xy * xy));
-    let slope = libm::hypot(gradient[0], gradient[1]);
-    let hop_count = means[2] - gradient[0] * means[0] - gradient[1] * means[1];
-    let shift_hops = ((hop_count - MIN_DISTANT_HOPS).clamp(0.0, MAX_SAVED_HOPS) / slope).min(1.0);
-    (0.7..3.0).contains(&slope).then(|| {
-        [0, 1].map(|axis| centroid[axis] - gradient[axis] / slope * shift_hops * hop_length_m)
-    })
 }
