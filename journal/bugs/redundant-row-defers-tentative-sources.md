@@ -2,8 +2,8 @@
 
 **Found by** a trace of the tracks that were missing when a cycle of `reference` closed.
 
-**Symptom.** In about one of the cycles 4 to 12 of each run, one to five tracks got no data. The picture waited for them until its
-deadline: 114 and 156 ms simulated, and 181 ms on real processes, although the last report had arrived by 108.
+**Symptom.** In about two of the cycles 4 to 12 of each run, one to five tracks got no data. The picture waited for them until its
+deadline: 114 and 156 ms simulated, and 181 ms on real processes, where the last report had arrived by 85.
 
 **Cause.** The head's uplink defers the tentative rows of a track that has confirmed data, and took any row without a track number
 for such data. But the root does not use the row of a single redundant source, and it holds deferred rows until the cycle has closed.
