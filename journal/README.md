@@ -42,6 +42,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Where the time goes](where-the-time-goes.md)
 - [The root at 100,000 and 300,000 targets](scaling-the-root.md)
 - [Backpressure of the root](backpressure-of-the-root.md)
+- [From the last report to the fused picture](from-report-to-picture.md)
 - [The time that a large picture takes to form](time-to-form.md)
 
 ## Radio and airtime
