@@ -2,7 +2,7 @@
 
 ## Problem
 
-On machines of 8 cores, b0aae58e closed `capacity` at 677 ms although most reports had arrived by 400, and took another 53 ms to build the picture. On one host the close of `reference` took 9 ms.
+On machines of 8 cores, b0aae58e closed `capacity` at 677 ms although most reports had arrived by 400, and took another 53 ms to build the picture. On one host the close of `reference` took 5 to 10 ms.
 The limits from the last report to the picture are 1, 3 and 9 ms for `reference`, `scale` and `capacity`.
 
 Timers around each statement of a replay, the leader's trace of its jobs, and a profile at 20 kHz by thread showed five causes.
@@ -26,7 +26,7 @@ All but the last leave the log entries and the replies of a replay the same, byt
 | **Each radar indexes the bindings that it has not acknowledged,** and keeps the digest of its labels. A lower acknowledgement, as after a reboot, scans all once | Requests of `scale`: 42 to 13 ms. Most of the rest copies the source logs |
 | No pass over all tracks for identities, and the search for hints beside the root state | `reference`: 3.3 to 2.7 ms |
 | The threads of the pool poll during the close | `reference`: 2.7 to 1.9 ms, for 4 ms more processor time. On `scale` it is within the noise |
-| The list of tracks is allocated and touched after the previous picture | Closes of `reference` over 9 ms, from cycle 10 on: 7 of 24, then 4 of 38 (two runs, with the two rows above) |
+| The list of tracks is allocated and touched after the previous picture | Closes of `reference` over 9 ms, after the start: 6 of 24, then 4 of 38 (two runs, with the two rows above) |
 | The survey counts detections in a dense table, intact tracks need no votes, and the ranks of tentative sources are not hashed | Together under 10% of the work after a picture, which the noise hides |
 | **That work starts early enough for its last duration,** except in a backlog. Deferred rows that arrive later are not scored in that cycle | Not measured by itself. On `capacity` it now starts at 700 to 910 ms and lasts 160 to 210 |
 
