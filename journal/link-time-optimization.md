@@ -86,3 +86,16 @@ does, and compares its report with that of the tested binary. Enable LTO once th
 passes the test above. Figures marked "with LTO" in other entries come from the faulty build.
 
 A build script [now refuses](bugs/build-with-faulty-pass.md) a build without the flag, so the release of `.ci/run` has it too.
+
+## Thin LTO is on
+
+That build script removed the reason against LTO. `up reference --duration-s 18` on 32 cores of an AMD EPYC, in two rounds; the host starved a third:
+
+| profile | cores | largest radar, MB | program, MB | build, s, four at once |
+|---|---|---|---|---|
+| default | 4.97, 4.57 | 57, 57 | 48.5 | 165 |
+| **thin, one unit** | 4.16, 3.69 | 52, 53 | 38.4 | 260 |
+| fat, one unit | 4.24, 3.96 | 52, 51 | 34.9 | 480 |
+
+The host delayed the first of these runs most. In another comparison a build took 208 s instead of 99. Thin LTO and the dev profile gave identical reports
+on `air-formations` 901, 902, 906 and 908, `small`, `reference`, `field` and `afloat`, and `.ci/run` still compares them.
