@@ -129,10 +129,6 @@ impl IdEdit {
         trace_items(&self.alignment.removed, &self.alignment.inserted, self.count_items())
     }
 
-    pub fn count_items_before_insertion(&self) -> usize {
-        self.alignment.inserted.first().map_or(self.count_items(), |&index| index as usize)
-    }
-
     /// Returns the index in the base list before which the first item is inserted, or its length.
     pub fn find_first_insertion(&self) -> usize {
         let advance = |index, &removed: &u64| index + usize::from(removed as usize <= index);

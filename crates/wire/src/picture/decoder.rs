@@ -15,9 +15,8 @@ use super::{
 };
 use crate::{DecodeError, bits::BitReader};
 
-/// The unit of work of the parallel decoder.
-const BLOCKS_PER_JOB: usize = 4;
-const TRACKS_PER_JOB: usize = BLOCKS_PER_JOB * TRACKS_PER_BLOCK;
+/// The least work that is handed to another thread.
+const MIN_BLOCKS_PER_JOB: usize = 4;
 
 /// Decodes a picture. A delta needs the `base` that it was encoded against; a keyframe ignores it.
 pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
@@ -88,86 +87,38 @@ pub fn decode_log_entry(bytes: &[u8], base: Picture) -> Result<Picture, DecodeEr
     }
 }
 
-/// Equals `decode_picture_in_place`, but moves and decodes the tracks on the threads of the current pool.
+/// Equals `decode_picture_in_place`, but edits the list first, and then decodes its blocks on the
+/// threads of the current pool.
 pub fn decode_picture_in_parallel(bytes: &[u8], mut base: Picture) -> Result<Picture, DecodeError> {
     let (mut decoder, picture, edit) = Decoder::read_outline(bytes, Some(&base))?;
     let mut tracks = mem::take(&mut base.tracks);
     tracks.truncate(edit.base_length);
     let suffix_start = edit.find_first_insertion();
     let suffix = tracks.split_off(suffix_start);
-    let mut provenances = edit.trace_items();
-    let kept_count = edit.count_items_before_insertion();
-    let get_index = |provenance| match provenance {
-        Provenance::Kept(index) | Provenance::Inserted(index) => index,
-    };
-    let base_indexes = Vec::from_iter(provenances.by_ref().take(kept_count).map(get_index));
-    let mut shifts = plan_shifts(&mut tracks, &base_indexes, &decoder.blank_track);
-    tracks.truncate(kept_count);
+    let mut provenances = edit.trace_items().peekable();
+    let mut base_indexes = (0..).map(Provenance::Kept);
+    tracks.retain(|_| {
+        let kept = base_indexes.next();
+        provenances.next_if(|&provenance| Some(provenance) == kept).is_some()
+    });
     tracks.extend(provenances.map(|provenance| match provenance {
         Provenance::Kept(index) => suffix[index - suffix_start].clone(),
         Provenance::Inserted(index) => decoder.create_track(edit.inserted_ids[index]),
     }));
-    shifts.resize_with(tracks.len().div_ceil(TRACKS_PER_JOB), Shift::default);
     let sections = tracks.chunks(TRACKS_PER_BLOCK).map(|_| decoder.sections.take_section());
     let sections = sections.collect::<Result<Vec<_>, _>>()?;
     let (version, elapsed_cycles) = (decoder.sections.version, decoder.elapsed_cycles);
-    let jobs = (tracks.par_chunks_mut(TRACKS_PER_JOB), sections.par_chunks(BLOCKS_PER_JOB), shifts);
+    let blocks = tracks.par_chunks_mut(TRACKS_PER_BLOCK).zip(sections);
     let decode_blocks = || {
-        jobs.into_par_iter().try_for_each_init(
-            Block::default,
-            |block, (tracks, sections, shift)| {
-                shift.move_tracks(tracks);
-                tracks.chunks_mut(TRACKS_PER_BLOCK).zip(sections).try_for_each(
-                    |(tracks, section)| {
-                        block.parse(section, tracks.len(), version)?;
-                        block.prefetch_edited_sources(tracks);
-                        tracks
-                            .iter_mut()
-                            .try_for_each(|track| block.update_track(track, elapsed_cycles))
-                    },
-                )
-            },
-        )
+        let blocks = blocks.with_min_len(MIN_BLOCKS_PER_JOB);
+        blocks.try_for_each_init(Block::default, |block, (tracks, section)| {
+            block.parse(section, tracks.len(), version)?;
+            block.prefetch_edited_sources(tracks);
+            tracks.iter_mut().try_for_each(|track| block.update_track(track, elapsed_cycles))
+        })
     };
     let (picture, result) = rayon::join(|| decoder.finish_picture(picture), decode_blocks);
     result.and(picture).map(|picture| Picture { tracks, ..picture })
-}
-
-/// Closes the gaps of the removed tracks in the slice of one job.
-#[derive(Default)]
-struct Shift<'a> {
-    /// The index of the slice in the whole list.
-    start: usize,
-    /// For its first tracks, which stay in the slice.
-    base_indexes: &'a [usize],
-    /// Its further tracks, which were in later slices.
-    incoming: Vec<Track>,
-}
-
-impl Shift<'_> {
-    fn move_tracks(self, tracks: &mut [Track]) {
-        for (index, base_index) in self.base_indexes.iter().enumerate() {
-            tracks.swap(index, base_index - self.start);
-        }
-        let slots = tracks[self.base_indexes.len()..].iter_mut();
-        slots.zip(self.incoming).for_each(|(slot, track)| *slot = track);
-    }
-}
-
-/// Replaces each track that moves to an earlier slice with `blank_track`. `base_indexes` ascend.
-fn plan_shifts<'a>(
-    tracks: &mut [Track],
-    base_indexes: &'a [usize],
-    blank_track: &Track,
-) -> Vec<Shift<'a>> {
-    let plan_shift = |(job_index, indexes): (usize, &'a [usize])| {
-        let start = job_index * TRACKS_PER_JOB;
-        let (base_indexes, later_indexes) =
-            indexes.split_at(indexes.partition_point(|&index| index < start + indexes.len()));
-        let take_track = |&index: &usize| mem::replace(&mut tracks[index], blank_track.clone());
-        Shift { start, base_indexes, incoming: later_indexes.iter().map(take_track).collect() }
-    };
-    base_indexes.chunks(TRACKS_PER_JOB).enumerate().map(plan_shift).collect()
 }
 
 /// Loads the reference counts of the source lists into the cache. Plain loads overlap their cache
