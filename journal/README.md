@@ -86,6 +86,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [A failover within its cycle](failover.md)
 - [Failover, and replication over the radio](root-timers-and-radio.md)
 - [The disk beside the event loop](asynchronous-disk.md)
+- [From the fused picture to its commit](saving-a-picture.md)
 - [The picture encoding and the archive](picture-encoding-and-archive.md)
 - [Partition roots and jammed leaders](partition-roots.md)
 - [Which picture a node serves when its scope changes](picture-selection.md)
