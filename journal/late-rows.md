@@ -63,6 +63,7 @@ wait too, before it was limited to rows that are 2 cycles late, they changed 0, 
 
 - Those second IDs. In each, one radar restarts its track while the rows of the other radar are late. They were not traced further.
 - The three traced changes at 0.04 Mbit/s had a second break soon after the first, so that no row of the source between them was left to send.
-- `overload` at b0aae58e (110 cycles, one seed) and 12 seeds of `channel_surge` had no ghost and no untrue end outside their excused time, so requests that are over 2 cycles old are still dropped.
+- `overload` at b0aae58e (110 cycles, one seed) and 12 seeds of `channel_surge` had no ghost and no untrue end outside their excused time, and `csma` was not run. Requests that are over 2 cycles old
+  are still dropped. That is the suspect for the 1 and 3 ghosts in 2 of 12 runs of `up scale` on overloaded hosts, where pictures came seconds late. They were not traced.
 - That run had 4 moved IDs. In each, a new source joined the track of a target that passed within 200 m, while its radar's own source of that target was still withheld or redundant. Only the
   radar knows that rival, so a fix needs it in the report. It was not tried.

@@ -55,6 +55,7 @@ for 2, and 22 ambiguous changes of IDs for 17. Publishing single sources too gav
 
 ## Still open
 
+- No gain is shown on real processes. `capacity` needs several machines, and the host of the last comparison of `scale` was itself short of cores. Its least disturbed run formed in cycle 7.
 - The credit is renewed only by a picture. After one of 3 s the next has no new targets, which costs a slow root a cycle each time.
 - During a backlog each cycle closes at 900 ms, although the last report of `scale` arrives at 370 to 560.
 - `scale` has 90,000 tentative sources in cycle 6. About 20,000 are tested in a cycle and a quarter of those confirmed, so the leader has that work until cycle 25.

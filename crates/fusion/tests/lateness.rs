@@ -77,7 +77,8 @@ fn two_sources_that_have_exchanged_their_ships_return_although_their_rows_are_a_
 #[test]
 fn a_restart_whose_first_row_is_late_gets_no_second_id_while_its_evidence_is_collected() {
     for seed in 0..10 {
-        let mut sector = Sector::new(seed, 1, create_grid(30, 400.0));
+        // With ships 400 m apart, the first row would be certain.
+        let mut sector = Sector::new(seed, 1, create_grid(30, 200.0));
         let picture = sector.run_cycles(10);
         let expected_ids = BTreeSet::from_iter(sector.get_pure_ids(&picture));
         sector.radars[0].hidden_targets = (0..30).step_by(3).collect();
