@@ -161,9 +161,21 @@ The last row is most of the distance to the first prototype's 317, which had no 
 | `shared-narrowband`, fresh seed 31, 45 cycles | 900 / 724 | | 9 / 9 | 0.755 / 0.768 | 905 / 905 |
 | `reference`, fresh seed 31, 26 cycles | 76 / 74 | | 3 / 3 | 0.521 / 0.522 | 104 / 128, which is one cycle |
 
-Slices of `shared-narrowband` went from 900 to 514 and to 850. The error on `csma` is 4 to 5% larger. The likely causes are a level that is
-about 2 higher, and audit rows that now follow the picture; they were not separated. Unlisted sources after cycle 20 rose from 3,371 to 14,296 and
+Slices of `shared-narrowband` went from 900 to 514 and to 850. The error on `csma` is 4 to 5% larger. The cause is mostly the
+[busy share](#the-busy-share-without-slots). Unlisted sources after cycle 20 rose from 3,371 to 14,296 and
 from 12,192 to 20,985 on the two `csma` seeds. On three slices they went from 1,494, 3,746 and 7,310 to 877, 877 and 53,334.
+
+### The busy share without slots
+
+Without slots a node counts all frames in reach, so a half-loaded channel reads busier than before, and sheds more sources. The last column squares
+the load over its target in each interval, which still reads 1 at saturation.
+
+| | b0aae58e | linear | squared |
+|---|---|---|---|
+| 45 radars at 4 Mbit/s, seeds 1 to 3: accuracy ratio | 0.70, 0.66, 0.74 | 0.78, 0.74, 0.77 | 0.71, 0.69, 0.67 |
+| p50 of the track age | 287, 290, 519 | 272, 245, 275 | 254, 264, 276 |
+| `csma`, seed 31: accuracy ratio; last ten cycles | 0.826; 695 | 0.865; 418 | 0.803; 432 |
+| formed in; violations of `exactly_once`; unlisted sources | 15; 732; 12,192 | 15; 977; 20,985 | 12; 36; 22,352 |
 
 ### What failed
 
