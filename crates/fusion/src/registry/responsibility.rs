@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Covariance, Cycle, Domain, NodeId, Source, TrackId, TrackNumber};
+use trackmesh_types::{Covariance, Cycle, Domain, NodeId, Scope, Source, TrackId, TrackNumber};
 
 use super::{
     prefetch::{iterate_in_batches, prefetch_bindings},
@@ -49,6 +49,8 @@ pub struct Responsibility {
     cycles: Option<(Cycle, Cycle)>,
     /// The sources of each track at its last assessment.
     assessed_sources: SecondaryMap<Handle, Arc<[Source]>>,
+    /// The first picture after a takeover, and the sources of the tracks that had no data in it.
+    takeover: Option<(Cycle, FxHashMap<NodeId, Vec<TrackNumber>>)>,
     /// The watched tracks and those in distress, and their sources as of the last assignment.
     pub urgent_ids: Vec<TrackId>,
     urgent_numbers: FxHashMap<NodeId, Vec<TrackNumber>>,
@@ -66,8 +68,11 @@ impl Responsibility {
         if self.cycles.is_some_and(|(_, last)| last == cycle) {
             return;
         }
-        self.cycles = Some((self.cycles.map_or(cycle, |(first, _)| first), cycle));
         let urgent_tracks = self.find_urgent_tracks(store);
+        if self.keeps_inherited_assignment(store, cycle) {
+            return;
+        }
+        self.cycles = Some((self.cycles.map_or(cycle, |(first, _)| first), cycle));
         let count_missed_cycles =
             |track: &TrackState, cycle| count_missed_cycles(store, track, cycle);
         let stale = store.tracks.states.par_values().filter(|t| count_missed_cycles(t, cycle) > 0);
@@ -135,6 +140,24 @@ impl Responsibility {
         });
     }
 
+    /// After its first picture a new leader has no requests of the radars, and so would make every
+    /// source responsible. It only recalls the sources of stale tracks then.
+    fn keeps_inherited_assignment(&mut self, store: &Store, cycle: Cycle) -> bool {
+        if store.scope != Scope::Global || store.base_cycle == Cycle(0) {
+            return false;
+        }
+        let list_stale_sources = || {
+            let mut numbers = FxHashMap::<_, Vec<_>>::default();
+            let tracks = store.tracks.states.values();
+            let stale = tracks.filter(|track| count_missed_cycles(store, track, cycle) > 0);
+            for source in stale.flat_map(TrackState::get_live_sources) {
+                numbers.entry(source.radar).or_default().push(source.number);
+            }
+            (cycle, numbers)
+        };
+        self.takeover.get_or_insert_with(list_stale_sources).0 == cycle
+    }
+
     /// Updates `urgent_numbers`, and returns the present IDs of the urgent tracks.
     fn find_urgent_tracks(&mut self, store: &Store) -> FxHashSet<TrackId> {
         let handles = self.urgent_ids.iter().filter_map(|&id| store.tracks.resolve_label(id));
@@ -156,20 +179,24 @@ impl Responsibility {
         request: &SyncRequest,
         is_relabelled: impl Fn(u16) -> bool,
     ) -> Option<Assignment> {
-        let (first_cycle, cycle) = self.cycles?;
         let known_cycle = request.assignment_cycle;
-        // The radar may have an assignment of another root merge.
-        let is_complete = known_cycle <= first_cycle;
-        let mut update = Assignment { cycle, is_complete, ..Assignment::default() };
-        // The reply to an upload can relabel any number.
-        let needs_all = is_complete || request.upload.is_some();
-        for (number, binding) in state.bindings.iterate_candidates(needs_all) {
-            let has_changed = binding.assigned_cycle > known_cycle;
-            if binding.is_redundant && (is_complete || has_changed || is_relabelled(number)) {
-                update.redundant_numbers.push(number);
-            } else if has_changed && !is_complete {
-                update.recalled_numbers.push(number);
+        let mut update = Assignment { cycle: known_cycle, ..Assignment::default() };
+        if let Some((first_cycle, cycle)) = self.cycles {
+            // The radar may have an assignment of another root merge.
+            let is_complete = known_cycle <= first_cycle;
+            (update.cycle, update.is_complete) = (cycle, is_complete);
+            // The reply to an upload can relabel any number.
+            let needs_all = is_complete || request.upload.is_some();
+            for (number, binding) in state.bindings.iterate_candidates(needs_all) {
+                let has_changed = binding.assigned_cycle > known_cycle;
+                if binding.is_redundant && (is_complete || has_changed || is_relabelled(number)) {
+                    update.redundant_numbers.push(number);
+                } else if has_changed && !is_complete {
+                    update.recalled_numbers.push(number);
+                }
             }
+        } else {
+            update.recalled_numbers.clone_from(self.takeover.as_ref()?.1.get(&radar)?);
         }
         update.redundant_numbers.sort_unstable();
         update.recalled_numbers.sort_unstable();

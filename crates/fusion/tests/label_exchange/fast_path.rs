@@ -1,9 +1,9 @@
 //! In a crowd, a picture waits for three sources of each target, and the others follow it.
 
-use trackmesh_fusion::{ErrorProfile, ReportingState};
+use trackmesh_fusion::{ErrorProfile, Registry, ReportingState};
 use trackmesh_types::*;
 
-use crate::network::{Network, create_report};
+use crate::network::{Network, STALE_LIMIT_CYCLES, create_report};
 
 const TARGET_COUNT: usize = 600;
 
@@ -126,4 +126,24 @@ fn a_crowd_defers_rows_until_its_channel_is_overloaded() {
     let state = create_crowd(100).reporting.unwrap();
     let results = [0, 80, 85].map(|level| ReportingState { level: LoadLevel(level), ..state });
     assert_eq!(results.map(|state| state.defers_rows()), [true, true, false]);
+}
+
+/// Returns the sources of a target that report in each of the two cycles after a new leader's first.
+fn count_sources_after_failover(has_first_reports: bool) -> [usize; 2] {
+    let mut network = create_crowd(100);
+    let saved = network.run_cycle();
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.radars.iter_mut().for_each(|radar| radar.has_dead_head = !has_first_reports);
+    network.run_cycle();
+    network.radars.iter_mut().for_each(|radar| radar.has_dead_head = false);
+    [(); 2].map(|_| {
+        network.run_cycle();
+        network.reported_count / TARGET_COUNT
+    })
+}
+
+#[test]
+fn a_new_leader_recalls_the_redundant_sources_of_stale_tracks_only() {
+    assert_eq!(count_sources_after_failover(true), [3, 3]);
+    assert_eq!(count_sources_after_failover(false), [8, 3]);
 }
