@@ -108,7 +108,10 @@ impl Roles {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
             let (cycle, track_count) = (report.cycle, report.tracks.len() as u32);
             context.emit_event(Event::OwnTracksCombined { cycle, track_count });
-            self.head.uplink.reset_sink();
+            // The whole range of a head would follow without residuals.
+            if !self.clustering.is_head(cycle) {
+                self.head.uplink.reset_sink();
+            }
             self.head.handle_report(context, &mut self.clustering, report.into());
             self.head.limit_report_time(context, cycle);
         }
