@@ -73,6 +73,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Balancing inside zones, not along one curve](clustering-zones.md)
 - [How many heads, and on which radars](clustering-head-placement.md)
 - [What a dead head costs](clustering-faults.md)
+- [Telling a failed node from a failed link](failure-detection.md)
 - [Balance across marginal links, and with groups that leave and join](clustering-marginal-links.md)
 - [What becomes of a report that does not reach its head](clustering-stuck-reports.md)
 - [Head counts from one list of zones](clustering-apportionment.md)
