@@ -58,3 +58,27 @@ The p99 of these runs is about their third-slowest cycle, and the root tier caus
 So it did not improve: 250 to 357 ms on `failures` and 427 to 467 ms on `blackout`, with other changes to
 the reports in between. Even a leader that closed at the 99% mark would have about 300 ms on both.
 The room is in the repair of routes and regions, and in telling cut-off tracks from late ones.
+
+## The cycles after a failover
+
+The cycle of the failover was not the only slow one. With a kill of the leader for 6 s and a pause for 4 s, 12 and 10 of the 21 cycles from the kill on closed
+after 125 ms, simulated on seeds 101 and 102. The sum of the head loads and the bytes of the heads' reports showed why. A quiet cycle has 107,000 local tracks and 55 kB.
+
+| cycles after the fault | observation | cause | change |
+|---|---|---|---|
+| 1 to 3 | 130,000 local tracks. The coordinators cut for that load and then cut back, and each cut made a cycle of 100 to 140 kB | The first assignment of [responsibility](reporting-responsibility.md) precedes the radars' requests. It knew no radar's errors, so it made every source responsible | After its first picture a new leader only recalls the sources of stale tracks. The load stays at 107,000, and the cuts are gone |
+| 1 | 75 kB, of which the 10 heads of the corridor sent 6.5 bytes a row instead of 2.5 | A head that combined a few overdue tracks of its own discarded all its bases | Only a radar that is no head does so |
+| 1 | Up to 19 reports set out for the dead gateway | Two missed rounds of beacons cost its route only two hops | They cost eight |
+| of the return | Up to 20 reports went to the returned gateway, and then to another | Its first hello revives its route before its links work | It is avoided for 300 ms |
+| 1 after the return | It got 34 kB, and its neighbour 4. The cycle closed at 181 ms | It states a load of zero | For 2.5 s it counts as loaded like the busiest |
+| 1 after the end of a pause | 1,110 tracks never arrived | The resumed node acknowledged frames of up to 2 s ago. Its neighbours took that for a queue, and their timeouts grew as long | A frame that has waited in a pause is not acknowledged. No track was missing in that cycle then |
+| 1 to 4 after the return | 70 to 100 kB | A quarter of the heads send full reports in each | An eighth do: 68 to 77 kB |
+
+With the first, third, fourth and last of these and the [failure notices](failure-detection.md), 3 and 2 of the 21 cycles closed after 125 ms. They were measured together,
+and each is recognized by its own observation.
+
+The last change has a cost, which I had guessed wrongly. A returned replica is not the last to be elected but the first, if its ID is the lowest. When the leader
+failed again 6 s after the return, it lacked the bases of a third of the heads, and closed that cycle at 210 and 252 ms instead of 170. That window is now 8 cycles and was 4.
+Sending the bases over the backbone would close it, and is not built.
+
+On real processes the new leader was elected after 100 to 107 ms. It took in the kept reports in 21 ms and closed in 12, but needed 84 and 42 ms in a run in which it led for the first time. That difference is not traced.

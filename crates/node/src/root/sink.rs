@@ -38,7 +38,7 @@ const MAX_RETAINED_COUNT: usize = 16_384;
 
 /// A follower that has lost its bases asks each head for a full report in one of this many cycles.
 /// All at once would congest the gateways, and delay that cycle's picture.
-const BASE_RESET_CYCLES: u64 = 4;
+const BASE_RESET_CYCLES: u64 = 8;
 
 const RETENTION_TIME: Duration = Duration::from_millis(900);
 
