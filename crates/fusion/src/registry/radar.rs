@@ -156,7 +156,12 @@ impl RadarState {
     pub fn is_first_list_awaited(&self, cycle: Cycle) -> bool {
         self.sensor.is_some_and(|sensor| match sensor.track_count {
             0 => self.sync_cycle + 1 == cycle && sensor.is_starting && sensor.health.feed_ok,
-            _ => self.sync_cycle == cycle && self.bindings.is_empty(),
+            // A radar withholds the tracks of the first list of a boot.
+            _ => {
+                self.sync_cycle == cycle
+                    && self.bindings.is_empty()
+                    && self.log.newest_time.sequence != 1
+            }
         })
     }
 

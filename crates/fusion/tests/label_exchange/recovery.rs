@@ -232,3 +232,20 @@ fn a_picture_without_root_state_starts_a_leader_that_keeps_every_id() {
         assert!(picture.root_state.live_sources.values().map(|sources| sources.len()).eq([20; 3]));
     }
 }
+
+#[test]
+fn no_picture_waits_for_the_first_list_of_a_boot() {
+    let count_missing = |list_count: u64| {
+        let mut network = Network::new(2, 10);
+        network.radars[1].has_no_list = true;
+        network.radars[1].loses_requests = true;
+        network.run_cycles(3);
+        (network.radars[1].has_no_list, network.radars[1].is_cut_off) = (false, true);
+        (1..list_count).for_each(|_| _ = network.run_cycle());
+        network.send_reports();
+        (network.radars[1].is_cut_off, network.radars[1].loses_requests) = (false, false);
+        network.exchange_labels_of(network.cycle - 1);
+        network.registry.get_progress().missing_count
+    };
+    assert_eq!([1, 3].map(count_missing), [0, 1]);
+}
