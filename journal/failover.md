@@ -82,3 +82,26 @@ failed again 6 s after the return, it lacked the bases of a third of the heads, 
 Sending the bases over the backbone would close it, and is not built.
 
 On real processes the new leader was elected after 100 to 107 ms. It took in the kept reports in 21 ms and closed in 12, but needed 84 and 42 ms in a run in which it led for the first time. That difference is not traced.
+
+## On real processes
+
+`reference` for 76 cycles with five faults of `failures`, on a quiet host of 32 cores, alternately on seeds 7301 to 7303. The later build has the changes above and the
+failure notices with a quorum of 3. These are the times at which the last client had the picture, in ms.
+
+| cycle | before | after | what remains |
+|---|---|---|---|
+| three heads die | 225, 190, 214 | 190, 169, 182 | the wait until the deadline for tracks that only they held |
+| the leader dies | 210, 231, 224 | 209, 173, 192 | the election, and the reports for its radio |
+| the leader pauses | 273, 275, 282 | 247, 250, 272 | the close is at 161 to 190. One client waits for the paused root for 50 ms more |
+| cycles over 160 ms, of the 31 from the leader's death on | 14, 7, 4 | 5, 3, 4 | |
+| 60 radars die | 222, 246, 235 | 280, 191, 232 | not traced |
+| they restart | 241, 257, 201 | 228, 206, 209 | the root waited for their first lists, which a radar withholds. It no longer does, which was not timed |
+| the next cycle | 527, 251, 307 | 457, 256, 353 | 9,000 new sources: the close is at 208 to 316, and their association and saving take 48 to 141 more |
+| a corner is cut off | 276, 299, 292 | 282, 264, 271 | the regular deadline, and 6 ms for each 1% that is cut off |
+| p99 of the run | 511, 298, 307 | 449, 261, 349 | the slowest cycle of 66 |
+
+So the p99 of such a run has not improved. Real processes are slower than the simulator in two steps, also without a fault: the reports arrive about 25 ms later, and
+the picture takes 20 ms from the close to the client instead of 5. A cycle that waits for tracks which cannot come closes at 1.4 times the usual arrival time, so the first
+step counts 35 ms there. That explains about 50 of the 70 ms between the two. The rest is computing in the cycles of a burst or a takeover.
+
+Open: 1.7 s after a pause of three heads has ended, one frame of another head arrived 700 ms late, in two of five simulated cases. It is not traced.

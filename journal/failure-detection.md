@@ -9,8 +9,8 @@ Where a neighbour has lately answered over 7 ms late, as on real processes, each
 
 ## Design
 
-A node that loses three frames in two rounds to a head or a gateway broadcasts a **failure notice**. A neighbour that has the notices of three
-others, and a timeout of its own, takes that node for failed until it hears it. It gives up the tracks for a head at once, and turns those for a
+A node that loses three frames in two rounds to a head or a gateway broadcasts a **failure notice**. A neighbour that has the notices of a fifth
+of that node's neighbours, and at least three, and a timeout of its own, takes that node for failed until it hears it. It gives up the tracks for a head at once, and turns those for a
 gateway to another. Most neighbours of a dead head know it after 30 to 45 ms.
 
 The test bed was `reference` on seed 101, with the three busiest heads paused for 1.3 s, five times. These are the closing times of those cycles, simulated:
@@ -21,7 +21,8 @@ The test bed was `reference` on seed 101, with the three busiest heads paused fo
 | notices, slices over 5 substitutes, longer timeouts and no copies for 150 ms | 141, 111, 151, 139, 144 | 0.03% |
 | notices, slices over 5 substitutes, messages under 12 tracks undivided, no copies of radar reports, supplements up to 10 ms apart | 129, 129, 197, 195, 155 | 0.81% |
 | notices, undivided messages, no copies of radar reports, supplements up to 10 ms apart | 118, 133, 144, 159, 109 | 0.08% |
-| **notices, and undivided messages up to a tenth of a head's load** | 138, 133, under 108, 143, 154 | 0.07% |
+| notices, and undivided messages up to a tenth of a head's load | 138, 133, under 108, 143, 154 | 0.07% |
+| **the same, with a quorum of a fifth instead of 3** | 131, 131, 148, 172, under 112 | 0.12% |
 
 The faults hit other heads after the first, so the columns are not pairs. The last row is the simplest, and is within the noise of the best.
 
@@ -41,8 +42,9 @@ several substitutes, about 3,000 more rows in that cycle. The accuracy ratio of 
 | Any three notices made a verdict, which lasted until the next sign of the node | A node two hops away hears the witnesses and not the head. It gave up its reports at 0 ms, cycle after cycle | The verdict needs a timeout of one's own, and lapses after 12 idle timeouts |
 | The verdict on a gateway was flooded | A gateway with a queue of 40 ms was taken for failed by 340 to 400 nodes. The median close of a run with faults was 97 to 103 ms | No flood. A node that has answered since the start of the cycle is not suspected in its first 200 ms |
 | Any neighbour was suspected | 200 to 270 notices a cycle without any fault | Only heads and gateways are: 30 to 40 |
+| The quorum was 3 among any number of neighbours | In a flotilla of 50, three links of a head are down a fifth of the time. The root input of `clumped` rose from 1.10 to 1.13 a target to 1.19 to 1.29, on three seeds. `reference` did not show it | A fifth of the node's neighbours: 1.10 to 1.12 |
 
-On a shared or saturated channel no notice is sent.
+No notice is sent on a shared or saturated channel, or while a burst is expected.
 
 ## Announcing a queue (no gain)
 
