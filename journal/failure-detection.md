@@ -53,3 +53,8 @@ its profile broadcast that, and its neighbours lengthened their timeouts. In two
 cycles had a mean of 191 and 158 ms without it, and 192 and 160 ms with it. It was removed.
 
 Forbidding a change of gateway after an answer from it in that cycle changed no cycle at all. The nodes that turn away have had no answer yet.
+
+## A seed that failed
+
+On one intermediate base, `zone_sides_merge` broke `balance` in cycle 55 with these changes, and passed on the next base. Two sides of a zone were parting on a fading
+link then, and the whole run had one verdict. On 24 other seeds that kind occurred once with the changes and never without, which decides nothing. It is not traced further.
