@@ -37,6 +37,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The event loop of a node](event-loop.md)
 - [The memory of a root](root-memory.md)
 - [The memory of a radar](radar-memory.md)
+- [The processor time of radars and heads](processor-time-of-radars.md)
 - [Link-time optimization gave other results](link-time-optimization.md)
 - [What the bug fixes cost on `reference`](cost-of-the-fixes.md)
 - [Where the time goes](where-the-time-goes.md)
