@@ -100,7 +100,7 @@ pub struct RandomAccess {
     neighbour_load: f32,
     /// The mean pause after a frame that the load asks for, in airtimes of that frame.
     pause_factor: f32,
-    /// The time since `take_busy_time`, weighted by the share of the target load that was reached.
+    /// The time since `take_busy_time`, weighted by the square of the load over its target.
     busy_time: Micros,
     /// The earliest time of the next frame with packets.
     send_at: Micros,
@@ -203,7 +203,9 @@ impl RandomAccess {
             let growth = libm::powf(ratio.max(MIN_LOAD_RATIO), PAUSE_EXPONENT);
             self.pause_factor =
                 (self.pause_factor * growth).clamp(MIN_PAUSE_FACTOR, MAX_PAUSE_FACTOR);
-            self.busy_time += (interval as f32 * ratio.clamp(0.0, 1.0)) as Micros;
+            let busy_share = ratio.clamp(0.0, 1.0);
+            // At half of the target few frames collide, so far more than half of the capacity is free.
+            self.busy_time += (interval as f32 * busy_share * busy_share) as Micros;
         }
     }
 
@@ -400,6 +402,18 @@ mod tests {
             },
         );
         assert_eq!(results, [true, false, false, true, true, false]);
+    }
+
+    #[test]
+    fn half_of_the_target_load_is_a_busy_share_of_a_quarter() {
+        let mut access = RandomAccess::new(0, MILLISECOND);
+        access.is_slotted = false;
+        for now in (0..3000).map(|index| index * MILLISECOND) {
+            access.advance_time(now);
+            access.record_airtime(300);
+        }
+        let busy_share = access.take_busy_time() as f32 / (3 * SECOND) as f32;
+        assert!((0.2..0.3).contains(&busy_share), "busy_share={busy_share}");
     }
 
     #[test]
