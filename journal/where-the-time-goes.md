@@ -425,3 +425,7 @@ The question for several machines: what have the bug fixes since c7adeaa added t
 - **`scale`:** the close comes 77 ms after the last first report, against 32 at c7adeaa on other machines. Cycles 10 to 15 still do the work of the start, and set the p99.
   The [last clients](cost-of-changing-node.md) changed their node, or copied their picture.
 - **`capacity`:** the pictures were 2 to 6 s late until cycle 27. After that the leader computes without a pause until it closes at 670 ms, although the last report is there at 310.
+
+## After the speed work
+
+The questions for several machines: what are the p99 of `scale` and `capacity` beside those of c7adeaa on the same machines, and what does the loss of the leader's machine cost under `scale`?
