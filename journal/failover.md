@@ -105,3 +105,25 @@ the picture takes 20 ms from the close to the client instead of 5. A cycle that 
 step counts 35 ms there. That explains about 50 of the 70 ms between the two. The rest is computing in the cycles of a burst or a takeover.
 
 Open: 1.7 s after a pause of three heads has ended, one frame of another head arrived 700 ms late, in two of five simulated cases. It is not traced.
+
+## The whole scenario
+
+`trackmesh simulate failures --duration-s 280`, at b0aae58e and with all of the above and the other work of that day. Every promise held in the later runs.
+
+| seed | p99, ms | p99.9 | deferred | the twelve slowest closes |
+|---|---|---|---|---|
+| 101, before | 206 | 1,146 | 0.164% | 267 down to 164 |
+| 101, after | 197 | 273 | 0.084% | 250 down to 140 |
+| 102, before | 185 | 271 | 0.033% | 216 down to 151 |
+| 102, after | 187 | 271 | 0.008% | 216 down to 132 |
+
+No cycle of a dead head or leader closes after 149 ms any more, but the p99 has hardly moved, since other cycles set it:
+
+| cycle | close, ms | what the root waits for |
+|---|---|---|
+| 145: 28% of the tracks are cut off | 216, 219 | The regular deadline and 90 ms. No node can state which tracks are behind the cut, and others still arrive |
+| 110: a corner is cut off | 182, 192 | The same, with a shorter wait |
+| 134: four cycles after that heals, on seed 101 | 250 | Radars have no route to their heads in the joined table. In a traced run, 124 reports took detours |
+| 191: 60 radars have restarted | 163, 187 | 9,000 new sources, in 140 kB of head reports |
+
+Open, and not traced: on seed 101, cycle 213 closed without 1,411 tracks, three cycles after a follower returned.
