@@ -47,7 +47,11 @@ impl RadarStateFile {
 /// stays. A new file every few seconds takes ext4 up to 1 ms to find an inode that it may reuse.
 fn exchange_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let spare_path = path.with_extension("tmp");
-    let mut file = File::options().write(true).create(true).truncate(false).open(&spare_path)?;
+    let open_spare = || File::options().write(true).create(true).truncate(false).open(&spare_path);
+    // An earlier run by another user can have left a file that this one may only remove.
+    let mut file = open_spare().or_else(|error| {
+        fs::remove_file(&spare_path).map_err(|_| error).and_then(|()| open_spare())
+    })?;
     file.write_all(content)?;
     file.set_len(content.len() as u64)?;
     file.sync_all()?;
@@ -88,6 +92,15 @@ mod tests {
         let inodes = files.map(|file| file.metadata().unwrap().ino());
         assert!(inodes[0] != inodes[1] && inodes[0] == inodes[2], "{inodes:?}");
         assert_eq!(fs::read_to_string(&file.path).unwrap(), "0\n8\n");
+    }
+
+    #[test]
+    fn a_second_file_that_cannot_be_opened_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let spare_path = directory.path().join("cycle_offset.tmp");
+        std::os::unix::fs::symlink("missing/file", spare_path).unwrap();
+        RadarStateFile::open(directory.path()).prepare_write(Cycle(8)).unwrap()();
+        assert_eq!(RadarStateFile::open(directory.path()).cycle, Cycle(8));
     }
 
     #[test]
