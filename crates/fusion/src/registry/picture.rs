@@ -220,6 +220,7 @@ fn find_end_reason(
                         .is_some_and(|first| first + MIN_RESTART_CYCLES <= cycle);
                 (radar.boot == source.boot || has_reported)
                     && radar.sync_cycle >= first_cycle + MIN_RESTART_CYCLES
+                    && !radar.has_pending_restarts
             })
         };
         // A root merge that has skipped cycles may have missed the restart too.

@@ -90,9 +90,7 @@ pub fn compute_end_cycle(
         return store.open_cycle;
     }
     let is_unreachable = |(source, radar): (Source, &RadarState)| {
-        !radar.is_active(store.open_cycle)
-            || radar.has_pending_restarts
-            || is_unlocated(source, radar)
+        !radar.is_active(store.open_cycle) || is_unlocated(source, radar)
     };
     let is_postponed =
         window_end + 1 < store.open_cycle && list_awaited_sources(store, track).any(is_unreachable);
@@ -140,9 +138,7 @@ fn list_awaited_sources<'a>(
             && radar.get_logged_cycle() <= window_end;
         if radar.boot == source.boot {
             // Once the number is in use again, no track may list the ended source.
-            return (radar.get_logged_cycle() < window_end
-                || radar.has_pending_restarts
-                || has_unreported_sources)
+            return (radar.get_logged_cycle() < window_end || has_unreported_sources)
                 && store.find_binding(source).is_none();
         }
         radar.previous_logged_cycle < window_end

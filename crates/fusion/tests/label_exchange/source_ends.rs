@@ -344,6 +344,12 @@ fn a_track_that_breaks_just_after_a_long_cut_keeps_its_id() {
 /// The track of target 0 restarts while no report arrives. The requests of the next `pending_count`
 /// cycles state that its row is to come, and later ones carry it. Returns whether the IDs are kept.
 fn keeps_id_with_restart_rows(pending_count: u64) -> bool {
+    let (expected_ids, id_lists) = list_ids_with_restart_rows(pending_count);
+    id_lists.iter().all(|ids| *ids == expected_ids)
+}
+
+/// Returns the IDs before the restart, and those of each later picture.
+fn list_ids_with_restart_rows(pending_count: u64) -> (Vec<TrackId>, Vec<Vec<TrackId>>) {
     let mut network = Network::new(1, 2);
     network.reporting = Some(ReportingState {
         is_level_outdated: false,
@@ -357,7 +363,7 @@ fn keeps_id_with_restart_rows(pending_count: u64) -> bool {
     let expected_ids = list_ids(&network.run_cycles(12));
     network.radars[0].has_dead_head = true;
     network.radars[0].number_by_target.insert(0, 100);
-    (0..pending_count + 10).all(|index| {
+    let id_lists = (0..pending_count + 10).map(|index| {
         network.send_reports();
         let (radar, cycle) = (&mut network.radars[0], network.cycle);
         let mut combiner = Combiner::default();
@@ -367,11 +373,25 @@ fn keeps_id_with_restart_rows(pending_count: u64) -> bool {
             report.tracks.retain(|_| !has_more);
             Restarts { report, has_more }
         });
-        list_ids(&network.close_cycle()) == expected_ids
-    })
+        list_ids(&network.close_cycle())
+    });
+    (expected_ids, id_lists.collect())
 }
 
 #[test]
-fn a_restart_whose_rows_arrive_only_in_requests_keeps_its_id_however_late_they_are() {
-    assert_eq!([3, 4, 5, 12].map(keeps_id_with_restart_rows), [true; 4]);
+fn restarts_that_are_always_pending_postpone_no_end_beyond_8_cycles() {
+    let (expected_ids, id_lists) = list_ids_with_restart_rows(30);
+    assert_eq!(id_lists[6], expected_ids);
+    assert_eq!(id_lists[8], expected_ids[1..]);
+}
+
+#[test]
+fn a_restart_whose_rows_arrive_only_in_requests_keeps_its_id() {
+    assert_eq!([3, 4, 5].map(keeps_id_with_restart_rows), [true; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the ID has changed")]
+fn a_restart_whose_row_arrives_after_12_cycles_keeps_its_id() {
+    assert!(keeps_id_with_restart_rows(12), "the ID has changed");
 }
