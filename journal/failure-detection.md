@@ -58,3 +58,8 @@ Forbidding a change of gateway after an answer from it in that cycle changed no 
 
 On one intermediate base, `zone_sides_merge` broke `balance` in cycle 55 with these changes, and passed on the next base. Two sides of a zone were parting on a fading
 link then, and the whole run had one verdict. On 24 other seeds that kind occurred once with the changes and never without, which decides nothing. It is not traced further.
+
+## The cost under repeated stalls
+
+The independent test paused two of the heads of 44 radars for 250 ms every 2 s, on real processes. The accuracy ratio was 0.68 against 0.49 before these changes, the median track age 214 against 175 ms,
+and the bytes on air 40% higher. It saw no broken promise in those runs. The likely cause is that each verdict makes a stalled head a suspect for 1.5 s, so that it gets no report after it has resumed. No fix was tried yet.
