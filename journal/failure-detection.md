@@ -1,5 +1,7 @@
 # Telling a failed node from a failed link
 
+This design is in commits 49b21e8b and 2b8724cc, and [was undone](#undone).
+
 ## Problem
 
 In the cycle in which three heads die, simulated `failures` closed at 126 to 174 ms, and real processes at 156 ms, without up to 210 tracks.
@@ -59,7 +61,18 @@ Forbidding a change of gateway after an answer from it in that cycle changed no 
 On one intermediate base, `zone_sides_merge` broke `balance` in cycle 55 with these changes, and passed on the next base. Two sides of a zone were parting on a fading
 link then, and the whole run had one verdict. On 24 other seeds that kind occurred once with the changes and never without, which decides nothing. It is not traced further.
 
-## The cost under repeated stalls
+## Undone
 
 The independent test paused two of the heads of 44 radars for 250 ms every 2 s, on real processes. The accuracy ratio was 0.68 against 0.49 before these changes, the median track age 214 against 175 ms,
-and the bytes on air 40% higher. It saw no broken promise in those runs. The likely cause is that each verdict makes a stalled head a suspect for 1.5 s, so that it gets no report after it has resumed. No fix was tried yet.
+and the bytes on air 40% higher. It saw no broken promise in those runs.
+
+The simulator repeats that. Its ratios on two seeds, with one part switched off:
+
+| switched off | ratio | kB a cycle |
+|---|---|---|
+| nothing | 0.728, 0.668 | 768, 747 |
+| the missing acknowledgement after a pause, or the undivided redirection | the same | the same |
+| the verdict | 0.515, 0.494 | 500, 456 |
+
+Within 45 ms, nothing tells a stalled head from a dead one, and busy hosts stall often. The p99 of `failures` had not improved, so both commits were undone whole.
+The changes for a dead, returned or resumed gateway went with them. They cost nothing in this test, and are worth trying by themselves.

@@ -4,7 +4,6 @@ mod advertisements;
 mod delivery;
 mod election;
 mod epochs;
-mod failures;
 mod frame_limits;
 mod network;
 mod outages;
