@@ -74,5 +74,6 @@ The simulator repeats that. Its ratios on two seeds, with one part switched off:
 | the missing acknowledgement after a pause, or the undivided redirection | the same | the same |
 | the verdict | 0.515, 0.494 | 500, 456 |
 
+With under 12 heads, an undeliverable report goes to the same head through the root tier, so there the verdict only adds traffic. It was not tried for larger networks alone.
 Within 45 ms, nothing tells a stalled head from a dead one, and busy hosts stall often. The p99 of `failures` had not improved, so both commits were undone whole.
 The changes for a dead, returned or resumed gateway went with them. They cost nothing in this test, and are worth trying by themselves.

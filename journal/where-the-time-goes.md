@@ -429,3 +429,90 @@ The question for several machines: what have the bug fixes since c7adeaa added t
 ## After the speed work
 
 The questions for several machines: what are the p99 of `scale` and `capacity` beside those of c7adeaa on the same machines, and what does the loss of the leader's machine cost under `scale`?
+
+40 machines of 8 cores, the fastest of 46. [figures.md](../docs/figures.md#beside-the-release-c7adeaa) has the commit and every run. The tables are of the second seed.
+
+### `reference`, one host
+
+| phase | nodes | half | 90% | last | slowest cycle | c7adeaa: last | slowest cycle |
+|---|---|---|---|---|---|---|---|
+| radar_reported | 600 | 9 | 18 | 31 | 48 | 36 | 65 |
+| head_reported | 54 | 34 | 43 | 50 | 81 | 59 | 95 |
+| head_report_arrived | 55 | 61 | 78 | 90 | 117 | 98 | 131 |
+| root_closed | 1 | 96 | 96 | 96 | 124 | 106 | 166 |
+| root_fused | 1 | 99 | 99 | 99 | 126 | 113 | 172 |
+| synced | 5 | 106 | 107 | 107 | 135 | 122 | 181 |
+| saved | 5 | 108 | 109 | 109 | 137 | 124 | 186 |
+| client_decoded | 5 | 111 | 111 | 111 | 140 | 127 | 188 |
+
+### `scale`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 6 | 13 | 50 | 94 | 504, in 3 of 35 cycles |
+| head_reported | 84 | 44 | 62 | 94 | 190 | 444, in 4 of 35 cycles |
+| head_report_arrived | 85 | 73 | 103 | 136 | 365 | 322, in 4 of 35 cycles |
+| root_closed | 1 | 182 | 182 | 182 | 379 | 2, in 35 of 35 cycles |
+| root_fused | 1 | 190 | 190 | 190 | 389 | 2, in 35 of 35 cycles |
+| synced | 5 | 209 | 214 | 214 | 426 | 5, in 23 of 35 cycles |
+| saved | 5 | 212 | 219 | 219 | 435 | 5, in 15 of 35 cycles |
+| client_decoded | 200 | 242 | 257 | 295 | 501 | 93, in 5 of 35 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 5.6 | 2.2 | 1.6 | 1.8 | 0.0 | 0.0 | 2.0 |
+| radar_reported | last 10% | 0.0 | 21.0 | 8.1 | 3.2 | 2.7 | 0.0 | 0.0 | 10.3 |
+| head_reported | first 90% | 0.0 | 45.2 | 17.3 | 15.2 | 31.7 | 0.0 | 0.0 | 2.8 |
+| head_reported | last 10% | 0.0 | 79.7 | 30.6 | 20.2 | 45.4 | 0.0 | 0.0 | 12.8 |
+| head_report_arrived | first 90% | 46.1 | 27.4 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 71.5 | 52.9 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 205.4 | 128.2 | 286.7 | 100.6 | 6.2 | 0.0 | 7.6 |
+| root_fused | first 90% | 205.4 | 9.0 | 8.9 | 44.1 | 1.0 | 0.0 | 0.0 | 0.0 |
+| saved | first 90% | 214.4 | 22.5 | 13.2 | 33.5 | 1.8 | 9.7 | 1.7 | 0.2 |
+
+### `capacity`
+
+| phase | nodes | half | 90% | last | slowest cycle | most often last |
+|---|---|---|---|---|---|---|
+| radar_reported | 1000 | 11 | 22 | 74 | 121 | 997, in 1 of 20 cycles |
+| head_reported | 81 | 53 | 78 | 104 | 159 | 787, in 5 of 20 cycles |
+| head_report_arrived | 82 | 96 | 141 | 177 | 259 | 635, in 4 of 20 cycles |
+| root_closed | 1 | 286 | 286 | 286 | 453 | 1, in 20 of 20 cycles |
+| root_fused | 1 | 298 | 298 | 298 | 468 | 1, in 20 of 20 cycles |
+| synced | 5 | 349 | 393 | 393 | 526 | 5, in 14 of 20 cycles |
+| saved | 5 | 355 | 389 | 389 | 528 | 5, in 14 of 20 cycles |
+| client_decoded | 20 | 372 | 393 | 408 | 556 | 16, in 5 of 20 cycles |
+
+| phase | nodes | start | duration | computing | CPU time | radio | backbone | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| radar_reported | first 90% | 0.0 | 10.6 | 5.0 | 3.1 | 1.8 | 0.0 | 0.0 | 4.1 |
+| radar_reported | last 10% | 0.0 | 34.3 | 17.1 | 5.8 | 2.9 | 0.0 | 0.0 | 14.5 |
+| head_reported | first 90% | 0.0 | 53.3 | 23.5 | 19.3 | 30.9 | 0.0 | 0.0 | 3.7 |
+| head_reported | last 10% | 0.0 | 89.8 | 38.1 | 22.5 | 40.5 | 0.0 | 0.0 | 15.9 |
+| head_report_arrived | first 90% | 54.8 | 37.4 |  |  |  |  |  |  |
+| head_report_arrived | last 10% | 76.4 | 82.9 |  |  |  |  |  |  |
+| root_closed | first 90% | 0.0 | 306.8 | 224.6 | 625.4 | 193.2 | 13.4 | 0.0 | 0.0 |
+| root_fused | first 90% | 306.8 | 15.3 | 15.2 | 76.3 | 2.5 | 0.2 | 0.0 | 0.0 |
+| saved | first 90% | 322.2 | 49.4 | 43.5 | 107.3 | 12.8 | 33.4 | 0.4 | 0.0 |
+
+### The remaining milliseconds
+
+The median cycle, and the limit in brackets.
+
+| stage | `reference` | `scale` | `capacity` | changes and their gains |
+|---|---|---|---|---|
+| until the last head's first report | 90 (47) | 136 (47) | 177 (100) | [radars and heads](processor-time-of-radars.md), [the radio path](slowest-cycles.md) |
+| from there to the close | 6 (0) | 46 (0) | 109 (0) | |
+| close to fused | 3 (1) | 8 (3) | 12 (9) | [the root merge](from-report-to-picture.md) |
+| fused to saved | 9 (6) | 22 (13) | 57 (30) | [saving](saving-a-picture.md) |
+| saved to the median client | 3 (1) | 30 (2) | 17 (4) | [clients](cost-of-changing-node.md) |
+
+### What stands in the way
+
+- **`reference`:** the radio path takes 43 ms more than its limit. All 32 cores are busy for the first 30 ms, and airtime on the hops costs 22. The slowest cycle closes 17 to 52 ms after the median one.
+- **`scale`:** the p99 has not improved. The way from the close to `saved` has shrunk from 67 to 30 ms, but the close is no earlier, and its p99 is 353 to 410 against 231 to 379.
+  The slowest cycles are mostly 10 to 12. The radars send 8 to 17% more bytes than with c7adeaa, which they already did at b0aae58e; that is not traced.
+  In two runs over twice as many tracks missed their picture. The [failure notices](failure-detection.md#undone) are a suspect, and these runs precede their removal.
+- **`scale` on one host** needs 13 cores on a fast host, and did not recover from its start within 35 cycles on a slow one. [The start](time-to-form.md) takes 26 to 31.
+- **`capacity`:** the leader computes for 225 of the 307 ms before its close. In a traced run of f71eecc5, taking in the reports took 210 to 250 ms of each cycle.
+- **The test bed** changed too: it now touches as much memory as a root uses before the run. That was not timed alone.
