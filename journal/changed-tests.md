@@ -126,3 +126,15 @@ The rules for `observation_age_s`, hints, transmitter IDs and renumbered cycles 
 - Tests that kept their names and changed before 35e80780, other than those above.
 - New tests, and the checker's added modules `afloat`, `timing`, `hints`, `confirmations` and its recording of views.
 - The changes of `tools/audit` before 35e80780.
+
+## Changes of the speed work
+
+| test | verdict of the independent check |
+|---|---|
+| `a_tentative_row_waits_only_if_its_track_has_all_that_it_measures` | Weaker: it lost the case of a tentative row without a confirmed one |
+| The renamed test of a backlog's primary sources | Weaker: no test shows that a pair with a rival still waits |
+| `a_root_that_alternates_between_its_leader_and_a_partition_admits_no_user` | Its mock states the lag, and another test covers how a root finds that. None covers both |
+| `the_load_is_within_25_percent_of_its_target` | It covers only the mode with slots |
+| The test of restarts whose rows arrive only in requests | Its case of 12 cycles is [an expected failure](bugs/clutter-postpones-ends.md). Nobody else has checked that |
+
+The early flush of a head applies only from 4 hops on. That condition was added after its first version failed tests near the sink, and no measurement supports the number.
