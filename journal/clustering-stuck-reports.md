@@ -166,7 +166,7 @@ A retransmission names the message that it replaces, and a head decodes only the
 
 | the radar | sends the tracks |
 |---|---|
-| reaches at least 5 other heads, in a network of 12 heads or more | at once to **substitutes**: the 5 heads with the fewest hops, and those that are no farther. The range is cut into slices of at most about 400 m, and a hash that all radars share gives each slice a substitute. So one target's tracks stay together, and each substitute gets a small part. |
+| reaches at least 5 other heads, in a network of 12 heads or more | at once to **substitutes**: the 5 heads with the fewest hops, and those that are no farther. The range is cut into slices of at most about 400 m, and a hash that all radars share gives each slice a substitute. So one target's tracks stay together, and each substitute gets a small part. A redirected message of up to a tenth of a head's load is [not divided](failure-detection.md#notices-alone-gained-nothing). |
 | reaches at least 5 other heads, in a smaller network | to substitutes only if the head cannot have them already. A lost acknowledgement would otherwise count a large share of all tracks twice. |
 | reaches fewer | on a **detour**: through the root tier, to the same head. |
 | has redirected 10 messages in this cycle, or its own track count has just surged | nowhere. Under congestion such a message has often arrived, and copies add to the congestion. |

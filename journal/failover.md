@@ -75,7 +75,7 @@ after 125 ms, simulated on seeds 101 and 102. The sum of the head loads and the 
 | 1 to 4 after the return | 70 to 100 kB | A quarter of the heads send full reports in each | An eighth do: 68 to 77 kB |
 
 With the first, third, fourth and last of these and the [failure notices](failure-detection.md), 3 and 2 of the 21 cycles closed after 125 ms. They were measured together,
-and each is recognized by its own observation. The third to sixth were then [undone](failure-detection.md#undone) with the notices, which the later figures below still include.
+and each is recognized by its own observation.
 
 The last change has a cost, which I had guessed wrongly. A returned replica is not the last to be elected but the first, if its ID is the lowest. When the leader
 failed again 6 s after the return, it lacked the bases of a third of the heads, and closed that cycle at 210 and 252 ms instead of 170. That window is now 8 cycles and was 4.

@@ -1,7 +1,5 @@
 # Telling a failed node from a failed link
 
-This design is in commits 49b21e8b and 2b8724cc, and [was undone](#undone).
-
 ## Problem
 
 In the cycle in which three heads die, simulated `failures` closed at 126 to 174 ms, and real processes at 156 ms, without up to 210 tracks.
@@ -61,7 +59,7 @@ Forbidding a change of gateway after an answer from it in that cycle changed no 
 On one intermediate base, `zone_sides_merge` broke `balance` in cycle 55 with these changes, and passed on the next base. Two sides of a zone were parting on a fading
 link then, and the whole run had one verdict. On 24 other seeds that kind occurred once with the changes and never without, which decides nothing. It is not traced further.
 
-## Undone
+## The cost under repeated stalls
 
 The independent test paused two of the heads of 44 radars for 250 ms every 2 s, on real processes. The accuracy ratio was 0.68 against 0.49 before these changes, the median track age 214 against 175 ms,
 and the bytes on air 40% higher. It saw no broken promise in those runs.
@@ -75,5 +73,7 @@ The simulator repeats that. Its ratios on two seeds, with one part switched off:
 | the verdict | 0.515, 0.494 | 500, 456 |
 
 With under 12 heads, an undeliverable report goes to the same head through the root tier, so there the verdict only adds traffic. It was not tried for larger networks alone.
-Within 45 ms, nothing tells a stalled head from a dead one, and busy hosts stall often. The p99 of `failures` had not improved, so both commits were undone whole.
-The changes for a dead, returned or resumed gateway went with them. They cost nothing in this test, and are worth trying by themselves.
+Within 45 ms, nothing tells a stalled head from a dead one, and busy hosts stall often. The p99 of `failures` has not improved either.
+
+Commit b718d3ab undid the design, together with the changes for gateways. With that timing the fault test `all_heads_unreachable_1` broke `balance`, as it does on
+[a quarter of its seeds](clustering-stuck-reports.md#one-fallback-does-not-suffice). That cause was not fixed, so the design is back, and its cost is a known issue.

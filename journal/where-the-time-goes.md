@@ -512,7 +512,7 @@ The median cycle, and the limit in brackets.
 - **`reference`:** the radio path takes 43 ms more than its limit. All 32 cores are busy for the first 30 ms, and airtime on the hops costs 22. The slowest cycle closes 17 to 52 ms after the median one.
 - **`scale`:** the p99 has not improved. The way from the close to `saved` has shrunk from 67 to 30 ms, but the close is no earlier, and its p99 is 353 to 410 against 231 to 379.
   The slowest cycles are mostly 10 to 12. The radars send 8 to 17% more bytes than with c7adeaa, which they already did at b0aae58e; that is not traced.
-  In two runs over twice as many tracks missed their picture. The [failure notices](failure-detection.md#undone) are a suspect, and these runs precede their removal.
+  In two runs over twice as many tracks missed their picture. The [failure notices](failure-detection.md#the-cost-under-repeated-stalls) are a suspect.
 - **`scale` on one host** needs 13 cores on a fast host, and did not recover from its start within 35 cycles on a slow one. [The start](time-to-form.md) takes 26 to 31.
 - **`capacity`:** the leader computes for 225 of the 307 ms before its close. In a traced run of f71eecc5, taking in the reports took 210 to 250 ms of each cycle.
 - **The test bed** changed too: it now touches as much memory as a root uses before the run. That was not timed alone.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rand::SeedableRng;
+use rand::{SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
@@ -32,6 +32,9 @@ const MAX_REDIRECT_COUNT: u32 = 10;
 /// With this many heads, the whole load of one is under a tenth of all tracks. Only then do tracks
 /// go to a second head although the first may have them.
 const MIN_DUPLICATING_HEAD_COUNT: u32 = 12;
+/// A redirected message with at most this share of a head's nominal load goes whole to one
+/// substitute. Its slices would take five times as many frames, and congest the substitutes.
+const MAX_UNDIVIDED_LOAD_SHARE: f64 = 0.1;
 /// The first beacons of a cycle have been exchanged by this time. The root merge waits longer.
 const REJOINING_DELAY: Duration = Duration::from_millis(380);
 /// After an absence, the root merge has confirmed the tracks of a radar within this many cycles.
@@ -162,6 +165,7 @@ impl Clusterer {
             self.reception.add_sample(&self.local.peers);
             self.local.is_isolated = is_isolated(network);
         }
+        self.suspect_failed_heads(network);
         self.renew_suspicions(network);
         let heads = self.policy.assign_heads(&mut self.local, network, positions);
         self.record_role();
@@ -256,6 +260,7 @@ impl Clusterer {
         if head != self.local.id {
             self.local.suspects.insert(head, now + SUSPICION_DURATION);
         }
+        self.suspect_failed_heads(network);
         self.redirect_count += 1;
         let is_congested = self.redirect_count > MAX_REDIRECT_COUNT || self.local.has_surged;
         if cycle < self.local.cycle || is_congested {
@@ -265,7 +270,15 @@ impl Clusterer {
             return Some(vec![head; positions.len()]);
         }
         let heads = self.policy.reassign_heads(&self.local, network, positions);
-        Some(heads.into_iter().map(|other| other.unwrap_or(head)).collect())
+        let heads: Vec<_> = heads.into_iter().map(|other| other.unwrap_or(head)).collect();
+        let max_count =
+            MAX_UNDIVIDED_LOAD_SHARE * self.local.target.get_nominal_load().unwrap_or(0.0);
+        if heads.len() as f64 <= max_count
+            && let Some(&head) = heads.choose(&mut self.local.rng)
+        {
+            return Some(vec![head; heads.len()]);
+        }
+        Some(heads)
     }
 
     /// Returns whether the tracks of `cycle` for `head` go through the root tier, which may reach
@@ -330,6 +343,14 @@ impl Clusterer {
     pub fn handle_advertisements(&mut self, now: Instant, network: &mut dyn Network) {
         self.local.now = now;
         self.policy.handle_timeout(&mut self.local, network);
+    }
+
+    /// Such a head would fail as a substitute too.
+    fn suspect_failed_heads(&mut self, network: &dyn Network) {
+        let heads = network.get_advertisements().into_iter().map(|known| known.origin);
+        for head in heads.filter(|&head| network.has_neighbour_failed(head)) {
+            self.local.suspects.insert(head, self.local.now + SUSPICION_DURATION);
+        }
     }
 
     /// A route outlives its head by longer than `SUSPICION_DURATION`.

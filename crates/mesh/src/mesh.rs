@@ -2,6 +2,7 @@
 //! transport, time and election.
 
 mod datagrams;
+mod failure_notices;
 mod hellos;
 mod neighbours;
 mod overhearing;
@@ -28,7 +29,9 @@ use crate::{
     peer_key::PeerKey,
     routing::{routes::Peers, state::RoutingState},
     session::{seal::Sealer, state::SessionState},
-    time::{LocalClock, MILLISECOND, Micros, NEVER, SECOND, state::TimeState, to_duration},
+    time::{
+        LONG_AGO, LocalClock, MILLISECOND, Micros, NEVER, SECOND, state::TimeState, to_duration,
+    },
     transport::{
         medium::Medium,
         packet::{Class, Packet},
@@ -55,6 +58,8 @@ pub struct Mesh {
     rng: Pcg64Mcg,
     /// The latest local time that a call has passed.
     now: Micros,
+    /// When the process last ran again after a pause.
+    resumed_at: Micros,
     peers: Peers,
     radio: Medium,
     backbone: Option<Medium>,
@@ -80,6 +85,7 @@ impl Mesh {
             id,
             is_replica,
             now: time,
+            resumed_at: LONG_AGO,
             peers: Peers::default(),
             radio: Medium::new(time, Interface::Radio, config.radio),
             backbone: config.backbone.map(|link| Medium::new(time, Interface::Backbone, link)),
@@ -123,6 +129,7 @@ impl Mesh {
         }
         self.advance_time(now);
         self.borrow_transmitter().record_queue(radio_queue);
+        self.handle_losses();
         if let Some(frame) = self.borrow_transmitter().pop_control_frame(radio_queue) {
             return Some(frame);
         }
@@ -131,12 +138,20 @@ impl Mesh {
             .or_else(|| self.pop_datagram_frame())
     }
 
+    fn handle_losses(&mut self) {
+        if self.transport.active_links.is_empty() {
+            return;
+        }
+        let (lost_copies, failed_links) = self.borrow_transmitter().detect_losses();
+        failed_links.into_iter().for_each(|key| self.suspect_neighbour(key));
+        for copy in lost_copies {
+            self.run_transport(|transport| transport.handle_lost_copy(copy));
+        }
+    }
+
     fn pop_link_frame(&mut self) -> Option<Frame> {
         if self.transport.active_links.is_empty() {
             return None;
-        }
-        for copy in self.borrow_transmitter().detect_losses() {
-            self.run_transport(|transport| transport.handle_lost_copy(copy));
         }
         loop {
             let (key, first_class) = self.borrow_scheduler().choose_link()?;
@@ -371,6 +386,7 @@ impl Mesh {
             // The process was paused. Its candidacies have expired, but their candidates may be
             // well.
             self.election.candidacies.postpone_candidacy(time + 300 * MILLISECOND);
+            self.resumed_at = time;
         }
         self.now = self.now.max(time);
         self.radio.clock_offset = self.time.clock.offset;

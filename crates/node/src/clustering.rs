@@ -199,6 +199,10 @@ impl Network for MeshNetwork<'_> {
         self.mesh.get_channel_load().busy_share > MAX_UNCONGESTED_SHARE
     }
 
+    fn has_neighbour_failed(&self, node: NodeId) -> bool {
+        self.mesh.has_neighbour_failed(node)
+    }
+
     fn set_beacon_payload(&mut self, payload: Vec<u8>) {
         self.mesh.set_beacon_payload(payload);
     }

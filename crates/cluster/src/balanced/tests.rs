@@ -1,15 +1,19 @@
 use std::collections::BTreeMap;
 
 use rand::SeedableRng;
-use trackmesh_types::{GeoPoint, NetworkTotals};
+use trackmesh_types::{ClusteringPolicy, GeoPoint, NetworkTotals};
 
 use super::*;
-use crate::{KnownAdvertisement, Neighbour, beacon::Beacon, region::LoadTarget};
+use crate::{
+    Clusterer, KnownAdvertisement, Neighbour, UndeliverableReport, beacon::Beacon,
+    region::LoadTarget,
+};
 
 /// Has a good route to the coordinator of each advertisement, and no neighbour.
 #[derive(Default)]
 struct StaticNetwork {
     advertisements: Vec<(NodeId, Vec<u8>)>,
+    failed_nodes: Vec<NodeId>,
 }
 
 impl Network for StaticNetwork {
@@ -35,6 +39,10 @@ impl Network for StaticNetwork {
 
     fn get_sink_hop_count(&self) -> Option<u8> {
         Some(1)
+    }
+
+    fn has_neighbour_failed(&self, node: NodeId) -> bool {
+        self.failed_nodes.contains(&node)
     }
 
     fn set_beacon_payload(&mut self, _: Vec<u8>) {}
@@ -112,13 +120,58 @@ fn a_detached_zone_that_moves_its_site_as_another_comes_into_reach_keeps_its_rad
             _ => vec![create_record(2, 63.0, true), create_record(3, 62.95, false)],
         };
         let encode = |r: ZoneRecord| (r.coordinator, HeadAdvertisement(Some(r)).encode());
-        let network = StaticNetwork { advertisements: records.into_iter().map(encode).collect() };
+        let advertisements = records.into_iter().map(encode).collect();
+        let network = StaticNetwork { advertisements, ..StaticNetwork::default() };
         view.refresh(&local, &network, &RelayState::default(), None);
         let owners = view.get_owning_zones(&local, local.cycle);
         let coordinators = Vec::from_iter(owners.iter().map(|zone| zone.record.coordinator));
         assert_eq!(coordinators, [NodeId(2)], "cycle_index={cycle_index}");
         (local.cycle, local.now) = (local.cycle + 1, local.now + Duration::from_secs(1));
     }
+}
+
+/// Head 2 owns the whole zone, and has not taken a message of `track_count` tracks. Heads 3 to 10
+/// have routes. Returns those that get the tracks.
+fn list_substitutes(track_count: u32, failed_nodes: Vec<NodeId>) -> BTreeSet<NodeId> {
+    let local = create_local_state();
+    let founded = founding::found_zone(&local, &View::default()).unwrap();
+    let (grid, heads) = (founded.table.grid, Vec::from_iter((2..=10).map(NodeId)));
+    let record = ZoneRecord {
+        coordinator: heads[8],
+        phase: Phase::Measured,
+        start_cycle: Cycle(10),
+        effective_cycle: Cycle(10),
+        table: RangeTable::new(grid, &heads, &[grid.get_key_count(); 8]),
+        ..founded
+    };
+    let encode = |&head: &NodeId| {
+        (head, HeadAdvertisement((head == record.coordinator).then(|| record.clone())).encode())
+    };
+    let mut network =
+        StaticNetwork { advertisements: heads.iter().map(encode).collect(), failed_nodes: vec![] };
+    let mut clusterer = Clusterer::new(local.id, ClusteringPolicy::Balanced, 1, false);
+    clusterer.set_totals(NetworkTotals { radar_count: 600, track_count: 100_000, head_count: 50 });
+    let radar = local.position.unwrap();
+    let to_position = |index| GeoPoint { lat_deg: 63.0 + f64::from(index % 50) * 0.004, ..radar };
+    let positions = Vec::from_iter((0..track_count).map(|index| to_position(index).to_ecef()));
+    clusterer.assign_heads(local.now, &mut network, local.cycle, radar, &positions[..1]);
+    network.failed_nodes = failed_nodes;
+    let (cycle, head, positions) = (local.cycle, heads[0], &positions[..]);
+    let report = UndeliverableReport { cycle, head, may_have_arrived: true, positions };
+    BTreeSet::from_iter(clusterer.reassign_heads(local.now, &network, report).unwrap())
+}
+
+#[test]
+fn only_a_large_redirected_message_is_divided_among_substitutes() {
+    assert_eq!(list_substitutes(50, Vec::new()).len(), 1);
+    assert!(list_substitutes(500, Vec::new()).len() >= 5);
+}
+
+#[test]
+fn a_head_that_the_mesh_knows_to_have_failed_is_no_substitute() {
+    let failed_nodes = Vec::from_iter(list_substitutes(500, Vec::new()).into_iter().take(2));
+    let substitutes = list_substitutes(500, failed_nodes.clone());
+    assert!(failed_nodes.iter().all(|node| !substitutes.contains(node)), "{substitutes:?}");
 }
 
 #[test]

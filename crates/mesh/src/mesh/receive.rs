@@ -10,8 +10,11 @@ use crate::{
         admission::Admission,
         arrival::{Arrival, MAX_LATENESS},
     },
+    time::{MILLISECOND, Micros},
 };
 
+/// A frame that has waited longer in a pause of this process is not acknowledged.
+const MAX_PAUSED_ACK_DELAY: Micros = 50 * MILLISECOND;
 /// Sending a shorter frame again costs less than acknowledging every such frame twice.
 const MIN_BYTES_FOR_SECOND_ACK: usize = 300;
 
@@ -101,6 +104,7 @@ impl Mesh {
                         .and_modify(|peer| peer.neighbour_ids = ids.into_iter().collect());
                 }
                 Record::BackbonePeers(_) | Record::Custody(_) => {}
+                Record::FailureNotice(bytes) => self.handle_failure_notice(arrival, bytes),
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => {
                     self.run_routing(|routing| routing.handle_advertisement(arrival, record))
@@ -112,7 +116,11 @@ impl Mesh {
         }
         let ack_delay =
             self.borrow_view().get_medium(arrival.peer.interface).get_ack_delay(self.now);
-        if let Some(priority) = priority
+        // The sender would take the pause for a queue, and lengthen its timeouts by as much.
+        let has_waited_in_pause = arrival.peer.interface == Interface::Radio
+            && arrival.lateness > MAX_PAUSED_ACK_DELAY
+            && self.now - arrival.lateness < self.resumed_at;
+        if let Some(priority) = priority.filter(|_| !has_waited_in_pause)
             && let Some(peer) = self.peers.get_mut(&arrival.peer)
         {
             let is_radio = arrival.peer.interface == Interface::Radio;

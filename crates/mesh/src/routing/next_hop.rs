@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use trackmesh_types::{EpochId, Interface, NodeId};
-use trackmesh_wire::messages::frame::{Cost, MAX_PATH_LENGTH, PayloadKind, Target};
+use trackmesh_wire::messages::frame::{Cost, MAX_PATH_LENGTH, PacketHeader, PayloadKind, Target};
 
 use super::{
     offers::{RouteKey, RouteKind},
@@ -13,11 +13,12 @@ use super::{
 };
 use crate::{
     Priority,
-    election::sink_locator::{SinkLocator, Uplink},
+    election::sink_locator::{Gateway, SinkLocator, Uplink},
     peer::{GOOD_LINK_COST, HOP_COST, Peer},
     peer_key::PeerKey,
     time::{MILLISECOND, Micros, clock::NetworkClock},
     transport::{
+        link_scheduler::TRACKS_PHASE,
         medium::Medium,
         packet::{Heading, Packet},
     },
@@ -32,10 +33,23 @@ const COMMON_NEIGHBOUR_COST: Cost = HOP_COST * 2;
 /// an equally good neighbour, but not onto a detour.
 const SUSPICION_COST: Cost = HOP_COST * 3 / 4;
 
+/// A relay that has failed counts as having this many signs.
+const FAILED_RELAY_SIGN_COUNT: Cost = 12;
+
 /// Added to a next hop for each relay of the packet to which it probably leads back.
 const LOOP_COST: Cost = GOOD_LINK_COST * 3 / 2;
 /// Tracks of different origins spread over the next hops whose costs differ by less than this.
 const SPREAD_COST: Cost = GOOD_LINK_COST / 3;
+
+/// The signs of a working gateway lag those of another by at most this: one lost round of beacons.
+const MAX_GATEWAY_LAG: Micros = 650 * MILLISECOND;
+/// A gateway that has restarted or resumed is heard before its links work. For `NEW_GATEWAY_TIME`
+/// its route counts as `NEW_GATEWAY_DELAY` slower.
+const NEW_GATEWAY_TIME: Micros = 300 * MILLISECOND;
+const NEW_GATEWAY_DELAY: Micros = 50 * MILLISECOND;
+/// For this long it counts as loaded like the busiest one. Its own load is still zero, and would
+/// attract the tracks of its neighbours too.
+const UNMEASURED_GATEWAY_TIME: Micros = 2500 * MILLISECOND;
 
 /// The means by which this node reaches a target.
 #[derive(Clone, Copy)]
@@ -122,6 +136,30 @@ impl Router<'_> {
         delay * i64::from(GOOD_LINK_COST) / self.radio.get_hop_delay()
     }
 
+    /// Returns whether a quorum of its neighbours suspects `node`, and no later sign refutes that.
+    pub fn has_failed(&self, node: NodeId) -> bool {
+        self.peers.get(&PeerKey::on_radio(node)).is_some_and(|peer| {
+            peer.has_failed(self.now, self.radio.get_idle_timeout())
+                && self.is_unheard_in_burst(peer)
+        })
+    }
+
+    /// A peer that has answered since the tracks of this cycle set out has a queue, as a rule.
+    pub fn is_unheard_in_burst(&self, peer: &Peer) -> bool {
+        let phase = self.clock.get_phase(self.now);
+        phase > TRACKS_PHASE || peer.heard_at < self.now - phase
+    }
+
+    /// Returns whether `header` is that of tracks for a failed node. Their radar has other receivers.
+    pub fn has_failed_receiver(&self, header: &PacketHeader) -> bool {
+        let (Target::Node(node) | Target::NodeVia { node, .. }) = header.target else {
+            return false;
+        };
+        header.priority == Priority::Tracks
+            && !self.locator.replicas.contains_key(&node)
+            && self.has_failed(node)
+    }
+
     /// Picks the gateway with the least delay. Tracks count its load too, with a random weight,
     /// so that traffic shifts gradually from a busy root radio to its neighbours.
     pub fn choose_gateway(
@@ -132,16 +170,26 @@ impl Router<'_> {
     ) -> Option<NodeId> {
         let newest_time =
             self.locator.get_gateways().map(|gateway| gateway.route.advanced_at).max()?;
+        let get_age = |gateway: &Gateway| self.now - gateway.route.reachable_at;
+        let measured =
+            self.locator.get_gateways().filter(|it| get_age(it) >= UNMEASURED_GATEWAY_TIME);
+        // At a start all gateways are new, and none is preferred.
+        let max_load = measured.map(|gateway| gateway.load).max();
         let gateways =
             self.locator.get_gateways().filter(|gateway| !excluded.contains(&Some(gateway.id)));
         let best = gateways.min_by_key(|gateway| {
             random_bits = random_bits.rotate_right(8);
             let load_weight =
                 if priority == Priority::Tracks { 400 + (random_bits & 0xff) as i64 } else { 0 };
-            let stall_time = (newest_time - gateway.route.advanced_at - 800 * MILLISECOND).max(0);
-            let delay = gateway.load * load_weight / 2048 + stall_time / 16;
+            let stall_time = (newest_time - gateway.route.advanced_at - MAX_GATEWAY_LAG).max(0);
+            let assumed_load = max_load.filter(|_| get_age(gateway) < UNMEASURED_GATEWAY_TIME);
+            let is_new = assumed_load.is_some() && get_age(gateway) < NEW_GATEWAY_TIME;
+            let load = gateway.load.max(assumed_load.unwrap_or(0));
+            let delay = load * load_weight / 2048
+                + stall_time / 4
+                + if is_new { NEW_GATEWAY_DELAY } else { 0 };
             (
-                !gateway.route.is_reachable(self.now),
+                !gateway.route.is_reachable(self.now) || self.has_failed(gateway.id),
                 i64::from(gateway.path.cost) + self.to_cost(delay),
             )
         });
@@ -226,6 +274,9 @@ impl Router<'_> {
 
     /// Lists the next hops that the packet may still take.
     pub fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
+        if self.has_failed_receiver(&packet.header) {
+            return SmallVec::new();
+        }
         self.peers.values().for_each(Peer::prefetch_routes);
         let way = self.find_way(packet);
         // A sink of another epoch would consume the packet, and reply with its own labels.
@@ -312,6 +363,9 @@ impl Router<'_> {
         );
         let lost_count = link.count_lost_frames().saturating_sub(tolerated_count);
         let try_count = (packet.count_tries(key) as Cost).saturating_sub(tolerated_count);
+        let is_failed_relay =
+            priority == Priority::Tracks && remaining_cost > 0 && self.has_failed(key.id);
+        let lost_count = if is_failed_relay { FAILED_RELAY_SIGN_COUNT } else { lost_count };
         let penalty = (peer.count_missed_beacons(self.now).pow(2) + lost_count) * SUSPICION_COST
             + (try_count + Cost::from(heading.is_detour)) * HOP_COST / 2;
         // A hidden sender as a rule disturbs a receiver for longer than a timeout.

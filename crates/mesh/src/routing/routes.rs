@@ -57,6 +57,8 @@ pub struct Route {
     pub confirmed_at: Micros,
     /// When `confirmed_at` last advanced.
     pub advanced_at: Micros,
+    /// When the origin last became reachable, or changed the kind of its role.
+    pub reachable_at: Micros,
     /// `confirmed_at` as of `advanced_at`.
     advanced_to: Micros,
     /// The role as of `confirmed_at`.
@@ -130,6 +132,7 @@ impl RouteTable {
                 let route = Route {
                     confirmed_at: LONG_AGO,
                     advanced_at: LONG_AGO,
+                    reachable_at: LONG_AGO,
                     advanced_to: LONG_AGO,
                     role: record.role,
                     best_path: None,
@@ -152,7 +155,11 @@ impl RouteTable {
         let has_new_role = discriminant(&record.role) != discriminant(&route.role);
         route.confirmed_at = confirmed_at;
         route.role = record.role;
-        has_new_role || (!was_reachable && route.is_reachable(now))
+        let is_news = has_new_role || (!was_reachable && route.is_reachable(now));
+        if is_news {
+            route.reachable_at = now;
+        }
+        is_news
     }
 
     /// Makes the anchors with a role that `is_obsolete` accepts unusable, until they are offered again.

@@ -4,6 +4,7 @@ mod advertisements;
 mod delivery;
 mod election;
 mod epochs;
+mod failures;
 mod frame_limits;
 mod network;
 mod outages;
