@@ -41,6 +41,10 @@ export function startSessionCleanup() {
     showsAuditLog.value = showsVisits.value = false;
     state.livePicture.value = state.replay.value = state.replayResult.value = undefined;
   });
+  // The worker can have posted a frame before the session ended.
+  state.livePicture.subscribe((picture) => {
+    if (picture && isRefused.value && hasHadToken) state.livePicture.value = undefined;
+  });
   let lastName: string | undefined;
   computed(() => state.settings.value?.user?.name).subscribe((name) => {
     if (name === undefined) return;
