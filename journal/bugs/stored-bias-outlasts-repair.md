@@ -6,10 +6,14 @@
 
 **Cause.** A radar stores a bias from half of the gross limits, but a restart raised the suspicion of a repair only from the full limits.
 
-**Fix.** A restart suspects any bias that the partition has adopted.
+The root tier had the same mistake since before c7adeaa: it gave a new boot its old estimate with a sigma of 0.15°, and the next solution, from the statistics of the old boot, narrowed that again.
 
-**Cost.** A radar with such a bias that restarts in a partition has an alarm and a wider `accuracy_m` there, until others agree with it.
+**Fix.** A bias of over two prior sigmas is a fault that may have been repaired. A new boot gets it with a sigma of half its size, and the solver starts that radar afresh.
+In the test, 23 to 36% of the tracks lay beyond 3 `accuracy_m` for three cycles, and 30 ships had 39 tracks. Now none does, and there are 30.
 
-**Test.** `a_partition_suspects_the_stored_bias_of_a_restarted_radar`.
+**Wrong at first.** The first fix suspected a gross error at each restart in a partition. That raised an alarm without evidence, kept duplicates for minutes after healing, and could not serve the root tier,
+where ordinary restarts would have left alarms. It is removed. Widening the sigma alone changed nothing in the test, since the solver's own estimate replaced it at once.
 
-**Open.** The root tier gives a new boot its old estimate too, as in c7adeaa. The same suspicion was rejected there, by reading: at long range no shared track could refute an offset of 100 m, so ordinary restarts would leave alarms. The expected failure is `a_radar_whose_moderate_bias_is_repaired_during_a_restart_has_a_valid_accuracy`.
+**Cost.** Such a radar has a wider `accuracy_m` after a restart: for 4 cycles in the test, and for as long as it shares no target.
+
+**Tests.** `a_partition_suspects_the_stored_bias_of_a_restarted_radar`, `a_radar_whose_moderate_bias_is_repaired_during_a_restart_has_a_valid_accuracy`.

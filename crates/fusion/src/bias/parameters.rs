@@ -11,6 +11,8 @@ const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
 const PRIOR_LOG_ERROR_SCALE: f32 = 0.40625;
 /// Added to the sigmas of a retained estimate: a compass settles anew, and a receiver gets a new fix.
 const RESTART_SIGMA: Bias = Bias { heading_deg: 0.15, position_m: [8.0; 2], clock_s: 0.05 };
+/// A bias beyond this many prior sigmas is a fault, which may have been repaired during a restart.
+const MIN_FAULT_SIGMA_COUNT: f32 = 2.0;
 
 /// Heading, east, north and clock, each in units of its prior sigma.
 pub(super) type BiasVector = Vector4<f64>;
@@ -21,10 +23,19 @@ pub fn get_bias_prior() -> BiasEstimate {
     BiasEstimate { mean: Bias::default(), sigma, log_error_scale: [PRIOR_LOG_ERROR_SCALE; 2] }
 }
 
+pub(super) fn is_fault(mean: BiasVector) -> bool {
+    mean.amax() > MIN_FAULT_SIGMA_COUNT.into()
+}
+
+/// Returns `estimate` with sigmas that hold for a new boot, whether or not a fault has been repaired.
 pub(super) fn widen_for_restart(estimate: BiasEstimate) -> BiasEstimate {
-    let widen = |get_sigma: &dyn Fn(Bias) -> f32| {
-        libm::hypotf(get_sigma(estimate.sigma), get_sigma(RESTART_SIGMA))
-            .min(get_sigma(get_bias_prior().sigma))
+    let widen = |get_component: &dyn Fn(Bias) -> f32| {
+        let prior_sigma = get_component(get_bias_prior().sigma);
+        let repair_sigma = get_component(estimate.mean).abs() / MIN_FAULT_SIGMA_COUNT;
+        if repair_sigma > prior_sigma {
+            return repair_sigma;
+        }
+        libm::hypotf(get_component(estimate.sigma), get_component(RESTART_SIGMA)).min(prior_sigma)
     };
     let sigma = Bias {
         heading_deg: widen(&|sigma| sigma.heading_deg),

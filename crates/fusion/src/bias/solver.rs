@@ -12,8 +12,8 @@ use trackmesh_types::{Bias, BiasEstimate, Cycle, NodeId};
 
 use super::{
     parameters::{
-        BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement, get_bias_prior, to_bias,
-        widen_for_restart,
+        BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement, get_bias_prior, is_fault,
+        to_bias, widen_for_restart,
     },
     statistics::{BiasStatistics, NormalEquations, ScaleEquation},
 };
@@ -108,6 +108,17 @@ impl BiasSolver {
         self.discard_statistics(radar);
         self.retained.remove(&radar);
         self.radars.remove(&radar).map_or_else(Bias::default, |state| to_bias(state.mean))
+    }
+
+    /// Only retains the estimate of a fault of `radar`: the statistics of its last boot would keep
+    /// the sigmas narrow, although the fault may have been repaired.
+    pub(crate) fn record_restart(&mut self, radar: NodeId) {
+        if let Some(estimate) =
+            self.radars.get(&radar).filter(|it| is_fault(it.mean)).map(RadarState::to_estimate)
+        {
+            self.remove_radar(radar);
+            self.retained.insert(radar, estimate);
+        }
     }
 
     /// Updates the estimates from the queued statistics.

@@ -450,8 +450,7 @@ impl AlignmentState {
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
             // The radar may have been repaired while it was off.
             let correction = self.commanded.filter(|&kept| is_gross_correction(kept, 0.5));
-            let removal =
-                correction.or(self.gross_bias).or(self.adopted_bias).map(negate_alignment);
+            let removal = correction.or(self.gross_bias).map(negate_alignment);
             self.suspected_error = self.suspected_error.or(removal);
         }
     }

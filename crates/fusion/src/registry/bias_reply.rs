@@ -19,14 +19,12 @@ impl Registry {
         if state.record_declaration(request.declared_alignment) || is_outdated {
             solver.remove_radar(radar);
         }
-        if let Some(Alignment { heading_deg, offset_m }) = state.adopted_bias {
-            // A request without the state of its sensor has not recorded a restart.
-            state.record_boot(request.boot);
-            state.adopted_bias = None;
+        if let Some(Alignment { heading_deg, offset_m }) = state.adopted_bias.take() {
             let mean = Bias { heading_deg, position_m: offset_m, ..Bias::default() };
             solver.restore_estimate(radar, mean);
         }
         if request.scope.is_none() {
+            solver.record_restart(radar);
             return solver.get_initial_estimate(radar);
         }
         solver

@@ -281,14 +281,22 @@ fn a_partition_suspects_the_stored_bias_of_a_restarted_radar() {
     restart_first_radar(&mut sector);
     let picture = sector.run_cycles(20);
     assert_eq!(compute_false_share(&sector, &picture), 0.0);
+    assert!(!list_alarms(&sector)[0], "a restart is no evidence of a fault");
 }
 
 #[test]
-#[should_panic(expected = "the removed bias is applied")]
 fn a_radar_whose_moderate_bias_is_repaired_during_a_restart_has_a_valid_accuracy() {
-    let mut sector = create_biased_heading_sector();
-    sector.radars[0].true_bias = Bias::default();
-    restart_first_radar(&mut sector);
-    let picture = sector.run_cycles(3);
-    assert_eq!(compute_false_share(&sector, &picture), 0.0, "the removed bias is applied");
+    for is_repaired in [true, false] {
+        let mut sector = create_biased_heading_sector();
+        if is_repaired {
+            sector.radars[0].true_bias = Bias::default();
+        }
+        restart_first_radar(&mut sector);
+        for _ in 0..15 {
+            let picture = sector.run_cycle();
+            assert_eq!(compute_false_share(&sector, &picture), 0.0, "is_repaired={is_repaired}");
+            assert_eq!(picture.tracks.len(), sector.targets.len(), "is_repaired={is_repaired}");
+        }
+        assert!(sector.radars[0].bias.sigma.heading_deg < 0.1, "the estimate converges again");
+    }
 }
