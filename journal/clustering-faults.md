@@ -49,4 +49,4 @@ until their rivals have arrived, and the one in which 5,000 targets end. `storm`
 | Redirect all messages for a head at the first notice | A radar has one message for a head as a rule. |
 | Replace a head after two missing load reports | An outage of a single link lasts as long. |
 
-The first notice of a dead head reaches a radar after 60 ms, and the median one after 110 to 150 ms. [Failure notices](failure-detection.md) have since brought the median to under 50 ms.
+The first notice of a dead head reaches a radar after 60 ms, and the median one after 110 to 150 ms. [Failure notices](failure-detection.md) brought the median to under 50 ms, and were undone for their false verdicts.

@@ -182,7 +182,7 @@ whose reports arrive first. A radar announces itself to the root merge in the cy
 | The head has not been heard for over a cycle | wait 200 ms, or not at all among 20 heads or more, and then go to a substitute |
 | The receiver answers that it is no head, or has not joined this partition | go to a substitute |
 | No head works | go to the **fallback head**, which is a head for that cycle. It is the partition root if that is a radar, and otherwise the radar whose report arrived first, with a head that has just resigned last. |
-| The cycle has had 96 detours, or a replica's fallback head has had 40 ms of airtime or confirms no report for 150 ms | are combined by the node of the root merge. On a replica they have bypassed the heads. |
+| The cycle has had 96 detours, or a replica's fallback head has had 40 ms of airtime or confirms no report in two attempts of 150 ms | are combined by the node of the root merge. On a replica they have bypassed the heads. |
 
 A new partition root takes no detours of a cycle that began over 300 ms before it, since a head may have them. A radar that has just become its own root, and hears no other, combines no report for a head in its first two cycles.
 

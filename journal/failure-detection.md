@@ -76,4 +76,16 @@ With under 12 heads, an undeliverable report goes to the same head through the r
 Within 45 ms, nothing tells a stalled head from a dead one, and busy hosts stall often. The p99 of `failures` has not improved either.
 
 Commit b718d3ab undid the design, together with the changes for gateways. With that timing the fault test `all_heads_unreachable_1` broke `balance`, as it does on
-[a quarter of its seeds](clustering-stuck-reports.md#one-fallback-does-not-suffice). That cause was not fixed, so the design is back, and its cost is a known issue.
+[a quarter of its seeds](clustering-stuck-reports.md#one-fallback-does-not-suffice). The design came back until [that cause](bugs/jammed-only-head-keeps-its-zone.md) was fixed.
+
+## Undone
+
+The notices and the verdict are removed, and e7c9eb6f has their code. The choice of gateways, the undivided redirection and the missing acknowledgement after a pause stay, since the table above clears them.
+44 simulated radars, of which two heads stall for 250 ms at the start of every second cycle, on one seed each:
+
+| targets | kB a cycle without stalls | with stalls and notices | with stalls, without notices | accuracy ratio, with and without notices | p99 in ms |
+|---|---|---|---|---|---|
+| 1,000 | 151 | 463 | 283 | 0.447, 0.454 | 276, 312 |
+| 600 | 135 | 376 | 232 | 0.494, 0.463 | |
+
+The test is `heads_that_stall_for_250_ms_are_not_taken_for_failed`. The cost is the first row of the first table: a dead head is noticed after 70 to 150 ms again.

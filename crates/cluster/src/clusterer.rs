@@ -165,7 +165,6 @@ impl Clusterer {
             self.reception.add_sample(&self.local.peers);
             self.local.is_isolated = is_isolated(network);
         }
-        self.suspect_failed_heads(network);
         self.renew_suspicions(network);
         let heads = self.policy.assign_heads(&mut self.local, network, positions);
         self.record_role();
@@ -260,7 +259,6 @@ impl Clusterer {
         if head != self.local.id {
             self.local.suspects.insert(head, now + SUSPICION_DURATION);
         }
-        self.suspect_failed_heads(network);
         self.redirect_count += 1;
         let is_congested = self.redirect_count > MAX_REDIRECT_COUNT || self.local.has_surged;
         if cycle < self.local.cycle || is_congested {
@@ -345,14 +343,6 @@ impl Clusterer {
         self.policy.handle_timeout(&mut self.local, network);
     }
 
-    /// Such a head would fail as a substitute too.
-    fn suspect_failed_heads(&mut self, network: &dyn Network) {
-        let heads = network.get_advertisements().into_iter().map(|known| known.origin);
-        for head in heads.filter(|&head| network.has_neighbour_failed(head)) {
-            self.local.suspects.insert(head, self.local.now + SUSPICION_DURATION);
-        }
-    }
-
     /// A route outlives its head by longer than `SUSPICION_DURATION`.
     fn renew_suspicions(&mut self, network: &dyn Network) {
         if self.local.suspects.is_empty() {
@@ -369,7 +359,8 @@ impl Clusterer {
         }
     }
 
-    fn is_elected(&self, cycle: Cycle) -> bool {
+    /// Returns whether the policy, and not only the root merge, makes this radar a head in `cycle`.
+    pub fn is_elected(&self, cycle: Cycle) -> bool {
         self.absent_cycle != Some(cycle) && self.policy.is_head(&self.local, cycle)
     }
 

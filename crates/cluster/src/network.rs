@@ -32,10 +32,6 @@ pub trait Network {
     fn is_congested(&self) -> bool {
         false
     }
-    /// Returns whether `node` acknowledges no frames of this node and of its other neighbours.
-    fn has_neighbour_failed(&self, _node: NodeId) -> bool {
-        false
-    }
     fn set_beacon_payload(&mut self, payload: Vec<u8>);
     fn set_advertisement(&mut self, advertisement: Option<Advertisement>);
     /// Sends to a neighbour or an advertiser. The message may be lost.

@@ -11,7 +11,6 @@ mod peer;
 mod peer_key;
 mod routing;
 mod session;
-mod suspicion;
 mod time;
 mod transport;
 mod view;

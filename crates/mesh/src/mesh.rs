@@ -2,7 +2,6 @@
 //! transport, time and election.
 
 mod datagrams;
-mod failure_notices;
 mod hellos;
 mod neighbours;
 mod overhearing;
@@ -129,7 +128,6 @@ impl Mesh {
         }
         self.advance_time(now);
         self.borrow_transmitter().record_queue(radio_queue);
-        self.handle_losses();
         if let Some(frame) = self.borrow_transmitter().pop_control_frame(radio_queue) {
             return Some(frame);
         }
@@ -138,20 +136,12 @@ impl Mesh {
             .or_else(|| self.pop_datagram_frame())
     }
 
-    fn handle_losses(&mut self) {
-        if self.transport.active_links.is_empty() {
-            return;
-        }
-        let (lost_copies, failed_links) = self.borrow_transmitter().detect_losses();
-        failed_links.into_iter().for_each(|key| self.suspect_neighbour(key));
-        for copy in lost_copies {
-            self.run_transport(|transport| transport.handle_lost_copy(copy));
-        }
-    }
-
     fn pop_link_frame(&mut self) -> Option<Frame> {
         if self.transport.active_links.is_empty() {
             return None;
+        }
+        for copy in self.borrow_transmitter().detect_losses() {
+            self.run_transport(|transport| transport.handle_lost_copy(copy));
         }
         loop {
             let (key, first_class) = self.borrow_scheduler().choose_link()?;

@@ -9,7 +9,6 @@ use trackmesh_wire::messages::frame::{
 use crate::{
     routing::{jamming::MIN_LOST_COUNT, link_length::LinkLength, offers::Offers},
     session::{peer_session::Session, seal::Header},
-    suspicion::Witnesses,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
     transport::link::Link,
 };
@@ -161,11 +160,6 @@ pub struct Peer {
     /// The newest one that arrived, with the stamp of its frame.
     pub airtime_report: Option<(Micros, AirtimeReport)>,
     pub link: Link,
-    pub witnesses: Witnesses,
-    /// When this node last told its neighbours that it suspects the peer.
-    pub suspected_at: Micros,
-    /// The result of `has_failed` at the last timeout or notice.
-    pub had_failed: bool,
 }
 
 impl Default for Peer {
@@ -208,9 +202,6 @@ impl Default for Peer {
             path_delay: 0,
             airtime_report: None,
             link: Link::default(),
-            witnesses: Witnesses::default(),
-            suspected_at: LONG_AGO,
-            had_failed: false,
         }
     }
 }
@@ -361,12 +352,6 @@ impl Peer {
     pub fn is_out_of_contact(&self, now: Micros) -> bool {
         now - self.heard_at.min(self.reached_at)
             > 2 * BEACON_INTERVAL + 20 * MILLISECOND + self.hello_delay
-    }
-
-    /// Returns whether the peer acknowledges no frames of this node and of a quorum of others.
-    pub fn has_failed(&self, now: Micros, idle_timeout: Micros) -> bool {
-        self.link.get_lost_frame_count() > 0
-            && self.witnesses.has_quorum(now, idle_timeout, self.heard_at, self.neighbour_ids.len())
     }
 
     pub fn is_usable(&self, now: Micros) -> bool {

@@ -120,6 +120,10 @@ impl Clustering {
         self.clusterer.is_head(cycle)
     }
 
+    pub fn is_elected(&self, cycle: Cycle) -> bool {
+        self.clusterer.is_elected(cycle)
+    }
+
     pub fn get_head_statuses(&self) -> Vec<HeadStatus> {
         self.clusterer.get_head_statuses()
     }
@@ -197,10 +201,6 @@ impl Network for MeshNetwork<'_> {
 
     fn is_congested(&self) -> bool {
         self.mesh.get_channel_load().busy_share > MAX_UNCONGESTED_SHARE
-    }
-
-    fn has_neighbour_failed(&self, node: NodeId) -> bool {
-        self.mesh.has_neighbour_failed(node)
     }
 
     fn set_beacon_payload(&mut self, payload: Vec<u8>) {

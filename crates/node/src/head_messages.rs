@@ -12,6 +12,8 @@ use trackmesh_wire::{
 pub struct HeadSummary {
     pub cycle: Cycle,
     pub load: u32,
+    /// No table gives the head a range in `cycle`.
+    pub is_fallback: bool,
     /// Sent every few cycles, since only the status page shows it.
     pub region: Option<Vec<BoundingBox>>,
     pub bias_statistics: Vec<BiasStatistics>,
@@ -27,6 +29,7 @@ impl WireMessage for HeadSummary {
         let message = SummaryMessage {
             cycle: self.cycle.0,
             load: self.load,
+            is_fallback: self.is_fallback,
             region: self.region.as_ref().map(encode_region),
             radars: rows.clone().map(|row| row.radar.0.into()).collect(),
             track_counts: rows.clone().map(|row| row.track_count).collect(),
@@ -36,7 +39,7 @@ impl WireMessage for HeadSummary {
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let SummaryMessage { cycle, load, region, radars, track_counts, bias_values } =
+        let SummaryMessage { cycle, load, region, radars, track_counts, bias_values, is_fallback } =
             SummaryMessage::from_bytes(bytes)?;
         let decode_box = |&[west_deg, south_deg, east_deg, north_deg]: &[f64; 4]| BoundingBox {
             west_deg,
@@ -56,6 +59,7 @@ impl WireMessage for HeadSummary {
         Ok(Self {
             cycle: Cycle(cycle),
             load,
+            is_fallback,
             region,
             bias_statistics: rows.collect::<Result<_, _>>()?,
         })
@@ -125,6 +129,7 @@ mod tests {
         HeadSummary {
             cycle: Cycle(300),
             load: 9,
+            is_fallback: false,
             region: Some(vec![bounds]),
             bias_statistics: vec![row],
         }

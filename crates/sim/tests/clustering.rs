@@ -50,6 +50,62 @@ fn assert_fault_is_harmless(fault: &str) {
     assert_eq!(common::check_run(&scenario, Options::default(), directory.path()).1, []);
 }
 
+#[track_caller]
+fn assert_balance_on_seeds(scenario: &Scenario, seeds: &[u64]) {
+    for &seed in seeds {
+        let (scenario, directory) =
+            (Scenario { seed, ..scenario.clone() }, tempfile::tempdir().unwrap());
+        let report = common::check_run(&scenario, Options::default(), directory.path()).0;
+        let balance = report.promises.balance;
+        assert!(balance.checked > 0 && balance.violations == 0, "seed {seed}: {balance:#?}");
+    }
+}
+
+/// Simulates 44 boats in 60 by 40 km, with the inline tables in `faults`.
+fn run_fleet(faults: &str) -> Report {
+    let text = format!(
+        "seed = 1
+        duration_s = 26
+        clients = 1
+        roots = [{{ position_km = [10, 10] }}, {{ position_km = [30, 10] }}, {{ position_km = [50, 10] }}]
+        radars = [{{ kind = 'boat', count = 44, area_km = [0, 0, 60, 40], speed_mps = [5, 20] }}]
+        targets = [{{ domain = 'surface', count = 600, area_km = [0, 0, 60, 40], speed_mps = [1, 20] }}]
+        faults = [{faults}]"
+    );
+    let scenario = Scenario::parse(&text, Path::new("fleet.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    common::check_run(&scenario, Options::default(), directory.path()).0
+}
+
+#[test]
+fn heads_that_stall_for_250_ms_are_not_taken_for_failed() {
+    let stalls = "{ action = 'pause', select = 'head', count = 2, at_s = 5.98, duration_s = 0.25, \
+        repeat = 10, every_s = 2 }";
+    let [idle, stalled] = ["", stalls].map(run_fleet);
+    let get_radio_bytes = |report: &Report| report.resources.radio_bytes_per_cycle.unwrap();
+    let ratio = get_radio_bytes(&stalled) / get_radio_bytes(&idle);
+    assert!(ratio < 2.2, "the stalls multiply the bytes on air by {ratio}");
+    let failures = list_broken_promises(&stalled);
+    assert!(failures.iter().all(|failure| failure.kind == "balance/unchecked"), "{failures:?}");
+}
+
+#[test]
+fn a_line_of_light_radars_founds_zones_beside_the_fallback_head() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions/radar_line.toml");
+    let faults =
+        "faults = [{ action = 'kill', select = 'head', count = 9, at_s = 12.5, duration_s = 0.2 }]";
+    let text = format!("{}\n{faults}", std::fs::read_to_string(path).unwrap());
+    assert_balance_on_seeds(&Scenario::parse(&text, Path::new(path)).unwrap(), &[1, 7]);
+}
+
+#[test]
+fn a_jammed_only_head_hands_its_zone_over() {
+    let path =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions/all_heads_unreachable_1.toml");
+    let scenario = Scenario { duration_s: 45, ..Scenario::load(path).unwrap() };
+    assert_balance_on_seeds(&scenario, &[13, 14, 19, 21]);
+}
+
 #[test]
 fn a_head_that_hears_but_is_not_heard_causes_no_duplicates() {
     assert_fault_is_harmless(

@@ -85,7 +85,7 @@ impl Coordinator {
             candidate_count: record.table.get_head_count(),
             is_dispensable: false,
             listless_count: 0,
-            jumps: JumpFilter::default(),
+            jumps: JumpFilter::new((record.phase != Phase::Founded).then_some(record.load.into())),
             detachment: Detachment::new(record),
             coverage: Coverage::new(record.hop_limit),
         }
@@ -253,6 +253,7 @@ impl Coordinator {
         let transfer_cycle = self.transfers.find_effective_cycle();
         let expects_jump = is_first
             || has_dead_head
+            || (context.local.beacon.is_impaired && record.table.get_head_count() == 1)
             || is_overloaded
             || cycle < record.settled_cycle
             || transfer_cycle.is_some();

@@ -116,10 +116,13 @@ impl BalancedPolicy {
         self.check_published(local);
         let is_unfit = founding::is_unfit(local);
         self.unfit_cycle = self.unfit_cycle.or(Some(local.cycle)).filter(|_| is_unfit);
-        // A jammed coordinator gets too few reports to name a successor.
+        // A jammed coordinator gets too few reports of other heads to name a successor.
+        let lacks_reports = network.is_jammed()
+            && self.coordinator.is_some()
+            && self.published.as_ref().is_some_and(|it| !it.table.get_heads().eq([local.id]));
         let is_overdue = self
             .unfit_cycle
-            .is_some_and(|since| local.cycle >= since + HANDOVER_CYCLES || network.is_jammed());
+            .is_some_and(|since| local.cycle >= since + HANDOVER_CYCLES || lacks_reports);
         if is_overdue || is_isolated(network) {
             // Its zone would be outdated, and would displace that of the others.
             (self.published, self.coordinator) = (None, None);

@@ -34,8 +34,14 @@ pub(super) fn rate_candidates<'a>(
         let is_released = has_id(zone)
             || Some(id) == context.local.partition_root
             || view.get_zones().any(|other| other.record.is_ending() && has_id(other));
-        let is_taken = others.clone().any(|other| other.record.table.has_head(id))
-            || (candidate.beacon.head_load.is_some() && !is_released);
+        let has_other_range = others.clone().any(|other| other.record.table.has_head(id));
+        let is_working = candidate.beacon.head_load.is_some() && !is_released;
+        // The radars that lack the table still reach the fallback head, which is then no second head.
+        let is_fallback_head = is_working
+            && !has_other_range
+            && context.local.target.needs_single_head()
+            && context.local.cycle < zone.record.start_cycle;
+        let is_taken = has_other_range || is_working;
         let position = zone.plane.unproject(candidate.get_position());
         let get_distance = |zone: &Zone| zone.site_ecef.distance_m(position);
         let is_foreign = others.clone().any(|other| get_distance(other) < get_distance(zone));
@@ -50,6 +56,7 @@ pub(super) fn rate_candidates<'a>(
         let may_leave = !zone.record.is_fast && candidate.beacon.is_fast(hop_length_m);
         match (is_incumbent, is_foreign || follows_other || may_leave) {
             _ if is_excluded(id) => None,
+            _ if is_fallback_head => Some(-SETTLED_INCUMBENCY),
             (true, _) if candidate.beacon.is_misplaced => Some(0.0),
             (true, _) => Some(-incumbency),
             _ if is_taken => None,

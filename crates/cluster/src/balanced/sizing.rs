@@ -112,6 +112,11 @@ pub(super) struct JumpFilter {
 }
 
 impl JumpFilter {
+    /// `advertised_load` is the last load that a previous coordinator has accepted.
+    pub fn new(advertised_load: Option<f64>) -> Self {
+        Self { accepted_loads: advertised_load.into_iter().collect(), doubted_rise: None }
+    }
+
     pub fn get_accepted_load(&self) -> Option<f64> {
         self.accepted_loads.front().copied()
     }

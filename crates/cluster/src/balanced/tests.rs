@@ -13,7 +13,6 @@ use crate::{
 #[derive(Default)]
 struct StaticNetwork {
     advertisements: Vec<(NodeId, Vec<u8>)>,
-    failed_nodes: Vec<NodeId>,
 }
 
 impl Network for StaticNetwork {
@@ -39,10 +38,6 @@ impl Network for StaticNetwork {
 
     fn get_sink_hop_count(&self) -> Option<u8> {
         Some(1)
-    }
-
-    fn has_neighbour_failed(&self, node: NodeId) -> bool {
-        self.failed_nodes.contains(&node)
     }
 
     fn set_beacon_payload(&mut self, _: Vec<u8>) {}
@@ -121,7 +116,7 @@ fn a_detached_zone_that_moves_its_site_as_another_comes_into_reach_keeps_its_rad
         };
         let encode = |r: ZoneRecord| (r.coordinator, HeadAdvertisement(Some(r)).encode());
         let advertisements = records.into_iter().map(encode).collect();
-        let network = StaticNetwork { advertisements, ..StaticNetwork::default() };
+        let network = StaticNetwork { advertisements };
         view.refresh(&local, &network, &RelayState::default(), None);
         let owners = view.get_owning_zones(&local, local.cycle);
         let coordinators = Vec::from_iter(owners.iter().map(|zone| zone.record.coordinator));
@@ -132,7 +127,7 @@ fn a_detached_zone_that_moves_its_site_as_another_comes_into_reach_keeps_its_rad
 
 /// Head 2 owns the whole zone, and has not taken a message of `track_count` tracks. Heads 3 to 10
 /// have routes. Returns those that get the tracks.
-fn list_substitutes(track_count: u32, failed_nodes: Vec<NodeId>) -> BTreeSet<NodeId> {
+fn list_substitutes(track_count: u32) -> BTreeSet<NodeId> {
     let local = create_local_state();
     let founded = founding::found_zone(&local, &View::default()).unwrap();
     let (grid, heads) = (founded.table.grid, Vec::from_iter((2..=10).map(NodeId)));
@@ -147,15 +142,13 @@ fn list_substitutes(track_count: u32, failed_nodes: Vec<NodeId>) -> BTreeSet<Nod
     let encode = |&head: &NodeId| {
         (head, HeadAdvertisement((head == record.coordinator).then(|| record.clone())).encode())
     };
-    let mut network =
-        StaticNetwork { advertisements: heads.iter().map(encode).collect(), failed_nodes: vec![] };
+    let mut network = StaticNetwork { advertisements: heads.iter().map(encode).collect() };
     let mut clusterer = Clusterer::new(local.id, ClusteringPolicy::Balanced, 1, false);
     clusterer.set_totals(NetworkTotals { radar_count: 600, track_count: 100_000, head_count: 50 });
     let radar = local.position.unwrap();
     let to_position = |index| GeoPoint { lat_deg: 63.0 + f64::from(index % 50) * 0.004, ..radar };
     let positions = Vec::from_iter((0..track_count).map(|index| to_position(index).to_ecef()));
     clusterer.assign_heads(local.now, &mut network, local.cycle, radar, &positions[..1]);
-    network.failed_nodes = failed_nodes;
     let (cycle, head, positions) = (local.cycle, heads[0], &positions[..]);
     let report = UndeliverableReport { cycle, head, may_have_arrived: true, positions };
     BTreeSet::from_iter(clusterer.reassign_heads(local.now, &network, report).unwrap())
@@ -163,15 +156,8 @@ fn list_substitutes(track_count: u32, failed_nodes: Vec<NodeId>) -> BTreeSet<Nod
 
 #[test]
 fn only_a_large_redirected_message_is_divided_among_substitutes() {
-    assert_eq!(list_substitutes(50, Vec::new()).len(), 1);
-    assert!(list_substitutes(500, Vec::new()).len() >= 5);
-}
-
-#[test]
-fn a_head_that_the_mesh_knows_to_have_failed_is_no_substitute() {
-    let failed_nodes = Vec::from_iter(list_substitutes(500, Vec::new()).into_iter().take(2));
-    let substitutes = list_substitutes(500, failed_nodes.clone());
-    assert!(failed_nodes.iter().all(|node| !substitutes.contains(node)), "{substitutes:?}");
+    assert_eq!(list_substitutes(50).len(), 1);
+    assert!(list_substitutes(500).len() >= 5);
 }
 
 #[test]

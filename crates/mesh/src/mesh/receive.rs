@@ -104,7 +104,6 @@ impl Mesh {
                         .and_modify(|peer| peer.neighbour_ids = ids.into_iter().collect());
                 }
                 Record::BackbonePeers(_) | Record::Custody(_) => {}
-                Record::FailureNotice(bytes) => self.handle_failure_notice(arrival, bytes),
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => {
                     self.run_routing(|routing| routing.handle_advertisement(arrival, record))

@@ -55,12 +55,7 @@ impl Router<'_> {
         let Some(best) = candidates.iter().min_by_key(get_rank) else { return plan };
         let (header, is_retry) = (&packet.header, !packet.tried_hops.is_empty());
         let lowest_cost = candidates.iter().map(|candidate| candidate.cost).min().unwrap_or(0);
-        let has_failed_gateway =
-            matches!(header.target, Target::Sink { gateway, .. } if self.has_failed(gateway));
-        let lowest_cost = if has_failed_gateway { Cost::MAX } else { lowest_cost };
-        if (is_retry || header.detour_count > 0 || has_failed_gateway)
-            && self.has_better_gateway(header, lowest_cost)
-        {
+        if (is_retry || header.detour_count > 0) && self.has_better_gateway(header, lowest_cost) {
             return plan;
         }
         let is_near_expiry = self.is_near_expiry(packet, best);
@@ -154,7 +149,6 @@ impl Router<'_> {
                 let other_cost = i64::from(gateway.path.cost) + self.to_cost(gateway.load / 4);
                 ![Some(id), abandoned].contains(&Some(gateway.id))
                     && gateway.route.is_reachable(self.now)
-                    && !self.has_failed(gateway.id)
                     && other_cost + i64::from(HOP_COST) < cost.into()
             })
     }

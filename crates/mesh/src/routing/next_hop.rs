@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use trackmesh_types::{EpochId, Interface, NodeId};
-use trackmesh_wire::messages::frame::{Cost, MAX_PATH_LENGTH, PacketHeader, PayloadKind, Target};
+use trackmesh_wire::messages::frame::{Cost, MAX_PATH_LENGTH, PayloadKind, Target};
 
 use super::{
     offers::{RouteKey, RouteKind},
@@ -18,7 +18,6 @@ use crate::{
     peer_key::PeerKey,
     time::{MILLISECOND, Micros, clock::NetworkClock},
     transport::{
-        link_scheduler::TRACKS_PHASE,
         medium::Medium,
         packet::{Heading, Packet},
     },
@@ -32,9 +31,6 @@ const COMMON_NEIGHBOUR_COST: Cost = HOP_COST * 2;
 /// Added to a link for a sign of an outage. It is less than a hop, so one sign moves a packet to
 /// an equally good neighbour, but not onto a detour.
 const SUSPICION_COST: Cost = HOP_COST * 3 / 4;
-
-/// A relay that has failed counts as having this many signs.
-const FAILED_RELAY_SIGN_COUNT: Cost = 12;
 
 /// Added to a next hop for each relay of the packet to which it probably leads back.
 const LOOP_COST: Cost = GOOD_LINK_COST * 3 / 2;
@@ -136,30 +132,6 @@ impl Router<'_> {
         delay * i64::from(GOOD_LINK_COST) / self.radio.get_hop_delay()
     }
 
-    /// Returns whether a quorum of its neighbours suspects `node`, and no later sign refutes that.
-    pub fn has_failed(&self, node: NodeId) -> bool {
-        self.peers.get(&PeerKey::on_radio(node)).is_some_and(|peer| {
-            peer.has_failed(self.now, self.radio.get_idle_timeout())
-                && self.is_unheard_in_burst(peer)
-        })
-    }
-
-    /// A peer that has answered since the tracks of this cycle set out has a queue, as a rule.
-    pub fn is_unheard_in_burst(&self, peer: &Peer) -> bool {
-        let phase = self.clock.get_phase(self.now);
-        phase > TRACKS_PHASE || peer.heard_at < self.now - phase
-    }
-
-    /// Returns whether `header` is that of tracks for a failed node. Their radar has other receivers.
-    pub fn has_failed_receiver(&self, header: &PacketHeader) -> bool {
-        let (Target::Node(node) | Target::NodeVia { node, .. }) = header.target else {
-            return false;
-        };
-        header.priority == Priority::Tracks
-            && !self.locator.replicas.contains_key(&node)
-            && self.has_failed(node)
-    }
-
     /// Picks the gateway with the least delay. Tracks count its load too, with a random weight,
     /// so that traffic shifts gradually from a busy root radio to its neighbours.
     pub fn choose_gateway(
@@ -189,7 +161,7 @@ impl Router<'_> {
                 + stall_time / 4
                 + if is_new { NEW_GATEWAY_DELAY } else { 0 };
             (
-                !gateway.route.is_reachable(self.now) || self.has_failed(gateway.id),
+                !gateway.route.is_reachable(self.now),
                 i64::from(gateway.path.cost) + self.to_cost(delay),
             )
         });
@@ -244,8 +216,11 @@ impl Router<'_> {
         let reverse_path = self.reverse_paths.get_next_hop(node).map(Way::Neighbour);
         // At the edge of an advertiser's scope its route is poor, and a reply does better without.
         let reply_path = reverse_path.filter(|_| is_reply);
+        // The route to a withdrawn advertisement remains after the last offer of it.
+        let has_next_hop = |&way: &Way| self.list_hops(way).next().is_some();
         (self.find_route((RouteKind::Anchor, node)).or(reply_path))
-            .or_else(|| self.find_route((RouteKind::Advertiser, node)).or(reverse_path))
+            .or_else(|| self.find_route((RouteKind::Advertiser, node)).filter(has_next_hop))
+            .or(reverse_path)
             .unwrap_or(Way::Neighbour(PeerKey::on_radio(node)))
     }
 
@@ -274,9 +249,6 @@ impl Router<'_> {
 
     /// Lists the next hops that the packet may still take.
     pub fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
-        if self.has_failed_receiver(&packet.header) {
-            return SmallVec::new();
-        }
         self.peers.values().for_each(Peer::prefetch_routes);
         let way = self.find_way(packet);
         // A sink of another epoch would consume the packet, and reply with its own labels.
@@ -363,9 +335,6 @@ impl Router<'_> {
         );
         let lost_count = link.count_lost_frames().saturating_sub(tolerated_count);
         let try_count = (packet.count_tries(key) as Cost).saturating_sub(tolerated_count);
-        let is_failed_relay =
-            priority == Priority::Tracks && remaining_cost > 0 && self.has_failed(key.id);
-        let lost_count = if is_failed_relay { FAILED_RELAY_SIGN_COUNT } else { lost_count };
         let penalty = (peer.count_missed_beacons(self.now).pow(2) + lost_count) * SUSPICION_COST
             + (try_count + Cost::from(heading.is_detour)) * HOP_COST / 2;
         // A hidden sender as a rule disturbs a receiver for longer than a timeout.

@@ -14,7 +14,7 @@ use crate::{
     peer::Receipt,
     peer_key::PeerKey,
     routing::routes::Peers,
-    time::{Micros, SECOND, state::get_peer_time},
+    time::{LONG_AGO, Micros, SECOND, state::get_peer_time},
     transport::medium::{Medium, select_medium},
 };
 
@@ -112,7 +112,9 @@ impl Admitter<'_> {
                 self.counters.frames_replayed += 1;
                 return Admission::Rejected;
             }
-            if echo.is_none_or(|echo| now - echo.stamp > MAX_ECHO_AGE) {
+            // A late frame of a previous boot can echo only frames from before the current session.
+            let verified_at = peer.session.as_ref().map_or(LONG_AGO, |session| session.verified_at);
+            if echo.is_none_or(|echo| echo.stamp < verified_at.max(now - MAX_ECHO_AGE)) {
                 peer.unverified_receipt = Some(receipt);
                 self.counters.frames_unverified += 1;
                 let is_addressed =

@@ -64,6 +64,8 @@ impl OffsetBounds {
 /// A session that has echoed a recent frame of this node, and so is known not to be a replay.
 pub struct Session {
     pub id: SessionId,
+    /// The local time at which the session was verified.
+    pub verified_at: Micros,
     replay_window: ReplayWindow,
     pub offset: OffsetBounds,
     widened_at: Micros,
@@ -74,6 +76,7 @@ impl Session {
     pub fn new(now: Micros, header: &Header) -> Self {
         Self {
             id: header.session,
+            verified_at: now,
             replay_window: ReplayWindow { floor: header.stamp - 1, stamps: VecDeque::new() },
             offset: OffsetBounds { lower: header.stamp - now, upper: NEVER },
             widened_at: now,

@@ -342,7 +342,6 @@ impl Transport<'_> {
             Destination::Sink => (has_parks_left
                 || self.borrow_view().borrow_locator().get_gateways().next().is_some())
             .then_some(park_time),
-            _ if self.borrow_view().borrow_router().has_failed_receiver(&packet.header) => None,
             // The node can send tracks elsewhere, so they wait only if the receiver may be stalled.
             Destination::Node(_) if packet.header.priority == Priority::Tracks => {
                 Some(self.radio.get_longest_stall())
@@ -355,26 +354,6 @@ impl Transport<'_> {
                 None
             }
             Destination::Node(_) => has_parks_left.then_some(park_time),
-        }
-    }
-
-    /// Starts the next attempt of the tracks that wait for the failed `node`.
-    pub fn reroute_packets(&mut self, node: NodeId) {
-        let router = self.borrow_view().borrow_router();
-        let is_affected = |packet: &Packet| {
-            let last_hops = packet.tried_hops.iter().rev().take(1);
-            router.has_failed_receiver(&packet.header)
-                || (packet.header.priority == Priority::Tracks
-                    && last_hops.eq([&PeerKey::on_radio(node)]))
-        };
-        let packets = self.transport.packets.iter().filter(|(_, packet)| is_affected(packet));
-        let mut ids: Vec<_> = packets.map(|(&id, _)| id).collect();
-        ids.sort_unstable();
-        self.transport.parked_packets.retain(|(_, id)| ids.binary_search(id).is_err());
-        for id in ids {
-            if let Some(packet) = self.transport.packets.remove(&id) {
-                self.start_attempt(id, packet);
-            }
         }
     }
 

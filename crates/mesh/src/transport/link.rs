@@ -97,8 +97,6 @@ pub struct Link {
     failure_count: u8,
     lost_frame_count: u8,
     failed_at: Micros,
-    /// Of the frames that were lost in a row.
-    first_lost_stamp: Micros,
     last_lost_stamp: Micros,
     lossy_until: Micros,
     /// When a round trip last showed a queue.
@@ -133,7 +131,6 @@ impl Default for Link {
             failure_count: 0,
             lost_frame_count: 0,
             failed_at: LONG_AGO,
-            first_lost_stamp: LONG_AGO,
             last_lost_stamp: LONG_AGO,
             lossy_until: LONG_AGO,
             queued_at: LONG_AGO,
@@ -376,9 +373,6 @@ impl Link {
             if flight.departed_at <= self.acked_departure {
                 self.lossy_until = now + LOSS_MEMORY;
             } else {
-                if self.lost_frame_count == 0 {
-                    self.first_lost_stamp = flight.stamp;
-                }
                 self.lost_frame_count = self.lost_frame_count.saturating_add(1);
                 self.last_lost_stamp = flight.stamp;
                 if flight.stamp >= self.failed_at || self.failure_count == 0 {
@@ -428,15 +422,6 @@ impl Link {
     /// shown no queue.
     pub fn has_random_loss(&self, now: Micros) -> bool {
         self.short_loss_share > MIN_RANDOM_LOSS_SHARE && now > self.queued_at + LOSS_MEMORY
-    }
-
-    pub fn get_lost_frame_count(&self) -> u8 {
-        self.lost_frame_count
-    }
-
-    /// Returns since when frames are lost, if their number and rounds make chance unlikely.
-    pub fn get_outage_start(&self) -> Option<Micros> {
-        (self.failure_count >= 2 && self.lost_frame_count >= 3).then_some(self.first_lost_stamp)
     }
 
     pub fn get_failure_count(&self) -> u8 {

@@ -231,11 +231,6 @@ impl Medium {
         (self.mean_stall * 2).min(MAX_USUAL_STALL)
     }
 
-    /// Returns by how much a live peer's acknowledgement has lately been late at most.
-    pub fn get_peak_stall(&self) -> Micros {
-        self.peak_stall.min(MAX_STALL)
-    }
-
     /// Returns by how much a live peer's acknowledgement can be late.
     pub fn get_longest_stall(&self) -> Micros {
         (self.peak_stall * 3).min(MAX_STALL)

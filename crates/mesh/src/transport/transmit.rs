@@ -105,24 +105,20 @@ impl Transmitter<'_> {
         frame
     }
 
-    /// Returns the copies that have timed out, and the links that have done so again. Drops queue
-    /// entries that are obsolete, and retires idle links.
-    pub fn detect_losses(&mut self) -> (Vec<PacketCopy>, Vec<PeerKey>) {
-        let (mut lost_copies, mut failed_links) = (Vec::new(), Vec::new());
+    /// Returns the copies that have timed out, drops queue entries that are obsolete, and retires
+    /// idle links.
+    pub fn detect_losses(&mut self) -> Vec<PacketCopy> {
+        let mut lost_copies = Vec::new();
         self.active_links.retain(|key| {
             let Some(peer) = self.peers.get_mut(key) else { return false };
             let link = &mut peer.link;
             let previous_failure_count = link.get_failure_count();
             let medium = select_medium(self.radio, self.backbone, key.interface);
-            let previous_lost_count = link.get_lost_frame_count();
             let copies = link.take_lost_copies(self.now, medium);
             if let Some(access) = medium.access.as_mut().filter(|_| !copies.is_empty()) {
                 access.start_backoff(self.now, &mut link.backoff);
             }
             lost_copies.extend(copies);
-            if link.get_lost_frame_count() > previous_lost_count {
-                failed_links.push(*key);
-            }
             // What is queued for a link that keeps failing is routed again.
             let has_failed = link.get_failure_count() > previous_failure_count.max(1);
             while let Some((entry_key, copy)) = link.get_first_entry(Class::Control) {
@@ -138,7 +134,7 @@ impl Transmitter<'_> {
             }
             !link.is_idle()
         });
-        (lost_copies, failed_links)
+        lost_copies
     }
 
     /// Returns `None` if every entry that was due has become obsolete.

@@ -48,42 +48,12 @@ fn send_to_head(network: &mut Network) -> BTreeSet<usize> {
 }
 
 #[test]
-fn tracks_for_a_head_that_no_neighbour_reaches_take_no_detours() {
-    let mut network = start_clique(RADARS.end);
-    network.kill(HEAD);
-    assert_eq!(send_to_head(&mut network), BTreeSet::from_iter(RADARS));
-}
-
-#[test]
 fn tracks_take_detours_around_three_failed_links_of_a_head() {
     let mut network = start_clique(RADARS.end);
     network.broken_links.extend(RADARS.take(3).map(|radar| (HEAD, radar)));
     send_to_head(&mut network);
     network.run_for(200 * MILLISECOND);
     assert_eq!(network.take_deliveries(HEAD).len(), RADARS.len());
-}
-
-#[test]
-fn six_failed_links_of_fifty_are_no_failure_of_the_head() {
-    let mut network = start_clique(51);
-    network.broken_links.extend(RADARS.take(6).map(|radar| (HEAD, radar)));
-    send_to_head(&mut network);
-    assert!(
-        RADARS.into_iter().all(|radar| !network.get_mesh(radar).has_neighbour_failed(NodeId(1)))
-    );
-}
-
-#[test]
-fn a_head_that_resumes_is_no_longer_taken_for_failed() {
-    let mut network = start_clique(RADARS.end);
-    let has_failed =
-        |network: &Network| network.get_mesh(RADARS.start).has_neighbour_failed(NodeId(1));
-    network.pause(HEAD);
-    send_to_head(&mut network);
-    assert!(has_failed(&network));
-    network.resume(HEAD);
-    network.run_for(20 * MILLISECOND);
-    assert!(!has_failed(&network));
 }
 
 /// A chain between two gateways. Station 3 is 2 hops from gateway 0, and 6 hops from gateway 1.

@@ -148,7 +148,6 @@ fn two_neighbours_with_one_id_notice_it() {
 }
 
 #[test]
-#[should_panic(expected = "false duplicate ID")]
 fn a_late_frame_of_the_previous_boot_raises_no_duplicate_id() {
     let mut network = start_pair();
     network.recorded_frames = Some(Vec::new());

@@ -101,6 +101,7 @@ impl Intake {
 /// Returns whether the report `id` would make this radar a second head, with its own tracks alone.
 fn would_be_stray_head(context: &mut Context, clustering: &Clustering, id: MessageId) -> bool {
     id.sender == context.id
+        && !context.mesh.get_sink().is_some_and(|sink| sink.is_local)
         && !clustering.is_head(id.cycle)
         && clustering.has_returned(context.now, context.mesh, id.cycle)
 }

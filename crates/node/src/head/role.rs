@@ -390,6 +390,7 @@ impl Head {
             let notice = HeadSummary {
                 cycle: cycle + 1,
                 load: 0,
+                is_fallback: false,
                 region: None,
                 bias_statistics: Vec::new(),
             };
@@ -433,6 +434,7 @@ impl Head {
         let summary = HeadSummary {
             cycle,
             load: state.map_or(0, CycleState::get_total_load),
+            is_fallback: !clustering.is_elected(cycle),
             region: is_region_due.then(|| clustering.get_own_region()),
             bias_statistics,
         };

@@ -580,6 +580,7 @@ fn merge_payload(
             }
         }
         Payload::Message(Message::DetourReceipt(receipt)) => {
+            tracing::debug!(?receipt, %origin, "receipt of a detoured report");
             merge.detours.handle_receipt(receipt.id, origin, receipt.is_head);
         }
         _ => {}
@@ -588,6 +589,7 @@ fn merge_payload(
 
 fn send_detours(context: &mut Context, merge: &mut Merge) {
     for detour in merge.detours.take_detours(context.now.monotonic) {
+        tracing::debug!(%detour, "passing on a detoured report");
         let (destination, payload) = match detour {
             Detour::Head { head, entry, report } => (entry, wrap_returned(head, &report)),
             Detour::Fallback { head, entry, report } => {

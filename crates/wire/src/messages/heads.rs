@@ -22,6 +22,9 @@ pub struct SummaryMessage {
     /// `f32`, little-endian.
     #[prost(bytes, tag = "6")]
     pub bias_values: Vec<u8>,
+    /// The root merge has appointed this head, and no table gives it a range.
+    #[prost(bool, tag = "7")]
+    pub is_fallback: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -34,11 +34,6 @@ impl Probes {
         }
     }
 
-    /// Returns whether the link has lately carried tracks.
-    pub fn has_carried_tracks(&self, now: Micros) -> bool {
-        now - self.tracks_at < USAGE_MEMORY
-    }
-
     pub fn is_testing(&self) -> bool {
         self.round > 0
     }

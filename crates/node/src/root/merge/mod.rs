@@ -107,6 +107,8 @@ pub struct Merge {
     /// Of the last job with the work after a picture.
     maintenance_duration: Duration,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
+    /// Those of `heads` that no table gives a range.
+    fallback_heads: BTreeSet<NodeId>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
     backlog: Backlog,
@@ -174,6 +176,7 @@ impl Merge {
             maintenance_deadline: Instant::NEVER,
             maintenance_duration: Duration::ZERO,
             heads: BTreeMap::new(),
+            fallback_heads: BTreeSet::new(),
             detours,
             totals: None,
             backlog: Backlog::default(),
@@ -304,6 +307,10 @@ impl Merge {
         let status =
             HeadStatus { id: head, load: summary.load, region: region.unwrap_or_default() };
         self.heads.insert(head, (summary.cycle, status));
+        match summary.is_fallback {
+            true => self.fallback_heads.insert(head),
+            false => self.fallback_heads.remove(&head),
+        };
     }
 
     /// Returns how long a picture may keep the node from answering the other replicas.

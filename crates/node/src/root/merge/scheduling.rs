@@ -296,6 +296,7 @@ impl Merge {
         self.deferred_times.finish_cycles_before(cycle);
         self.seen_reports.retain(|id| id.cycle + 2 >= cycle);
         self.heads.retain(|_, (head_cycle, _)| *head_cycle + HEAD_TIMEOUT_CYCLES >= cycle);
+        self.fallback_heads.retain(|head| self.heads.contains_key(head));
         self.update_totals(context, cycle);
     }
 
@@ -307,7 +308,8 @@ impl Merge {
         self.backlog =
             fuser.map(|f| f.estimate_backlog(cycle, sink_rate_bit_s)).unwrap_or_default();
         self.throttle.record_backlog(self.backlog.unbound_count);
-        let head_count = self.heads.len() as u32;
+        // Light radars found no zone while the totals have a head.
+        let head_count = (self.heads.len() - self.fallback_heads.len()) as u32;
         let totals = fuser.map(|fuser| NetworkTotals {
             head_count,
             ..fuser.compute_totals(cycle, &self.backlog)

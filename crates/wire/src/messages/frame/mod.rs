@@ -2,7 +2,6 @@
 
 mod body;
 mod custody;
-mod failure_notice;
 mod link_report;
 mod packet_record;
 mod records;
@@ -10,7 +9,6 @@ pub mod route_list;
 
 pub use body::{Body, parse_body};
 pub use custody::*;
-pub use failure_notice::FailureNotice;
 pub use link_report::{LinkReport, Micros};
 pub use packet_record::*;
 pub use records::*;

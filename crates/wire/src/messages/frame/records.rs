@@ -14,7 +14,7 @@ pub const MAX_PATH_LENGTH: usize = 5;
 /// The tag of a [`Record::Section`], its receiver and its length.
 pub const SECTION_OVERHEAD_BYTES: usize = 7;
 /// The number of variants of [`Record`], and so the first tag that this build skips.
-pub const RECORD_KIND_COUNT: u8 = 13;
+pub const RECORD_KIND_COUNT: u8 = 12;
 pub const AIRTIME_RECORD_BYTES: usize = 5;
 /// The `AirtimeReport::slot_index` of a node that sends at any time.
 pub const NO_SLOT_INDEX: u8 = 3;
@@ -44,8 +44,6 @@ pub enum Record<'a> {
     Section(NodeId, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// Ends a broadcast with sections or acknowledgements, on a channel with collisions.
     Airtime(AirtimeReport),
-    /// In a broadcast: an encoded [`FailureNotice`](super::FailureNotice).
-    FailureNotice(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     /// In a broadcast with an `Airtime` record: an encoded [`Custody`](super::Custody).
     Custody(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
 }

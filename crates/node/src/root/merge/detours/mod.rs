@@ -9,12 +9,13 @@ mod allowance;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
 
 use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId};
-use trackmesh_wire::{MessageId, read_track_count};
+use trackmesh_wire::{MessageId, read_message_id, read_track_count};
 
 use self::allowance::LocalAllowance;
 use crate::message::Attempt;
@@ -27,7 +28,8 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The unconfirmed reports of the last cycle probe whether a failed head has recovered. New reports
 /// wait this long for the answer.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(90);
-/// The replica combines a report if the fallback head confirms none for this long.
+/// A report is sent again if the fallback head confirms none for this long, or for one and a half
+/// round trips. After the second timeout, the replica combines it unless that head is working.
 const FALLBACK_TIMEOUT: Duration = Duration::from_millis(150);
 /// The fallback head gets reports of at most this airtime in one cycle. More would congest it.
 const MAX_FALLBACK_AIRTIME_S: f64 = 0.04;
@@ -53,6 +55,19 @@ pub enum Detour {
     Local(Vec<u8>),
 }
 
+impl fmt::Display for Detour {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let (Self::Head { report, .. } | Self::Fallback { report, .. } | Self::Local(report)) =
+            self;
+        write!(formatter, "{:?} to ", read_message_id(report).ok())?;
+        match self {
+            Self::Head { head, .. } => write!(formatter, "head {head}"),
+            Self::Fallback { head, .. } => write!(formatter, "fallback head {head}"),
+            Self::Local(_) => write!(formatter, "the root merge"),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Contact {
     cycle: Cycle,
@@ -74,6 +89,12 @@ struct PendingReport {
     bytes: Vec<u8>,
     arrival_time: Instant,
     send_time: Option<Instant>,
+}
+
+struct FallbackReport {
+    report: PendingReport,
+    deadline: Instant,
+    is_repeated: bool,
 }
 
 #[derive(Default)]
@@ -107,8 +128,10 @@ pub struct Detours {
     result_time: Option<Instant>,
     /// The fallback head, and the last cycle in which it was sent a report.
     fallback_head: Option<(NodeId, Cycle)>,
-    /// The reports that a fallback head has yet to confirm, each with its deadline.
-    fallback_reports: Vec<(Instant, PendingReport)>,
+    /// The reports that a fallback head has yet to confirm.
+    fallback_reports: Vec<FallbackReport>,
+    /// The last fallback head that has confirmed a report, and the cycle in which it did.
+    fallback_receipt: Option<(NodeId, Cycle)>,
     /// The mesh can deliver a report at several replicas.
     seen_reports: BTreeSet<MessageId>,
     detour_count: usize,
@@ -202,11 +225,13 @@ impl Detours {
                 self.result_time =
                     self.contacts.get(&node).map(|contact| contact.time + RESULT_DELAY);
             }
-            self.fallback_reports.retain(|(_, report)| !is_meant(report));
+            if self.fallback_reports.extract_if(.., |it| is_meant(&it.report)).count() > 0 {
+                self.fallback_receipt = Some((node, self.cycle));
+            }
             // The other reports queue behind this one.
             if let Some(contact) = self.contacts.get(&node) {
-                for (deadline, _) in self.fallback_reports.iter_mut().filter(|e| e.1.head == node) {
-                    *deadline = contact.time + FALLBACK_TIMEOUT;
+                for entry in self.fallback_reports.iter_mut().filter(|it| it.report.head == node) {
+                    entry.deadline = entry.deadline.max(contact.time + FALLBACK_TIMEOUT);
                 }
             }
             self.receipt_cycle = self.cycle;
@@ -223,7 +248,7 @@ impl Detours {
     pub fn next_deadline(&self) -> Instant {
         let reports = self.pending_reports.iter();
         let times = reports.filter_map(|report| self.compute_substitution_time(report));
-        let fallback_deadline = self.fallback_reports.iter().map(|&(deadline, _)| deadline);
+        let fallback_deadline = self.fallback_reports.iter().map(|entry| entry.deadline);
         times.chain(fallback_deadline).min().unwrap_or(Instant::NEVER)
     }
 
@@ -234,17 +259,16 @@ impl Detours {
             let send_time = report.send_time.filter(|_| report.is_substituted);
             Some(self.compute_substitution_time(report).or(send_time)? + SUBSTITUTE_ROUND_TRIP)
         });
-        times.chain(self.result_time).max()
+        let fallback_times = self.fallback_reports.iter().map(|it| it.deadline + RESULT_DELAY);
+        times.chain(fallback_times).chain(self.result_time).max()
     }
 
     /// Returns the reports to pass on now. Call it after each payload, and at `next_deadline`.
     pub fn take_detours(&mut self, now: Instant) -> Vec<Detour> {
-        let mut detours = Vec::new();
-        for (_, report) in self.fallback_reports.extract_if(.., |entry| now >= entry.0) {
-            self.failed_heads.insert(report.head);
-            self.fallback_bytes = self.max_fallback_bytes;
-            detours.push(Detour::Local(report.bytes));
-        }
+        let expired = Vec::from_iter(self.fallback_reports.extract_if(.., |it| now >= it.deadline));
+        let mut detours = Vec::from_iter(
+            expired.into_iter().filter_map(|entry| self.handle_fallback_timeout(now, entry)),
+        );
         for mut report in std::mem::take(&mut self.pending_reports) {
             if report.send_time.is_none()
                 && read_track_count(&report.bytes)
@@ -312,13 +336,40 @@ impl Detours {
         let choice = (candidates.chain(senders.filter(|id| !self.former_heads.contains(id))))
             .chain([report.id.sender])
             .filter(|head| !self.failed_heads.contains(head))
-            .find_map(|head| Some((head, self.contacts.get(&head)?.entry)));
-        let Some((head, entry)) = choice else { return Detour::Local(report.bytes) };
+            .find_map(|head| Some((head, *self.contacts.get(&head)?)));
+        let Some((head, contact)) = choice else { return Detour::Local(report.bytes) };
         self.fallback_head = Some((head, self.cycle));
         self.fallback_bytes += report.bytes.len();
+        self.send_to_fallback_head(now, contact, PendingReport { head, ..report }, false)
+    }
+
+    fn send_to_fallback_head(
+        &mut self,
+        now: Instant,
+        contact: Contact,
+        report: PendingReport,
+        is_repeated: bool,
+    ) -> Detour {
+        let (head, entry) = (report.head, contact.entry);
         let detour = Detour::Fallback { head, entry, report: report.bytes.clone() };
-        self.fallback_reports.push((now + FALLBACK_TIMEOUT, PendingReport { head, ..report }));
+        let deadline = now + FALLBACK_TIMEOUT.max(contact.round_trip * 3 / 2);
+        self.fallback_reports.push(FallbackReport { report, deadline, is_repeated });
         detour
+    }
+
+    /// One timeout is mostly a lost frame, and the head discards a second copy. The report of a
+    /// working head is left to the mesh after that, since it would otherwise count twice.
+    fn handle_fallback_timeout(&mut self, now: Instant, entry: FallbackReport) -> Option<Detour> {
+        let FallbackReport { report, is_repeated, .. } = entry;
+        if let Some(&contact) = self.contacts.get(&report.head).filter(|_| !is_repeated) {
+            return Some(self.send_to_fallback_head(now, contact, report, true));
+        }
+        if self.fallback_receipt == Some((report.head, self.cycle)) {
+            return None;
+        }
+        self.failed_heads.insert(report.head);
+        self.fallback_bytes = self.max_fallback_bytes;
+        Some(Detour::Local(report.bytes))
     }
 
     /// Returns until when `report` waits for a sign of its head, if it may go to a substitute.

@@ -75,7 +75,8 @@ fn a_fallback_head_that_confirms_reports_one_after_another_does_not_time_out() {
     });
     driver.receive(5110, RADAR, |detours, _, _| detours.handle_receipt(ids[0], RADAR, true));
     assert_eq!(driver.receive(5250, RADAR, |_, _, _| {}), []);
-    assert_eq!(driver.receive(5260, RADAR, |_, _, _| {}), [None]);
+    assert_eq!(driver.receive(5260, RADAR, |_, _, _| {}), [Some(RADAR)]);
+    assert_eq!(driver.receive(5900, RADAR, |_, _, _| {}), []);
 }
 
 #[test]
@@ -165,14 +166,29 @@ fn a_failed_head_that_confirms_an_old_report_in_time_keeps_its_range() {
 
 #[test]
 fn a_replica_without_heads_combines_a_report_only_if_the_fallback_head_times_out() {
-    for (is_confirmed, expected) in [(true, vec![]), (false, vec![None])] {
+    for (is_confirmed, expected) in
+        [(true, [vec![], vec![]]), (false, [vec![Some(RADAR)], vec![None]])]
+    {
         let mut driver = Driver { detours: Detours::new_on_replica(2e6) };
         assert_eq!(driver.receive_report(5010, Attempt::Refused), [Some(RADAR)]);
         driver.receive(5030, RADAR, |detours, _, cycle| {
             detours.handle_receipt(create_id(cycle), RADAR, is_confirmed);
         });
-        assert_eq!(driver.receive(5160, RADAR, |_, _, _| {}), expected);
+        assert_eq!(
+            [5160, 5310].map(|time_ms| driver.receive(time_ms, RADAR, |_, _, _| {})),
+            expected
+        );
     }
+}
+
+#[test]
+fn a_distant_fallback_head_has_its_round_trip_to_confirm_a_report() {
+    let mut driver = Driver { detours: Detours::new_on_replica(2e6) };
+    driver.receive(5010, RADAR, |detours, now, cycle| {
+        detours.record_round_trip(RADAR, Duration::from_millis(400));
+        detours.add_report(now, create_id(cycle), RADAR, Attempt::None, &[]);
+    });
+    assert_eq!(driver.detours.next_deadline(), Instant(5_610_000));
 }
 
 #[test]

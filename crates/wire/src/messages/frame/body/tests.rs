@@ -99,7 +99,6 @@ fn list_records() -> Vec<Record<'static>> {
             slot_index: 69,
             load: 70,
         }),
-        Record::FailureNotice(&[8, 71]),
     ]
 }
 
@@ -121,7 +120,6 @@ fn every_record_keeps_its_bytes() {
         "080140",
         "09410142",
         "0a43444546",
-        "0b020847",
     ];
     assert_eq!(Vec::from_iter(list_records().iter().map(encode_value)), expected);
 }
