@@ -1011,6 +1011,7 @@ components:
             the callsign or the squawk.
         duplicate: { const: true, description: Another transmitter sends the same address. }
         distress: { enum: [active, test], description: It sends a distress signal or a test of one. }
+        military_emergency: { const: true, description: A radar receives that signal. It sets distress. }
         on_ground: { const: true }
         offset_m: { type: integer, description: To the self-reported position, if it disagrees. }
         name: { type: string, maxLength: 20 }

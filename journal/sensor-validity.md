@@ -26,7 +26,6 @@ the decoders' own tables. IEC 61162-1 was not available.
 | CAT048 | SPI, XPP, MI, FOE/FRI, RDP, the later extensions of 020; RAD, DOU, MAH, CDM, SUP; L of 070; 080, 100 | None changes a position. V and G already decide whether a code counts |
 | CAT048 | 030, but for the altitude codes 12 and 18 | Its use is specific to each radar, and GHO states the tracker's verdict |
 | CAT048 | 130, 210, 120, 220, 230, 250, 260, modes 1, 2 and 5 | They add data, and qualify none that is read. The error model stands for 210 |
-| CAT048 | ME | Not safe: a military emergency raises no distress |
 | CAT034 | RDPC, overload, 060, 070, 090, 100, 110 | RDPR states a renumbering, and 090 is a correction that the radar has applied |
 | CAT010 | TCC of other sensors than a primary radar; 091 as an altitude | They measure no slant range. The height is above a local plane, so it only shows an aircraft |
 | CAT062 | The QNH flag of 135, and the items that `docs/formats.md` does not list | A barometric altitude is marked as such either way |

@@ -6,6 +6,8 @@
 
 **Cause.** A radar's statement has no field for an emergency, so the decoder writes that code.
 
-**Fix.** Open, and not tried. It needs a field in the statements, the picture encoding and each output. The earlier fix stays, since a missed alarm is worse.
+**Fix.** `Description::has_military_emergency` states it. The encodings hold it as ship type 0, which no input yields, so c7adeaa relays it with equal digests and checksums. A spare bit of the squawk was rejected: c7adeaa would show five digits, and an ADS-B squawk would replace it.
 
-**Test.** `a_military_emergency_keeps_the_transmitted_squawk`, an expected failure.
+**Test.** `a_military_emergency_keeps_the_transmitted_squawk`, `a_military_emergency_is_a_distress_beside_any_squawk_and_outlasts_a_failover`.
+
+**Cost.** It hides the ship type of an aircraft with AIS, and ends 10 s late, like any withdrawn statement.

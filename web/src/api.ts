@@ -33,6 +33,7 @@ export interface Identity {
   squawk?: string;
   /** The transponder is silent, but a radar still states a squawk. */
   radar_squawk?: boolean;
+  military_emergency?: boolean;
   ship_type?: number;
   length_m?: number;
 }

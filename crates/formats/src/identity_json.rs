@@ -19,6 +19,8 @@ pub struct IdentityJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub distress: Option<Distress>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub military_emergency: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub on_ground: bool,
     #[serde(skip_serializing_if = "str::is_empty")]
     pub name: &'a str,
@@ -36,7 +38,7 @@ pub struct IdentityJson<'a> {
 
 impl<'a> From<&'a Identity> for IdentityJson<'a> {
     fn from(Identity { transponder, description }: &'a Identity) -> Self {
-        let Description { name, callsign, squawk, ship_type, length_m } = description;
+        let Description { name, callsign, squawk, ship_type, length_m, has_military_emergency } = description;
         let find_address = |is_mmsi: bool| {
             let mut addresses = transponder.as_ref()?.list_addresses();
             let id = addresses.find(|id| matches!(id, TransponderId::Mmsi(_)) == is_mmsi)?;
@@ -48,7 +50,9 @@ impl<'a> From<&'a Identity> for IdentityJson<'a> {
             transponder: transponder.map(|transponder| transponder.status),
             duplicate: transponder.is_some_and(|transponder| transponder.is_duplicate),
             offset_m: transponder.map(|transponder| transponder.offset_m).filter(|&m| m > 0),
-            distress: transponder.and_then(|transponder| transponder.distress),
+            distress: (has_military_emergency.then_some(Distress::Active))
+                .or(transponder.and_then(|transponder| transponder.distress)),
+            military_emergency: *has_military_emergency,
             on_ground: transponder.is_some_and(|transponder| transponder.is_on_ground),
             name,
             callsign,

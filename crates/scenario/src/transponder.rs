@@ -210,6 +210,7 @@ fn describe_target(
         name: format!("{first} {second} {}", rng.random_range(1..100)),
         callsign: format!("EA{:04}", target % 100_000),
         squawk: None,
+        has_military_emergency: false,
         ship_type: Some(SHIP_TYPES[rng.random_range(0..SHIP_TYPES.len())]),
         length_m: (length_m >= 1.0).then_some(length_m.min(1000.0) as u16),
     };

@@ -123,12 +123,12 @@ impl DatedField {
 
 /// Returns one description for each field.
 fn split_fields(description: &Description) -> [Description; FIELD_COUNT] {
-    let Description { name, callsign, squawk, ship_type, length_m } = description.clone();
+    let Description { name, callsign, squawk, length_m, .. } = description.clone();
     [
         Description { name, ..Default::default() },
         Description { callsign, ..Default::default() },
         Description { squawk, ..Default::default() },
-        Description { ship_type, ..Default::default() },
+        Description::from_type_code(description.encode_type_code()),
         Description { length_m, ..Default::default() },
     ]
 }

@@ -106,7 +106,8 @@ impl Description {
 impl Identity {
     /// A beacon transmits only in distress or in a test, so it is in distress unless it states a test.
     pub fn find_distress_signal(&self) -> Option<DistressSignal> {
-        self.description.find_squawk_signal().or_else(|| {
+        let military = self.description.has_military_emergency.then_some(DistressSignal::Emergency);
+        self.description.find_squawk_signal().or(military).or_else(|| {
             let transponder = self.transponder.filter(|t| t.distress != Some(Distress::Test))?;
             (transponder.id.is_distress_beacon() || transponder.distress.is_some())
                 .then(|| DistressSignal::from_address(transponder.id))

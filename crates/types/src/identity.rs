@@ -62,7 +62,8 @@ impl fmt::Display for TransponderId {
 }
 
 /// What a target states of itself. An empty text is unknown.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "DescriptionRecord", into = "DescriptionRecord")]
 pub struct Description {
     pub name: String,
     pub callsign: String,
@@ -71,9 +72,38 @@ pub struct Description {
     /// The code of ITU-R M.1371, such as 70 for a cargo ship.
     pub ship_type: Option<u8>,
     pub length_m: Option<u16>,
+    /// A radar has received a reply with that signal. It excludes `ship_type`.
+    pub has_military_emergency: bool,
+}
+
+/// The name, the callsign, the squawk, `Description::encode_type_code` and the length.
+type DescriptionRecord = (String, String, Option<u16>, Option<u8>, Option<u16>);
+
+impl From<DescriptionRecord> for Description {
+    fn from((name, callsign, squawk, type_code, length_m): DescriptionRecord) -> Self {
+        Self { name, callsign, squawk, length_m, ..Self::from_type_code(type_code) }
+    }
+}
+
+impl From<Description> for DescriptionRecord {
+    fn from(description: Description) -> Self {
+        let type_code = description.encode_type_code();
+        let Description { name, callsign, squawk, length_m, .. } = description;
+        (name, callsign, squawk, type_code, length_m)
+    }
+}
+
+/// Equals the hash of a `DescriptionRecord`, which the digests of saved run recordings include.
+impl Hash for Description {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let type_code = self.encode_type_code();
+        (&self.name, &self.callsign, self.squawk, type_code, self.length_m).hash(hasher);
+    }
 }
 
 impl Description {
+    /// ITU-R M.1371 defines this ship type as "not available", so no `ship_type` has it.
+    const MILITARY_EMERGENCY_CODE: u8 = 0;
     pub const FIELD_COUNT: usize = 5;
     /// The length of a name in AIS, which is the longest text of any input.
     pub const MAX_TEXT_LENGTH: usize = 20;
@@ -82,6 +112,23 @@ impl Description {
     pub fn clean_text(text: &str) -> String {
         let printable = text.trim().chars().filter(|c| matches!(c, ' '..='~'));
         printable.take(Self::MAX_TEXT_LENGTH).collect::<String>().trim().to_owned()
+    }
+
+    /// Returns the one value that all encodings have for `ship_type` and `has_military_emergency`.
+    pub fn encode_type_code(&self) -> Option<u8> {
+        self.has_military_emergency.then_some(Self::MILITARY_EMERGENCY_CODE).or(self.ship_type)
+    }
+
+    /// Inverts `encode_type_code`. The other fields are unknown.
+    pub fn from_type_code(type_code: Option<u8>) -> Self {
+        let has_military_emergency = type_code == Some(Self::MILITARY_EMERGENCY_CODE);
+        let ship_type = type_code.filter(|_| !has_military_emergency);
+        Self { ship_type, has_military_emergency, ..Self::default() }
+    }
+
+    /// Returns whether it holds a field that only the reply of an aircraft's transponder states.
+    pub fn has_transponder_reply(&self) -> bool {
+        self.squawk.is_some() || self.has_military_emergency
     }
 
     /// Overwrites the fields that `newer` knows.
@@ -93,7 +140,10 @@ impl Description {
             }
         }
         self.squawk = newer.squawk.or(self.squawk);
-        self.ship_type = newer.ship_type.or(self.ship_type);
+        if newer.encode_type_code().is_some() {
+            self.ship_type = newer.ship_type;
+            self.has_military_emergency = newer.has_military_emergency;
+        }
         self.length_m = newer.length_m.or(self.length_m);
     }
 
@@ -218,7 +268,7 @@ impl Identity {
             Some(transponder) => {
                 transponder.status != TransponderStatus::Silent || transponder.has_radar_squawk
             }
-            None => self.description.squawk.is_some(),
+            None => self.description.has_transponder_reply(),
         }
     }
 

@@ -13,15 +13,17 @@ export const TRANSPONDER_STATUSES = [
 ] as const;
 export const DISTRESS_STATES = [undefined, "active", "test"] as const;
 const EDIT_KIND = { remove: 0, setTransponder: 1 };
+const MILITARY_EMERGENCY_CODE = 0;
 
 /** Reads one record, and returns the identity that it turns `base` into. */
 export function decodeIdentity(reader: BitReader, base?: Identity): Identity | undefined {
   const kind = reader.readInteger();
   if (kind === EDIT_KIND.remove) return undefined;
   const transponder = reader.readBit() ? readTransponder(reader) : {};
-  const { name, callsign, squawk, ship_type, length_m } =
+  const { name, callsign, squawk, ship_type, length_m, military_emergency } =
     kind === EDIT_KIND.setTransponder ? (base ?? {}) : readDescription(reader);
-  return { ...transponder, name, callsign, squawk, ship_type, length_m };
+  const emergency = military_emergency && { military_emergency, distress: "active" as const };
+  return { ...transponder, name, callsign, squawk, ship_type, length_m, ...emergency };
 }
 
 function readTransponder(reader: BitReader): Identity {
@@ -57,7 +59,11 @@ function readDescription(reader: BitReader): Identity {
     name: readText() || undefined,
     callsign: readText() || undefined,
     squawk: readOptional()?.toString(8).padStart(4, "0"),
-    ship_type: readOptional(),
+    ...decodeTypeCode(readOptional()),
     length_m: readOptional(),
   };
+}
+
+function decodeTypeCode(code?: number): Identity {
+  return code === MILITARY_EMERGENCY_CODE ? { military_emergency: true } : { ship_type: code };
 }

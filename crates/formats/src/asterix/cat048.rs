@@ -135,7 +135,8 @@ pub fn decode_target(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
             .or(read_altitude(HEIGHT_110, AltitudeKind::Geometric)),
         description: Description {
             callsign: Description::clean_text(&callsign),
-            squawk: decode_squawk(fields, descriptor),
+            squawk: fields.get_array(MODE_3A_070).and_then(read_squawk),
+ has_military_emergency: has_flag(descriptor, ME),
             ..Description::default()
         },
         is_simulated: has_flag(descriptor, SIM_OR_RAB) || has_flag(descriptor, TST),
@@ -164,12 +165,4 @@ pub fn decode_status(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
         is_reset: common_status.map(|bytes| has_flag(bytes, RDPR)),
         site: site.or(is_north_marker.then_some(SiteStatement::Omitted)),
     }))
-}
-
-/// A military emergency becomes `EMERGENCY_SQUAWK`, unless the reply has a distress code already.
-fn decode_squawk(fields: &Fields<'_>, descriptor: &[u8]) -> Option<u16> {
-    const EMERGENCY_SQUAWK: u16 = 0o7700;
-    let squawk = fields.get_array(MODE_3A_070).and_then(read_squawk);
-    let signal = Description { squawk, ..Description::default() }.find_squawk_signal();
-    if has_flag(descriptor, ME) && signal.is_none() { Some(EMERGENCY_SQUAWK) } else { squawk }
 }

@@ -98,7 +98,8 @@ pub fn encode_special_purpose(
     let identity = identity.unwrap_or(&no_identity);
     let (transponder, Description { name, ship_type, length_m, .. }) =
         (identity.transponder, &identity.description);
-    if transponder.is_none() && possibly_numbers.is_empty() {
+    let has_military_emergency = identity.description.has_military_emergency;
+    if transponder.is_none() && possibly_numbers.is_empty() && !has_military_emergency {
         return None;
     }
     let status = transponder

@@ -331,5 +331,5 @@ fn describe_ship(texts: [&str; 2], ship_type: Option<u8>, length_m: u16) -> Desc
     let [name, callsign] =
         texts.map(|text| Description::clean_text(text.split('@').next().unwrap_or_default()));
     let length_m = (length_m > 0).then_some(length_m);
-    Description { name, callsign, squawk: None, ship_type, length_m }
+    Description { name, callsign, ship_type, length_m, ..Description::default() }
 }

@@ -11,8 +11,8 @@ pub fn compute_description_digest(description: &Description) -> u16 {
     if description.is_empty() {
         return 0;
     }
-    let Description { name, callsign, squawk, ship_type, length_m } = description;
-    let numbers = [*squawk, ship_type.map(u16::from), *length_m];
+    let Description { name, callsign, squawk, length_m, .. } = description;
+    let numbers = [*squawk, description.encode_type_code().map(u16::from), *length_m];
     let numbers = numbers.map(|number| number.map_or(0, |number| u32::from(number) + 1));
     let texts = name.bytes().chain([0]).chain(callsign.bytes()).chain([0]);
     let bytes = texts.chain(numbers.into_iter().flat_map(u32::to_le_bytes));

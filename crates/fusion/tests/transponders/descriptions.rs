@@ -259,3 +259,30 @@ fn repeated_fixes_and_statements_change_only_the_cycle_of_the_fix_in_the_control
     expected.transponders.insert_record(SavedTransponder { fix_cycle, ..record });
     assert_eq!(harbour.picture.control_state, expected);
 }
+
+#[test]
+fn a_military_emergency_is_a_distress_beside_any_squawk_and_outlasts_a_failover() {
+    for (radar_squawk, has_transponder) in [(None, false), (None, true), (ORDINARY, true)] {
+        let mut harbour = Harbour::create_with_two_receivers();
+        let statement = Description { squawk: radar_squawk, ..Default::default() };
+        harbour.statements[0] = Some(Description { has_military_emergency: true, ..statement });
+        let run_cycle = |harbour: &mut Harbour| {
+            if has_transponder {
+                harbour.add_message(1, |report| report.description.ship_type = Some(51));
+            }
+            let identity = harbour.run_cycles(1)[0].identity.clone().unwrap_or_default();
+            let signal = identity.find_distress_signal().filter(|_| identity.is_transmitting());
+            (signal, identity.description.squawk)
+        };
+        (0..5).for_each(|_| _ = run_cycle(&mut harbour));
+        for cycle_index in 0..40 {
+            if cycle_index == 20 {
+                harbour.restart_root_merge();
+            }
+            assert_eq!(run_cycle(&mut harbour), (Some(DistressSignal::Emergency), radar_squawk));
+        }
+        harbour.state_squawk(0, radar_squawk);
+        (0..15).for_each(|_| _ = run_cycle(&mut harbour));
+        assert_eq!(run_cycle(&mut harbour), (None, radar_squawk));
+    }
+}

@@ -13,6 +13,7 @@ pub struct StatedDescription {
     pub is_outdated: bool,
     /// The times of the last observations that stated them.
     squawk_time: UnixTime,
+    emergency_time: UnixTime,
     callsign_time: UnixTime,
     callsign_repeat_count: u32,
     max_callsign_interval_s: f64,
@@ -24,6 +25,10 @@ impl StatedDescription {
         self.value.update_from(stated);
         if stated.squawk.is_some() {
             self.squawk_time = time;
+            self.value.has_military_emergency = stated.has_military_emergency;
+        }
+        if stated.has_military_emergency {
+            self.emergency_time = time;
         }
         if !stated.callsign.is_empty() {
             if self.callsign_time != UnixTime::default() {
@@ -37,9 +42,10 @@ impl StatedDescription {
         }
     }
 
-    /// Returns the age of the last statement of the squawk, or else of the callsign.
+    /// Returns the age of the last statement of a reply, or else of the callsign.
     pub fn compute_age_s(&self, now: UnixTime) -> f64 {
-        let time = self.value.squawk.map_or(self.callsign_time, |_| self.squawk_time);
+        let time = match self.value.has_transponder_reply() {
+ true => self.squawk_time.max(self.emergency_time), false => self.callsign_time };
         now.seconds_since(time).max(0.0)
     }
 
@@ -48,6 +54,7 @@ impl StatedDescription {
         if time.seconds_since(self.squawk_time) > timeout_s {
             self.value.squawk = None;
         }
+        self.value.has_military_emergency &= time.seconds_since(self.emergency_time) <= timeout_s;
         let timeout_s = timeout_s.max(MISSED_INTERVAL_LIMIT * self.max_callsign_interval_s);
         if self.callsign_repeat_count >= MIN_REPEAT_COUNT
             && time.seconds_since(self.callsign_time) > timeout_s

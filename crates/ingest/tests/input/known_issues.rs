@@ -68,13 +68,3 @@ fn an_ais_tag_block_with_a_wrong_checksum_dates_no_fix() {
     });
     assert_eq!(plain, damaged, "the damaged time stamp counts");
 }
-
-#[test]
-#[should_panic(expected = "the squawk is not the transmitted one")]
-fn a_military_emergency_keeps_the_transmitted_squawk() {
-    let mut sensor = create_located_radar();
-    add_blocks(&mut sensor, 0.0, &[build_cat048(&[(3, &[0xa1, 0x10]), (5, &[0x02, 0x9c])])])
-        .unwrap();
-    let squawk = sensor.take_output(get_time(0.0)).descriptions[0].description.squawk;
-    assert_eq!(squawk, Some(0o1234), "the squawk is not the transmitted one");
-}

@@ -273,5 +273,17 @@ fn a_military_emergency_changes_the_description_of_its_track() {
         sensor.take_output(get_time(0.0)).descriptions
     });
     assert_ne!(normal, emergency, "the description is unchanged");
-    assert_eq!(emergency[0].description.squawk, Some(0o7700));
+    assert!(emergency[0].description.has_military_emergency);
+    assert_eq!(emergency[0].description.squawk, None);
+}
+
+#[test]
+fn a_military_emergency_keeps_the_transmitted_squawk() {
+    let mut sensor = create_located_radar();
+    for (seconds, flags, expected) in [(0.0, 0x10, true), (1.0, 0, false)] {
+        let block = build_cat048(&[(3, &[0xa1, flags]), (5, &[0x02, 0x9c])]);
+        add_blocks(&mut sensor, seconds, &[block]).unwrap();
+        let stated = sensor.take_output(get_time(seconds)).descriptions.remove(0).description;
+        assert_eq!((stated.squawk, stated.has_military_emergency), (Some(0o1234), expected));
+    }
 }

@@ -61,6 +61,7 @@ struct DescriptionMessage {
     callsign: String,
     #[prost(uint32, optional, tag = "4")]
     squawk: Option<u32>,
+    /// See `Description::encode_type_code`.
     #[prost(uint32, optional, tag = "5")]
     ship_type: Option<u32>,
     #[prost(uint32, optional, tag = "6")]
@@ -220,7 +221,7 @@ pub fn decode_transponder_reply(bytes: &[u8]) -> Result<TransponderReply, Decode
 }
 
 fn encode_description(subject: u64, dated: &DatedDescription, cycle: Cycle) -> DescriptionMessage {
-    let Description { name, callsign, squawk, ship_type, length_m } = dated.fields.clone();
+    let Description { name, callsign, squawk, length_m, .. } = dated.fields.clone();
     let mut periods = Vec::new();
     for (index, period) in dated.periods.iter().enumerate() {
         let Some(period) = period.filter(|&period| !dated.periods[..index].contains(&Some(period)))
@@ -236,7 +237,7 @@ fn encode_description(subject: u64, dated: &DatedDescription, cycle: Cycle) -> D
         });
     }
     let [squawk, length_m] = [squawk, length_m].map(|value| value.map(u32::from));
-    let ship_type = ship_type.map(u32::from);
+    let ship_type = dated.fields.encode_type_code().map(u32::from);
     DescriptionMessage { subject, name, callsign, squawk, ship_type, length_m, periods }
 }
 
@@ -252,12 +253,13 @@ fn decode_description(
             is_change: period.is_change,
         })
     };
+    let type_code = message.ship_type.map(|code| narrow_integer(code, "ship type")).transpose()?;
     let fields = Description {
         name: Description::clean_text(&message.name),
         callsign: Description::clean_text(&message.callsign),
         squawk: message.squawk.map(|code| narrow_integer(code, "squawk")).transpose()?,
-        ship_type: message.ship_type.map(|code| narrow_integer(code, "ship type")).transpose()?,
         length_m: message.length_m.map(|metres| narrow_integer(metres, "length")).transpose()?,
+        ..Description::from_type_code(type_code)
     };
     Ok(DatedDescription { fields, periods: std::array::from_fn(find_period) })
 }

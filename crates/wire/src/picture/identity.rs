@@ -131,25 +131,25 @@ fn read_address(reader: &mut BitReader) -> Result<TransponderId, DecodeError> {
 }
 
 fn write_description(writer: &mut BitWriter, description: &Description) {
-    let Description { name, callsign, squawk, ship_type, length_m } = description;
+    let Description { name, callsign, squawk, length_m, .. } = description;
     for text in [name, callsign] {
         writer.write_exp_golomb(text.len() as u64);
         text.bytes().for_each(|byte| writer.write_bits(byte.into(), u8::BITS));
     }
-    for number in [*squawk, ship_type.map(u16::from), *length_m] {
+    for number in [*squawk, description.encode_type_code().map(u16::from), *length_m] {
         writer.write_bool(number.is_some());
         number.into_iter().for_each(|number| writer.write_exp_golomb(number.into()));
     }
 }
 
 fn read_description(reader: &mut BitReader) -> Result<Description, DecodeError> {
-    Ok(Description {
-        name: read_text(reader)?,
-        callsign: read_text(reader)?,
-        squawk: read_optional(reader, "squawk")?,
-        ship_type: read_optional(reader, "ship type")?,
-        length_m: read_optional(reader, "length")?,
-    })
+    Ok(Description::from((
+        read_text(reader)?,
+        read_text(reader)?,
+        read_optional(reader, "squawk")?,
+        read_optional(reader, "ship type")?,
+        read_optional(reader, "length")?,
+    )))
 }
 
 fn read_text(reader: &mut BitReader) -> Result<String, DecodeError> {

@@ -53,7 +53,7 @@ prop_compose! {
         (name, callsign) in any::<(String, String)>(),
         (squawk, ship_type, length_m) in any::<(Option<u16>, Option<u8>, Option<u16>)>(),
     ) -> Description {
-        Description { name, callsign, squawk, ship_type, length_m }
+        Description::from((name, callsign, squawk, ship_type, length_m))
     }
 }
 

@@ -158,7 +158,7 @@ impl Transponders {
             store.tracks[pairing.last.track].id.and_then(|id| self.statements.find_description(id));
         pairing.last.is_cross_domain
             && pairing.last.speed_mps <= MAX_ESCORT_SPEED_MPS
-            && statement.is_none_or(|statement| statement.fields.squawk.is_none())
+            && statement.is_none_or(|statement| !statement.fields.has_transponder_reply())
     }
 
     /// Returns whether the track of `pairing` is free, or its transmitter has the weaker claim.

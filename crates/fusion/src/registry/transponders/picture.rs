@@ -114,7 +114,7 @@ impl Transponders {
         }
         let (status, offset_m) = compute_status(transmitter, track, store, handle, cycle);
         let has_radar_squawk = status == TransponderStatus::Silent
-            && stated.is_some_and(|stated| stated.fields.squawk.is_some());
+            && stated.is_some_and(|stated| stated.fields.has_transponder_reply());
         let mut transponder = Transponder {
             id: transmitter.id,
             status,

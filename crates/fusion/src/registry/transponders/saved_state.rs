@@ -1,7 +1,7 @@
 //! What the next root merge needs to know of the identities in a picture, and how it restores them.
 
 use trackmesh_types::{
-    Cycle, DatedDescription, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope,
+    Cycle, DatedDescription, Description, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope,
     StateRecord, StateTableId, StatementPeriod, Table, Track, TrackId, Transponder, TransponderId,
     TransponderStatus, UnixTime,
 };
@@ -187,9 +187,10 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
         None if is_silent && !is_position_shown => time.add_seconds(-fix.compute_timeout_s() - 1.0),
         None => time,
     };
+    let fields = Description { has_military_emergency: false, ..identity.description.clone() };
     let description = match saved.control_state.statements.find_record(track.id.0) {
-        Some(r) => DatedDescription::restore_fields(&identity.description, r.transponder_periods),
-        None => DatedDescription::new(identity.description.clone(), Cycle(0)),
+        Some(r) => DatedDescription::restore_fields(&fields, r.transponder_periods),
+        None => DatedDescription::new(fields, Cycle(0)),
     };
     let count_if = |status, count| if transponder.status == status { count } else { 0 };
     let bond = (!track.sources.is_empty()).then(|| Bond {
