@@ -13,3 +13,5 @@ A source that loses the transmitter cannot report the end. Its statement then la
 **Squawks.** The squawk is the newest of any source, but the flag is held by each. When 7500 or 7600 ended, a source that lagged therefore raised a false `emergency`. Letting the old alarm absorb it was rejected, since that also hides a true emergency that follows a radio failure. An input now drops a flag that its own squawk of the last 60 s explains, and the picture derives `distress` from the squawk.
 
 **Without positions.** A contact of an aircraft states whether its node holds a distress, and counts as a statement of that source. One that no source has repeated for 60 s of contacts lapses. A shorter time was rejected: a receiver that is cut off may be the only one with a field for it.
+
+**A flag without a squawk.** A receiver that decodes no squawk cannot drop the flag itself. Its node now reports when it last got the flag, and the root counts only one that is newer than the last picture with squawk 7500 or 7600. Ignoring flags for 60 s after that squawk needs no field, but would delay a true emergency by as much.

@@ -107,7 +107,11 @@ fn add_identities(tracks: &mut [Track], index: usize) {
         length_m: Some(183),
         ..Description::default()
     };
-    let aircraft = Description { squawk: Some(0o23), has_military_emergency: (3..7).contains(&index), ..Description::default() };
+    let aircraft = Description {
+        squawk: Some(0o23),
+        has_military_emergency: (3..7).contains(&index),
+        ..Description::default()
+    };
     let status = TransponderStatus::ALL[index % TransponderStatus::ALL.len()];
     let create_transponder = |id| {
         let has_radar_squawk = status == TransponderStatus::Silent;

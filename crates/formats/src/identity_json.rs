@@ -38,7 +38,8 @@ pub struct IdentityJson<'a> {
 
 impl<'a> From<&'a Identity> for IdentityJson<'a> {
     fn from(Identity { transponder, description }: &'a Identity) -> Self {
-        let Description { name, callsign, squawk, ship_type, length_m, has_military_emergency } = description;
+        let Description { name, callsign, squawk, ship_type, length_m, has_military_emergency } =
+            description;
         let find_address = |is_mmsi: bool| {
             let mut addresses = transponder.as_ref()?.list_addresses();
             let id = addresses.find(|id| matches!(id, TransponderId::Mmsi(_)) == is_mmsi)?;

@@ -131,7 +131,7 @@ fn format_ais(
         time: picture.time,
         fix: Some(fix),
         description,
-        has_declared_distress: false,
+        declaration_age_s: None,
     })
     .1
 }

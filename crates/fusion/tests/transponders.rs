@@ -105,7 +105,7 @@ impl Harbour {
             time: self.sector.cycle.start_time(),
             fix: Some(fix),
             description: Description { name, ..Description::default() },
-            has_declared_distress: false,
+            declaration_age_s: None,
         }
     }
 

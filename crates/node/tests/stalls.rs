@@ -252,7 +252,7 @@ fn a_ship_is_unseen_only_10_s_after_the_first_scan_has_been_listed() {
                     time: to_now(driver.time).wall,
                     fix: Some(fix),
                     description: Description::default(),
-                    has_declared_distress: false,
+                    declaration_age_s: None,
                 }],
             });
             driver.run_cycle();

@@ -162,7 +162,7 @@ impl Transponders {
             time: cycle_start.add_seconds(TRANSMISSION_DELAY_S),
             fix: transmission.fix,
             description: description.unwrap_or_default(),
-            has_declared_distress: false,
+            declaration_age_s: None,
         })
     }
 

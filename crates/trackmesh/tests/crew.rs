@@ -95,7 +95,7 @@ fn send_fix(port: u16, position_m: [f64; 2]) {
         time,
         fix: Some(fix),
         description: Default::default(),
-        has_declared_distress: false,
+        declaration_age_s: None,
     });
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.send_to(text.as_bytes(), (get_address(SHORE_ID), port + 3)).unwrap();

@@ -20,8 +20,9 @@ pub struct SelfReport {
     pub fix: Option<Fix>,
     /// The fields that this message states.
     pub description: Description,
-    /// Its input holds a declaration of distress by this address. Unlike `fix`, it needs no position.
-    pub has_declared_distress: bool,
+    /// Set while its input holds a declaration of distress by this address: the seconds from the last
+    /// message that stated distress to `time`. Unlike `fix`, it needs no position.
+    pub declaration_age_s: Option<f64>,
 }
 
 /// A self-reported position.

@@ -15,6 +15,8 @@ pub struct TransponderReport {
     pub unlocated_mmsis: Vec<u32>,
     pub fixes: Vec<ReportedFix>,
     pub contacts: Vec<ReportedContact>,
+    /// For the aircraft of `fixes` and `contacts` whose emergency flag was last received before `cycle`.
+    pub flag_cycles: Vec<(TransponderId, Cycle)>,
     /// Those that the last reply asked for, and those of urgent contacts.
     pub descriptions: Vec<(TransponderId, DatedDescription)>,
     /// What the radar states of its local tracks. An empty description withdraws an earlier one.
@@ -24,6 +26,11 @@ pub struct TransponderReport {
 }
 
 impl TransponderReport {
+    /// Returns the cycle of the last message behind a `Distress::Active` of `id` in this report.
+    pub fn find_flag_cycle(&self, id: TransponderId) -> Cycle {
+        self.flag_cycles.iter().find(|entry| entry.0 == id).map_or(self.cycle, |entry| entry.1)
+    }
+
     pub fn is_urgent(&self) -> bool {
         self.fixes.iter().any(|reported| reported.is_urgent)
             || self.contacts.iter().any(|contact| contact.is_urgent)

@@ -136,7 +136,7 @@ pub fn decode_target(fields: &Fields<'_>) -> Result<SensorRecord, AsterixError> 
         description: Description {
             callsign: Description::clean_text(&callsign),
             squawk: fields.get_array(MODE_3A_070).and_then(read_squawk),
- has_military_emergency: has_flag(descriptor, ME),
+            has_military_emergency: has_flag(descriptor, ME),
             ..Description::default()
         },
         is_simulated: has_flag(descriptor, SIM_OR_RAB) || has_flag(descriptor, TST),

@@ -42,7 +42,9 @@ pub struct Entry {
     pub label: Option<TrackId>,
     /// Of the last message with an emergency squawk.
     emergency_squawk_time: UnixTime,
-    /// The inputs whose last report has had `has_declared_distress`.
+    /// Of the last message that stated `Distress::Active`.
+    flag_cycle: Cycle,
+    /// The inputs whose last report has had a `declaration_age_s`.
     declaring_inputs: DistressSources<u32>,
 }
 
@@ -60,7 +62,11 @@ impl Entry {
         let delay_s = if delay_s > MAX_LIVE_DELAY_S { delay_s as u32 } else { 0 };
         self.heard_time = report.time.add_seconds(delay_s.into());
         let (due_cycle, had_distress) = (self.heard_time.to_cycle(), self.has_distress(report.id));
-        let declared = report.has_declared_distress.then_some(Distress::Active);
+        let declared = report.declaration_age_s.map(|_| Distress::Active);
+        if declared.or(report.fix.and_then(|fix| fix.distress)) == Some(Distress::Active) {
+            let flag_time = report.time.add_seconds(-report.declaration_age_s.unwrap_or(0.0));
+            self.flag_cycle = self.flag_cycle.max(flag_time.to_cycle()).min(now.to_cycle());
+        }
         self.declaring_inputs.record_state(input_id, declared, self.heard_time);
         self.declaring_inputs.remove_lapsed_sources(report.id, self.heard_time);
         if let Some(fix) = report.fix {
@@ -89,6 +95,15 @@ impl Entry {
             true => !self.declaring_inputs.is_empty(),
             false => self.fixes.iter().any(|held| held.fix.distress == Some(Distress::Active)),
         })
+    }
+
+    /// Returns its element of `TransponderReport::flag_cycles` in `cycle`.
+    pub fn find_flag_cycle(
+        &self,
+        id: TransponderId,
+        cycle: Cycle,
+    ) -> Option<(TransponderId, Cycle)> {
+        (self.has_distress(id)? && self.flag_cycle < cycle).then_some((id, self.flag_cycle))
     }
 
     pub fn is_urgent(&self, id: TransponderId) -> bool {

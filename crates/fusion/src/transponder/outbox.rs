@@ -134,7 +134,7 @@ impl TransponderOutbox {
     /// Takes in `report`, which has reached the input `input_id` of the node at `now`.
     pub fn add_self_report(&mut self, input_id: u32, report: &SelfReport, now: UnixTime) {
         let is_urgent = is_urgent(report.id, report.fix.as_ref(), &report.description)
-            || report.has_declared_distress;
+            || report.declaration_age_s.is_some();
         let max_count = self.max_entry_count + if is_urgent { URGENT_RESERVE_COUNT } else { 0 };
         if self.entries.len() >= max_count && !self.entries.contains_key(&report.id) {
             return self.record_dropped_messages(1, now.to_cycle());
@@ -300,6 +300,7 @@ impl TransponderOutbox {
                 description_digest,
                 has_distress,
             });
+            report.flag_cycles.extend(entry.find_flag_cycle(id, cycle));
             report.descriptions.extend(description);
         }
     }
@@ -332,6 +333,7 @@ impl TransponderOutbox {
                 fixes.len() * FIX_BYTES + description.as_ref().map_or(0, |_| DESCRIPTION_BYTES),
             );
             report.fixes.extend(fixes);
+            report.flag_cycles.extend(entry.find_flag_cycle(id, cycle));
             report.descriptions.extend(description);
         }
     }
@@ -356,7 +358,9 @@ impl TransponderOutbox {
                 cycle + if is_unacknowledged { EARLY_REPEAT_CYCLES } else { REPEAT_CYCLES };
             let mut reported = report_fix(id, entry, index, cycle);
             reported.fix.interval_s = reported.fix.interval_s.saturating_add(delay_s);
-            packer.reserve_bytes(FIX_BYTES).fixes.push(reported);
+            let report = packer.reserve_bytes(FIX_BYTES);
+            report.fixes.push(reported);
+            report.flag_cycles.extend(entry.find_flag_cycle(id, cycle));
         }
         waiting.first().map_or(0, |&(due_cycle, ..)| cycle.cycles_since(due_cycle))
     }

@@ -163,3 +163,24 @@ fn ships_at_adjacent_berths_are_not_confirmed_on_each_others_echoes() {
     let [own_count, other_count] = count_confirmations(150.0);
     assert!(own_count > 40 * 3 * 90 && other_count == 0, "{own_count} and {other_count}");
 }
+
+#[test]
+fn a_ship_that_resumes_ais_under_another_mmsi_does_not_expire() {
+    let mut harbour = Harbour::create_with_ship(1);
+    let (id, ..) = harbour.run_single_track(25);
+    harbour.transmitters[0].is_on = false;
+    assert_eq!(harbour.run_single_track(STALE_LIMIT_CYCLES + 100), (id, Silent, 2));
+    (harbour.transmitters[0].mmsi, harbour.transmitters[0].is_on) = (MMSI + 1, true);
+    for _ in 0..40 {
+        let is_fresh = harbour.picture.find_track(id).is_some_and(|track| !track.is_stale());
+        harbour.run_cycles(1);
+        let is_expired =
+            harbour.picture.ended.contains(&EndedTrack { id, reason: EndReason::Expired });
+        assert!(!(is_fresh && is_expired), "a fresh track ended as expired: {id}");
+    }
+    let [old, new] = &harbour.picture.tracks[..] else { panic!("{:?}", harbour.picture.tracks) };
+    assert_eq!((old.id, old.is_stale(), &old.possibly[..]), (id, true, &[new.id][..]));
+    assert_eq!((get_transponder(new).id, new.sources.len()), (TransponderId::Mmsi(MMSI + 1), 2));
+    let new_id = new.id;
+    assert_eq!(harbour.run_single_track(STALE_LIMIT_CYCLES), (new_id, Confirmed, 2));
+}

@@ -282,7 +282,7 @@ impl Harbour {
             let fix = report.fix.filter(|_| has_position);
             self.add_input_report(
                 (0, 0),
-                &SelfReport { fix, has_declared_distress: has_flag, ..report },
+                &SelfReport { fix, declaration_age_s: has_flag.then_some(0.0), ..report },
             );
             self.run_cycles(1);
         }
@@ -332,5 +332,41 @@ fn an_aircraft_without_a_position_is_listed_with_the_signal_of_its_squawk() {
         let beacons = harbour.picture.unlocated_beacons.iter();
         let listed = Vec::from_iter(beacons.map(|it| (it.get_address(), it.get_signal())));
         assert_eq!(listed, [(AIRCRAFT, signal)]);
+    }
+}
+
+#[test]
+fn the_flag_of_a_receiver_without_squawks_is_an_emergency_only_after_the_squawk_that_set_it() {
+    for (has_position, flag_source) in [(true, (1, 0)), (true, (0, 1)), (false, (1, 0))] {
+        let mut harbour = Harbour::create_without_echo();
+        harbour.receivers.push(Some(create_outbox()));
+        // Squawk 7600 and its flag end in cycle 30, and the flag returns in cycle 70.
+        for cycle_index in 0..80 {
+            let squawk = if cycle_index < 30 { 0o7600 } else { 0o1234 };
+            let report = harbour.build_aircraft_report(None, squawk);
+            let report = SelfReport { fix: report.fix.filter(|_| has_position), ..report };
+            harbour.add_input_report((0, 0), &report);
+            let age_s = if (30..70).contains(&cycle_index) { cycle_index - 29 } else { 0 };
+            let flag_report = SelfReport {
+                fix: report.fix.map(|fix| Fix { distress: Some(Distress::Active), ..fix }),
+                description: Description::default(),
+                declaration_age_s: Some(age_s.into()),
+                ..report
+            };
+            harbour.add_input_report(flag_source, &flag_report);
+            if has_position && cycle_index == 50 {
+                harbour.restart_root_merge();
+            }
+            harbour.run_cycles(1);
+            let mut signals = harbour.list_signals();
+            signals.extend(harbour.picture.unlocated_beacons.iter().map(|it| it.get_signal()));
+            let context = format!("{has_position}, {flag_source:?}, cycle {cycle_index}");
+            match cycle_index {
+                10..30 => assert_eq!(signals, [DistressSignal::RadioFailure], "{context}"),
+                ..70 => assert!(!signals.contains(&EMERGENCY), "{context}"),
+                76.. => assert_eq!(signals, [EMERGENCY], "{context}"),
+                _ => {}
+            }
+        }
     }
 }

@@ -92,3 +92,18 @@ fn a_fix_that_is_an_hour_old_shows_its_age_until_the_stale_limit_after_its_arriv
     assert_eq!(harbour.picture.tracks[0].observation_age_s, 3605 + STALE_LIMIT_CYCLES as u32);
     assert_eq!(harbour.run_cycles(20), []);
 }
+
+#[test]
+fn a_late_fix_from_before_a_failover_makes_no_second_track() {
+    for (seed, delay_s) in SEEDS.flat_map(|seed| [(seed, 120), (seed, 600)]) {
+        let (mut harbour, mut cycle_count) = (create_harbour(seed), 0);
+        run_delayed_feed(&mut harbour, (delay_s, true), 3 * delay_s + 100, |harbour| {
+            cycle_count += 1;
+            if cycle_count == delay_s - 10 {
+                harbour.restart_root_merge();
+            }
+            assert_eq!(harbour.picture.tracks.len(), 1, "seed {seed}, cycle {cycle_count}");
+        });
+        assert_eq!(harbour.run_single_track(0), (TrackId(1), Confirmed, 2), "seed {seed}");
+    }
+}

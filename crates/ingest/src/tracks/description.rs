@@ -45,7 +45,9 @@ impl StatedDescription {
     /// Returns the age of the last statement of a reply, or else of the callsign.
     pub fn compute_age_s(&self, now: UnixTime) -> f64 {
         let time = match self.value.has_transponder_reply() {
- true => self.squawk_time.max(self.emergency_time), false => self.callsign_time };
+            true => self.squawk_time.max(self.emergency_time),
+            false => self.callsign_time,
+        };
         now.seconds_since(time).max(0.0)
     }
 

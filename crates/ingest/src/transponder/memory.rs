@@ -44,7 +44,7 @@ impl AddressMemory {
         transmission: Transmission,
     ) -> SelfReport {
         let Transmission { id, fix, velocity_dm_s, description, mut distress, .. } = transmission;
-        let mut report = SelfReport { id, time, fix, description, has_declared_distress: false };
+        let mut report = SelfReport { id, time, fix, description, declaration_age_s: None };
         let mut unstored_entry = Entry::default();
         let is_emergency_squawk = report.description.find_squawk_signal().is_some();
         let has_statement = distress.is_some() || is_emergency_squawk;
@@ -70,7 +70,8 @@ impl AddressMemory {
             _ => {}
         }
         let declared = get_recent(entry.declaration, time, id.get_distress_lifetime_s());
-        report.has_declared_distress = declared == Some(Distress::Active);
+        let declaration_time = (entry.declaration.filter(|_| declared == Some(Distress::Active)))
+            .map(|declaration| if status == declared { time } else { declaration.0 });
         // Of two statements that disagree, the one that calls for help counts.
         let combine = |status| {
             if declared == Some(Distress::Active) { declared } else { Option::or(status, declared) }
@@ -93,6 +94,7 @@ impl AddressMemory {
                 (report.time, report.fix) = (*fix_time, Some(*fix));
             }
         }
+        report.declaration_age_s = declaration_time.map(|time| report.time.seconds_since(time));
         report
     }
 

@@ -208,7 +208,17 @@ fn the_flag_of_squawk_7600_is_no_distress_of_its_own() {
     {
         let line = format!("MSG,3,1,1,A00001,1,,,,,,10000,,,60.0,5.0,,{squawk},0,-1,0,0\r\n");
         let report = receiver.add_text(seconds, &line).0.pop().unwrap();
-        assert_eq!(report.has_declared_distress, expected, "{seconds} s");
+        assert_eq!(report.declaration_age_s.is_some(), expected, "{seconds} s");
         assert_eq!(report.fix.unwrap().distress, expected.then_some(Active), "{seconds} s");
+    }
+}
+
+#[test]
+fn a_held_emergency_flag_states_its_age() {
+    let mut receiver = Receiver::new(BaseStation, TimeBase::Unknown);
+    for (seconds, flag, expected_s) in [(0.0, "-1", 0.0), (9.0, "", 9.0), (12.0, "-1", 0.0)] {
+        let line = format!("MSG,3,1,1,A00001,1,,,,,,10000,,,60.0,5.0,,,0,{flag},0,0\r\n");
+        let report = receiver.add_text(seconds, &line).0.pop().unwrap();
+        assert_eq!(report.declaration_age_s, Some(expected_s));
     }
 }

@@ -5,7 +5,7 @@ use trackmesh_formats::transponder::TransponderFormat;
 use trackmesh_ingest::clock::TimeBase;
 use trackmesh_types::FeedFault;
 
-use crate::{monosensor::*, senders::restart_sensor, support::*};
+use crate::{senders::restart_sensor, support::*};
 
 #[test]
 #[should_panic(expected = "the frozen fix is in use")]

@@ -274,7 +274,7 @@ fn a_military_emergency_changes_the_description_of_its_track() {
     });
     assert_ne!(normal, emergency, "the description is unchanged");
     assert!(emergency[0].description.has_military_emergency);
-    assert_eq!(emergency[0].description.squawk, None);
+    assert_eq!(emergency[0].description.squawk, normal[0].description.squawk);
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn decode_text(
 }
 
 fn build_report(id: TransponderId, fix: Option<Fix>, description: Description) -> SelfReport {
-    SelfReport { id, time: MIDNIGHT, fix, description, has_declared_distress: false }
+    SelfReport { id, time: MIDNIGHT, fix, description, declaration_age_s: None }
 }
 
 fn build_fix(lat_e5: i32, lon_e5: i32, velocity_dm_s: Option<[i16; 2]>) -> Fix {
@@ -62,6 +62,7 @@ fn public_sentences_give_a_position_and_a_description_also_when_interleaved() {
         callsign: "3FOF8".to_owned(),
         squawk: None,
         ship_type: Some(70),
+        has_military_emergency: false,
         length_m: Some(295),
     };
     let fix = build_fix(1_832_119, -6_462_066, Some([0, 0]));

@@ -102,7 +102,13 @@ impl LateAlarmReporter {
         let earlier_pictures = iterate_pictures(&previous);
         // The radar would offer the segment to each root in turn, so a panic would end them all.
         let replay = || {
-            find_late_alarms(saved.as_deref(), last_saved.as_deref(), earlier_pictures, pictures)
+            find_late_alarms(
+                saved.as_deref(),
+                last_saved.as_deref(),
+                |cycle| self.read_last_picture(cycle),
+                earlier_pictures,
+                pictures,
+            )
         };
         let log_panic = |_: &_| tracing::error!(%id, "cannot evaluate the alarms of a segment");
         Some(catch_unwind(AssertUnwindSafe(replay)).inspect_err(log_panic).unwrap_or_default())

@@ -48,6 +48,9 @@ struct ReportMessage {
     /// false, true), and `is_urgent`. Trailing zeros are omitted.
     #[prost(uint32, repeated, tag = "12")]
     contact_details: Vec<u32>,
+    /// Pairs of an address and the age of its emergency flag in cycles.
+    #[prost(uint64, repeated, tag = "13")]
+    flag_ages: Vec<u64>,
 }
 
 #[derive(Message)]
@@ -129,6 +132,9 @@ pub fn encode_transponder_report(report: &TransponderReport) -> Vec<u8> {
         fixes: pack_fixes(&report.fixes),
         contacts: report.contacts.iter().map(to_contact).collect(),
         contact_details,
+        flag_ages: (report.flag_cycles.iter())
+            .flat_map(|&(id, cycle)| [encode_address(id), report.cycle.cycles_since(cycle)])
+            .collect(),
         descriptions: report
             .descriptions
             .iter()
@@ -168,6 +174,9 @@ pub fn decode_transponder_report(bytes: &[u8]) -> Result<TransponderReport, Deco
         unlocated_mmsis: message.unlocated_mmsis,
         fixes: unpack_fixes(&message.fixes)?,
         contacts: parse_list(message.contacts.into_iter().zip(details), parse_contact)?,
+        flag_cycles: parse_pairs(&message.flag_ages, |[address, age_cycles]| {
+            Ok((decode_address(address)?, Cycle(cycle.0.saturating_sub(age_cycles))))
+        })?,
         descriptions: parse_list(message.descriptions, parse_description)?,
         statements: parse_list(message.statements, parse_statement)?,
         has_repeated_statements: !message.is_repeating_statements,

@@ -10,7 +10,7 @@ use super::{
     comparer::{Comparer, has_radar_data},
     comparison::{Comparison, FixKind},
     evidence::{Bond, Evidence, MAX_CLEAR_COST, Pairing, Step},
-    neighbours::list_departed_tracks,
+    neighbours::{has_reachable_track, list_departed_tracks},
     trails::Trails,
     transmitter::Transmitter,
 };
@@ -44,6 +44,7 @@ struct Findings {
     comparisons: Option<SmallVec<[Comparison; 2]>>,
     is_covered: bool,
     departed_tracks: Vec<Handle>,
+    awaits_trail: bool,
 }
 
 impl Transponders {
@@ -74,8 +75,19 @@ impl Transponders {
             let is_covered =
                 transmitter.is_expected_on_radar(cycle) && comparer.is_covered(transmitter);
             let is_at_berth = is_covered && transmitter.classify_fix(cycle) == FixKind::Rare;
+            let awaits_trail = !is_listed
+                && transmitter.is_delayed(cycle)
+                && self.trails.find_sample(transmitter.time).is_none()
+                && match transmitter.has_unscored_fix() {
+                    true => {
+                        comparer.is_fix_covered(transmitter)
+                            && has_reachable_track(transmitter, store, survey, cycle)
+                    }
+                    false => transmitter.awaits_trail,
+                };
             Findings {
                 key,
+                awaits_trail,
                 comparisons: (is_due && is_testable)
                     .then(|| comparer.list_comparisons(transmitter, echo)),
                 is_covered,
@@ -93,9 +105,10 @@ impl Transponders {
             .map(examine_transmitter)
             .collect();
         let mut steps = Vec::new();
-        for Findings { key, comparisons, is_covered, departed_tracks } in findings {
+        for Findings { key, comparisons, is_covered, departed_tracks, awaits_trail } in findings {
             let transmitter = &mut self.transmitters[key];
-            transmitter.nearby_vessels = departed_tracks;
+            (transmitter.nearby_vessels, transmitter.awaits_trail) =
+                (departed_tracks, awaits_trail);
             transmitter.evidence.first_cycle.get_or_insert(cycle);
             if let Some(comparisons) = comparisons {
                 let step = add_comparisons(transmitter, store, key, comparisons, cycle);

@@ -214,6 +214,12 @@ impl Transponders {
             (Some(own_track), None) => store.merge_pinned_track([own_track, track]),
             (own_track, Some(holder_key)) => {
                 let own_track = own_track.unwrap_or_else(|| self.create_track(store, key));
+                let holder = &mut self.transmitters[holder_key];
+                // Its track is fresh, so it must not expire with the loss of these sources.
+                if !has_echo && holder.has_expired(self.stale_limit_cycles) {
+                    holder.adopt_radar_state(&store.tracks[track], cycle);
+                    holder.successor_track = Some(own_track);
+                }
                 match has_echo {
                     true => store.swap_radar_sources([track, own_track]),
                     false => store.move_radar_sources(track, own_track),

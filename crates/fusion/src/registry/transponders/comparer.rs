@@ -158,10 +158,17 @@ impl Comparer<'_> {
 
     /// Returns whether watching radars should detect `transmitter`.
     pub fn is_covered(&self, transmitter: &Transmitter) -> bool {
-        let Some(estimate) = predict_in_plane(transmitter, self.store, self.cycle) else {
-            return false;
-        };
-        let Estimate { position_m, domain, .. } = estimate;
+        predict_in_plane(transmitter, self.store, self.cycle)
+            .is_some_and(|it| self.covers_state(it))
+    }
+
+    /// Like `is_covered`, for the position of its fix.
+    pub fn is_fix_covered(&self, transmitter: &Transmitter) -> bool {
+        let estimate = predict_in_plane(transmitter, self.store, transmitter.time.to_cycle());
+        estimate.is_some_and(|it| self.covers_state(it))
+    }
+
+    fn covers_state(&self, Estimate { position_m, domain, .. }: Estimate) -> bool {
         let radars = self.survey.coverage.list_radars(position_m, domain);
         let others =
             radars.filter(|r| split_vector(subtract(position_m, r.position_m)).0 > MIN_RANGE_M);

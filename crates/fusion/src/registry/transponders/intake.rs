@@ -4,8 +4,8 @@ use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use trackmesh_types::{
-    Cycle, DatedDescription, Distress, DistressSignal, Fix, GeoPoint, NodeId, ReportedContact,
-    ReportedFix, Source, TrackOrigin, TransponderId, TransponderLoss, UnixTime,
+    Cycle, DatedDescription, Distress, Fix, GeoPoint, NodeId, ReportedContact, ReportedFix, Source,
+    TrackOrigin, TransponderId, TransponderLoss, UnixTime,
 };
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     receiver::Receiver,
     replies::{LATE_MARGIN_S, may_describe},
     transmitter::Transmitter,
+    unlocated::AircraftSignal,
 };
 use crate::registry::{pin::TransmitterKey, store::Store};
 use crate::transponder::{
@@ -50,7 +51,12 @@ impl Transponders {
             }
         }
         for reported in &report.fixes {
-            self.add_fix(store, node, cycle, reported, &mut reply);
+            let key = self.add_fix(store, node, cycle, reported, &mut reply);
+            if let Some(key) = key.filter(|_| reported.fix.distress == Some(Distress::Active)) {
+                self.transmitters[key]
+                    .emergency_flag
+                    .record_flag(report.find_flag_cycle(reported.id));
+            }
         }
         for contact in &report.contacts {
             let ReportedContact { id, age_cycles, description_digest, has_distress, .. } = *contact;
@@ -58,8 +64,10 @@ impl Transponders {
                 // An urgent contact comes with its description.
                 let signal = (contact.is_urgent && !self.keys.contains_key(&id)).then(|| {
                     let described = report.descriptions.iter().find(|it| it.0 == id);
-                    (described.and_then(|it| it.1.fields.find_squawk_signal()))
-                        .unwrap_or(DistressSignal::Emergency)
+                    match described.and_then(|it| it.1.fields.find_squawk_signal()) {
+                        Some(signal) => AircraftSignal::Squawk(signal),
+                        None => AircraftSignal::Flag(report.find_flag_cycle(id)),
+                    }
                 });
                 self.unlocated.set_aircraft(node, icao, signal, cycle);
             }
@@ -69,6 +77,9 @@ impl Transponders {
                     (&mut self.transmitters[key], (cycle - u64::from(age_cycles)).start_time());
                 if let Some(has_distress) = has_distress {
                     transmitter.record_contact_distress((node, report.boot), has_distress, time);
+                }
+                if has_distress == Some(true) {
+                    transmitter.emergency_flag.record_flag(report.find_flag_cycle(id));
                 }
                 transmitter.record_contact(time);
                 self.request_description(key, node, cycle, id, description_digest, &mut reply);
@@ -151,6 +162,7 @@ impl Transponders {
         Some(epoch)
     }
 
+    /// Returns the transmitter of `reported`, unless the fix is refused.
     fn add_fix(
         &mut self,
         store: &mut Store,
@@ -158,7 +170,7 @@ impl Transponders {
         cycle: Cycle,
         reported: &ReportedFix,
         reply: &mut TransponderReply,
-    ) {
+    ) -> Option<TransmitterKey> {
         let ReportedFix { id, fix, label, .. } = *reported;
         let time = reported.compute_time(cycle);
         let heard_time = time.add_seconds(reported.delay_s.into());
@@ -167,9 +179,10 @@ impl Transponders {
                 || heard_time.seconds_since(last.heard_time) <= LATE_MARGIN_S
         };
         if !self.keys.contains_key(&id) && self.last_fix_times.get(&id).is_some_and(is_obsolete) {
-            return reply.superseded.push((id, time));
+            reply.superseded.push((id, time));
+            return None;
         }
-        let Some(key) = self.find_or_create_transmitter(reported, cycle, reply) else { return };
+        let key = self.find_or_create_transmitter(reported, cycle, reply)?;
         // Only the first label of a node for a transmitter can be from another root merge.
         let receiver = self.receivers.get_mut(&node);
         let is_first_label = receiver.is_some_and(|r| r.labels.insert(id, label).is_none());
@@ -183,6 +196,7 @@ impl Transponders {
         }
         update_pin(store, key, &self.transmitters[key], self.stale_limit_cycles);
         self.instruct_receiver(key, node, cycle, reported, reply);
+        Some(key)
     }
 
     fn add_position(

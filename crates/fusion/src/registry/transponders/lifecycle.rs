@@ -94,6 +94,7 @@ impl Transponders {
         let is_heard = !transmitter.is_fix_overdue(cycle);
         transmitter.fix_count > 0
             && !may_be_wild
+            && (!transmitter.awaits_trail || transmitter.is_urgent())
             && (transmitter.id.is_distress_beacon() || (is_examined && is_heard))
     }
 

@@ -8,6 +8,7 @@ mod association;
 mod binding;
 mod comparer;
 mod comparison;
+mod emergency_flag;
 mod evidence;
 mod intake;
 mod lifecycle;

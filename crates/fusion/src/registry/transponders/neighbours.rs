@@ -190,6 +190,29 @@ pub fn list_departed_tracks(
     tracks.filter(has_departed).map(|(handle, _)| handle).collect()
 }
 
+/// Returns whether `transmitter` can have reached a radar track without a transmitter since its fix.
+pub fn has_reachable_track(
+    transmitter: &Transmitter,
+    store: &Store,
+    survey: &Survey,
+    cycle: Cycle,
+) -> bool {
+    let Some(start) = predict_in_plane(transmitter, store, transmitter.time.to_cycle()) else {
+        return false;
+    };
+    let reach_m = transmitter.fix.compute_reach_m(transmitter.compute_age_s(cycle));
+    let search = Estimate {
+        position_covariance: start.position_covariance.add_isotropic((reach_m / 3.0).powi(2)),
+        velocity_variance: VESSEL_VELOCITY_VARIANCE + dot(start.velocity_mps, start.velocity_mps),
+        observation_age_s: 0.0,
+        ..start
+    };
+    list_gated_tracks(search, store, survey, cycle).into_iter().any(|(handle, other)| {
+        store.tracks[handle].pin.is_none()
+            && split_vector(subtract(other.position_m, start.position_m)).0 <= reach_m
+    })
+}
+
 fn list_gated_tracks(
     search: Estimate,
     store: &Store,

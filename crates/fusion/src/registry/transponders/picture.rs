@@ -130,6 +130,11 @@ impl Transponders {
             self.statements.combine_descriptions(track, transmitter, self.listening_cycle);
         let transmitted = &transmitter.description;
         let shown = &combined.as_ref().unwrap_or(transmitted).fields;
+        if shown.explains_emergency_flag() {
+            transmitter.emergency_flag.squawk_cycle = Some(cycle);
+        } else if transmitter.emergency_flag.is_explained() {
+            transponder.distress.take_if(|distress| *distress == Distress::Active);
+        }
         if transmitted.fields.explains_emergency_flag() && shown.squawk == transmitted.fields.squawk
         {
             transponder.distress = Some(Distress::Active);

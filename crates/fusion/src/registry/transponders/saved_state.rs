@@ -1,13 +1,14 @@
 //! What the next root merge needs to know of the identities in a picture, and how it restores them.
 
 use trackmesh_types::{
-    Cycle, DatedDescription, Description, Domain, Fix, Picture, SavedStatements, SavedTransponder, Scope,
-    StateRecord, StateTableId, StatementPeriod, Table, Track, TrackId, Transponder, TransponderId,
-    TransponderStatus, UnixTime,
+    Cycle, DatedDescription, Description, Domain, Fix, Picture, SavedStatements, SavedTransponder,
+    Scope, StateRecord, StateTableId, StatementPeriod, Table, Track, TrackId, Transponder,
+    TransponderId, TransponderStatus, UnixTime,
 };
 
 use super::{
     Transponders,
+    emergency_flag::EmergencyFlag,
     evidence::{Bond, Evidence, MIN_MISFIT_COUNT, Pairing, SavedCandidate},
     statements::Statements,
     transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
@@ -200,10 +201,18 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
         offset_m: transponder.offset_m,
         ..Bond::new((cycle + 1).start_time())
     });
+    // `track` shows no distress, so each flag from before its present squawk is obsolete.
+    let [_, squawk_period] = description.list_shown_periods(&identity.description);
+    let change_cycle = squawk_period.filter(|it| it.is_change).map(|it| it.first_cycle);
+    let squawk_cycle = match identity.description.explains_emergency_flag() {
+        true => Some(cycle),
+        false => change_cycle.filter(|_| fix.distress.is_none()),
+    };
     let mut distress_sources = DistressSources::default();
     distress_sources.record_state(None, fix.distress, time);
     Some(Transmitter {
         distress_sources,
+        emergency_flag: EmergencyFlag { flag_cycle: Cycle(0), squawk_cycle },
         distress_time: cycle.start_time(),
         other_address: transponder.other_address,
         is_time_known: track.find_known_observation_age_s().is_some(),

@@ -42,7 +42,8 @@ struct TrackStatement {
 impl Statements {
     pub fn restore_track(&mut self, track: &Track, saved: &Picture) {
         let Some(identity) = &track.identity else { return };
-        let Description { callsign, squawk, has_military_emergency, .. } = identity.description.clone();
+        let Description { callsign, squawk, has_military_emergency, .. } =
+            identity.description.clone();
         let shown = Description { callsign, squawk, has_military_emergency, ..Default::default() };
         let description = match saved.control_state.statements.find_record(track.id.0) {
             Some(record) => DatedDescription::restore_fields(&shown, record.radar_periods),
@@ -138,7 +139,9 @@ impl Statements {
         let combined =
             statement.description.combine_fields(&transmitter.description, |index, stated, own| {
                 let (stated, own) = match (stated, own) {
-                    (Some(stated), _) if stated.value.has_military_emergency => return Some(stated),
+                    (Some(stated), _) if stated.value.has_military_emergency => {
+                        return Some(stated);
+                    }
                     (Some(stated), Some(own)) if stated.value != own.value => (stated, own),
                     (stated, own) => return own.or(stated),
                 };

@@ -10,12 +10,13 @@ use trackmesh_types::{
 
 use super::{
     comparison::FixKind,
+    emergency_flag::EmergencyFlag,
     evidence::{Bond, Evidence},
 };
 use crate::{
-    estimate::{add_scaled, split_vector, subtract},
+    estimate::{CovarianceExt, add_scaled, split_vector, subtract},
     model::{motion::compute_max_acceleration_mps2, score::MAX_MANOEUVRE_GAP_S},
-    registry::{store::Store, track::Handle},
+    registry::{store::Store, track::{Handle, TrackState}},
     transponder::{DistressSources, is_urgent},
 };
 
@@ -53,6 +54,7 @@ pub struct Transmitter {
     pub distress_sources: DistressSources<Option<(NodeId, Boot)>>,
     /// When a report or the restored picture last stated `Distress::Active`, with a fix of any age.
     pub distress_time: UnixTime,
+    pub emergency_flag: EmergencyFlag,
     /// Between its last fixes. It decays, since a tracker trails a turn also after its end.
     pub acceleration_mps2: f64,
     /// Otherwise every fix has been inoperative, and `time` only makes the track stale.
@@ -96,6 +98,10 @@ pub struct Transmitter {
     pub evidence: Evidence,
     /// The vessels that may carry a distress beacon, or be a ship that has left its berth unheard.
     pub nearby_vessels: Vec<Handle>,
+    /// That of another address, which has taken its radar sources long after it fell silent.
+    pub successor_track: Option<Handle>,
+    /// Its late fix precedes the trails, and may be of a radar track that has manoeuvred since.
+    pub awaits_trail: bool,
     pub unseen_cycle_count: u32,
     /// As in the last picture.
     pub identity: Option<Arc<Identity>>,
@@ -114,6 +120,7 @@ impl Transmitter {
             time: fix_time.add_seconds(-age_s),
             distress_sources: DistressSources::default(),
             distress_time: UnixTime(0),
+            emergency_flag: EmergencyFlag::default(),
             acceleration_mps2: 0.0,
             is_time_known: !fix.is_inoperative && !fix.is_age_unknown,
             radar_observation: None,
@@ -136,6 +143,8 @@ impl Transmitter {
             has_jumped: false,
             evidence: Evidence::default(),
             nearby_vessels: Vec::new(),
+            successor_track: None,
+            awaits_trail: false,
             unseen_cycle_count: 0,
             identity: None,
         }
@@ -170,7 +179,7 @@ impl Transmitter {
         }
         (self.fix, self.time, self.heard_time) = (fix, time, self.heard_time.max(heard_time));
         (self.is_time_known, self.radar_observation) = (!fix.is_age_unknown, None);
-        self.fix_count += 1;
+        (self.fix_count, self.successor_track) = (self.fix_count + 1, None);
     }
 
     /// Records a message without a position, which a receiver has heard at `time`.
@@ -220,6 +229,7 @@ impl Transmitter {
         (self.heard_time, self.radar_observation) = (successor.heard_time, None);
         self.distress_sources = successor.distress_sources.clone();
         self.distress_time = successor.distress_time;
+        self.emergency_flag.record_flag(successor.emergency_flag.flag_cycle);
         self.fix_count += successor.fix_count;
     }
 
@@ -236,6 +246,15 @@ impl Transmitter {
             (self.fix, self.time, self.evidence.scored_time) = (fix, time, time);
             self.radar_observation = Some(RadarObservation::new(&track, cycle));
         }
+    }
+
+    /// Continues from the state of the radar `track` in `cycle`.
+    pub fn adopt_radar_state(&mut self, track: &TrackState, cycle: Cycle) {
+        let Some((geodetic, data)) = track.geodetic.zip(track.data) else { return };
+        (self.fix.position, self.fix.velocity_dm_s) = (geodetic.position, Some(geodetic.velocity_dm_s));
+        (self.time, self.evidence.scored_time) = (cycle.start_time(), cycle.start_time());
+        let accuracy_m = data.fused.estimate.position_covariance.trace().sqrt() as u32;
+        self.radar_observation = Some(RadarObservation { fresh_cycle: cycle, accuracy_m });
     }
 
     pub fn compute_age_s(&self, cycle: Cycle) -> f64 {
@@ -334,7 +353,7 @@ impl Transmitter {
             candidates.map(|pairing| pairing.last.track).chain(saved).filter_map(find_track);
         // Two addresses of one kind are two targets.
         let free_candidates = candidates.filter(|track| track.find_veto_address().is_none());
-        let vessels = self.nearby_vessels.iter().filter_map(move |&handle| find_track(handle));
+        let vessels = self.nearby_vessels.iter().chain(&self.successor_track).filter_map(move |&handle| find_track(handle));
         free_candidates.chain(vessels).filter_map(|track| track.id)
     }
 }

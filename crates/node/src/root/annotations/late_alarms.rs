@@ -6,13 +6,14 @@
 mod track_aliases;
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use trackmesh_types::{
-    Alarm, AlarmCause, Annotations, LateAlarm, Occupant, Picture, Table, Track, TrackId, Zone,
-    ZoneFields, ZoneKind,
+    Alarm, AlarmCause, Annotations, Cycle, LateAlarm, Occupant, Picture, Table, Track, TrackId,
+    Zone, ZoneFields, ZoneKind,
 };
 
 use self::track_aliases::{TrackAliases, find_address};
@@ -92,10 +93,12 @@ impl Replay {
 
 /// Returns the alarms of `pictures`. `saved` is the last global picture before them, and
 /// `earlier_pictures` are those of the partition that precede them. `last_saved` is the last global
-/// picture up to their end, or `None` if their time is unknown.
+/// picture up to their end, or `None` if their time is unknown. `read_saved` returns the last global
+/// picture up to a cycle.
 pub fn find_late_alarms(
     saved: Option<&Picture>,
     last_saved: Option<&Picture>,
+    read_saved: impl Fn(Cycle) -> Option<Arc<Picture>>,
     earlier_pictures: impl Iterator<Item = Arc<Picture>>,
     pictures: impl Iterator<Item = Arc<Picture>>,
 ) -> Vec<LateAlarm> {
@@ -108,6 +111,7 @@ pub fn find_late_alarms(
         let old_revision = replay.annotations.revision;
         let (picture, Annotations { alarms, .. }) = replay.evaluate_picture(&picture);
         late_alarms.retain(|&id, _| alarms.find_record(id).is_some());
+        let concurrent = LazyCell::new(|| read_saved(picture.cycle));
         for &alarm in alarms.iter().filter(|alarm| alarm.id > old_revision) {
             let track = picture.find_track(alarm.track);
             let (address, source) =
@@ -118,9 +122,9 @@ pub fn find_late_alarms(
                     && source.is_some()
                     && picture.find_track(it.alarm.track).is_none()
             };
-            if !late_alarms.values().any(is_repetition)
-                && !last_saved.is_some_and(|last| is_heard_elsewhere(last, alarm))
-            {
+            let is_heard = last_saved.is_some_and(|last| is_heard_elsewhere(last, alarm))
+                && concurrent.as_ref().is_none_or(|saved| !is_silent(saved, alarm.track));
+            if !late_alarms.values().any(is_repetition) && !is_heard {
                 late_alarms
                     .insert(alarm.id, LateAlarm { alarm, address, source, is_lasting: false });
             }
@@ -145,6 +149,10 @@ fn is_heard_elsewhere(last_saved: &Picture, alarm: Alarm) -> bool {
     zone.is_some_and(|zone| zone.fields.filter.not_transmitting)
         && last_saved.time.to_seconds() + MAX_TIME_DIFFERENCE_S >= alarm.time
         && last_saved.find_track(alarm.track).is_some_and(Track::is_transmitting)
+}
+
+fn is_silent(picture: &Picture, id: TrackId) -> bool {
+    picture.find_track(id).is_some_and(|track| !track.is_transmitting())
 }
 
 /// Returns whether `alarm` is an entry whose track is still in its zone.

@@ -57,6 +57,7 @@ fn create_report() -> TransponderReport {
             description_digest: 0,
             has_distress: None,
         }],
+        flag_cycles: Vec::new(),
         descriptions: vec![(SHIP, DatedDescription::new(name, CYCLE - 30))],
         statements: vec![(7, DatedDescription::new(squawk, CYCLE + 1))],
         has_repeated_statements: false,
@@ -144,6 +145,7 @@ fn contacts_keep_their_digests_and_urgency() {
     let plain = report.contacts[0];
     let urgent = ReportedContact { is_urgent: true, description_digest: u16::MAX, ..plain };
     report.contacts = vec![plain, urgent, plain];
+    report.flag_cycles = vec![(AIRCRAFT, CYCLE - 40)];
     report
         .contacts
         .extend([false, true].map(|it| ReportedContact { has_distress: Some(it), ..urgent }));

@@ -21,7 +21,13 @@ fn replay_segment(
     first_index: usize,
 ) -> Vec<LateAlarm> {
     let (earlier, own) = pictures.split_at(first_index);
-    find_late_alarms(Some(saved), Some(saved), earlier.iter().cloned(), own.iter().cloned())
+    find_late_alarms(
+        Some(saved),
+        Some(saved),
+        |_| None,
+        earlier.iter().cloned(),
+        own.iter().cloned(),
+    )
 }
 
 /// Returns the cause, the track and the time of each alarm.
@@ -97,7 +103,8 @@ fn a_partition_that_starts_from_an_old_picture_repeats_no_alarm() {
 /// of the alarms that `log` then has.
 fn save_late_alarms(saved: &Picture, log: &mut Log, track_lists: Vec<Vec<Track>>) -> Vec<u64> {
     let pictures = build_partition(track_lists).into_iter();
-    let late_alarms = find_late_alarms(Some(saved), Some(&log.picture), [].into_iter(), pictures);
+    let late_alarms =
+        find_late_alarms(Some(saved), Some(&log.picture), |_| None, [].into_iter(), pictures);
     raise_late_alarms(&mut log.picture, &late_alarms);
     describe_alarms(log).iter().map(|alarm| alarm.1).collect()
 }
@@ -167,4 +174,23 @@ fn a_dropped_track_that_departs_in_a_partition_raises_its_entry() {
     log.apply_edit(AnnotationEdit::Correct { id: 7, request }).unwrap();
     let track_lists = [1500.0, 0.0, -1500.0].map(|east_m| vec![build_track(1, east_m)]);
     assert_eq!(save_late_alarms(&log.picture.clone(), &mut log, track_lists.into()), [1]);
+}
+
+#[test]
+fn a_ship_that_transmits_again_after_a_dark_crossing_in_a_partition_raises_an_entry() {
+    let filter = ZoneFilter { not_transmitting: true, ..ZoneFilter::default() };
+    let saved =
+        Log::create_with_zone(vec![build_track(1, 5000.0)], build_zone(100.0, filter)).picture;
+    let last_saved = Picture {
+        time: Cycle(FIRST_CYCLE + 50).start_time(),
+        tracks: vec![build_transmitter(1, 257_000_001, None)],
+        ..saved.clone()
+    };
+    for (concurrent, expected_count) in [(&saved, 1), (&last_saved, 0)] {
+        let pictures = build_partition(vec![vec![build_track(1, 0.0)]]).into_iter();
+        let read_saved = |_| Some(Arc::new(concurrent.clone()));
+        let alarms =
+            find_late_alarms(Some(&saved), Some(&last_saved), read_saved, [].into_iter(), pictures);
+        assert_eq!(alarms.len(), expected_count);
+    }
 }
