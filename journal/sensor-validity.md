@@ -14,7 +14,7 @@ A declared alignment and a learned correction belong to a radar ID, so the ID mu
 | Store the IDs, and never pass one on | A radar with a new address would leave the ID of its node failed for good. |
 | Store the IDs, and pass one on after 13 s of silence, as before | Kept. The silence of a stored sender counts from the start of the node. The ID with a declared alignment passes only to [a sender of the same name](bugs/new-address-loses-alignment-and-ids.md). |
 
-A learned correction still passes on with its ID, until the root has learned the new one.
+A learned correction still passes on with its ID, until the root has learned the new one. Pinning that ID too was rejected: a radar with a new address is more common than another radar that appears as the first stops, and would lose its correction and its track IDs.
 
 ## What the decoders ignore
 
@@ -31,6 +31,6 @@ the decoders' own tables. IEC 61162-1 was not available.
 | CAT062 | The QNH flag of 135, and the items that `docs/formats.md` does not list | A barometric altitude is marked as such either way |
 | CAT021 | LLC, RC, CL | A listed address is a real target, and the reasons of a suspect position have their own flags |
 | CAT021 | 090, ARC | Many stations state 0 for "unknown", and the merge judges a position against the radars |
-| AIS | The checksum of a tag block; position accuracy, RAIM | Refusing the line would lose the vessel, and a damaged `c:` only changes its age |
+| AIS | Position accuracy, RAIM | The merge judges a position against the radars |
 | NMEA | DOP, satellite counts, the navigational status of RMC | Common receivers always state V there. Status and mode decide |
-| MAVLink | The estimator's status, the component ID, altitude | TTM and TTD state horizontal distances. Not safe: an estimator that fails while GNSS has a fix, and does not freeze |
+| MAVLink | The estimator's status, the component ID | Not safe: an estimator that fails while GNSS has a fix, and does not freeze |

@@ -171,6 +171,7 @@ fn decode_position(payload: &[u8]) -> Option<Navigation> {
     let (position, heading_cdeg) = (GeoPoint { lat_deg, lon_deg }, u16::from_le_bytes(heading));
     let navigation = Navigation {
         position: Some(position),
+        altitude_m: Some(f64::from(i32::from_le_bytes(payload.as_chunks().0[3])) / 1e3),
         velocity_mps: Some([east, north].map(|bytes| f64::from(i16::from_le_bytes(bytes)) / 100.0)),
         heading_deg: (heading_cdeg <= MAX_HEADING_CDEG).then(|| f64::from(heading_cdeg) / 100.0),
         ..Navigation::default()

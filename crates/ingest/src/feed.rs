@@ -9,11 +9,11 @@ use crate::{
     config::SensorConfig,
     decoders::{Decoder, NmeaDecoder},
     error::SensorError,
-    message::{Content, Message, SenderKey},
+    message::{Content, Message, Observation, SenderKey},
     navigation::{Origin, OwnShip},
     profile::MAX_SCAN_INTERVAL_S,
     senders::{MAX_SENSOR_COUNT, Senders},
-    sensor::{Sensor, SensorOutput, Surroundings},
+    sensor::{Sensor, SensorOutput, Surroundings, UPDATE_SCAN_LIMIT},
     site::Site,
     unit::PlatformFix,
 };
@@ -92,6 +92,7 @@ impl TrackFeed {
     pub fn find_platform_fix(&self, now: UnixTime) -> Option<PlatformFix> {
         let site_fix = self.get_surroundings(0).find_sensor_fix(&self.config, now);
         let (time, position) = self.own_ship.find_last_fix(now).or(site_fix)?;
+        let (time, position) = self.own_ship.find_overdue_fix(now).unwrap_or((time, position));
         let drift_sigma_m = self.own_ship.estimate_drift_sigma_m();
         Some(PlatformFix { age_s: now.seconds_since(time), position, drift_sigma_m })
     }
@@ -170,6 +171,17 @@ impl TrackFeed {
         let mut lists = outputs.iter().flat_map(|output| &output.list);
         self.has_reported_tracks |= lists.any(|list| !list.tracks.is_empty());
         outputs
+    }
+
+    fn matches_track(
+        &self,
+        now: UnixTime,
+        key: &SenderKey,
+        observation: &Observation,
+        sensor_index: usize,
+    ) -> bool {
+        let surroundings = self.get_surroundings(sensor_index);
+        self.sensors[sensor_index].matches_track(now, key, observation, surroundings)
     }
 
     fn awaits_site(&self, now: UnixTime, sensor_index: usize) -> bool {
@@ -292,6 +304,13 @@ impl TrackFeed {
                 self.senders.record_message(now, key, timeout_s);
                 self.apply_lasting_statements(&message);
             }
+            Content::Acquisition(plot) => {
+                let index = self.senders.record_message(now, key, timeout_s).sensor_index;
+                if let Some(index) = index.filter(|&it| self.matches_track(now, key, &plot, it)) {
+                    self.sensors[index].tracks.doubt_track(plot.number);
+                    self.sensors[index].tracks.hold_track(now, plot.number);
+                }
+            }
             Content::Invalid { number: None, error } => {
                 let index = self.senders.find_sender(key).and_then(|sender| sender.sensor_index);
                 let sensors = index.map_or(0..self.sensors.len(), |index| index..index + 1);
@@ -313,7 +332,11 @@ impl TrackFeed {
         sender.has_sent_targets |= is_observation;
         let index = match index {
             Some(index) => Some(index),
-            None => self.assign_sensor(now, &key, is_observation)?,
+            None => match self.find_predecessor(now, &key, &content) {
+                Some(index) if self.replace_predecessor(now, &key, index) => Some(index),
+                Some(_) => return Ok(()),
+                None => self.assign_sensor(now, &key, is_observation)?,
+            },
         };
         let Some(index) = index else {
             // Without its numbers in the lists, the root would end the tracks of a waiting sender.
@@ -342,6 +365,39 @@ impl TrackFeed {
             self.max_delay_s,
             surroundings,
         )
+    }
+
+    /// Returns the sensor whose tracks the new sender `key` continues under their numbers, unless the
+    /// sender of that sensor has been heard since `key` began. `content` is the last message of `key`.
+    fn find_predecessor(
+        &mut self,
+        now: UnixTime,
+        key: &SenderKey,
+        content: &Content,
+    ) -> Option<usize> {
+        let sender = self.senders.find_sender(key)?;
+        let (start_time, known_index) = (sender.start_time, sender.predecessor_index);
+        let has_stopped = |&index: &usize| {
+            self.senders.measure_silence_s(now, index) > Some(now.seconds_since(start_time))
+        };
+        let index = known_index.filter(has_stopped).or_else(|| {
+            let Content::Observation(observation) = content else { return None };
+            let mut indexes = (0..self.sensors.len()).filter(has_stopped);
+            indexes.find(|&index| self.matches_track(now, key, observation, index))
+        });
+        self.senders.find_sender(key)?.predecessor_index = index;
+        index
+    }
+
+    /// Gives `key` the sensor with `index` and its tracks, if its sender has missed a scan.
+    fn replace_predecessor(&mut self, now: UnixTime, key: &SenderKey, index: usize) -> bool {
+        let timeout_s = self.config.convert_scans_to_s(UPDATE_SCAN_LIMIT);
+        let is_silent = self.senders.measure_silence_s(now, index) > Some(timeout_s);
+        if is_silent {
+            self.sensors[index].record_lost_input(now);
+            self.senders.inherit_sensor(key, index);
+        }
+        is_silent
     }
 
     /// Gives `key` the first sensor whose sender has stopped, or with `may_add` a new one.

@@ -44,6 +44,8 @@ pub enum Content {
     Tentative {
         number: u16,
     },
+    /// A plot of a target that the sensor is acquiring: anew, or for the first time under that number.
+    Acquisition(Box<Observation>),
     /// A target that cannot be used. `number` is set if it is certain.
     Invalid {
         number: Option<u16>,
@@ -116,11 +118,12 @@ pub enum Position {
         bearing_deg: f64,
         is_from_heading: bool,
     },
-    /// Along the line of sight, from an antenna that is `antenna_height_m` above sea level.
+    /// Along the line of sight, from an antenna that is `antenna_height_m` above sea level. Without
+    /// that, it has the altitude of the platform.
     Slant {
         range_m: f64,
         azimuth_deg: f64,
-        antenna_height_m: f64,
+        antenna_height_m: Option<f64>,
     },
 }
 

@@ -24,6 +24,8 @@ pub struct Sender {
     pub has_sent_targets: bool,
     /// Set once it has sent targets, in this start of the node or an earlier one.
     pub sensor_index: Option<usize>,
+    /// The sensor whose tracks it continues, while it waits for the silence of that sensor's sender.
+    pub predecessor_index: Option<usize>,
     /// The operator has declared that it stops when the sensors do.
     pub is_heartbeat: bool,
     /// When the tracker last declared its data unusable, unless it has revoked that.
@@ -167,6 +169,7 @@ impl Senders {
             start_time: now,
             has_sent_targets: false,
             sensor_index: None,
+            predecessor_index: None,
             is_heartbeat: false,
             nogo_time: None,
             renumbering_bit: None,
@@ -197,6 +200,18 @@ impl Senders {
                 true => Some(sensor_index),
                 false => sender.sensor_index.filter(|&index| index != sensor_index),
             };
+        }
+    }
+
+    /// Like `assign_sensor`, for the same device under a new `key`. Its site holds until it states one.
+    pub fn inherit_sensor(&mut self, key: &SenderKey, sensor_index: usize) {
+        let old = self.senders.iter().position(|sender| sender.sensor_index == Some(sensor_index));
+        let old = old.map(|index| self.senders.remove(index));
+        self.assign_sensor(key, sensor_index);
+        if let Some((sender, old)) = self.find_sender(key).zip(old) {
+            (sender.site, sender.predecessor_index) = (sender.site.or(old.site), None);
+            sender.has_site_statement |= old.has_site_statement;
+            sender.first_message_time = old.first_message_time.or(sender.first_message_time);
         }
     }
 

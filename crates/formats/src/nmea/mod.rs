@@ -20,5 +20,5 @@ pub use self::{
 };
 pub(crate) use self::{
     fields::{KNOT_MPS, NAUTICAL_MILE_M},
-    sentence::{format_sentence, split_line},
+    sentence::{check_tag_blocks, format_sentence, split_line},
 };

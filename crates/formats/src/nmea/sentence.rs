@@ -10,6 +10,9 @@ use super::{
     vector::add_vectors,
 };
 
+/// Whether a bearing or a course of TTM is relative.
+const REFERENCES: &[(&str, bool)] = &[("T", false), ("", false), ("R", true)];
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Sentence {
     Target(Target),
@@ -24,9 +27,16 @@ pub enum Sentence {
         position: Option<GeoPoint>,
         time_of_day_s: Option<f64>,
     },
+    /// TTM with status Q and a position. Its speed and course are 0.
+    Acquisition(Target),
+    /// TLL with status Q and a position.
+    PositionAcquisition {
+        number: u16,
+        position: GeoPoint,
+    },
     /// TTD.
     PackedTargets(Vec<PackedTarget>),
-    /// A radar is running: RSD, HBT, or a target that is being acquired.
+    /// A radar is running: RSD, HBT, or an acquisition without a position.
     RadarStatus,
     /// OSD: own ship as the radar sees it. `water_motion` is set if the radar is sea stabilized.
     OwnShip {
@@ -57,6 +67,8 @@ pub struct Target {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Navigation {
     pub position: Option<GeoPoint>,
+    /// Above mean sea level. Only an autopilot states it.
+    pub altitude_m: Option<f64>,
     /// `position` and `velocity_mps` were entered by an operator.
     pub is_manual: bool,
     /// `position` is dead-reckoned by the receiver.
@@ -156,7 +168,7 @@ pub(crate) fn format_sentence(start: char, body: &str) -> String {
 }
 
 /// Checks the tag blocks at the end of `prefix`. A damaged one would name another sender.
-fn check_tag_blocks(mut prefix: &[u8], needs_checksum: bool) -> Result<(), NmeaError> {
+pub(crate) fn check_tag_blocks(mut prefix: &[u8], needs_checksum: bool) -> Result<(), NmeaError> {
     while let Some(rest) = prefix.strip_suffix(b"\\") {
         let start = rest.iter().rposition(|&byte| byte == b'\\').ok_or(NmeaError::TagBlock)?;
         let is_valid = match &rest[start + 1..] {
@@ -271,7 +283,10 @@ fn parse_target(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
             let state = parse_target_state(number, fields).ok();
             Ok(Sentence::TargetLost { number, state: state.filter(|state| state.range_m > 0.0) })
         }
-        "Q" => Ok(Sentence::RadarStatus),
+        "Q" => {
+            Ok(parse_target_plot(number, fields)
+                .map_or(Sentence::RadarStatus, Sentence::Acquisition))
+        }
         _ => Err(fields.build_error(12)),
     }
 }
@@ -282,7 +297,12 @@ fn parse_target_position(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
         _ if fields.get_text(1).is_empty() => return Ok(Sentence::Other),
         "T" => Some(fields.parse_position(2)?),
         "L" => None,
-        "Q" => return Ok(Sentence::RadarStatus),
+        "Q" => {
+            let plot = fields.get_text(1).parse().ok().zip(fields.parse_position(2).ok());
+            return Ok(plot.map_or(Sentence::RadarStatus, |(number, position)| {
+                Sentence::PositionAcquisition { number, position }
+            }));
+        }
         _ => return Ok(Sentence::Other),
     };
     let number = fields.get_text(1).parse().map_err(|_| fields.build_error(1))?;
@@ -291,17 +311,26 @@ fn parse_target_position(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
 
 fn parse_target_state(number: u16, fields: &Fields<'_>) -> Result<Target, NmeaError> {
     let unit_m = fields.parse_unit_m(10)?;
-    let is_relative = |index| fields.parse_choice(index, &[("T", false), ("", false), ("R", true)]);
     let speed = fields.require_number(5, MAGNITUDE_RANGE)?;
     let course_deg = fields.parse_angle(6)?.or((speed == 0.0).then_some(0.0));
+    let plot = parse_target_plot(number, fields)?;
     Ok(Target {
-        number,
-        range_m: fields.require_number(2, 0.0..=1000.0)? * unit_m,
-        bearing_deg: fields.require_number(3, -180.0..=360.0)?,
-        is_bearing_relative: is_relative(4)?,
         speed_mps: speed * unit_m / 3600.0,
         course_deg: course_deg.ok_or_else(|| fields.build_error(6))?,
-        is_motion_relative: is_relative(7)?,
+        is_motion_relative: fields.parse_choice(7, REFERENCES)?,
+        ..plot
+    })
+}
+
+fn parse_target_plot(number: u16, fields: &Fields<'_>) -> Result<Target, NmeaError> {
+    Ok(Target {
+        number,
+        range_m: fields.require_number(2, 0.0..=1000.0)? * fields.parse_unit_m(10)?,
+        bearing_deg: fields.require_number(3, -180.0..=360.0)?,
+        is_bearing_relative: fields.parse_choice(4, REFERENCES)?,
+        speed_mps: 0.0,
+        course_deg: 0.0,
+        is_motion_relative: false,
         time_of_day_s: fields.parse_time_of_day(14),
     })
 }

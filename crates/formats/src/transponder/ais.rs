@@ -18,7 +18,7 @@ use super::{
     position::convert_position,
     transmission::{DistressStatement, ReceiverStamp, Transmission},
 };
-use crate::nmea::{KNOT_MPS, Line, convert_polar, read_sender_names, split_line};
+use crate::nmea::{KNOT_MPS, Line, check_tag_blocks, convert_polar, read_sender_names, split_line};
 
 /// The first characters of the payloads that are used: messages 1 to 3, 5, 9, 14, 18, 19, 21 and 24.
 const USED_PAYLOAD_TYPES: &[u8] = b"12359>BCEH";
@@ -40,6 +40,8 @@ const SATURATED_SPEEDS_KN: [f32; 2] = [102.2, 1022.0];
 /// A smaller Unix time is that of a clock that has not been set.
 const MIN_UNIX_TIME_S: f64 = 1e9;
 const MAX_SEQUENCE_COUNT: usize = 64;
+/// After more successive wrong checksums of tag blocks, their sender computes them wrongly.
+const MAX_DAMAGED_TAG_COUNT: usize = 3;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
 /// A ship that is slower than this often reports no course.
@@ -70,15 +72,32 @@ struct Sequence {
 pub struct AisDecoder {
     /// Oldest first.
     sequences: Vec<Sequence>,
+    /// The successive lines whose tag block has had a wrong checksum.
+    bad_tag_count: usize,
+    /// An intact tag block has had a time stamp, so the arrival of a line does not date it.
+    has_stamps: bool,
 }
 
 impl AisDecoder {
+    /// Returns whether `tags` have a wrong checksum, from a multiplexer that can compute right ones.
+    fn check_tag_damage(&mut self, tags: &[u8]) -> bool {
+        if tags.ends_with(b"\\") && check_tag_blocks(tags, false).is_ok() {
+            self.bad_tag_count = 0;
+            self.has_stamps |= read_stamp(tags, &[]).is_some();
+        } else if tags.ends_with(b"\\") {
+            self.bad_tag_count += 1;
+            return self.bad_tag_count <= MAX_DAMAGED_TAG_COUNT;
+        }
+        false
+    }
+
     /// Returns `None` for other sentences and messages, and for all but the last of a sequence.
     pub fn decode_line(&mut self, line: &Line) -> Result<Option<Transmission>, TransponderError> {
         let (tags, body) = split_line(&line.bytes).ok_or(TransponderError::NotNmea)?;
         if !matches!(body.get(2..5), Some(b"VDM" | b"VDO")) {
             return Ok(None);
         }
+        let is_damaged = self.check_tag_damage(tags);
         let fields: Vec<_> = body.split(|&byte| byte == b',').collect();
         let [_, [count @ b'1'..=b'9'], [number], id, channel, payload, ..] = fields[..] else {
             return Err(TransponderError::Ais("it lacks fields".to_owned()));
@@ -100,7 +119,9 @@ impl AisDecoder {
             .filter(|_| *count > b'1');
         let sequence = index.map(|index| self.sequences.remove(index));
         let sequence = sequence.filter(|sequence| sequence.next_number == *number);
-        let stamp = sequence.as_ref().and_then(|s| s.stamp).or_else(|| read_stamp(tags, body));
+        let stamp = sequence.as_ref().and_then(|s| s.stamp);
+        let stamp = stamp.or_else(|| read_stamp(if is_damaged { &[] } else { tags }, body));
+        let has_lost_stamp = is_damaged && self.has_stamps && stamp.is_none();
         let mut parser = match sequence {
             Some(sequence) => sequence.parser,
             None if is_first && payload.first().is_some_and(|b| USED_PAYLOAD_TYPES.contains(b)) => {
@@ -111,7 +132,16 @@ impl AisDecoder {
         match parser.parse(&[b"!", body].concat(), true) {
             Ok(AisFragments::Complete(sentence)) => {
                 let bytes = unarmor(&sentence.data, 0).unwrap_or_default();
-                Ok(sentence.message.and_then(|message| convert_message(message, &bytes, stamp)))
+                match sentence.message.and_then(|message| convert_message(message, &bytes, stamp)) {
+                    Some(it)
+                        if has_lost_stamp
+                            && it.distress.is_none()
+                            && !it.id.is_distress_beacon() =>
+                    {
+                        Err(TransponderError::Ais("its tag block has a wrong checksum".to_owned()))
+                    }
+                    transmission => Ok(transmission),
+                }
             }
             Ok(AisFragments::Incomplete(_)) => {
                 if self.sequences.len() >= MAX_SEQUENCE_COUNT {

@@ -66,6 +66,11 @@ impl FixClock {
         sender: &SenderKey,
         fix: &Navigation,
     ) -> Option<DatedTime> {
+        let is_moving = fix.velocity_mps.is_some_and(|velocity_mps| velocity_mps != [0.0; 2]);
+        if is_moving && !fix.is_manual {
+            let entries = self.fixes.iter_mut().filter(|entry| entry.sender == *sender);
+            entries.for_each(|entry| entry.state.is_live = true);
+        }
         let Some(stamp) = fix.time_of_day_s.map(Stamp::TimeOfDay) else { return Some(now.into()) };
         // A receiver states UTC. An undeclared sensor is dated on the wall clock, and its fixes with it.
         let base = match config.clock {
@@ -76,8 +81,8 @@ impl FixClock {
         let stated_time = apply_lag(config, now, lag_s);
         let previous = self.fixes.iter().find(|entry| entry.sender == *sender);
         let mut state = previous.map(|entry| entry.state).unwrap_or_default();
-        state.is_live |= fix.velocity_mps.is_some_and(|velocity_mps| velocity_mps != [0.0; 2])
-            || previous.is_some_and(|entry| entry.fix.time_of_day_s != fix.time_of_day_s);
+        state.is_live |=
+            is_moving || previous.is_some_and(|entry| entry.fix.time_of_day_s != fix.time_of_day_s);
         // This lag does not change with a step of the wall clock.
         let steady_lag_s =
             if base == TimeBase::Unknown { lag_s - clock.wall_offset_s } else { lag_s };

@@ -98,7 +98,7 @@ impl MonosensorDecoder {
         };
         sender.last_track_time = Some(now);
         let altitude_m = report.altitude.map(|altitude| altitude.value_m);
-        let antenna_height_m = self.height_m.or(sender.height_m).unwrap_or(0.0);
+        let antenna_height_m = self.height_m.or(sender.height_m);
         let position = match report.position {
             _ if report.is_last => return Content::End { number },
             _ if report.is_tentative => return Content::Tentative { number },

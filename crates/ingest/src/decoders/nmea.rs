@@ -39,6 +39,10 @@ pub struct NmeaDecoder {
 }
 
 fn convert_target(target: Target) -> Content {
+    Content::Observation(build_observation(target))
+}
+
+fn build_observation(target: Target) -> Box<Observation> {
     let Target { number, range_m, bearing_deg, speed_mps, course_deg, time_of_day_s, .. } = target;
     let position =
         Position::Polar { range_m, bearing_deg, is_from_heading: target.is_bearing_relative };
@@ -47,9 +51,7 @@ fn convert_target(target: Target) -> Content {
         false => MotionReference::Stabilization,
     };
     let motion = Motion::Polar { speed_mps, course_deg, reference };
-    Content::Observation(
-        Observation { time_of_day_s, ..Observation::new(number, position, motion) }.into(),
-    )
+    Observation { time_of_day_s, ..Observation::new(number, position, motion) }.into()
 }
 
 fn convert_packed_target(target: PackedTarget) -> Content {
@@ -114,6 +116,13 @@ impl NmeaDecoder {
                 emit(Content::Observation(Observation { time_of_day_s, ..observation }.into()));
             }
             Ok(Sentence::TargetPosition { number, .. }) => emit(Content::End { number }),
+            Ok(Sentence::Acquisition(target)) => {
+                emit(Content::Acquisition(build_observation(target)))
+            }
+            Ok(Sentence::PositionAcquisition { number, position }) => {
+                let plot = Observation::new(number, Position::Geodetic(position), Motion::Unknown);
+                emit(Content::Acquisition(plot.into()));
+            }
             Ok(Sentence::PackedTargets(targets)) => {
                 emit(Content::SIGN_OF_LIFE);
                 targets.into_iter().map(convert_packed_target).for_each(emit);

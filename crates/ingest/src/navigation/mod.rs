@@ -48,6 +48,8 @@ pub struct OwnShip {
     position_sigma_s: f64,
     /// The time of the newest of them that the receiver has not dead-reckoned.
     measurement_time: Option<UnixTime>,
+    /// Above mean sea level, of the newest of them.
+    altitude_m: Option<f64>,
     velocities_mps: History<2>,
     /// Unwrapped, so that successive values differ by at most 180.
     headings_deg: History<1>,
@@ -71,6 +73,7 @@ impl OwnShip {
             positions_m: History::new(POSITION_LIMITS),
             position_sigma_s: 0.0,
             measurement_time: None,
+            altitude_m: None,
             velocities_mps: History::new(VELOCITY_LIMITS),
             headings_deg: History::new(HEADING_LIMITS),
             variations_deg: History::new(VARIATION_LIMITS),
@@ -107,7 +110,7 @@ impl OwnShip {
         if let Some(position) = navigation.position
             && self.positions_m.add_value(origin, dated.time, position.to_ecef().0)
         {
-            self.position_sigma_s = dated.sigma_s;
+            (self.position_sigma_s, self.altitude_m) = (dated.sigma_s, navigation.altitude_m);
             if !navigation.is_estimated {
                 self.measurement_time = Some(dated.time);
             }
@@ -251,6 +254,21 @@ impl OwnShip {
         (self.find_position(time).map(|position| (time, position)))
             .or(measured.map(|(fix_time, fix_m)| (fix_time, Ecef(fix_m).to_geo_point())))
             .or(self.manual.get_last_position())
+    }
+
+    /// Returns the newest measured fix with its time, if the position at `time` is dead-reckoned from
+    /// it for longer than the last interval between fixes.
+    pub fn find_overdue_fix(&self, time: UnixTime) -> Option<(UnixTime, GeoPoint)> {
+        let (fix_time, fix_m) = self.positions_m.get_newest_sample()?;
+        let (_, interval_s) = self.positions_m.list_rates().next()?;
+        let is_in_use = self.find_measured_position(time)? == self.find_position(time)?;
+        (is_in_use && time.seconds_since(fix_time) > interval_s)
+            .then(|| (fix_time, Ecef(fix_m).to_geo_point()))
+    }
+
+    /// Returns the last altitude that the selected receiver has stated.
+    pub fn get_altitude_m(&self) -> Option<f64> {
+        self.altitude_m
     }
 
     /// Returns a stated velocity. A manual one counts unless a measurement contradicts it.

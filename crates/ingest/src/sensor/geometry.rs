@@ -145,6 +145,9 @@ pub fn locate_target(
             (plane.unproject(convert_polar(range_m, azimuth_deg)).to_geo_point(), error_m)
         }
         Position::Slant { range_m, azimuth_deg, antenna_height_m } => {
+            let is_on_platform = surroundings.find_other_site(config, time).is_none();
+            let platform_m = own_ship.get_altitude_m().filter(|_| is_on_platform);
+            let antenna_height_m = antenna_height_m.or(platform_m).unwrap_or(0.0);
             let (altitude_time, altitude_m) =
                 (observation.altitude_m.map(|value_m| (time, value_m)))
                     .or(last_altitude)

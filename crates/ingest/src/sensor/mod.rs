@@ -16,11 +16,11 @@ use crate::{
     error::SensorError,
     message::{Content, Motion, Observation, PlotAge, Position, SenderKey},
     profile::{MAX_SCAN_INTERVAL_S, ProfileObserver},
-    tracks::{Timeouts, TrackTable, Update, VelocityEstimator},
+    tracks::{Timeouts, TrackTable, Update, VelocityEstimator, is_at_prediction},
 };
 
 /// Every track is updated within this many scans, unless the sensor has missed it.
-const UPDATE_SCAN_LIMIT: f64 = 1.5;
+pub const UPDATE_SCAN_LIMIT: f64 = 1.5;
 /// A feed is silent this long after its last track has timed out.
 const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
 
@@ -137,6 +137,25 @@ impl Sensor {
         for number in self.tracks.list_unobserved_numbers() {
             self.record_unlisted_number(now, number, FeedFault::NoOwnPosition);
         }
+    }
+
+    /// Returns whether `observation` of `sender` is at the prediction of the track with its number.
+    pub fn matches_track(
+        &self,
+        now: UnixTime,
+        sender: &SenderKey,
+        observation: &Observation,
+        surroundings: Surroundings<'_>,
+    ) -> bool {
+        let Some(previous) = self.tracks.find_track(observation.number) else { return false };
+        let motion = Motion::Ground(previous.velocity_mps);
+        let observation = &Observation { motion, ..observation.clone() };
+        let time = now.add_seconds(-self.build_profile().latency_s).into();
+        let mut dated = DatedObservation { observation, time, age_s: 0.0, last_altitude: None };
+        dated.last_altitude = self.find_last_altitude(sender, dated, surroundings);
+        let velocities = &mut VelocityEstimator::default();
+        geometry::locate_target(&self.config, surroundings, sender, dated, velocities)
+            .is_ok_and(|next| next.is_some_and(|next| is_at_prediction(previous, &next)))
     }
 
     /// Returns the altitude for a slant range without one: that of the track that it then continues.

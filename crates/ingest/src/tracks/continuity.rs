@@ -88,6 +88,11 @@ pub fn is_within_noise(previous: &LocalTrack, next: &LocalTrack, distance_m: f64
     distance_m <= NOISE_FACTOR * compute_rms_error_m(previous, next)
 }
 
+/// Returns whether the noise of both updates explains the distance of `next` from the prediction.
+pub fn is_at_prediction(previous: &LocalTrack, next: &LocalTrack) -> bool {
+    is_within_noise(previous, next, compute_distance_m(previous, next))
+}
+
 fn compute_rms_error_m(previous: &LocalTrack, next: &LocalTrack) -> f64 {
     let [first, second] = [previous, next].map(|track| track.position_covariance);
     (first.xx + first.yy + second.xx + second.yy).sqrt()

@@ -7,6 +7,7 @@ mod table;
 mod velocity;
 
 pub use self::{
+    continuity::is_at_prediction,
     table::{Timeouts, TrackTable, Update},
     velocity::VelocityEstimator,
 };

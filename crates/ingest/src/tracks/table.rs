@@ -189,6 +189,12 @@ impl TrackTable {
         })
     }
 
+    /// Returns the last state of the track under `number`, unless another target has displaced it.
+    pub fn find_track(&self, number: u16) -> Option<&LocalTrack> {
+        let mut entries = self.entries.range(get_key_range(number)).map(|(_, entry)| entry);
+        entries.find(|entry| !entry.is_displaced).map(|entry| &entry.track)
+    }
+
     /// Keeps the track under `number`, with the time of its last observation if it has had one.
     pub fn hold_track(&mut self, now: UnixTime, number: u16) {
         if !self.has_track(number) {

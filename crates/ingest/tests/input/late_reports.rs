@@ -13,7 +13,7 @@ fn measure_age_s(receiver: &mut Receiver, seconds: f64, text: &str) -> Option<f6
 }
 
 fn build_tagged_line(seconds: i64) -> String {
-    format!("\\s:SAT1,c:{}*00\\{POSITION}\r\n", MIDNIGHT.to_seconds() + seconds)
+    set_tag_checksums(&format!("\\s:SAT1,c:{}*00\\{POSITION}\r\n", MIDNIGHT.to_seconds() + seconds))
 }
 
 /// Returns a position that a receiver has stamped `seconds` after midnight.
@@ -52,6 +52,7 @@ fn every_spelling_of_a_time_dates_an_ais_message() {
         ),
         (format!("\\c:86400*00\\{POSITION}"), 0.0),
     ] {
+        let text = set_tag_checksums(&text);
         let age_s = measure_age_s(&mut Receiver::new(Ais, TimeBase::Unknown), 0.0, &text).unwrap();
         assert!((age_s - expected_s).abs() < 0.01, "{age_s} s for {text}");
     }

@@ -2,10 +2,13 @@
 
 use serde_json::{Value, json};
 use trackmesh_formats::mavlink::MavlinkScanner;
-use trackmesh_ingest::{Channel, Chunk, decoders::MavlinkDecoder};
+use trackmesh_ingest::{
+    Channel, Chunk,
+    decoders::{MavlinkDecoder, MonosensorDecoder},
+};
 use trackmesh_types::FeedFault;
 
-use crate::support::*;
+use crate::{monosensor::build_cat048, support::*};
 
 /// System 1 at `SITE`, with 5 m/s to the north, 2 m/s to the west, and a heading of 90°.
 const VERSION_1: &str = "fe1c00010121e803000080098d25c05a51fd0000000000000000f40138ff00002823757c";
@@ -128,4 +131,19 @@ fn the_fix_of_one_receiver_counts_at_any_rate_of_the_other_until_it_is_silent() 
         scanner.add_bytes(&bytes)[0].navigation.position
     });
     assert_eq!(positions, [Some(SITE), Some(SITE), Some(SITE), None]);
+}
+
+#[test]
+fn the_altitude_of_a_drone_corrects_a_slant_range() {
+    let mut sensor =
+        create_sensor_with(json!({}), |it| Box::new(MonosensorDecoder::for_cat048(it)));
+    sensor.feed.set_navigation_decoder(Box::<MavlinkDecoder>::default());
+    let altitude_mm = 1_000_000_i32.to_le_bytes();
+    let bytes = &build_frame(33, 104, &[&decode_hex(VERSION_2)[10..22], &altitude_mm].concat());
+    let chunk = Chunk { address: None, bytes, is_backlog: false, max_delay_s: 0.0 };
+    sensor.feed.add_chunk(MIDNIGHT, Channel::Navigation, chunk).unwrap();
+    // A primary plot at 1,852 m.
+    let target = build_cat048(&[(3, &[0x20]), (4, &[1, 0, 0x40, 0]), (5, &[]), (6, &[])]);
+    sensor.add_asterix_datagram(MIDNIGHT, &target).unwrap();
+    assert_eq!(list_positions(&mut sensor, 0.0), [(7, [1559, 0])]);
 }

@@ -237,3 +237,13 @@ fn a_moving_target_with_status_l_is_named_or_declared_as_tracked() {
         assert_eq!(count_tracks(&mut sensor, 8.0), Some(0));
     }
 }
+
+#[test]
+fn a_track_outlasts_a_reacquisition_of_its_target() {
+    let mut sensor = create_fixed_sensor();
+    add_sentences(&mut sensor, 0.0, &[&build_target(7, 1.0, 90.0)]).unwrap();
+    for seconds in (2..=20).step_by(2).map(f64::from) {
+        add_sentences(&mut sensor, seconds, &["RATTM,7,1,90,T,,,T,,,K,,Q"]).unwrap();
+        assert_eq!(count_tracks(&mut sensor, seconds), Some(1), "the track has ended");
+    }
+}

@@ -124,3 +124,29 @@ fn the_variation_of_the_compass_in_use_outranks_that_of_the_receiver() {
     }
     assert_state(&mut sensor, [9000.0, 0.0], [0.0; 2]);
 }
+
+#[test]
+fn a_constant_fix_is_frozen_if_its_sender_states_a_speed_in_another_sentence() {
+    for (speed_kn, expected) in [(9, Some(FeedFault::NoOwnPosition)), (0, None)] {
+        let mut sensor = create_sensor(json!({}));
+        let (fix, motion) = (
+            "GPGGA,120000,6300.0,N,00430.0,W,1,9,1,5,M,41,M,,",
+            format!("GPVTG,0,T,,M,{speed_kn},N,,K,A"),
+        );
+        for seconds in (0..10).map(f64::from) {
+            add_sentences(&mut sensor, seconds, &[fix, &motion, "RAHBT,1,A,0"]).unwrap();
+        }
+        assert_eq!(find_fault(&mut sensor, 9.0), expected);
+    }
+}
+
+#[test]
+fn the_position_of_a_unit_has_its_true_age_once_a_fix_is_overdue() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..=5 {
+        let fix = format!("GPRMC,,A,6300.0{seconds},N,00400.0,E,36,0,,,,A");
+        add_sentences(&mut sensor, seconds.into(), &[&fix]).unwrap();
+    }
+    let get_age_s = |seconds| sensor.feed.find_platform_fix(get_time(seconds)).unwrap().age_s;
+    assert_eq!([5.5, 6.5, 9.0, 15.0].map(get_age_s), [0.0, 1.5, 4.0, 10.0]);
+}

@@ -119,13 +119,13 @@ fn each_sensor_states_its_own_description_and_altitude() {
     assert_eq!(Vec::from_iter(values), [(Some(0o7700), 0, None), (None, 8, Some(610.0))]);
 }
 
-/// The new sender is the standby of the silent one, or a second sensor beside a failed one.
+/// With other numbers, the new sender is a standby, or a second sensor beside a failed one.
 #[test]
 fn a_sender_that_starts_as_another_stops_claims_only_its_own_coverage() {
     let mut sensor = create_fixed_sensor();
     for seconds in (0..60).step_by(2) {
-        let sic = if seconds < 10 { 1 } else { 2 };
-        Record { sic, number: 7, ..Record::default() }.add_to(&mut sensor, seconds);
+        let (sic, number) = if seconds < 10 { (1, 6) } else { (2, 7) };
+        Record { sic, number, ..Record::default() }.add_to(&mut sensor, seconds);
     }
     assert_eq!(
         list_sensors(&mut sensor, 58.0),
@@ -191,7 +191,9 @@ fn a_named_sender_keeps_its_sensor_at_a_new_address() {
             add_bytes(&mut sensor, seconds, address, &line).unwrap();
             assert_eq!(list_sensors(&mut sensor, seconds), [(vec![107], None)], "{address}");
         }
-        add_bytes(&mut sensor, 21.0, "127.0.0.5:1", &line).unwrap();
+        for (seconds, host) in [(20.5, 5), (20.8, 4), (21.0, 5)] {
+            add_bytes(&mut sensor, seconds, &format!("127.0.0.{host}:1"), &line).unwrap();
+        }
         assert_eq!(list_sensors(&mut sensor, 21.0), [(vec![107], None), (vec![107], None)]);
     }
 }
@@ -208,4 +210,30 @@ fn the_numbers_of_a_sender_are_held_while_it_waits_for_a_sensor() {
         assert_eq!(list.tracks.len() + list.unobserved_numbers.len(), expected, "at {seconds} s");
     }
     assert_eq!(list_sensors(&mut sensor, 15.0), [(vec![1, 2], None)]);
+}
+
+#[test]
+fn a_standby_under_another_sic_leaves_no_failed_radar() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in (0..60).step_by(2).map(f64::from) {
+        let datagram = build_datagram(if seconds < 10.0 { 1 } else { 2 }, seconds, CONFIRMED);
+        sensor.add_asterix_datagram(get_time(seconds), &datagram).unwrap();
+    }
+    assert_eq!(find_fault(&mut sensor, 58.0), None, "the first radar has a fault");
+    assert_eq!(sensor.feed.count_sensors(), 1);
+}
+
+#[test]
+fn a_sender_that_continues_the_tracks_of_an_aligned_one_at_a_new_address_keeps_its_sensor() {
+    for (has_stopped, expected_count) in [(true, 1), (false, 2)] {
+        let line = build_line(&build_target(7, 3.0, 90.0));
+        let mut sensor = restart_sensor(json!({}), &line, true);
+        for seconds in (0..30).map(f64::from) {
+            let is_old = seconds < 10.0 || (!has_stopped && seconds % 2.0 == 1.0);
+            let address = if is_old { "127.0.0.2:1" } else { "127.0.0.3:1" };
+            add_bytes(&mut sensor, seconds, address, &line).unwrap();
+            assert_eq!(list_generations(&mut sensor, seconds), [(7, 0)], "at {seconds} s");
+        }
+        assert_eq!(list_sensors(&mut sensor, 29.0), vec![(vec![7], None); expected_count]);
+    }
 }

@@ -255,3 +255,12 @@ pub fn build_position_report(mmsi: i64, status: i64, lat_deg: i64) -> String {
         .concat(),
     )
 }
+
+/// Returns `text` with the right checksum in each tag block that ends in `*00`.
+pub fn set_tag_checksums(text: &str) -> String {
+    let set_checksum = |part: &str| match part.strip_suffix("*00") {
+        Some(body) => format!("{body}*{:02X}", body.bytes().fold(0, |sum, byte| sum ^ byte)),
+        None => part.to_owned(),
+    };
+    Vec::from_iter(text.split('\\').map(set_checksum)).join("\\")
+}

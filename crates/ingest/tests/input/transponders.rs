@@ -75,7 +75,7 @@ fn public_sentences_give_a_position_and_a_description_also_when_interleaved() {
 
 #[test]
 fn a_tag_block_an_empty_payload_and_a_lost_sentence_cost_no_other_message() {
-    let tagged = format!("\\s:2573345,c:1800057600*00\\{POSITION}");
+    let tagged = set_tag_checksums(&format!("\\s:2573345,c:1800057600*00\\{POSITION}"));
     let text = [STATIC_DATA[1], "!AIVDM,1,1,,B,,0*25", STATIC_DATA[0], &tagged].join("\n");
     assert_eq!(decode_text(Ais, &text), decode_text(Ais, POSITION));
     let (reports, error) =
@@ -253,7 +253,7 @@ proptest! {
         tags in prop::collection::vec("1800057[0-9]{0,9}(\\.[0-9]{0,3})?|[0-9e.-]{0,22}|inf|NaN", 1..4),
         times in prop::collection::vec("(2027/01/1[56]|[0-9]{1,5}/[0-9]{2}/[0-9]{2}),[0-2][0-9]:[0-6][0-9]:[0-6][0-9]", 1..6),
     ) {
-        let ais = tags.iter().map(|tag| format!("\\c:{tag}*00\\{POSITION}\n"));
+        let ais = tags.iter().map(|tag| set_tag_checksums(&format!("\\c:{tag}*00\\{POSITION}\n")));
         let aircraft = times.iter().map(|time| AIRCRAFT.replace("2027/01/16,00:00:00", time) + "\n");
         for (format, text) in [(Ais, String::from_iter(ais)), (BaseStation, aircraft.collect())] {
             for report in Receiver::new(format, TimeBase::Unknown).add_text(0.0, &text).0 {
@@ -261,4 +261,26 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn an_ais_tag_block_with_a_wrong_checksum_dates_no_fix() {
+    let [plain, damaged] = ["", "\\c:1800057000*00\\"].map(|tag| {
+        let mut receiver = Receiver::new(TransponderFormat::Ais, TimeBase::Utc);
+        receiver.add_text(0.0, &format!("{tag}{}", build_position_report(257_000_001, 0, 63))).0
+    });
+    assert_eq!(plain, damaged, "the damaged time stamp counts");
+}
+
+#[test]
+fn a_damaged_tag_block_of_a_delayed_feed_costs_its_fix_unless_every_checksum_is_wrong() {
+    let mut receiver = Receiver::new(TransponderFormat::Ais, TimeBase::Utc);
+    let checksum = b"c:1800057000".iter().fold(0, |sum, byte| sum ^ byte);
+    let times = [checksum, 0, checksum, 0, 0, 0, 0].map(|checksum| {
+        let line = build_position_report(257_000_001, 0, 63);
+        let (reports, _) =
+            receiver.add_text(0.0, &format!("\\c:1800057000*{checksum:02X}\\{line}"));
+        reports.first().map(|report| MIDNIGHT.seconds_since(report.time) > 590.0)
+    });
+    assert_eq!(times, [Some(true), None, Some(true), None, None, None, Some(true)]);
 }

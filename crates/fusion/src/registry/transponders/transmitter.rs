@@ -16,7 +16,10 @@ use super::{
 use crate::{
     estimate::{CovarianceExt, add_scaled, split_vector, subtract},
     model::{motion::compute_max_acceleration_mps2, score::MAX_MANOEUVRE_GAP_S},
-    registry::{store::Store, track::{Handle, TrackState}},
+    registry::{
+        store::Store,
+        track::{Handle, TrackState},
+    },
     transponder::{DistressSources, is_urgent},
 };
 
@@ -251,7 +254,8 @@ impl Transmitter {
     /// Continues from the state of the radar `track` in `cycle`.
     pub fn adopt_radar_state(&mut self, track: &TrackState, cycle: Cycle) {
         let Some((geodetic, data)) = track.geodetic.zip(track.data) else { return };
-        (self.fix.position, self.fix.velocity_dm_s) = (geodetic.position, Some(geodetic.velocity_dm_s));
+        (self.fix.position, self.fix.velocity_dm_s) =
+            (geodetic.position, Some(geodetic.velocity_dm_s));
         (self.time, self.evidence.scored_time) = (cycle.start_time(), cycle.start_time());
         let accuracy_m = data.fused.estimate.position_covariance.trace().sqrt() as u32;
         self.radar_observation = Some(RadarObservation { fresh_cycle: cycle, accuracy_m });
@@ -353,7 +357,11 @@ impl Transmitter {
             candidates.map(|pairing| pairing.last.track).chain(saved).filter_map(find_track);
         // Two addresses of one kind are two targets.
         let free_candidates = candidates.filter(|track| track.find_veto_address().is_none());
-        let vessels = self.nearby_vessels.iter().chain(&self.successor_track).filter_map(move |&handle| find_track(handle));
+        let vessels = self
+            .nearby_vessels
+            .iter()
+            .chain(&self.successor_track)
+            .filter_map(move |&handle| find_track(handle));
         free_candidates.chain(vessels).filter_map(|track| track.id)
     }
 }
