@@ -10,4 +10,4 @@
 
 **Test.** `a_failure_resolves_the_name_again`.
 
-**Limit.** Nothing refuses a datagram, so a UDP display that moves needs a restart.
+**UDP.** Nothing refuses a datagram, so a thread resolves that name every 10 s: `a_udp_display_is_followed_to_the_new_address_of_its_name`.

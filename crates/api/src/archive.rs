@@ -95,8 +95,15 @@ impl History for ArchiveHistory {
     fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory> {
         let (from, to) = cycles.into_inner();
         let history = self.reader.read_track_history(id, from, to).map_err(convert_error)?;
-        let trackmesh_archive::TrackHistory { points, ends, times, annotations } = history;
-        Ok(TrackHistory { points, ended: ends, times, annotations })
+        let trackmesh_archive::TrackHistory {
+            points,
+            ends,
+            times,
+            epochs,
+            unit_radars,
+            annotations,
+        } = history;
+        Ok(TrackHistory { points, ended: ends, times, epochs, unit_radars, annotations })
     }
 
     fn get_index(&self) -> Option<ArchiveIndex> {

@@ -13,8 +13,8 @@ use trackmesh_formats::{
     json::{EndJson, IdText, TrackJson},
 };
 use trackmesh_types::{
-    Annotations, Changes, Cycle, EndedTrack, EpochId, Picture, Scope, Timeline, Track, TrackId,
-    UnixTime,
+    Annotations, Changes, Cycle, EndedTrack, EpochId, Picture, RadarCoverage, Scope, Timeline,
+    Track, TrackId, UnixTime,
 };
 use trackmesh_wire::{
     encode_picture,
@@ -93,6 +93,10 @@ pub struct TrackHistory {
     pub ended: Vec<(Cycle, EndedTrack)>,
     /// The time of each cycle in `points` and `ended`.
     pub times: BTreeMap<Cycle, UnixTime>,
+    /// The epoch of each cycle in `times`.
+    pub epochs: BTreeMap<Cycle, EpochId>,
+    /// The radar whose platform the track is, in each cycle in which it is one.
+    pub unit_radars: BTreeMap<Cycle, RadarCoverage>,
     /// The mark, the open alarms and the drop of the track, in each cycle that has any.
     pub annotations: BTreeMap<Cycle, Annotations>,
 }
@@ -102,6 +106,8 @@ impl TrackHistory {
     fn to_pictures(&self) -> Vec<Picture> {
         let build = |cycle, tracks: Vec<Track>, ended| Picture {
             time: self.times[&cycle],
+            epoch: self.epochs[&cycle],
+            radars: self.unit_radars.get(&cycle).cloned().into_iter().collect(),
             next_track_id: TrackId(tracks.last().map_or(1, |track| track.id.0 + 1)),
             tracks,
             ended,
@@ -160,6 +166,7 @@ impl TrackHistory {
                         .annotations
                         .get(&cycle)
                         .is_some_and(|it| !it.corrections.is_empty()),
+                    unit: self.unit_radars.get(&cycle).map(|radar| radar.id),
                     ..TrackJson::new(track, track.origin)
                 },
             })

@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_types::{Annotations, Cycle, EndReason, EndedTrack, Track, TrackId, UnixTime};
-use trackmesh_wire::{TrackCursor, decode_picture, read_picture_header};
+use trackmesh_types::{
+    Annotations, Cycle, EndReason, EndedTrack, EpochId, RadarCoverage, Track, TrackId,
+    UNIT_TRACK_NUMBER, UnixTime,
+};
+use trackmesh_wire::{TrackCursor, decode_picture, read_picture_header, read_picture_radars};
 
 use crate::{ArchiveError, catalog::Store, segment::Segment};
 
@@ -14,6 +17,10 @@ pub struct TrackHistory {
     pub ends: Vec<(Cycle, EndedTrack)>,
     /// The time of each cycle in `points` and `ends`.
     pub times: BTreeMap<Cycle, UnixTime>,
+    /// The epoch of each cycle in `times`.
+    pub epochs: BTreeMap<Cycle, EpochId>,
+    /// The radar whose platform the track is, in each cycle in which it is one.
+    pub unit_radars: BTreeMap<Cycle, RadarCoverage>,
     /// `Annotations::select_track` of each cycle in `points` that has any.
     pub annotations: BTreeMap<Cycle, Annotations>,
 }
@@ -103,13 +110,24 @@ fn follow_track(
     history: &mut TrackHistory,
 ) -> Result<Option<(Cycle, EndReason)>, ArchiveError> {
     let mut cursor = TrackCursor::new(id);
+    // Only the track of a unit needs the radars, so their decoding trails that of the track.
+    let (mut radar_pictures, mut radars) = (segment.iterate_pictures().peekable(), Vec::new());
     for encoded in segment.iterate_pictures().take_while(|encoded| encoded.cycle <= to) {
-        history.times.insert(encoded.cycle, read_picture_header(&encoded.bytes)?.time);
+        let header = read_picture_header(&encoded.bytes)?;
+        history.times.insert(encoded.cycle, header.time);
+        history.epochs.insert(encoded.cycle, header.epoch);
         if let Some(reason) = cursor.advance(&encoded.bytes)? {
             return Ok(Some((encoded.cycle, reason)));
         }
         if let Some(track) = cursor.get_track().filter(|_| encoded.cycle >= from) {
             history.points.push((encoded.cycle, track.clone()));
+            if track.sources.iter().any(|source| source.number == UNIT_TRACK_NUMBER) {
+                while let Some(next) = radar_pictures.next_if(|it| it.cycle <= encoded.cycle) {
+                    radars = read_picture_radars(&next.bytes, &radars)?;
+                }
+                let radar = track.find_unit_radar(&radars).cloned();
+                history.unit_radars.extend(radar.map(|radar| (encoded.cycle, radar)));
+            }
             history
                 .annotations
                 .extend(cursor.annotations.select_track(id).map(|it| (encoded.cycle, it)));

@@ -76,6 +76,27 @@ impl From<Visit> for VisitJson {
     }
 }
 
+/// Joins the `visits` of one track with equal addresses, from several searches.
+pub fn join_visits(mut visits: Vec<VisitJson>) -> Vec<VisitJson> {
+    visits.sort_by_key(|it| (it.id.clone(), it.mmsi.clone(), it.icao.clone(), it.first_cycle));
+    visits.dedup_by(|later, joined| {
+        if (&later.id, &later.mmsi, &later.icao) != (&joined.id, &joined.mmsi, &joined.icao) {
+            return false;
+        }
+        // The description and the end are those of the later visit.
+        std::mem::swap(later, joined);
+        let earlier = later;
+        (joined.first_cycle, joined.first_time) = (earlier.first_cycle, earlier.first_time);
+        joined.points.splice(..0, earlier.points.drain(..));
+        joined.transponder.append(&mut earlier.transponder);
+        joined.transponder.sort_unstable_by_key(|&status| status as u8);
+        joined.transponder.dedup();
+        true
+    });
+    visits.sort_by_key(|visit| (visit.first_cycle, visit.id.len()));
+    visits
+}
+
 const COLUMNS: [&str; 14] = [
     "id",
     "domain",

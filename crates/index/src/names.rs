@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use trackmesh_archive::SegmentKey;
-use trackmesh_types::{Picture, Track};
-use trackmesh_wire::{TrackCursor, decode_picture};
+use trackmesh_types::{Cycle, Track};
+use trackmesh_wire::TrackCursor;
 
-use crate::{IndexError, leg::Label, search::Draft, store::ArchiveIndex};
+use crate::{IndexError, builder::visit_pictures, search::Draft, store::ArchiveIndex};
+
+/// For more tracks of one segment, its whole pictures are decoded.
+const MAX_CURSOR_COUNT: usize = 16;
 
 impl ArchiveIndex {
     /// `keys` are the segments of the query, oldest first.
@@ -22,34 +25,36 @@ impl ArchiveIndex {
                 keys.partition_point(|key| key.span.last_cycle < draft.visit.last.cycle);
             groups.entry(key_index).or_default().push(draft);
         }
-        groups.into_par_iter().try_for_each(|(key_index, drafts)| {
+        groups.into_par_iter().try_for_each(|(key_index, mut drafts)| {
             let pictures = self.reader.read_segment(&keys[key_index])?;
-            let keyframe =
-                pictures.first().map(|it| decode_picture(&it.bytes, None)).transpose()?;
-            for draft in drafts {
-                let find_track = |picture| Picture::find_track(picture, draft.visit.track);
-                if copy_description(keyframe.as_ref().and_then(find_track), draft) {
-                    continue;
-                }
-                let mut cursor = TrackCursor::new(draft.visit.track);
-                for encoded in &pictures {
-                    cursor.advance(&encoded.bytes)?;
-                    if copy_description(cursor.get_track(), draft) {
-                        break;
+            let list_until = |last: Cycle| {
+                pictures.iter().take_while(move |it| it.cycle <= last).map(|it| &it.bytes[..])
+            };
+            if drafts.len() > MAX_CURSOR_COUNT {
+                drafts.sort_unstable_by_key(|draft| draft.visit.last.cycle);
+                let last_cycle = drafts[drafts.len() - 1].visit.last.cycle;
+                let mut drafts = drafts.into_iter().peekable();
+                return Ok(visit_pictures(list_until(last_cycle), |picture| {
+                    while let Some(draft) =
+                        drafts.next_if(|it| it.visit.last.cycle <= picture.cycle)
+                    {
+                        copy_description(picture.find_track(draft.visit.track), draft);
                     }
+                })?);
+            }
+            for draft in drafts {
+                let mut cursor = TrackCursor::new(draft.visit.track);
+                for bytes in list_until(draft.visit.last.cycle) {
+                    cursor.advance(bytes)?;
                 }
+                copy_description(cursor.get_track(), draft);
             }
             Ok(())
         })
     }
 }
 
-/// Returns whether `track` has the addresses of `draft`, and a description.
-fn copy_description(track: Option<&Track>, draft: &mut Draft) -> bool {
-    let is_match = |track: &&Track| {
-        let label = Label::from_track(track);
-        label.has_description && label.addresses == draft.visit.addresses
-    };
-    let identity = track.filter(is_match).and_then(|track| track.identity.as_ref());
-    identity.map(|identity| draft.visit.description = identity.description.clone()).is_some()
+fn copy_description(track: Option<&Track>, draft: &mut Draft) {
+    let identity = track.and_then(|track| track.identity.as_ref());
+    draft.visit.description = identity.map(|it| it.description.clone()).unwrap_or_default();
 }

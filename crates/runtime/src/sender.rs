@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     os::fd::AsRawFd,
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -26,6 +26,8 @@ use crate::{
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
 const TCP_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nothing refuses a datagram, so the name of a UDP display is resolved again this often.
+const UDP_LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
 /// The most input that is discarded for each batch of messages.
 const DISCARD_BYTES: usize = 1 << 20;
 /// Shorter sleeps would cost more than the sends between them.
@@ -47,6 +49,9 @@ pub struct MessageSender {
     endpoint: Endpoint,
     /// The `HOST:PORT` from which `endpoint` was resolved.
     server_name: Option<String>,
+    /// The pending lookup of `server_name` for UDP. A slow resolver must not delay the pictures.
+    lookup: Option<JoinHandle<BTreeSet<SocketAddr>>>,
+    lookup_time: Instant,
     rate_bit_s: Option<f64>,
     multicast: MulticastOptions,
     tls: Option<TlsClient>,
@@ -61,6 +66,8 @@ impl MessageSender {
         Self {
             endpoint,
             server_name: None,
+            lookup: None,
+            lookup_time: Instant::now(),
             rate_bit_s,
             multicast,
             tls: None,
@@ -70,7 +77,7 @@ impl MessageSender {
         }
     }
 
-    /// Makes each failure resolve `name`, a `HOST:PORT`, again.
+    /// Resolves `name`, a `HOST:PORT`, again after each failure, and for UDP periodically.
     pub fn set_server_name(&mut self, name: String) {
         self.server_name = Some(name);
     }
@@ -90,6 +97,25 @@ impl MessageSender {
             .find(|&other| other > address)
             .filter(|_| is_tcp && addresses.contains(address));
         *address = *next.or(addresses.first()).unwrap_or(address);
+    }
+
+    /// Moves a UDP endpoint whose name has lost its address, and starts the next lookup if it is due.
+    fn follow_udp_name(&mut self) {
+        let (Endpoint::Udp(address), Some(name)) = (&mut self.endpoint, &self.server_name) else {
+            return;
+        };
+        if let Some(Ok(addresses)) =
+            self.lookup.take_if(|it| it.is_finished()).map(JoinHandle::join)
+            && let Some(&first) = addresses.first().filter(|_| !addresses.contains(address))
+        {
+            (*address, self.socket) = (first, None);
+        }
+        if self.lookup.is_none() && self.lookup_time <= Instant::now() {
+            let name = name.clone();
+            let resolve = move || name.to_socket_addrs().into_iter().flatten().collect();
+            self.lookup = thread::Builder::new().spawn(resolve).ok();
+            self.lookup_time = Instant::now() + UDP_LOOKUP_INTERVAL;
+        }
     }
 
     /// Secures each later TCP connection.
@@ -115,6 +141,7 @@ impl MessageSender {
     /// `encode` is called only once a socket is open, and is told whether that is new: any number of
     /// the messages to an earlier one may have been lost.
     pub fn send_messages(&mut self, encode: impl FnOnce(bool) -> Vec<Vec<u8>>) -> bool {
+        self.follow_udp_name();
         let result = self.write_messages(encode);
         if let Err(error) = &result
             && let Some(error_count) = self.log_limit.admit_message(clock::read_monotonic_clock())
@@ -298,6 +325,24 @@ mod tests {
         let display = TcpListener::bind("127.0.0.1:0").unwrap();
         sender.set_server_name(format!("localhost:{}", display.local_addr().unwrap().port()));
         assert_eq!([(); 2].map(|()| sender.send_messages(|_| vec![vec![0]])), [false, true]);
+    }
+
+    #[test]
+    fn a_udp_display_is_followed_to_the_new_address_of_its_name() {
+        let [old, new] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let multicast = MulticastOptions { ttl: 1, interface: None };
+        let mut sender =
+            MessageSender::new(Endpoint::Udp(old.local_addr().unwrap()), None, multicast);
+        sender.set_server_name(new.local_addr().unwrap().to_string());
+        assert!(sender.send_messages(|_| vec![vec![0]]));
+        while sender.lookup.as_ref().is_some_and(|lookup| !lookup.is_finished()) {
+            thread::yield_now();
+        }
+        assert!(sender.send_messages(|is_new| vec![vec![is_new.into()]]));
+        new.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let mut received = [0];
+        new.recv(&mut received).unwrap();
+        assert_eq!(received, [1]);
     }
 
     #[test]

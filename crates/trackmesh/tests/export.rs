@@ -232,7 +232,6 @@ fn each_root_exports_the_ship_of_a_partition_apart_from_the_saved_cycles() {
 }
 
 #[test]
-#[should_panic(expected = "rows for one track")]
 fn find_lists_a_track_once_across_a_corrected_clock_error() {
     // The clocks were an hour ahead in cycles 3721 to 3728.
     let timeline = r#"{"spans": [{"first_cycle": 60, "last_cycle": 120, "first_time": 60},

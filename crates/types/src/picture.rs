@@ -127,12 +127,7 @@ impl Picture {
 
     /// Returns the radar whose platform `track` is.
     pub fn find_unit(&self, track: &Track) -> Option<crate::NodeId> {
-        let sources =
-            track.sources.iter().filter(|source| source.number == crate::UNIT_TRACK_NUMBER);
-        sources.map(|source| source.radar).find(|id| {
-            let index = self.radars.binary_search_by_key(id, |radar| radar.id);
-            index.is_ok_and(|index| self.radars[index].has_unit_track)
-        })
+        track.find_unit_radar(&self.radars).map(|radar| radar.id)
     }
 
     /// Returns whether a barometric altitude may have entered that of `track`.

@@ -51,6 +51,18 @@ pub struct Track {
 }
 
 impl Track {
+    /// Returns the one of the sorted `radars` whose platform this track is.
+    pub fn find_unit_radar<'a>(
+        &self,
+        radars: &'a [crate::RadarCoverage],
+    ) -> Option<&'a crate::RadarCoverage> {
+        let sources =
+            self.sources.iter().filter(|source| source.number == crate::UNIT_TRACK_NUMBER);
+        let indexes =
+            sources.filter_map(|it| radars.binary_search_by_key(&it.radar, |r| r.id).ok());
+        indexes.map(|index| &radars[index]).find(|radar| radar.has_unit_track)
+    }
+
     /// The `observation_age_s` of a track whose sensors do not state the time of any observation.
     pub const UNKNOWN_AGE_S: u32 = u32::MAX;
     pub const MAX_POSSIBLY_COUNT: usize = 3;

@@ -77,7 +77,7 @@ pub struct Visit {
     pub last: SavedMoment,
     /// Those that its transponder had in the segments of the matches.
     pub statuses: Vec<TransponderStatus>,
-    /// From a picture in the segment of `last` that shows the track with these addresses.
+    /// In the cycle `last`.
     pub description: Description,
     /// Without a circle, its saved positions at least once in each segment.
     pub points: Vec<(SavedMoment, FixedPoint)>,

@@ -157,7 +157,6 @@ fn corrections_are_read_from_a_node_with_a_global_picture() {
 
 /// `export --id` and `--mmsi` write the `epoch` of these pictures.
 #[test]
-#[should_panic(expected = "epoch of a track's history")]
 fn the_history_of_a_track_states_the_epoch_of_its_pictures() {
     let mut pictures = generate_pictures(3, 5);
     pictures.iter_mut().for_each(|picture| Arc::make_mut(picture).epoch = EpochId(7));

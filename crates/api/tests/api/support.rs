@@ -96,6 +96,7 @@ impl History for MemoryHistory {
         let mut history = TrackHistory::default();
         self.visit_pictures(cycles, &mut |picture| {
             history.times.insert(picture.cycle, picture.time);
+            history.epochs.insert(picture.cycle, picture.epoch);
             history.points.extend(picture.find_track(id).map(|t| (picture.cycle, t.clone())));
             let ended = picture.ended.iter().find(|ended| ended.id == id);
             history.ended.extend(ended.map(|ended| (picture.cycle, *ended)));

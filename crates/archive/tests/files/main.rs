@@ -450,3 +450,26 @@ fn a_saved_root_state_with_hints_and_probable_bindings_is_read_whole() {
     assert!(tracks.iter().any(|track| !track.possibly.is_empty()));
     assert!(!pictures.last().unwrap().root_state.is_empty());
 }
+
+#[test]
+fn the_history_of_a_track_has_its_epochs_and_the_radar_of_its_unit() {
+    let mut pictures = generate_pictures(30, 2);
+    let radar = pictures[0].radars[0];
+    let mut track = pictures[0].tracks[0].clone();
+    let source = trackmesh_types::Source {
+        radar: radar.id,
+        boot: 1,
+        number: trackmesh_types::UNIT_TRACK_NUMBER,
+    };
+    track.sources = [source].into_iter().collect();
+    for (index, picture) in pictures.iter_mut().enumerate() {
+        let radar = trackmesh_types::RadarCoverage { has_unit_track: index >= 13, ..radar };
+        (picture.tracks, picture.ended) = (vec![track.clone()], Vec::new());
+        (picture.radars, picture.epoch) = (vec![radar], trackmesh_types::EpochId(7));
+    }
+    let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).create_reader();
+    let history =
+        reader.read_track_history(track.id, pictures[12].cycle, pictures[25].cycle).unwrap();
+    assert!(history.unit_radars.keys().eq(pictures[13..=25].iter().map(|picture| &picture.cycle)));
+    assert!(history.points.iter().all(|(cycle, _)| history.epochs[cycle] == pictures[0].epoch));
+}

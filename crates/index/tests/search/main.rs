@@ -174,7 +174,6 @@ fn a_vessel_that_is_moored_on_the_edge_of_the_circle_is_decided_by_its_saved_pos
 }
 
 #[test]
-#[should_panic(expected = "squawk of the searched cycles")]
 fn a_search_states_no_squawk_from_before_its_cycles() {
     let mut station = Station::create(NORWAY, 0);
     let sector = Sector { center: NORWAY, size_m: [1000.0; 2], target_count: 2, change_rate: 0.0 };

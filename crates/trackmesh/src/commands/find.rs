@@ -8,7 +8,7 @@ use clap::{
     builder::{PossibleValuesParser, TypedValueParser},
 };
 use trackmesh_client::NodeClient;
-use trackmesh_formats::visits::write_visit_table;
+use trackmesh_formats::visits::{join_visits, write_visit_table};
 use trackmesh_types::{Circle, Domain, EpochId, TransponderId, VisitQuery};
 
 use super::{
@@ -59,6 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         let query = VisitQuery { cycles, circle, address: mmsi.or(icao), domain };
         visits.extend(client.fetch_visits(&query).context("cannot search the saved cycles")?);
     }
+    let visits = join_visits(visits);
     write_stdout(|output| Ok(write_visit_table(output, &visits)?))?;
     print_diagnostic!("found {} tracks", visits.len());
     Ok(Outcome::Success)

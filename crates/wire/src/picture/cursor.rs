@@ -1,11 +1,12 @@
 //! Follows one track through a chain of encoded pictures, decoding one block of each.
 
-use trackmesh_types::{Annotations, Cycle, EndReason, Track, TrackId};
+use trackmesh_types::{Annotations, Cycle, EndReason, RadarCoverage, Track, TrackId};
 
 use super::{
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
     optional::read_annotations_section,
+    radars::read_radars,
     sections::Sections,
 };
 use crate::{DecodeError, bits::BitReader};
@@ -72,4 +73,17 @@ impl TrackCursor {
         }
         Ok(ended.iter().find(|end| end.id == self.id).map(|end| end.reason))
     }
+}
+
+/// Decodes only the radars of a picture. `base` are those of the picture before it.
+pub fn read_picture_radars(
+    bytes: &[u8],
+    base: &[RadarCoverage],
+) -> Result<Vec<RadarCoverage>, DecodeError> {
+    let mut sections = Sections::new(bytes)?;
+    let Outline { header, .. } =
+        Outline::read(&mut BitReader::new(sections.take_section()?), sections.version)?;
+    let base = if header.base_cycle.is_some() { base } else { &[] };
+    let reader = &mut BitReader::new(sections.take_section()?);
+    read_radars(reader, base, header.count_elapsed_cycles(), sections.version)
 }

@@ -35,7 +35,7 @@ mod tile;
 pub use self::{
     checksum::compute_picture_checksum,
     column::{read_column, write_column},
-    cursor::TrackCursor,
+    cursor::{TrackCursor, read_picture_radars},
     decoder::{
         decode_log_entry, decode_picture, decode_picture_in_parallel, decode_picture_in_place,
     },
