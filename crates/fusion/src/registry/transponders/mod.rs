@@ -29,6 +29,7 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, NodeId, Picture, TransponderId, UnixTime};
 
+pub use self::saved_state::is_transponder_unmonitored;
 use self::{
     receiver::Receiver, statements::Statements, trails::Trails, transmitter::Transmitter,
     unlocated::UnlocatedBeacons,
@@ -98,6 +99,7 @@ impl Transponders {
             transmitter.listening_cycle =
                 transmitter.listening_cycle.max(self.listening_cycle - backlog_cycles);
         }
+        self.find_unmonitored_transmitters();
         self.follow_tracks(store);
         self.bind_new_tracks(store, survey);
         self.publish_and_expire_tracks(store);
