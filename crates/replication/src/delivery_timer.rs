@@ -11,7 +11,7 @@ use trackmesh_types::Instant;
 /// A link is no longer suspect once pictures have been saved on time for this long.
 const REARM_DELAY: Duration = Duration::from_secs(10);
 /// A leader that delivers no entry for this long steps down even if every link is suspect, because
-/// those of the others may have recovered.
+/// those of the others may have recovered, and a follower of c7adeaa sends no probe to show it.
 const MAX_STALL_TIME: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -69,6 +69,11 @@ impl DeliveryTimer {
     /// Returns whether this replica has stepped down, and pictures have not been on time for long since.
     pub fn is_link_suspect(&self) -> bool {
         self.rearm_at.is_some()
+    }
+
+    /// A probe has crossed the link in time.
+    pub fn clear_suspicion(&mut self) {
+        self.rearm_at = None;
     }
 
     pub fn record_step_down(&mut self, now: Instant, election_timeout: Duration) {

@@ -91,6 +91,14 @@ pub enum Body {
     },
     /// An output of `encode_slow_links`. It follows a leader's status, unless the list is empty.
     SlowLinks(Vec<u8>),
+    /// As long as an entry. The receiver returns `sent_at` in a `LinkProbeReply`.
+    LinkProbe {
+        sent_at: Instant,
+        padding: Bytes,
+    },
+    LinkProbeReply {
+        sent_at: Instant,
+    },
 }
 
 impl_wire_form!(struct Envelope => wire::Envelope { epoch, sender, body });
@@ -100,6 +108,7 @@ impl_wire_form!(enum Body => wire::Body {
     Command { command, term, status_sent_at }, Chunk(value),
     ChunkAcknowledgement { message_id, chunk_count }, Synced(value),
     LogRequest { source, position, committed_index }, SlowLinks(value),
+    LinkProbe { sent_at, padding }, LinkProbeReply { sent_at },
 });
 impl_wire_form!(struct RaftMessage => wire::RaftMessage {
     receiver, term, kind, position, commit, reject_hint, context, entries, checkpoint,

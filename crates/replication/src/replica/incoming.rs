@@ -64,6 +64,10 @@ impl Replica {
                 let links = decode_slow_links(&bytes).unwrap_or_default();
                 self.transfers.throughput.record_report(now, links);
             }
+            Body::LinkProbe { sent_at, .. } => {
+                self.borrow_sender().send_body(from, Body::LinkProbeReply { sent_at })
+            }
+            Body::LinkProbeReply { sent_at } => self.handle_probe_reply(now, from, sent_at),
             Body::Proposal(proposal) => {
                 if self.borrow_recovery().handle_proposal(now, &proposal) {
                     self.send_status(now, from);

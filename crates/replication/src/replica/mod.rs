@@ -12,6 +12,7 @@ mod history_state;
 mod incoming;
 mod jobs;
 mod leader_confirmation;
+mod link_probes;
 mod log_copy;
 mod operation;
 mod outgoing;
@@ -37,6 +38,7 @@ use self::{
     confirmation_state::LeaderConfirmation,
     health::StorageHealth,
     history_state::HistoryState,
+    link_probes::LinkProbe,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rollback::Rollback,
@@ -105,6 +107,7 @@ pub struct Replica {
     foreign_peers: Peers,
     sender: SenderState,
     transfers: Transfers,
+    link_probe: LinkProbe,
     chunks: Chunks,
     reads: Reads,
     /// The context of the last read request from each follower, to drop duplicates.
@@ -181,6 +184,7 @@ impl Replica {
             foreign_peers: Peers::new(link_rate_bit_s),
             sender: SenderState::default(),
             transfers: Transfers::new(link_rate_bit_s),
+            link_probe: LinkProbe::default(),
             chunks: Chunks::new(nonce),
             reads: Reads::default(),
             last_read_contexts: BTreeMap::new(),

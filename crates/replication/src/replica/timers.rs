@@ -223,13 +223,16 @@ impl Replica {
         }
         let is_overdue = !self.compute_overdue_time(now).is_zero();
         let is_saving = self.last_saved_at.is_some_and(|at| now - at < MAX_SAVE_INTERVAL);
+        if !is_saving {
+            self.send_link_probes(now);
+        }
         let timer = &mut self.transfers.delivery_timer;
         timer.record_health(now, is_saving && !is_overdue);
         if !is_overdue {
             return;
         }
         let is_due = !timer.is_link_suspect() || timer.is_stalled(now);
-        let membership = get_membership(raft);
+        let membership = get_membership(&self.consensus.node.raft);
         let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
         let statuses = Vec::from_iter(statuses.filter(|it| it.disk_speed != DiskSpeed::Stalled));
         let is_successor = |candidate: &&Status| {
@@ -242,6 +245,7 @@ impl Replica {
             tracing::warn!("stepping down: the backbone does not deliver entries to a majority");
             let election_timeout = self.compute_election_timeout();
             self.transfers.delivery_timer.record_step_down(now, election_timeout);
+            self.link_probe.byte_count = self.count_unapplied_bytes();
         }
     }
 
@@ -286,10 +290,17 @@ impl Replica {
         let Some(delay) = delay.filter(|_| raft.state == StateRole::Leader) else {
             return Duration::ZERO;
         };
-        let entries = self.consensus.node.store().iterate_unapplied();
-        let byte_count = entries.map(|entry| entry.data.len()).sum();
-        let timeout = self.transfers.compute_timeout(byte_count, self.peers.get_retry_interval());
-        delay.saturating_sub(timeout + DELIVERY_MARGIN)
+        delay.saturating_sub(self.compute_delivery_timeout(self.count_unapplied_bytes()))
+    }
+
+    fn count_unapplied_bytes(&self) -> usize {
+        self.consensus.node.store().iterate_unapplied().map(|entry| entry.data.len()).sum()
+    }
+
+    /// Returns the time after which entries of `byte_count` bytes are overdue.
+    pub(super) fn compute_delivery_timeout(&self, byte_count: usize) -> Duration {
+        self.transfers.compute_timeout(byte_count, self.peers.get_retry_interval())
+            + DELIVERY_MARGIN
     }
 
     pub(super) fn update_majority(&mut self, now: Instant) {

@@ -175,7 +175,7 @@ fn saving_resumes_if_only_the_link_of_the_last_leader_stays_degraded() {
         for index in cluster.list_followers() {
             cluster.stations[index].max_message_bytes = None;
         }
-        cluster.expect_progress(seconds(125));
+        cluster.expect_progress(seconds(8));
         (0..15).for_each(|_| cluster.expect_progress(seconds(3)));
     }
 }

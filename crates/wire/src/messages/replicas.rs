@@ -59,6 +59,8 @@ pub enum Body {
     Synced(LogPosition),
     LogRequest { source: Incarnation, position: LogPosition, committed_index: u64 },
     SlowLinks(Vec<u8>),
+    LinkProbe { sent_at: Instant, padding: Bytes },
+    LinkProbeReply { sent_at: Instant },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
