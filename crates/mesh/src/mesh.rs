@@ -228,6 +228,12 @@ impl Mesh {
         to_duration(self.radio.get_usual_stall())
     }
 
+    /// Yields the receiver of each long control message that is still being delivered.
+    pub fn iterate_transfer_receivers(&self) -> impl Iterator<Item = NodeId> {
+        let transfers = self.transport.outgoing.transfers.values();
+        transfers.filter(|it| it.priority == Priority::Control).map(|it| it.receiver)
+    }
+
     pub fn poll_event(&mut self) -> Option<MeshEvent> {
         self.transport.deliveries.pop_front()
     }

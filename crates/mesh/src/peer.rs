@@ -93,8 +93,8 @@ impl ReceptionEstimate {
 /// The backbone to a replica counts as broken after its round trip plus this long without an answer.
 const BACKBONE_SILENCE: Micros = 350 * MILLISECOND;
 const MIN_BACKBONE_TIMEOUT: Micros = 550 * MILLISECOND;
-/// A picture over a slower link would be too old to serve, so that link counts as cut.
-const MAX_BACKBONE_TIMEOUT: Micros = 1350 * MILLISECOND;
+/// The longest lease of the replicas. No leader lasts on a slower link, so that link counts as cut.
+const MAX_BACKBONE_ROUND_TRIP: Micros = 800 * MILLISECOND;
 
 pub struct Peer {
     pub session: Option<Session>,
@@ -110,8 +110,10 @@ pub struct Peer {
     pub needs_echo: bool,
     /// The send time of the newest frame from the peer.
     pub heard_at: Micros,
-    /// The age of `heard_at` when that frame arrived. As an earliest time, it includes a round trip.
+    /// The age of `heard_at` when that frame arrived: its delay, plus the least delay of the way back.
     pub heard_delay: Micros,
+    /// The round trip of the newest echo.
+    pub echo_round_trip: Micros,
     /// The send time of the newest frame that the peer is known to have received.
     pub reached_at: Micros,
     /// When the peer's clock last jumped ahead of the local clock without a loss of contact.
@@ -173,6 +175,7 @@ impl Default for Peer {
             needs_echo: false,
             heard_at: LONG_AGO,
             heard_delay: 0,
+            echo_round_trip: 0,
             reached_at: LONG_AGO,
             clock_jumped_at: LONG_AGO,
 
@@ -343,9 +346,9 @@ impl Peer {
 
     /// For a peer on the backbone: returns whether frames pass in both directions, and in time.
     pub fn has_working_backbone(&self, now: Micros) -> bool {
-        let timeout =
-            (self.heard_delay + BACKBONE_SILENCE).clamp(MIN_BACKBONE_TIMEOUT, MAX_BACKBONE_TIMEOUT);
-        now - self.heard_at.min(self.reached_at) < timeout
+        let round_trip = self.heard_delay.max(self.echo_round_trip);
+        let timeout = (round_trip + BACKBONE_SILENCE).max(MIN_BACKBONE_TIMEOUT);
+        round_trip <= MAX_BACKBONE_ROUND_TRIP && now - self.heard_at.min(self.reached_at) < timeout
     }
 
     /// Returns whether two beacons in a row, and all other frames, were lost in either direction.

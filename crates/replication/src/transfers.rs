@@ -10,7 +10,7 @@ use raft::{
     Progress, ProgressState, RawNode, SnapshotStatus,
     eraftpb::{Message, MessageType},
 };
-use trackmesh_types::Instant;
+use trackmesh_types::{Instant, NodeId};
 
 use crate::{
     Incarnation, delivery_timer::DeliveryTimer, relay_monitor::RelayMonitor,
@@ -23,7 +23,7 @@ const LINK_SHARING_FACTOR: u32 = 16;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// A repetition of fewer bytes costs about as much as the heartbeats in its timeout, so
 /// it needs no backoff.
-const MIN_BACKOFF_BYTES: usize = 1200;
+pub const MIN_BACKOFF_BYTES: usize = 1200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Content {
@@ -43,6 +43,8 @@ pub struct Transfers {
     in_flight: BTreeMap<(u64, Content), Transfer>,
     /// The last entry for which each receiver has sent a receipt.
     receipts: BTreeMap<u64, u64>,
+    /// See `Replica::set_busy_receivers`.
+    pub busy_receivers: Vec<NodeId>,
     pub relay_monitor: RelayMonitor,
     pub delivery_timer: DeliveryTimer,
     pub throughput: Throughput,
@@ -51,7 +53,15 @@ pub struct Transfers {
 impl Transfers {
     pub fn new(link_rate_bit_s: f64) -> Self {
         let (in_flight, receipts, relay_monitor, delivery_timer, throughput) = Default::default();
-        Self { link_rate_bit_s, in_flight, receipts, relay_monitor, delivery_timer, throughput }
+        Self {
+            link_rate_bit_s,
+            in_flight,
+            receipts,
+            busy_receivers: Vec::new(),
+            relay_monitor,
+            delivery_timer,
+            throughput,
+        }
     }
 
     pub fn compute_airtime(&self, byte_count: usize) -> Duration {
@@ -73,8 +83,10 @@ impl Transfers {
     ///
     /// On a radio, short entries arrive as fast as a probe, and their timeout is most of a cycle.
     pub fn is_redundant(&self, now: Instant, message: &Message, is_backbone: bool) -> bool {
+        let is_busy = self.busy_receivers.contains(&Incarnation(message.to).get_node());
         let is_pending = |transfer: &Transfer| {
-            now < transfer.retry_at && (is_backbone || transfer.byte_count >= MIN_BACKOFF_BYTES)
+            (is_busy || now < transfer.retry_at)
+                && (is_backbone || transfer.byte_count >= MIN_BACKOFF_BYTES)
         };
         let first_index = if message.entries.is_empty() { 0 } else { message.index };
         let [first, last] =

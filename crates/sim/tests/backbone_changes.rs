@@ -67,7 +67,6 @@ fn retries_do_not_congest_a_backbone_reduced_to_330_kbit_s() {
 }
 
 #[test]
-#[should_panic(expected = "exactly_once/picture_gap")]
 fn a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap() {
     assert_eq!(iterate_gap_seeds_at_rate(0.24, 0..30).next(), None, "exactly_once/picture_gap");
 }
@@ -101,6 +100,23 @@ fn a_backbone_whose_delay_rises_to_350_ms_causes_no_picture_gap() {
     scenario.roots.iter_mut().for_each(|root| root.position_km[0] *= 40.0);
     let delayed = BackboneConfig { delay_ms: 350.0, ..Default::default() };
     assert_no_picture_gap(scenario, delayed, 0..3);
+}
+
+/// The step can cost one election. Without a measured round trip, the links count as cut for good.
+#[test]
+fn every_cycle_is_saved_again_after_the_delay_has_risen_to_350_ms() {
+    let mut scenario = create_scenario(50, BackboneConfig::default());
+    scenario.roots.iter_mut().for_each(|root| root.position_km[0] *= 40.0);
+    for seed in 0..3 {
+        scenario.seed = seed;
+        let config = BackboneConfig { delay_ms: 350.0, ..Default::default() };
+        let change = BackboneChange { at_s: 15.0 + 0.3 * seed as f64, config };
+        let options = Options { backbone_change: Some(change), ..Options::default() };
+        let directory = tempfile::tempdir().unwrap();
+        let (report, _) = common::check_run(&scenario, options, directory.path());
+        let delays = Vec::from_iter(report.cycles[20..29].iter().map(|it| it.picture_delay_ms));
+        assert!(delays.iter().all(|delay| delay.is_some_and(|ms| ms < 1500.0)), "{delays:?}");
+    }
 }
 
 /// Three seeds in ten have a gap if only retries are sent twice.

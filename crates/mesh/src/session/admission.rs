@@ -136,6 +136,7 @@ impl Admitter<'_> {
             session.record_response(echoed_at, header.stamp);
             select_medium(self.radio, self.backbone, key.interface)
                 .record_echo(now, now - echoed_at);
+            peer.echo_round_trip = now - echoed_at;
         }
         let sent_at = session.to_earliest_time(header.stamp).min(now);
         let suspension = old_time.filter(|_| has_stood_still).zip(get_peer_time(peer));

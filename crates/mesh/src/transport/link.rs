@@ -90,6 +90,8 @@ pub struct Link {
     acked_departure: Micros,
     /// By how much round trips have lately exceeded the idle timeout.
     excess_delay: Micros,
+    /// On the backbone, its peak in the last cycles. The queue of a slow link returns with each entry.
+    peak_excess: Micros,
     /// By how much the newest round trip exceeded a typical one, and when it ended.
     last_excess: (Micros, Micros),
     pub peer_queue: QueueProfile,
@@ -126,6 +128,7 @@ impl Default for Link {
             lost_flights: VecDeque::new(),
             acked_departure: LONG_AGO,
             excess_delay: 0,
+            peak_excess: 0,
             last_excess: (0, LONG_AGO),
             peer_queue: QueueProfile::default(),
             failure_count: 0,
@@ -272,6 +275,9 @@ impl Link {
             let queue_delay = medium.get_queue_delay(&self.peer_queue, *departed_at);
             medium.record_stall((excess - 3 * queue_delay).clamp(0, MAX_TIMEOUT));
             self.excess_delay = excess.max(self.excess_delay - self.excess_delay / 8);
+            if medium.interface == Interface::Backbone {
+                self.peak_excess = self.peak_excess.max(excess);
+            }
             if excess >= MIN_QUEUEING_DELAY {
                 self.queued_at = now;
             }
@@ -350,6 +356,7 @@ impl Link {
             wait * 3 - wait.min(round_trip)
         };
         let queue_delay = self.excess_delay.max(wait).max(medium.get_usual_stall());
+        let queue_delay = queue_delay.max(self.peak_excess * 5 / 4);
         let is_lossless =
             medium.interface == Interface::Backbone && flight.stamp > self.lossy_until;
         let queue_delay = queue_delay.max(if is_lossless { LOSSLESS_BACKBONE_DELAY } else { 0 });
@@ -449,6 +456,7 @@ impl Link {
 
     /// Call this once a beacon interval.
     pub fn decay(&mut self, now: Micros) {
+        self.peak_excess -= self.peak_excess / 8;
         // A long delay halves each time, so that timeouts are short again soon after an overload.
         self.excess_delay -=
             self.excess_delay / if self.excess_delay > 30 * MILLISECOND { 2 } else { 4 };

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use trackmesh_types::NodeId;
 use trackmesh_wire::messages::frame::{FragmentHeader, TransferStatus, encode_into};
 
+use super::packet::PacketId;
 use crate::{
     Destination, MAX_MESSAGE_BYTES, Priority,
     time::{MILLISECOND, Micros, NEVER, SECOND},
@@ -24,6 +25,8 @@ const REPAIR_GROWTH_FACTOR: u32 = 4;
 pub struct TransferLimits {
     pub window_fragments: u32,
     pub status_timeout: Micros,
+    /// No repair starts while this node still holds a fragment, which its link repeats by itself.
+    pub awaits_first_hop: bool,
 }
 
 pub struct OutgoingTransfer {
@@ -34,6 +37,8 @@ pub struct OutgoingTransfer {
     pub priority: Priority,
     pub expires_at: Micros,
     pub payload: Bytes,
+    /// Those of the fragments that were sent last.
+    pub packet_ids: Range<PacketId>,
     fragment_bytes: usize,
     next_index: u32,
     first_missing: u32,
@@ -59,6 +64,7 @@ impl OutgoingTransfer {
             priority,
             expires_at,
             payload,
+            packet_ids: 0..0,
             fragment_bytes,
             next_index: 0,
             first_missing: 0,
@@ -87,6 +93,19 @@ impl OutgoingTransfer {
 
     pub fn get_deadline(&self) -> Micros {
         self.repair_at.min(self.expires_at)
+    }
+
+    /// Restarts an expired repair timer, if `is_held` is true for one of `packet_ids`.
+    pub fn postpone_repair(
+        &mut self,
+        now: Micros,
+        limits: TransferLimits,
+        is_held: impl Fn(PacketId) -> bool,
+    ) {
+        if limits.awaits_first_hop && now >= self.repair_at && self.packet_ids.clone().any(is_held)
+        {
+            self.repair_at = now + limits.status_timeout;
+        }
     }
 
     pub fn record_status(&mut self, status: &TransferStatus) {

@@ -13,8 +13,11 @@ use crate::{
     time::{MILLISECOND, Micros, SECOND},
 };
 
-const BACKBONE_LIMITS: TransferLimits =
-    TransferLimits { window_fragments: 2048, status_timeout: 200 * MILLISECOND };
+const BACKBONE_LIMITS: TransferLimits = TransferLimits {
+    window_fragments: 2048,
+    status_timeout: 200 * MILLISECOND,
+    awaits_first_hop: true,
+};
 const MIN_BULK_BYTES: usize = 48 << 10;
 const RADIO_WINDOW_FRAGMENTS: u32 = 96;
 
@@ -70,8 +73,13 @@ impl Transport<'_> {
         if self.now >= transfer.expires_at {
             return self.counters.messages_expired += 1;
         }
-        let fragments =
-            transfer.take_fragments(self.now, id, self.get_transfer_limits(transfer.receiver));
+        let limits = self.get_transfer_limits(transfer.receiver);
+        transfer.postpone_repair(self.now, limits, |id| self.transport.packets.contains_key(&id));
+        let fragments = transfer.take_fragments(self.now, id, limits);
+        if !fragments.is_empty() {
+            let first_id = self.transport.next_packet_id + 1;
+            transfer.packet_ids = first_id..first_id + fragments.len() as u64;
+        }
         let is_bulk = transfer.payload.len() > MIN_BULK_BYTES;
         // A bulk transfer that started again after each outage might never end.
         let awaits_route = is_bulk && transfer.has_progressed();
@@ -105,6 +113,7 @@ impl Transport<'_> {
         TransferLimits {
             window_fragments: RADIO_WINDOW_FRAGMENTS,
             status_timeout: 300 * MILLISECOND + window_airtime,
+            awaits_first_hop: false,
         }
     }
 

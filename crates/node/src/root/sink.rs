@@ -443,6 +443,7 @@ impl Sink {
         replica.set_jammed(!self.has_backbone && !is_in_burst && context.mesh.is_jammed());
         replica.set_mesh_epoch(context.mesh.get_rival_epoch());
         if context.is_due(replica.next_deadline()) {
+            replica.set_busy_receivers(context.mesh.iterate_transfer_receivers());
             replica.handle_timeout(now);
         }
         if let Some(token) = pictures.reads.take_confirmation_request(context) {

@@ -249,6 +249,14 @@ impl Replica {
         self.is_jammed = is_jammed;
     }
 
+    /// Names the nodes to which the network is still delivering a long message. A backbone can be far
+    /// slower than configured, so they get no repetition of an entry. Call it before `handle_timeout`.
+    pub fn set_busy_receivers(&mut self, receivers: impl Iterator<Item = NodeId>) {
+        if self.has_backbone {
+            self.transfers.busy_receivers = receivers.collect();
+        }
+    }
+
     pub fn poll_event(&mut self) -> Option<ReplicaEvent> {
         self.events.pop_front()
     }
@@ -336,6 +344,7 @@ impl Replica {
             peers: &self.peers,
             refill: &self.refill,
             last_saved_at: self.last_saved_at,
+            has_backbone: self.has_backbone,
         }
     }
 

@@ -21,10 +21,13 @@ use crate::{
     peers::Peers,
     refill::Refill,
     topology::Hop,
-    transfers::Transfers,
+    transfers::{MIN_BACKOFF_BYTES, Transfers},
 };
 
 const MIN_LIFETIME: Duration = Duration::from_secs(1);
+/// On a backbone that is slower than configured, an expiry would discard the fragments that have
+/// arrived. An entry that takes longer than this is too old to be served.
+const MIN_BACKBONE_ENTRY_LIFETIME: Duration = Duration::from_secs(3);
 /// A message that occupies the link for less than this is not sent as bulk, nor relayed on a radio.
 const LONG_AIRTIME: Duration = Duration::from_millis(10);
 /// On a backbone, a shorter message would spend longer in a relay than behind the other copies.
@@ -62,6 +65,7 @@ pub(super) struct Sender<'a> {
     pub peers: &'a Peers,
     pub refill: &'a Refill,
     pub last_saved_at: Option<Instant>,
+    pub has_backbone: bool,
 }
 
 impl Sender<'_> {
@@ -145,7 +149,10 @@ impl Sender<'_> {
         let is_bulk = is_long && self.is_background_catch_up(now, message);
         let queued_bytes = bytes.len() + self.transfers.count_bytes_in_flight(now, message.to);
         let timeout = self.compute_timeout(queued_bytes * if is_bulk { BULK_SLOWDOWN } else { 1 });
-        let lifetime = self.transfers.record_sent(now, message, bytes.len(), timeout);
+        let mut lifetime = self.transfers.record_sent(now, message, bytes.len(), timeout);
+        if self.has_backbone && !is_bulk && bytes.len() >= MIN_BACKOFF_BYTES {
+            lifetime = lifetime.max(MIN_BACKBONE_ENTRY_LIFETIME);
+        }
         self.send_bytes(to, bytes, is_bulk, lifetime);
     }
 
