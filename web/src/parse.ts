@@ -3,7 +3,7 @@
 import Dms from "geodesy/dms.js";
 
 import type { Position } from "./api";
-import { formatDate } from "./units";
+import { formatDate, METRES_PER_NM } from "./units";
 
 const SECONDS_PER_DAY = 86_400;
 /** A time of day this far after the newest picture is still taken as one of the same day. */
@@ -53,6 +53,14 @@ export function parseFragment(hash: string): URLSearchParams {
 export function parseSpeed(text: string): number | undefined {
   const match = /^(\d*)(?:[.,](\d{0,2}))? ?(?:KN|KTS?|KNOTS?)?$/.exec(normalizeText(text));
   return match ? Number(`0${match[1]}.${match.at(2) ?? ""}`) : undefined;
+}
+
+/** Returns a distance in metres. The default unit is NM. `1,000` is refused, as for a speed. */
+export function parseDistance(text: string): number | undefined {
+  const match = /^(\d*)(?:,(\d{0,2})|\.(\d*))? ?(NM|KM|M)?$/.exec(normalizeText(text));
+  if (!match) return undefined;
+  const unitM = { NM: METRES_PER_NM, KM: 1000, M: 1 }[match.at(4) ?? "NM"] ?? NaN;
+  return Number(`0${match[1]}.${match.at(2) ?? match.at(3) ?? ""}`) * unitM;
 }
 
 /** Returns the ID in a query such as `58`, `Track 58`, `p17-4` or `R17`. */

@@ -3,7 +3,7 @@
 import { effect, signal } from "@preact/signals";
 
 import type { Timeline, TimeRange, TransponderStatus } from "./api";
-import { normalizeText, parsePosition, parseTime } from "./parse";
+import { normalizeText, parseDistance, parsePosition, parseTime } from "./parse";
 import { getNewestTime, getShownTime, seekToTime } from "./replay";
 import { fetchJson, hasStatus, requestAny, sendRequest } from "./request";
 import { runSearch } from "./search";
@@ -102,10 +102,10 @@ function parseSubject({ subject, radius }: VisitForm): string {
   const address = normalizeText(subject).replace(/^(MMSI|ICAO)| /g, "");
   const position = parsePosition(subject);
   if (position) {
-    const radiusNm = Number(radius.replace(",", "."));
-    if (!(radiusNm > 0 && radiusNm <= MAX_RADIUS_NM))
-      throw new Error(`The radius is no number above 0 and up to ${MAX_RADIUS_NM}`);
-    return `circle=${position.lat},${position.lon},${radiusNm * METRES_PER_NM}`;
+    const radiusM = parseDistance(radius);
+    if (!radiusM || radiusM > MAX_RADIUS_NM * METRES_PER_NM)
+      throw new Error(`The radius is no distance above 0 and up to ${MAX_RADIUS_NM} NM`);
+    return `circle=${position.lat},${position.lon},${radiusM}`;
   }
   if (/^\d{7,9}$/.test(address)) return `mmsi=${address}`;
   if (/^[\dA-F]{6}$/.test(address)) return `icao=${address}`;

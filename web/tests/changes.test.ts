@@ -137,6 +137,19 @@ void test("a picture confirms a mark and a zone whose answers were lost", async 
   await page.getByRole("button", { name: "Edit Bay" }).waitFor();
 });
 
+void test("the notice of a failed drop outlasts another correction of its track", async (t) => {
+  const { page, network } = await openConsole(t, { tracks: [buildTrack("63"), buildTrack("64")] });
+  await searchFor(page, "63");
+  await pressButton(page, "Correct");
+  await pressButton(page, "Drop");
+  (await network.waitForChange()).answer(504);
+  await page.getByText("Drop of track 63: Not confirmed").waitFor();
+  await pressButton(page, "Merge with track 64");
+  // The first request cancels the drop.
+  for (const status of [409, 200]) (await network.waitForChange()).answer(status);
+  await page.getByText("Drop of track 63: Not saved. A later change has cancelled it").waitFor();
+});
+
 void test("the draft of a mark survives the form of another track", async (t) => {
   const { page } = await openMarkForm(t);
   await page.getByLabel("Note").fill("no lights");

@@ -197,8 +197,12 @@ void test("a mark that conflicts with a change ashore is shown as refused", asyn
   await killNode(ROOT_ID);
   await waitForHeadline(phone, "PARTIAL");
   await saveName("Raft");
-  await phone.getByText("Marks pending on this radar: 1").waitFor();
+  const pending = phone.getByText("Marks pending on this radar: 1");
+  await pending.waitFor();
   await killNode(BOAT_ID);
+  await phone.waitForEvent("requestfailed", (request) => request.url().endsWith("/v1/outbox"));
+  await waitForHeadline(phone, "FEED LOST");
+  assert.ok(await pending.isVisible());
   startNode(ROOT_ID);
   const rootUrl = `http://${getAddress(ROOT_ID)}:7480`;
   await waitUntil(() =>

@@ -133,3 +133,12 @@ void test("a link with a position and no scale goes there, and a replay explains
   await pressButton(page, "−30 s");
   await page.getByText("The network is not saved").waitFor();
 });
+
+void test("the open form of the past takes each new marked position", async (t) => {
+  const { page } = await openConsole(t);
+  await searchFor(page, "63N 4E");
+  await page.getByRole("button", { name: "Past", exact: true }).click();
+  await searchFor(page, "62N 5E");
+  const subject = page.getByLabel("Position or MMSI");
+  await waitUntil(async () => (await subject.inputValue()).startsWith("62"));
+});

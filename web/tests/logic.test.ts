@@ -6,7 +6,7 @@ import { traceOutline } from "../src/chart/outline";
 import { View } from "../src/chart/view";
 import { readCoastline } from "../src/coastline";
 import { findSuccessor, findTrack, packFrame } from "../src/feed/frame";
-import { parsePosition, parseQuery, parseSpeed, parseTime } from "../src/parse";
+import { parseDistance, parsePosition, parseQuery, parseSpeed, parseTime } from "../src/parse";
 import { computeClosestApproach } from "../src/ruler";
 import { SliderScale } from "../src/slider-scale";
 import { formatAngle, formatBearing, formatDuration, measureLine } from "../src/units";
@@ -237,4 +237,9 @@ void test("the closest approach is that of the relative motion", () => {
   assert.ok(Math.abs(timeS - 184.29) < 0.1 && Math.abs(rangeM - 1855.3) < 1, `${timeS} ${rangeM}`);
   assert.equal(computeClosestApproach(buildEnd(180), buoy), undefined);
   assert.equal(computeClosestApproach(buoy, buoy), undefined);
+});
+
+void test("a distance is in NM unless it has a unit", () => {
+  const texts = ["2", "0,5", "0.125 nm", "2 km", "500m", "1,000 m", "2 miles"];
+  assert.deepEqual(texts.map(parseDistance), [3704, 926, 231.5, 2000, 500, undefined, undefined]);
 });

@@ -10,7 +10,7 @@ import { after, before, test } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { type AuditRecord, isMatch, joinPages } from "../src/account/audit-log";
+import { type AuditRecord, filterRecords, joinPages } from "../src/account/audit-log";
 import { BINARY_PATH, openPage, waitForHeadline, waitUntil } from "./support/browser";
 
 /** The process ID keeps these loopback addresses apart from those of other test runs. */
@@ -134,8 +134,17 @@ void test("pages of the log are joined only without a gap", () => {
 
 void test("a number in the filter of the log matches no part of another number", () => {
   const createRecord = (subject: string) => ({ subject, fields: [] }) as unknown as AuditRecord;
-  const matches = ["track 1", "track 17"].map((subject) =>
-    isMatch(createRecord(subject), "track 1"),
-  );
-  assert.deepEqual(matches, [true, false]);
+  const records = ["track 1", "track 17"].map(createRecord);
+  assert.deepEqual(filterRecords(records, [], "track 1"), [records[0]]);
+});
+
+void test("the name of a ship in the filter of the log matches all records of its track", () => {
+  const records = [
+    { subject: "alarm 3 (entry of track 1 into zone 17)", fields: [] },
+    { subject: "track 17", fields: [{ name: "note", old: "", new: "armed" }] },
+    { subject: "track 1", fields: [{ name: "name", old: "", new: "Aurora" }] },
+  ] as AuditRecord[];
+  const marks = [{ track: "17", name: "Borealis" }];
+  assert.deepEqual(filterRecords(records, marks, "aurora"), [records[0], records[2]]);
+  assert.deepEqual(filterRecords(records, marks, "borealis"), [records[1]]);
 });

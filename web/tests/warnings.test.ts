@@ -75,3 +75,13 @@ void test("unknown values, unconfirmed time and a conflict of epochs are stated"
   ])
     await page.getByText(text).waitFor();
 });
+
+void test("a watch list counts only the listed tracks as inside", () => {
+  const identities = [{ mmsi: "257000001" }, { mmsi: "257000002" }, { icao: "4781A0" }, undefined];
+  const tracks = identities.map((identity, index) =>
+    buildTrack(String(index + 1), { lat: 63.01, lon: 4.01, identity }),
+  );
+  const zone = buildZone({ trigger: "watch_list", addresses: ["257000001", "4781A0"] });
+  const annotations = { ...NO_ANNOTATIONS, zones: [zone] };
+  assert.equal(packFrame(buildPicture(1, { tracks, annotations })).zoneCounts.get(zone.id), 2);
+});

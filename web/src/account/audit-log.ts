@@ -1,5 +1,7 @@
 /** The pages of the audit log. */
 
+import type { Mark } from "../marks/api";
+
 export interface AuditRecord {
   sequence: number;
   cycle: number;
@@ -36,10 +38,28 @@ export function describeAuthor({ author, author_kind, node }: AuditRecord): stri
   return author_kind === "operator" ? `${author}, operator of root ${node}` : author;
 }
 
-/** Every word of `filter` must occur in some text of `record`, and a number as a whole. */
-export function isMatch(record: AuditRecord, filter: string): boolean {
-  const fields = record.fields.flatMap((field) => [field.name, field.old, field.new]);
-  const text = [describeAuthor(record), record.action, record.subject, ...fields].join(" ");
+/** A record that names a track also matches each name that `marks` or `records` give that track. */
+export function filterRecords(
+  records: AuditRecord[],
+  marks: Pick<Mark, "track" | "name">[],
+  filter: string,
+): AuditRecord[] {
+  const listTracks = ({ subject }: AuditRecord) => subject.match(/(?<=\btrack )\d+/g) ?? [];
+  const namesByTrack = new Map(marks.map(({ track, name }) => [track, name]));
+  for (const record of records)
+    for (const field of record.fields.filter(({ name }) => name === "name"))
+      for (const track of listTracks(record))
+        namesByTrack.set(track, [namesByTrack.get(track), field.old, field.new].join(" "));
+  return records.filter((record) => {
+    const fields = record.fields.flatMap((field) => [field.name, field.old, field.new]);
+    const names = listTracks(record).map((track) => namesByTrack.get(track));
+    const texts = [describeAuthor(record), record.action, record.subject, ...fields, ...names];
+    return isMatch(texts.join(" "), filter);
+  });
+}
+
+/** Every word of `filter` must occur in `text`, and a number as a whole. */
+function isMatch(text: string, filter: string): boolean {
   const words = filter.toLowerCase().split(/\s+/);
   const numbers = new Set(text.match(/\d+/g));
   const hasWord = (word: string) =>

@@ -32,6 +32,8 @@ export function buildCorrection(request: CorrectionRequest): Change {
   const id = Math.floor(Math.random() * ID_COUNT);
   return {
     key: getRequestKey(request),
+    // Only a repetition of `request` supersedes it.
+    fieldNames: [JSON.stringify(request)],
     subject: describeRequest(request),
     send: () => sendChange("PUT", `/v1/corrections/${id}`, request),
     isInEffect: ({ annotations }) => annotations.corrections?.some((it) => it.id === id) ?? false,

@@ -29,10 +29,10 @@ export const outbox = signal<OutboxEntry[]>();
 const savedRevisionCycle = signal<number>();
 
 /** The last list that the radar gave, also while it does not answer. */
-let lastEntries: OutboxEntry[] = [];
+const lastEntries = signal<OutboxEntry[]>([]);
 
-export const pendingEntries = computed(
-  () => outbox.value?.filter((entry) => entry.state === "pending") ?? [],
+export const pendingEntries = computed(() =>
+  lastEntries.value.filter((entry) => entry.state === "pending"),
 );
 
 /** The tracks of the live picture that have a pending change. */
@@ -49,11 +49,11 @@ export async function pollOutbox() {
   const answer = await fetchJson<Answer>(nodes, "/v1/outbox", TIMEOUT_MS).catch(() => undefined);
   savedRevisionCycle.value = answer?.saved_revision_cycle ?? undefined;
   outbox.value = answer?.changes;
-  lastEntries = outbox.value ?? lastEntries;
+  lastEntries.value = outbox.value ?? lastEntries.value;
 }
 
 export function hasListedNonce(nonce: bigint): boolean {
-  return lastEntries.some((entry) => entry.nonce === String(nonce));
+  return lastEntries.value.some((entry) => entry.nonce === String(nonce));
 }
 
 /** Returns the fields that `entry` sets. */

@@ -61,8 +61,9 @@ export function surveyTracks(
 
 /** A track of unknown domain raises the alarms of both domains, and the mask of neither hides it. */
 function passesFilter(zone: Zone, track: Track): boolean {
-  const { domain, speed_mps } = track;
+  const { domain, speed_mps, identity } = track;
   return (
+    (zone.addresses?.some((it) => it === identity?.mmsi || it === identity?.icao) ?? true) &&
     ((zone.domain ?? domain) === domain || (domain === "unknown" && zone.kind === "alarm")) &&
     speed_mps >= (zone.min_speed_mps ?? 0) &&
     speed_mps <= (zone.max_speed_mps ?? Infinity) &&

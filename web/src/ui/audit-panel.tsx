@@ -4,8 +4,9 @@ import { signal, useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 
 import { type AuditPage, type AuditRecord } from "../account/audit-log";
-import { describeAuthor, isMatch, joinPages } from "../account/audit-log";
+import { describeAuthor, filterRecords, joinPages } from "../account/audit-log";
 import { getWriteToken } from "../account/session";
+import { annotations } from "../marks/state";
 import { askForToken } from "../marks/write";
 import { fetchJson, hasStatus } from "../request";
 import * as state from "../state";
@@ -50,7 +51,7 @@ export function AuditPanel() {
     return () => (isOpen = false);
   }, []);
   const { records = [], earlier_cycle = null, confirmed = true } = log.value ?? {};
-  const matches = records.filter((record) => isMatch(record, filter.value));
+  const matches = filterRecords(records, annotations.peek().marks, filter.value);
   const showEarlier = () => {
     if (matches.length > rowCount.value) rowCount.value += ROW_STEP;
     else if (earlier_cycle !== null) void loadPage(earlier_cycle);

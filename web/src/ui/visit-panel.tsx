@@ -1,6 +1,6 @@
 /** The form and the results of a search of the saved cycles. */
 
-import { useSignal } from "@preact/signals";
+import { useSignal, useSignalEffect } from "@preact/signals";
 
 import * as state from "../state";
 import * as units from "../units";
@@ -11,8 +11,9 @@ const MAX_ROW_COUNT = 200;
 
 export function VisitPanel() {
   const outcome = useSignal<VisitResult | Error | "pending">();
-  const position = state.markedPosition.peek() ?? state.selection.peek()?.track;
-  const initialSubject = useSignal(position ? units.formatPosition(position) : "").value;
+  const position = useSignal(state.markedPosition.peek() ?? state.selection.peek()?.track);
+  useSignalEffect(() => void (position.value = state.markedPosition.value ?? position.peek()));
+  const initialSubject = position.value ? units.formatPosition(position.value) : "";
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     const data = new FormData(event.target as HTMLFormElement);
@@ -31,7 +32,7 @@ export function VisitPanel() {
       <form class="visits" onSubmit={submit}>
         <label>
           Position or MMSI
-          <input name="subject" required defaultValue={initialSubject} />
+          <input key={initialSubject} name="subject" required defaultValue={initialSubject} />
         </label>
         <label>
           Radius, NM
