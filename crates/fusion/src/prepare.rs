@@ -1,5 +1,6 @@
 //! The radar's step: corrects a track list for bias, and predicts it to the start of the cycle.
 
+use rustc_hash::FxHashMap;
 use trackmesh_types::{
     AxisMap, Bias, BiasEstimate, Covariance, Cycle, Domain, Estimate, FixedPoint, LocalPlane,
     LocalTrack, RadarReport, ReportedTrack, Reporter, SourceAges, TrackKey, TrackList, UnixTime,
@@ -18,6 +19,10 @@ const MAX_PREDICTION_S: f64 = 3600.0;
 const MAX_DISTANCE_M: f64 = 2e6;
 const MAX_SPEED_MPS: f64 = 3e3;
 const MAX_ALTITUDE_M: f64 = 1e6;
+/// No radar resolves more targets in a cell of this width, and the time to associate them grows with
+/// the square of their number.
+const MAX_CELL_TRACK_COUNT: usize = 64;
+const CELL_SIZE_M: f64 = 100.0;
 /// The range of every stated sigma. It keeps covariances invertible in double precision.
 const MIN_POSITION_SIGMA_M: f64 = 1.0;
 const MIN_VELOCITY_SIGMA_MPS: f64 = 0.05;
@@ -66,7 +71,15 @@ pub fn prepare_report(
         is_usable(&reported).then_some((reported, jump_m))
     };
     let (mut tracks, mut outliers) = (Vec::with_capacity(list.tracks.len()), Vec::new());
-    for (track, jump_m) in list.tracks.iter().filter_map(report_track) {
+    let mut cell_counts = FxHashMap::<[i32; 2], usize>::default();
+    let is_within_cell_limit = |(track, _): &(ReportedTrack, _)| {
+        let cell = track.position_m.map(|value| (value / CELL_SIZE_M).floor() as i32);
+        let track_count = cell_counts.entry(cell).or_default();
+        *track_count += 1;
+        *track_count <= MAX_CELL_TRACK_COUNT
+    };
+    for (track, jump_m) in list.tracks.iter().filter_map(report_track).filter(is_within_cell_limit)
+    {
         outliers.extend(widen_outlier(&track, jump_m).map(|widened| (tracks.len(), widened)));
         tracks.push(track);
     }

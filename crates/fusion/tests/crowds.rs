@@ -226,3 +226,17 @@ fn only_sources_with_a_close_rival_stay_tentative() {
     });
     assert_eq!((apart_count, close_count), (0, 8));
 }
+
+#[test]
+fn a_radar_reports_at_most_64_tracks_of_one_cell_and_all_others() {
+    let spot = (0..2000).map(|_| Target::new([2050.0, 50.0], [0.0; 2]));
+    let others = (0..10).map(|index| Target::new([-3000.0, 500.0 * f64::from(index)], [0.0; 2]));
+    let mut sector = Sector::new(1, 1, spot.chain(others).collect());
+    let picture = sector.run_cycles(2);
+    let fresh_tracks = picture.tracks.iter().filter(|track| !track.is_stale());
+    let (in_spot, outside): (Vec<_>, Vec<_>) =
+        fresh_tracks.partition(|track| sector.list_targets(track)[0] < 2000);
+    assert_eq!(outside.len(), 10);
+    // The noise spreads the spot over up to 9 cells.
+    assert!((64..=9 * 64).contains(&in_spot.len()), "{} tracks", in_spot.len());
+}

@@ -32,6 +32,8 @@ const CROWD_ENTRY_COUNT: f64 = 8.0;
 const MIN_CROWD_SHARE: f64 = 0.4;
 /// It bounds the time of a query in any crowd.
 const MAX_EXAMINED_COUNT: usize = 4096;
+/// `Gater::list_nearest` predicts and scores at most this many candidates, those with the nearest gates.
+const MAX_SCORED_COUNT: usize = 128;
 const NO_ENTRY: u32 = u32::MAX;
 /// `Gater::rebuild` divides a level with this many gates into `SHARD_COUNT` shards, a power of two.
 const MIN_SHARDED_COUNT: usize = 8192;
@@ -94,6 +96,14 @@ impl Gate {
         let radius_mps = share * (self.velocity_radius_mps + other.velocity_radius_mps);
         is_within(subtract(self.position_m, other.position_m), radius_m)
             & is_within(subtract(self.velocity_mps, other.velocity_mps), radius_mps)
+    }
+
+    /// Returns the squared distance of the centres, in units of the sums of the radii.
+    fn compute_relative_distance(&self, other: &Self) -> f64 {
+        let divide = |offset: [f64; 2], radius: f64| dot(offset, offset) / (radius * radius);
+        let radius_mps = self.velocity_radius_mps + other.velocity_radius_mps;
+        divide(subtract(self.position_m, other.position_m), self.radius_m + other.radius_m)
+            + divide(subtract(self.velocity_mps, other.velocity_mps), radius_mps)
     }
 
     #[inline(always)]
@@ -284,26 +294,27 @@ impl<T: Copy> Gater<T> {
         let mut candidates = SmallVec::<[_; 32]>::new();
         let gate = Gate::new(measurement, 0.0);
         let domain = if crosses_domains { Domain::Unknown } else { gate.domain };
-        self.visit_candidates(&Gate { domain, ..gate }, |value| candidates.push(value));
+        self.visit_entries(&Gate { domain, ..gate }, |other, value| {
+            candidates.push((gate.compute_relative_distance(other), value));
+        });
+        keep_nearest(&mut candidates, MAX_SCORED_COUNT);
         // The cache misses of this short loop overlap.
         let found: SmallVec<[_; 16]> = candidates
             .iter()
-            .filter_map(|&value| Some((find_measurement(value)?, value)))
+            .filter_map(|&(_, value)| Some((find_measurement(value)?, value)))
             .collect();
         let compute_distance =
             |(other, value): &(M, T)| (compute_rough_distance(measurement, other.borrow()), *value);
         let mut ranked: SmallVec<[(f64, T); 32]> = found.iter().map(compute_distance).collect();
-        if ranked.len() > count {
-            ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
-        }
-        ranked.into_iter().take(count).map(|(_, value)| value)
+        keep_nearest(&mut ranked, count);
+        ranked.into_iter().map(|(_, value)| value)
     }
 
     /// Returns whether some gate overlaps that of `measurement`, in any domain and without the shrinking in a crowd.
     pub fn has_candidate(&self, measurement: &Measurement) -> bool {
         let (gate, mut has_candidate) = (Gate::new(measurement, 0.0), false);
         for domain in [Domain::Surface, Domain::Air, Domain::Unknown] {
-            self.visit_domain(domain, &gate, 1.0, |_| has_candidate = true);
+            self.visit_domain(domain, &gate, 1.0, |_, _| has_candidate = true);
         }
         has_candidate
     }
@@ -311,6 +322,10 @@ impl<T: Copy> Gater<T> {
     /// Calls `visit` with the value of each entry whose gate overlaps `gate`, and whose domain
     /// does not contradict that of `gate`.
     pub fn visit_candidates(&self, gate: &Gate, mut visit: impl FnMut(T)) {
+        self.visit_entries(gate, |_, value| visit(value));
+    }
+
+    fn visit_entries(&self, gate: &Gate, mut visit: impl FnMut(&Gate, T)) {
         for domain in [Domain::Surface, Domain::Air, Domain::Unknown] {
             if are_domains_compatible(domain, gate.domain) {
                 self.visit_domain(domain, gate, self.compute_share(domain, gate), &mut visit);
@@ -332,14 +347,20 @@ impl<T: Copy> Gater<T> {
         (CROWD_ENTRY_COUNT / entry_count.max(CROWD_ENTRY_COUNT)).sqrt().max(MIN_CROWD_SHARE)
     }
 
-    fn visit_domain(&self, domain: Domain, gate: &Gate, share: f64, mut visit: impl FnMut(T)) {
+    fn visit_domain(
+        &self,
+        domain: Domain,
+        gate: &Gate,
+        share: f64,
+        mut visit: impl FnMut(&Gate, T),
+    ) {
         let mut remaining_count = MAX_EXAMINED_COUNT;
         let mut visit_cell = |(shard, cell): (&Shard<T>, &Cell)| {
             let mut next = cell.first_entry;
             while next != NO_ENTRY && remaining_count > 0 {
                 let (other, value, following) = &shard.entries[next as usize];
                 if gate.overlaps(other, share) {
-                    visit(*value);
+                    visit(other, *value);
                 }
                 (next, remaining_count) = (*following, remaining_count - 1);
             }
@@ -347,7 +368,7 @@ impl<T: Copy> Gater<T> {
             let count = remaining_count.min((end - start) as usize);
             for (other, value) in &shard.packed_entries[start as usize..][..count] {
                 if gate.overlaps(other, share) {
-                    visit(*value);
+                    visit(other, *value);
                 }
             }
             remaining_count -= count;
@@ -377,6 +398,14 @@ impl<T: Copy> Gater<T> {
             }
             cells.into_iter().for_each(&mut visit_cell);
         }
+    }
+}
+
+/// Keeps the `count` elements of `ranked` with the smallest distances.
+fn keep_nearest<T>(ranked: &mut SmallVec<[(f64, T); 32]>, count: usize) {
+    if ranked.len() > count {
+        ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
+        ranked.truncate(count);
     }
 }
 
@@ -426,6 +455,22 @@ mod tests {
             found_count += found.len();
         }
         assert!(found_count > 100);
+    }
+
+    #[test]
+    fn a_query_in_a_crowd_scores_a_bounded_number_of_candidates_and_finds_the_nearest() {
+        let measure = |index: u32| {
+            Measurement::from(create_estimate([f64::from(index) / 20.0, 0.0], [0.0; 2]))
+        };
+        let mut gater = Gater::default();
+        (0..2000).for_each(|index| gater.insert_gate(Gate::new(&measure(index), 0.0), index));
+        let scored_count = std::cell::Cell::new(0);
+        let find_measurement = |index| {
+            scored_count.set(scored_count.get() + 1);
+            Some(measure(index))
+        };
+        let nearest = Vec::from_iter(gater.list_nearest(&measure(700), false, 1, find_measurement));
+        assert_eq!((nearest, scored_count.get()), (vec![700], MAX_SCORED_COUNT));
     }
 
     #[test]

@@ -343,7 +343,8 @@ impl Radar {
                 rejected_count,
                 sensor_position = ?list.sensor_position,
                 "rejecting tracks with a distance from sensor_position over 2,000 km, a speed over \
-                 3,000 m/s, an altitude over 1,000 km or an age over 1 h"
+                 3,000 m/s, an altitude over 1,000 km, an age over 1 h, or 64 others in their cell \
+                 of 100 m"
             );
         }
     }
