@@ -10,6 +10,7 @@ mod backlog;
 mod bias_reply;
 mod binding;
 mod binding_table;
+mod carried_tracks;
 mod claims;
 mod common_bias;
 mod constraint_queries;

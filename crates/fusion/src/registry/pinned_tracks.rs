@@ -52,7 +52,13 @@ impl TrackManager {
 
     /// `transmitter` must pin no other track, and the track of `handle` must have no pin.
     pub fn pin_track(&mut self, handle: Handle, transmitter: TransmitterKey) {
-        let pin = Pin { transmitter, continues_track: true, fix_cycle: None, veto_address: None };
+        let pin = Pin {
+            transmitter,
+            continues_track: true,
+            fix_cycle: None,
+            veto_address: None,
+            echo_period: None,
+        };
         debug_assert!(self[handle].pin.is_none() && !self.pinned.contains_key(transmitter));
         self[handle].pin = Some(pin);
         self.pinned.insert(transmitter, handle);

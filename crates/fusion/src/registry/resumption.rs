@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Source};
 
 use super::{
+    carried_tracks::CarriedRival,
     decisions::{Decisions, apply_decisions},
     hints::{Evidence, Hint, HintKind},
     problem::{Granularity, Problem, create_whole_element},
@@ -79,6 +80,7 @@ pub fn resume_tracks(
     claimants.par_sort_unstable();
     claimants.dedup();
     let mut matches = list_matches(store, survey, &claimants, cycle);
+    remove_transmitter_echoes(store, &mut matches, cycle);
     let newcomer_cost = apply_newcomer_cost(store, survey, &mut matches, cycle);
     let is_affected = |handle: &Handle| {
         !store.tracks[*handle].hints.is_empty()
@@ -142,6 +144,26 @@ pub fn resume_tracks(
     claimants
         .retain(|&handle| store.tracks.states.get(handle).is_some_and(|t| !t.hints.is_empty()));
     claimants
+}
+
+/// Removes the matches whose claimant is the echo of a transmitter, or fits a carried one better, if the
+/// radars held that transmitter beside the predecessor.
+fn remove_transmitter_echoes(store: &Store, matches: &mut Vec<Match>, cycle: Cycle) {
+    let claimants = matches.chunk_by(|a, b| a.claimant == b.claimant).map(|it| it[0].claimant);
+    let rivals = store.carried_tracks.find_rivals(store, claimants, cycle);
+    matches.retain(|pair| {
+        let (claimant, predecessor) =
+            (&store.tracks[pair.claimant], &store.tracks[pair.predecessor]);
+        let is_better = |rival: &CarriedRival| {
+            let [own, other] = [claimant, predecessor].map(|it| Some(it.data?.predict_to(cycle)));
+            let fit = own.zip(other).map(|(own, other)| compute_fit(&own, &other, Shares::PRIOR));
+            rival.echo_period.excludes_track(predecessor)
+                && fit.is_some_and(|fit| fit.log_density < rival.log_density)
+        };
+        let own_period = claimant.pin.and_then(|pin| pin.echo_period);
+        !own_period.is_some_and(|period| period.excludes_track(predecessor))
+            && !rivals.get(&pair.claimant).is_some_and(|rivals| rivals.iter().any(is_better))
+    });
 }
 
 /// Lowers the scores across a long gap by what the share of newcomers has shown, learns that share

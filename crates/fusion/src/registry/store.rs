@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, SourceState, TrackId};
 
 use super::{
+    carried_tracks::CarriedTracks,
     constraints::Constraints,
     log_prefix::LogPrefix,
     projection::Projection,
@@ -60,6 +61,7 @@ pub struct Store {
     pub scope: Scope,
     /// The earliest cycle that the next picture can have.
     pub open_cycle: Cycle,
+    pub carried_tracks: CarriedTracks,
     /// Of the picture that the registry has started from.
     pub base_cycle: Cycle,
     pub has_partial_base: bool,
@@ -83,6 +85,7 @@ impl Store {
         Self {
             scope,
             open_cycle,
+            carried_tracks: CarriedTracks::default(),
             base_cycle: Cycle(0),
             has_partial_base: false,
             projection: Projection::default(),

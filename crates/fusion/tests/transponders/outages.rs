@@ -351,3 +351,77 @@ fn a_silent_transponder_is_unmonitored_only_while_all_its_receivers_are_out_of_c
         assert!(!trackmesh_fusion::is_transponder_unmonitored(&harbour.picture, id));
     }
 }
+
+#[test]
+fn restarted_radars_give_a_ship_with_ais_no_id_of_its_neighbour() {
+    let cases =
+        SEEDS.flat_map(|seed| [(seed, true, false), (seed, true, true), (seed, false, false)]);
+    for (seed, has_vanished, has_failover) in cases {
+        let targets =
+            [Target::new([0.0, 2000.0], [9.0, 0.0]), Target::new([0.0, 2400.0], [8.0, -3.0])];
+        let mut harbour = Harbour::new(seed, &targets, 1);
+        let ids = Vec::from_iter(harbour.run_cycles(30).iter().map(|track| track.id));
+        let ship_id = harbour.get_track_of(TransponderId::Mmsi(MMSI)).id;
+        for radar in &mut harbour.sector.radars {
+            radar.is_silent = true;
+            radar.hidden_targets.extend(has_vanished.then_some(1));
+        }
+        harbour.run_cycles(35);
+        if has_failover {
+            harbour.restart_root_merge();
+        }
+        harbour.run_cycles(35);
+        for radar in &mut harbour.sector.radars {
+            radar.reboot();
+            radar.is_silent = false;
+        }
+        for _ in 0..40 {
+            harbour.run_cycles(1);
+            let mut merged = harbour
+                .picture
+                .ended
+                .iter()
+                .filter(|end| matches!(end.reason, EndReason::Merged { .. }));
+            assert!(!merged.any(|end| ids.contains(&end.id)), "seed {seed}, {has_failover}");
+        }
+        let mut expected = ids.clone();
+        expected.retain(|&id| id == ship_id || !has_vanished);
+        let fresh = harbour.picture.tracks.iter().filter(|track| !track.is_stale());
+        assert_eq!(Vec::from_iter(fresh.map(|track| track.id)), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_ship_whose_ais_returns_with_or_after_restarted_radars_keeps_no_id_of_its_neighbour() {
+    for (seed, delay_cycles) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 8)]) {
+        let targets =
+            [Target::new([0.0, 2000.0], [9.0, 0.0]), Target::new([0.0, 2400.0], [9.0, 0.0])];
+        let mut harbour = Harbour::new(seed, &targets, 1);
+        harbour.run_cycles(30);
+        let ship_id = harbour.get_track_of(TransponderId::Mmsi(MMSI)).id;
+        let other_id = harbour.picture.tracks.iter().find(|track| track.id != ship_id).unwrap().id;
+        harbour.transmitters[0].is_on = false;
+        harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+        // The ship moves to the prediction of its neighbour, which vanishes.
+        harbour.sector.targets[0].velocity_mps[1] = 400.0 / 69.0;
+        harbour.run_cycles(69);
+        harbour.sector.targets[0].velocity_mps[1] = 0.0;
+        for cycle_index in 0..90 {
+            if cycle_index == delay_cycles {
+                harbour.transmitters[0].is_on = true;
+                harbour.add_message(0, |_| ());
+            }
+            for radar in harbour.sector.radars.iter_mut().filter(|_| cycle_index == 1) {
+                radar.reboot();
+                radar.hidden_targets.insert(1);
+                radar.is_silent = false;
+            }
+            harbour.run_cycles(1);
+            let end = harbour.picture.ended.iter().find(|end| end.id == other_id);
+            assert!(end.is_none_or(|end| end.reason == EndReason::Lost), "seed {seed}: {end:?}");
+            let is_resumed = harbour.picture.find_track(other_id).is_some_and(|it| !it.is_stale());
+            assert!(delay_cycles > 0 || !is_resumed, "seed {seed}, cycle {cycle_index}");
+        }
+        assert_eq!(harbour.run_single_track(0), (ship_id, Confirmed, 2), "seed {seed}");
+    }
+}

@@ -3,7 +3,7 @@
 //! A binding that no later fix has tested ends no ID that is older than that of the transmitter.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Cycle, TrackOrigin};
+use trackmesh_types::{Cycle, EndReason, TrackOrigin};
 
 use super::{
     Transponders,
@@ -203,13 +203,30 @@ impl Transponders {
         let holder_key = find_holder(store);
         let (address, track_id) = (self.transmitters[key].id, store.tracks[track].id);
         tracing::trace!(%cycle, scope = %store.scope, %address, ?track_id, ?pairing, "binding");
-        if has_echo && holder_key.is_none() {
+        // The ID of a neighbour has resumed with this echo, so only the radar sources may move.
+        let echo_period = self.transmitters[key].echo_period;
+        let is_neighbour = holder_key.is_none()
+            && store.tracks[track].is_published
+            && store.tracks.find_pinned_track(key).is_some()
+            && echo_period
+                .is_some_and(|period| period.excludes_resumed_track(&store.tracks[track]));
+        if has_echo && holder_key.is_none() && !is_neighbour {
             self.dissolve_bond(store, survey, key);
         }
         let own_track = match (store.tracks.find_pinned_track(key), holder_key) {
             (None, None) => {
                 store.tracks.pin_track(track, key);
                 track
+            }
+            (Some(own_track), None) if is_neighbour && has_echo => {
+                store.swap_radar_sources([track, own_track]);
+                survey.index_track(store, track);
+                own_track
+            }
+            (Some(own_track), None) if is_neighbour => {
+                store.move_radar_sources(track, own_track);
+                store.tracks.end_track(track, EndReason::Lost, store.open_cycle);
+                own_track
             }
             (Some(own_track), None) => store.merge_pinned_track([own_track, track]),
             (own_track, Some(holder_key)) => {

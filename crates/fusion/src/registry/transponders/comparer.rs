@@ -230,7 +230,7 @@ pub fn predict_in_plane(
 
 /// A ship with rare fixes makes no manoeuvre, but wanders at the speed that it has reported.
 /// Any other transmitter is ahead of the radars by the manoeuvre that its fixes show.
-fn predict_for_comparison(
+pub fn predict_for_comparison(
     transmitter: &Transmitter,
     store: &Store,
     cycle: Cycle,

@@ -11,7 +11,7 @@ use trackmesh_types::{
 use super::{
     LastFixTimes, Transponders,
     evidence::MAX_PLAUSIBLE_COST,
-    lifecycle::update_pin,
+    lifecycle::{predict_echo, update_pin},
     neighbours::compute_mutual_cost,
     receiver::Receiver,
     replies::{LATE_MARGIN_S, may_describe},
@@ -191,8 +191,19 @@ impl Transponders {
         {
             self.adopt_label(store, key, label);
         }
+        let was_coasting = self.transmitters[key].is_coasting(cycle);
         if !self.test_second_address(store, key, Transmitter::new(id, fix, time), cycle) {
             self.add_position(key, node, cycle, reported, reply);
+        }
+        // Its receiver can return together with the radars, whose tracks resume before the next picture.
+        let (transmitter, track) = (&self.transmitters[key], store.tracks.find_pinned_track(key));
+        if was_coasting
+            && !transmitter.is_coasting(cycle)
+            && transmitter.is_trusted()
+            && track.is_some_and(|track| store.tracks[track].is_coasting(cycle))
+            && let Some((data, echo_period)) = predict_echo(transmitter, store, cycle)
+        {
+            store.carried_tracks.insert_track(data, echo_period);
         }
         update_pin(store, key, &self.transmitters[key], self.stale_limit_cycles);
         self.instruct_receiver(key, node, cycle, reported, reply);

@@ -4,15 +4,17 @@ use trackmesh_types::{Cycle, EndReason, Scope, TrackId};
 
 use super::{
     LastFixTimes, Transponders,
+    comparer::predict_for_comparison,
     evidence::{Bond, MIN_MISFIT_COUNT},
     transmitter::Transmitter,
 };
 use crate::{
     association::choice::MAX_DOUBT_CYCLES,
     registry::{
-        pin::TransmitterKey,
+        carried_tracks::CarriedTracks,
+        pin::{EchoPeriod, TransmitterKey},
         store::Store,
-        track::{Handle, MAX_LATE_CYCLES},
+        track::{Handle, MAX_LATE_CYCLES, TrackData},
     },
 };
 
@@ -67,6 +69,16 @@ impl Transponders {
                 self.transmitters[key].replace_bond(None);
             }
         }
+    }
+
+    /// Returns the tracks that had an echo, and show a current fix in the picture of `cycle`.
+    pub(super) fn list_carried_tracks(&self, store: &Store, cycle: Cycle) -> CarriedTracks {
+        let mut tracks = CarriedTracks::default();
+        let carried = self.transmitters.values().filter(|it| it.is_expected_on_radar(cycle));
+        for (data, echo_period) in carried.filter_map(|it| predict_echo(it, store, cycle)) {
+            tracks.insert_track(data, echo_period);
+        }
+        tracks
     }
 
     pub(super) fn create_track(&mut self, store: &mut Store, key: TransmitterKey) -> Handle {
@@ -199,6 +211,19 @@ impl Transponders {
     }
 }
 
+/// Returns where the echo of `transmitter` would be in `cycle`, if it has had one.
+pub fn predict_echo(
+    transmitter: &Transmitter,
+    store: &Store,
+    cycle: Cycle,
+) -> Option<(TrackData, EchoPeriod)> {
+    let echo_period = transmitter.echo_period?;
+    Some((
+        TrackData { cycle, fused: predict_for_comparison(transmitter, store, cycle)? },
+        echo_period,
+    ))
+}
+
 /// Tells the association of radar sources what it needs to know of `transmitter`.
 pub fn update_pin(
     store: &mut Store,
@@ -213,6 +238,7 @@ pub fn update_pin(
     pin.fix_cycle = (is_own_fix && transmitter.is_trusted()).then(|| transmitter.time.to_cycle());
     let is_vetoing =
         transmitter.evidence.bond.is_some_and(|bond| bond.misfit_count == 0 && !bond.is_contested);
+    pin.echo_period = transmitter.echo_period.filter(|_| !transmitter.disagrees());
     pin.veto_address = is_vetoing.then_some(transmitter.id);
 }
 

@@ -123,6 +123,7 @@ impl Transponders {
             };
             self.trails.record_tracks(store, cycle, is_selected);
         }
+        store.carried_tracks = self.list_carried_tracks(store, cycle);
         if self.transmitters.is_empty() {
             return;
         }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     estimate::split_vector,
     registry::{
-        pin::TransmitterKey,
+        pin::{EchoPeriod, TransmitterKey},
         store::Store,
         track::{Handle, MAX_LATE_CYCLES},
     },
@@ -113,6 +113,11 @@ impl Transponders {
             transmitter.known_digests.clear();
         }
         let (status, offset_m) = compute_status(transmitter, track, store, handle, cycle);
+        let is_bound = matches!(status, TransponderStatus::Confirmed | TransponderStatus::Probable);
+        if is_bound && !track.is_stale() && transmitter.owns_id {
+            let first_cycle = transmitter.echo_period.map_or(cycle, |period| period.first_cycle);
+            transmitter.echo_period = Some(EchoPeriod { first_cycle, last_cycle: cycle });
+        }
         let has_radar_squawk = status == TransponderStatus::Silent
             && stated.is_some_and(|stated| stated.fields.has_transponder_reply());
         let mut transponder = Transponder {

@@ -14,7 +14,7 @@ use super::{
     transmitter::{MIN_UNSEEN_CYCLES, RadarObservation, Transmitter, compute_last_observation},
 };
 use crate::{
-    registry::{store::Store, track::TrackState},
+    registry::{pin::EchoPeriod, store::Store, track::TrackState},
     transponder::DistressSources,
 };
 
@@ -248,6 +248,8 @@ fn restore_transmitter(track: &Track, saved: &Picture) -> Option<Transmitter> {
             first_cycle: Some(Cycle(0)),
             ..Evidence::default()
         },
+        echo_period: (bond.filter(|bond| bond.is_confirmed))
+            .map(|_| EchoPeriod { first_cycle: Cycle(0), last_cycle: cycle }),
         unseen_cycle_count: count_if(Unseen, MIN_UNSEEN_CYCLES),
         identity: Some(identity.clone()),
         ..Transmitter::new(transponder.id, fix, time)

@@ -17,6 +17,7 @@ use crate::{
     estimate::{CovarianceExt, add_scaled, split_vector, subtract},
     model::{motion::compute_max_acceleration_mps2, score::MAX_MANOEUVRE_GAP_S},
     registry::{
+        pin::EchoPeriod,
         store::Store,
         track::{Handle, TrackState},
     },
@@ -101,6 +102,7 @@ pub struct Transmitter {
     /// Its fixes have left its radar track by a jump, so they are false, and not that track.
     pub has_jumped: bool,
     pub evidence: Evidence,
+    pub echo_period: Option<EchoPeriod>,
     /// The vessels that may carry a distress beacon, or be a ship that has left its berth unheard.
     pub nearby_vessels: Vec<Handle>,
     /// That of another address, which has taken its radar sources long after it fell silent.
@@ -148,6 +150,7 @@ impl Transmitter {
             origin: None,
             has_jumped: false,
             evidence: Evidence::default(),
+            echo_period: None,
             nearby_vessels: Vec::new(),
             successor_track: None,
             awaits_trail: false,

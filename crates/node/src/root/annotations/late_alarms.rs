@@ -7,13 +7,13 @@ mod track_aliases;
 
 use std::{
     cell::LazyCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use trackmesh_types::{
-    Alarm, AlarmCause, Annotations, Cycle, LateAlarm, Occupant, Picture, Table, Track, TrackId,
-    Zone, ZoneFields, ZoneKind,
+    Alarm, AlarmCause, Annotations, Cycle, EndReason, LateAlarm, Occupant, Picture, Table, Track,
+    TrackId, Zone, ZoneFields, ZoneKind,
 };
 
 use self::track_aliases::{TrackAliases, find_address};
@@ -21,6 +21,9 @@ use super::{alarms, distress, partition_drops::has_lapsed, zones};
 
 /// Two sides of a partition that see one event raise their alarms at most this far apart.
 const MAX_TIME_DIFFERENCE_S: i64 = 10;
+
+/// A new track is known as a duplicate if it merges within this many pictures.
+const LOOKAHEAD_COUNT: usize = 15;
 
 struct Replay {
     annotations: Annotations,
@@ -51,8 +54,12 @@ impl Replay {
         Self { annotations, previous: None, aliases: TrackAliases::default(), pending_zones }
     }
 
-    /// Returns `picture` with the IDs that its alarms have.
-    fn evaluate_picture(&mut self, picture: &Picture) -> (&Picture, &Annotations) {
+    /// Returns `picture` with the IDs that its alarms have. `later_pictures` follow it.
+    fn evaluate_picture(
+        &mut self,
+        picture: &Picture,
+        later_pictures: &VecDeque<Arc<Picture>>,
+    ) -> (&Picture, &Annotations) {
         let (annotations, mut picture) = (&mut self.annotations, picture.clone());
         if let Some(previous) = self.previous.as_ref().filter(|it| it.scope != picture.scope) {
             self.aliases.record_tracks(previous);
@@ -67,6 +74,19 @@ impl Replay {
         }
         if let Some(previous) = self.previous.as_ref().filter(|it| it.cycle < picture.cycle) {
             zones::record_crossings(annotations, previous, &mut picture);
+        }
+        // A new track that will merge into an occupant is its duplicate, and has entered no zone.
+        let ends = later_pictures.iter().flat_map(|later| &later.ended);
+        for ended in Vec::from_iter(ends).into_iter().rev() {
+            let EndReason::Merged { into } = ended.reason else { continue };
+            let [track, into] = [ended.id, into].map(|id| self.aliases.get_old_id(id));
+            if self.previous.as_ref().is_none_or(|previous| previous.find_track(track).is_none())
+                && picture.find_track(track).is_some()
+                && annotations.occupants.find_record(track.0).is_none()
+                && let Some(&occupant) = annotations.occupants.find_record(into.0)
+            {
+                annotations.occupants.insert_record(Occupant { track, ..occupant });
+            }
         }
         let old_occupants = annotations.occupants.clone();
         alarms::follow_merges(annotations, &picture);
@@ -103,13 +123,17 @@ pub fn find_late_alarms(
     pictures: impl Iterator<Item = Arc<Picture>>,
 ) -> Vec<LateAlarm> {
     let mut replay = Replay::new(saved, last_saved);
-    saved.into_iter().for_each(|picture| _ = replay.evaluate_picture(picture));
-    earlier_pictures.for_each(|picture| _ = replay.evaluate_picture(&picture));
+    saved.into_iter().for_each(|picture| _ = replay.evaluate_picture(picture, &VecDeque::new()));
+    earlier_pictures.for_each(|picture| _ = replay.evaluate_picture(&picture, &VecDeque::new()));
     replay.close_ceased_alarms();
     let mut late_alarms = BTreeMap::<u64, LateAlarm>::new();
-    for picture in pictures {
+    let mut pictures = pictures.fuse();
+    let mut later_pictures = VecDeque::from_iter(pictures.by_ref().take(LOOKAHEAD_COUNT));
+    while let Some(picture) = later_pictures.pop_front() {
+        later_pictures.extend(pictures.next());
         let old_revision = replay.annotations.revision;
-        let (picture, Annotations { alarms, .. }) = replay.evaluate_picture(&picture);
+        let (picture, Annotations { alarms, .. }) =
+            replay.evaluate_picture(&picture, &later_pictures);
         late_alarms.retain(|&id, _| alarms.find_record(id).is_some());
         let concurrent = LazyCell::new(|| read_saved(picture.cycle));
         for &alarm in alarms.iter().filter(|alarm| alarm.id > old_revision) {

@@ -54,6 +54,10 @@ impl TrackAliases {
         }
     }
 
+    pub fn get_old_id(&self, id: TrackId) -> TrackId {
+        self.old_ids.get(&id).copied().unwrap_or(id)
+    }
+
     /// Renames each new track that continues a recorded one, unless `picture` lists that too.
     pub fn restore_ids(&mut self, picture: &mut Picture) {
         let mut used_ids = BTreeSet::from_iter(picture.tracks.iter().map(|track| track.id));
@@ -74,7 +78,7 @@ impl TrackAliases {
                 track.id = old_id;
             }
         }
-        let restore_id = |id: &mut TrackId| *id = self.old_ids.get(id).copied().unwrap_or(*id);
+        let restore_id = |id: &mut TrackId| *id = self.get_old_id(*id);
         for ended in &mut picture.ended {
             restore_id(&mut ended.id);
             if let EndReason::Merged { into } = &mut ended.reason {

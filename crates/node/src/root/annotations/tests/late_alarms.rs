@@ -194,3 +194,19 @@ fn a_ship_that_transmits_again_after_a_dark_crossing_in_a_partition_raises_an_en
         assert_eq!(alarms.len(), expected_count);
     }
 }
+
+#[test]
+fn a_duplicate_of_an_occupant_raises_no_entry_unless_it_came_from_outside() {
+    for (first_east_m, expected_count) in [(20.0, 0), (2000.0, 1)] {
+        let saved = create_occupied_log(vec![build_track(1, 0.0)], ZoneFilter::default()).picture;
+        let duplicated = |east_m| vec![build_track(1, 0.0), build_track(7, east_m)];
+        let mut pictures = build_partition(vec![
+            duplicated(first_east_m),
+            duplicated(20.0),
+            vec![build_track(1, 0.0)],
+        ]);
+        let reason = EndReason::Merged { into: TrackId(1) };
+        Arc::make_mut(&mut pictures[2]).ended.push(EndedTrack { id: TrackId(7), reason });
+        assert_eq!(replay_segment(&saved, &pictures, 0).len(), expected_count);
+    }
+}
