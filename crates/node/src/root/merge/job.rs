@@ -327,10 +327,16 @@ mod tests {
 
     #[test]
     fn a_new_leader_gives_a_rebooted_radar_its_saved_bias() {
+        // The reply rounds the sigmas 0.15 and 0.625 to the resolution of a report.
+        assert_eq!(get_restored_heading_deg(75), (0.75, 144.0 * 0.001));
+        assert_eq!(get_restored_heading_deg(125), (1.25, 640.0 * 0.001));
+    }
+
+    /// Returns the mean and the sigma in the first reply of a new leader.
+    fn get_restored_heading_deg(heading_bias_cdeg: i32) -> (f32, f32) {
         let (id, cycle) = (NodeId(7), Cycle(100));
         let mut saved = Picture::create_empty(cycle, Scope::Global);
-        saved.roster.records =
-            vec![RadarRecord { id, heading_bias_cdeg: 125, ..Default::default() }];
+        saved.roster.records = vec![RadarRecord { id, heading_bias_cdeg, ..Default::default() }];
         let mut fuser = Fuser::new(FuserConfig {
             scope: Scope::Global,
             stale_limit: Duration::from_secs(600),
@@ -341,7 +347,6 @@ mod tests {
         let request = LabelTable::default().create_request(cycle + 1, 2, None, Scope::Global);
         let requests = [(Requester { radar: id, entry: id }, &request)];
         let bias = fuser.create_replies(&requests, cycle)[0].1.unpack_bias().unwrap();
-        // The reply rounds a sigma of 0.15 to the resolution of a report.
-        assert_eq!((bias.mean.heading_deg, bias.sigma.heading_deg), (1.25, 144.0 * 0.001));
+        (bias.mean.heading_deg, bias.sigma.heading_deg)
     }
 }
