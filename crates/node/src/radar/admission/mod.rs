@@ -42,6 +42,9 @@ const SECONDARY_DELAY_CYCLES: u64 = 3;
 /// does not wait for an announcement, and no other source for over `MAX_SECONDARY_DELAY_CYCLES`.
 const SHORT_BACKLOG_CYCLES: u8 = 3;
 const MAX_SECONDARY_DELAY_CYCLES: u64 = 5;
+/// Without a backlog, one cycle carries all unbound sources. So none waits beyond this age, which leaves
+/// one cycle before it has to be listed. No neighbour announces the old labels of a restarted radar.
+const MAX_HELD_CYCLES: u32 = 2;
 /// The births of a list leave at once if they are at most so many, or this share of its tracks.
 pub const MAX_ORDINARY_COUNT: usize = 10;
 const MAX_ORDINARY_SHARE: f64 = 0.02;
@@ -289,6 +292,13 @@ impl Admission {
                     continue;
                 }
                 State::Unpaced => continue,
+                State::WaitingSince(_)
+                    if limits.load.backlog_cycles == 0
+                        && track.ages.held_cycles >= MAX_HELD_CYCLES =>
+                {
+                    self.states.insert(number, State::SentIn(cycle));
+                    continue;
+                }
                 State::SentIn(_) => (true, false),
                 State::WaitingSince(since) => (is_primary || may_follow(since), true),
             };

@@ -180,6 +180,21 @@ fn secondary_sources_wait_for_no_announcement_once_there_is_no_backlog() {
 }
 
 #[test]
+fn without_a_backlog_every_source_leaves_before_it_is_due() {
+    let (mut admission, mut sent_numbers) = (Admission::default(), Vec::new());
+    for held_cycles in 0..=2 {
+        let cycle = Cycle(FIRST_CYCLE + u64::from(held_cycles));
+        let mut report = create_report(cycle, NUMBERS.map(TrackKey::Unlabelled));
+        report.tracks.iter_mut().for_each(|track| track.ages.held_cycles = held_cycles);
+        let limits = Limits { level: LoadLevel::BACKLOG, ..create_limits(0, cycle) };
+        admission.limit_report(&mut report, Some(&limits));
+        sent_numbers.extend(report.tracks.iter().filter_map(|track| track.key.get_number()));
+    }
+    sent_numbers.sort_unstable();
+    assert!(sent_numbers.iter().copied().eq(NUMBERS), "{} have left", sent_numbers.len());
+}
+
+#[test]
 fn a_track_with_a_pending_claim_does_not_leave() {
     let create_limits =
         |cycle| Limits { claimed_numbers: Vec::from_iter(400..900), ..create_limits(1, cycle) };
