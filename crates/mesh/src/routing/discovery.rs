@@ -197,6 +197,8 @@ impl Routing<'_> {
         } else if their_candidacy
             < self.election.candidacies.get_fresh_candidacy(self.now + 150 * MILLISECOND)
             && !self.is_hello_imminent()
+            // An unsettled node repeats its broadcast. In an election nearly all hellos cross one.
+            && !(answer_kind == HelloKind::Statement && self.election.candidacies.is_unsettled(self.now))
         {
             self.offer_greeting(key, answer_kind);
         }

@@ -65,6 +65,25 @@ fn a_cut_off_side_elects_its_top_rank_and_returns_on_healing() {
 }
 
 #[test]
+fn an_election_in_a_crowd_takes_few_unicast_hellos() {
+    let positions =
+        Vec::from_iter((0..40).map(|index| [index % 8 * 6, index / 8 * 6].map(f64::from)));
+    let mut unicast_count = 0;
+    for seed in 0..4 {
+        let conditions = Conditions { seed, rate_bit_s: 2e6, ..Conditions::default() };
+        let mut network = Network::new(conditions, 1, &positions);
+        network.run_for(5 * SECOND);
+        network.kill(0);
+        network.recorded_frames = Some(Vec::new());
+        let radars = Vec::from_iter(1..positions.len());
+        network.run_until(3 * SECOND, |network| find_common_root(network, &radars).is_some());
+        let frames = network.recorded_frames.iter().flatten();
+        unicast_count += frames.filter(|(_, frame)| frame.receiver.is_some()).count();
+    }
+    assert!(unicast_count < 4 * positions.len(), "unicast_count is {unicast_count}");
+}
+
+#[test]
 fn a_cut_off_replica_outranks_radars_although_its_offer_lapses_late() {
     for (seed, backbone_loss, timeout_ms) in
         [(0, Some(0.0), 2200), (1, Some(0.0), 2200), (2, None, 2800)]

@@ -500,7 +500,10 @@ impl Radar {
         if !self.admission.postpones_announcements {
             self.correlator.announce_labels(context, &self.labels);
         }
-        if !self.lacks_many_labels() {
+        if !self.lacks_many_labels() && !context.is_due(self.reply_deadline) {
+            // A request would repeat the page that is under way, and halve the following ones.
+            (self.has_skipped_request, self.sync_deadline) = (true, self.reply_deadline);
+        } else if !self.lacks_many_labels() {
             if self.omitted_cycle != context.get_cycle() || self.labels.has_claims() {
                 self.send_sync_request(context);
             }
@@ -524,7 +527,7 @@ impl Radar {
         }
         if context.is_due(self.sync_deadline) {
             self.sync_deadline = Instant::NEVER;
-            if self.lacks_many_labels() {
+            if self.lacks_many_labels() || self.has_skipped_request {
                 self.send_urgent_request(context);
             }
         }

@@ -89,13 +89,13 @@ impl SyncReply {
     pub fn is_bulk(&self) -> bool {
         self.message.changed_labels.len() + self.message.redundant_labels.len() > BULK_LABEL_BYTES
             || self.message.is_page_receipt
+            || self.message.needs_all_labels
     }
 
     /// Returns whether it can wait for others: its radar needs no further request and few labels,
     /// and the network is large enough for replies to share paths.
     pub fn is_batchable(&self) -> bool {
         !self.is_bulk()
-            && !self.message.needs_all_labels
             && self.totals.is_some_and(|(totals, _)| totals.radar_count >= MIN_BATCH_RADAR_COUNT)
     }
 
