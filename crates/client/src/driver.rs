@@ -153,7 +153,8 @@ impl Driver {
         if !self.failover.accept_picture(self.read_clock(), id, next.cycle) {
             return;
         }
-        if last.is_some_and(|last| last.needs_reset(next)) {
+        // The reset of a node lists the `replaces` of the pictures that it has skipped.
+        if last.is_some_and(|last| last.needs_reset(next)) && !changes.reset {
             changes = Changes { cursor: Some(next), ..Changes::from_reset(&picture) };
         }
         if picture.cycle != next.cycle {

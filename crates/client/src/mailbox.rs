@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use trackmesh_types::{Area, Changes, MAX_SKIPPED_CYCLES, Picture};
+use trackmesh_types::{Area, Changes, MAX_SKIPPED_CYCLES, Picture, TrackOrigin};
 
 use crate::ClientError;
 
@@ -69,7 +69,17 @@ impl Mailbox {
             state.merged_count += 1;
             changes.reset |= state.merged_count >= MAX_SKIPPED_CYCLES;
             let next = &mut state.updates[0];
+            // A reset keeps only the lists of `next`, and the links to the IDs of a partition.
+            let is_reset = changes.reset || next.changes.reset;
+            let is_link = |(id, origin): &mut (_, _)| {
+                is_reset
+                    && matches!(origin, TrackOrigin::Replaces(_))
+                    && next.picture.find_track(*id).is_some()
+            };
+            let links = Vec::from_iter(changes.origins.extract_if(.., is_link));
             changes.append(&next.changes);
+            changes.origins.extend(links);
+            changes.origins.sort_by_key(|&(id, _)| id);
             next.changes = changes;
         }
         drop(state);
@@ -78,5 +88,37 @@ impl Mailbox {
 
     pub fn set_error(&self, endpoint_index: usize, error: Option<&ClientError>) {
         self.lock_state().errors[endpoint_index] = error.map(ClientError::to_string);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Cycle, TrackId};
+
+    use super::*;
+
+    #[test]
+    fn a_slow_reader_gets_the_replacements_of_a_reset() {
+        let picture = Arc::new(trackmesh_wire::generate_sample_picture(None, Cycle(9), 10, 1));
+        let link = (picture.tracks[0].id, TrackOrigin::Replaces(TrackId(77)));
+        let mailbox = Mailbox::new(1);
+        for index in 0..=MAX_QUEUED_UPDATES + 1 {
+            let (reset, picture) = (index == 0, picture.clone());
+            let changes = Changes {
+                reset,
+                origins: Vec::from_iter(reset.then_some(link)),
+                ..Changes::default()
+            };
+            let decoded_at = Instant::now();
+            mailbox.push_update(Update {
+                picture,
+                changes,
+                area: None,
+                endpoint_index: 0,
+                decoded_at,
+            });
+        }
+        let changes = mailbox.lock_state().updates[0].changes.clone();
+        assert_eq!((changes.reset, changes.origins), (true, vec![link]));
     }
 }

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use trackmesh_client::{Client, ClientConfig, NodeClient, Update};
-use trackmesh_types::{Cycle, EpochId, Picture, Scope, TrackId};
+use trackmesh_types::{Cycle, EpochId, Picture, Scope, TrackId, TrackOrigin};
 use trackmesh_wire::encode_picture;
 
 use crate::support::*;
@@ -71,6 +71,26 @@ fn each_change_of_scope_reaches_the_application_as_a_reset() {
             .find(|update| (update.picture.scope == Scope::Global) == is_global);
         assert_eq!(update.unwrap().changes.reset, expected_reset);
     }
+}
+
+#[test]
+fn the_reset_after_a_partition_has_the_replacements_of_skipped_pictures() {
+    let (mut pictures, node) = (generate_pictures(60, 50), TestNode::start_radar());
+    let client = Client::connect(build_config(&[&node])).unwrap();
+    let mut partial_pictures = pictures[..50].iter().map(|picture| convert_to_partial(picture));
+    publish_until_update(&client, &[&node], &mut partial_pictures);
+    let (index, origin) = (50, TrackOrigin::Replaces(TrackId(77)));
+    let last = pictures[index + 1].clone();
+    let mut tracks = Arc::make_mut(&mut pictures[index]).tracks.iter_mut();
+    let track = tracks.find(|track| last.find_track(track.id).is_some()).unwrap();
+    track.origin = Some(origin);
+    let id = track.id;
+    node.record_picture(&pictures[index]);
+    node.publish_picture(&last);
+    let mut updates =
+        std::iter::repeat_with(|| client.receive_update(Duration::from_secs(30)).unwrap());
+    let changes = updates.find(|update| update.picture.scope == Scope::Global).unwrap().changes;
+    assert_eq!((changes.reset, changes.find_origin(id)), (true, Some(origin)));
 }
 
 #[test]
