@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{ChangeLog, Cursor, Cycle, MAX_SKIPPED_CYCLES, PictureId, Scope};
+use trackmesh_types::{
+    ChangeLog, Cursor, Cycle, MAX_SKIPPED_CYCLES, PictureId, Scope, find_replacement_start,
+};
 
 /// Leaves room for eight numberings in each cycle that a client may skip.
 const MAX_NUMBER_COUNT: usize = 8 * MAX_SKIPPED_CYCLES as usize;
@@ -81,8 +83,22 @@ impl Position {
         }
     }
 
+    /// Returns the partition of the client's last picture, and the cycle after which global pictures
+    /// can have replaced its IDs.
+    pub fn find_partition(self) -> Option<(Scope, Cycle)> {
+        let (Self::Cursor(Cursor { scope, sequence: cycle, .. })
+        | Self::After { scope: Some(scope), cycle, .. }) = self
+        else {
+            return None;
+        };
+        Some((scope, find_replacement_start(scope, cycle)?))
+    }
+
     /// Returns the cycle after which the client needs the changes, while the node serves `scope`.
     pub fn get_sequence(self, scope: Option<Scope>) -> Option<Cycle> {
+        if let Some((_, start)) = self.find_partition().filter(|it| Some(it.0) != scope) {
+            return Some(start);
+        }
         match self {
             Self::Cursor(cursor) => Some(cursor.sequence),
             Self::After { served: Some(range), .. } if Some(range.scope) == scope => {

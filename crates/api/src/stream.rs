@@ -147,6 +147,9 @@ impl PictureStream {
         let (Selection { position, is_global_only, .. }, id) = (self.selection, snapshot.get_id());
         let is_ready = match position.relate_to(id, &snapshot.change_log) {
             Relation::Continuous(after) | Relation::Ambiguous(after) => !snapshot.needs_pull(after),
+            Relation::Unrelated if id.scope == Scope::Global => {
+                position.find_partition().is_none_or(|(_, start)| !snapshot.needs_pull(start))
+            }
             Relation::Unrelated | Relation::First => true,
         };
         let is_selected = is_ready
@@ -212,12 +215,10 @@ impl PictureStream {
 /// that leaves a partition also gets the links to its IDs from the global pictures that it has skipped.
 fn collect_reset(publication: &Publication, position: Position) -> Changes {
     let (picture, mut changes) = (&publication.picture, Changes::from_reset(&publication.picture));
-    let (Position::Cursor(Cursor { scope: Scope::Partial { since, .. }, .. })
-    | Position::After { scope: Some(Scope::Partial { since, .. }), .. }) = position
-    else {
+    let Some((Scope::Partial { since, .. }, start)) = position.find_partition() else {
         return changes;
     };
-    let entries = publication.change_log.iterate_entries(since, picture).skip(1);
+    let entries = publication.change_log.iterate_entries(since.min(start), picture).skip(1);
     changes.origins.extend(entries.flat_map(|entry| &entry.changes.origins).filter(
         |(id, origin)| {
             matches!(origin, TrackOrigin::Replaces(_)) && picture.find_track(*id).is_some()

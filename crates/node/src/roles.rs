@@ -33,7 +33,7 @@ const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const LATE_OWN_PICTURE_TIME: Duration = Duration::from_millis(900);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
 /// A radar with clients outranks the others as a partition root. Their pictures then cross no radio,
-/// and hold every radar that good links join to them. A large area gains most from that.
+/// and hold every radar that good links join to them.
 const CLIENT_RANK: u32 = 1 << 20;
 
 pub(crate) struct Roles {
@@ -150,8 +150,8 @@ impl Roles {
         }
         if let Some(radar) = &mut self.radar {
             radar.handle_timeout(context, &self.clustering);
-            let rank =
-                radar.count_tracks() | (self.pictures.get_client_rank(context) * CLIENT_RANK);
+            let rank = radar.count_tracks()
+                | (self.pictures.get_client_rank(context.now.monotonic) * CLIENT_RANK);
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });
         }
         self.crew_link.advance(context);
@@ -204,6 +204,10 @@ impl Roles {
         if let Some(radar) = &mut self.radar {
             radar.handle_cycle(context);
             self.head.set_limits(&radar.rate_control);
+            // A partition with this signal needs the acknowledgement of its alarm.
+            if self.transponders.has_distress_signal() {
+                self.pictures.subscribe_to_annotations(context.now.monotonic);
+            }
         }
         let level = self.radar.as_ref().map(|radar| radar.rate_control.get_level());
         let merge_node = self.sink.find_merge_node(context);

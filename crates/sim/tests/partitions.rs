@@ -104,3 +104,25 @@ fn a_client_of_a_radar_gets_no_reset_from_a_restart_of_the_replica() {
     }
     assert!(gap_count > 0, "no client skipped the restart within the global scope");
 }
+
+#[test]
+fn a_radar_has_a_partial_picture_in_time_although_the_roots_notice_their_full_disks_late() {
+    let text = "
+        duration_s = 16
+        warmup_s = 5
+        radio = { outage_share = 0 }
+        roots = [{ position_km = [5, 5] }, { position_km = [15, 5] }, { position_km = [25, 5] }]
+        radars = [{ kind = 'boat', count = 8, area_km = [0, 0, 30, 15], speed_mps = [5, 10] }]
+        targets = [{ domain = 'surface', count = 60, area_km = [0, 0, 30, 15], speed_mps = [1, 15] }]
+        faults = [
+            { at_s = 8.81, duration_s = 1.5, action = 'partition', select = 'root_follower', count = 2 },
+            { at_s = 9.55, duration_s = 6, action = 'disk_full', select = 'root_follower', count = 3 },
+        ]";
+    for seed in 1..=4 {
+        let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("test.toml")).unwrap() };
+        let directory = tempfile::tempdir().unwrap();
+        for failure in common::check_run(&scenario, Options::default(), directory.path()).1 {
+            assert!(!failure.kind.starts_with("partial_label/"), "seed {seed}: {failure:?}");
+        }
+    }
+}

@@ -16,6 +16,13 @@ const REJOIN_CYCLE_COUNT: u64 = 3;
 /// Leaves room for the global scope and a partial one in each cycle.
 const MAX_ENTRY_COUNT: usize = 2 * MAX_SKIPPED_CYCLES as usize;
 
+/// Returns the cycle after which global pictures can have replaced the IDs of the picture `cycle` of
+/// `scope`, if that is partial. The limit leaves a client time to return before the log drops them.
+pub fn find_replacement_start(scope: Scope, cycle: Cycle) -> Option<Cycle> {
+    let Scope::Partial { since, .. } = scope else { return None };
+    Some(since.min(cycle - REJOIN_CYCLE_COUNT).max(cycle - MAX_SKIPPED_CYCLES / 2))
+}
+
 /// What happened between the last picture of a client and its next one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
@@ -96,6 +103,11 @@ impl ChangeLog {
         }
         let changes = Changes::from_picture(picture);
         self.insert_entry(scope, Arc::new(ChangeLogEntry { cycle, previous_cycle, changes }));
+    }
+
+    /// Returns the epoch of the global entries.
+    pub fn get_epoch(&self) -> Option<EpochId> {
+        self.newest_global.map(|(epoch, _)| epoch)
     }
 
     /// Takes the epoch of the newest picture that a replica saved before its start.

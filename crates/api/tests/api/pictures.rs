@@ -429,3 +429,32 @@ fn a_client_that_leaves_a_partition_gets_the_replacements_of_the_pictures_that_i
     let mut tracks = body["tracks"].as_array().unwrap().iter();
     assert!(body["reset"] == true && tracks.any(|track| track["replaces"] == old_id.to_string()));
 }
+
+#[test]
+fn a_restarted_radar_pulls_the_replacements_for_a_client_that_leaves_a_partition() {
+    let (mut pictures, node) = (generate_pictures(6, 50), TestNode::start_radar());
+    let partial = convert_to_partial(&pictures[2]);
+    let old_id = TrackId::first_partial(NodeId(9), partial.cycle);
+    let last = pictures[5].clone();
+    let mut tracks = Arc::make_mut(&mut pictures[2]).tracks.iter_mut();
+    let track = tracks.find(|track| last.find_track(track.id).is_some()).unwrap();
+    track.origin = Some(TrackOrigin::Replaces(old_id));
+    let publish_pulled = |picture, after| {
+        let publication = Publication { pulled_after: Some(after), ..node.record_picture(picture) };
+        node.server.publish_picture(publication, None);
+    };
+    publish_pulled(&pictures[4], pictures[3].cycle);
+    let path = format!("/v1/picture?cursor={}", get_cursor(&partial));
+    let (_, body) = thread::scope(|scope| {
+        let client = scope.spawn(|| node.fetch_json(&path));
+        let after = node.wait_for_request(|request| match request {
+            NodeRequest::Subscribe { after, .. } => after,
+            _ => None,
+        });
+        pictures.iter().filter(|it| it.cycle > after).for_each(|it| drop(node.record_picture(it)));
+        publish_pulled(&pictures[5], after);
+        client.join().unwrap()
+    });
+    let mut tracks = body["tracks"].as_array().unwrap().iter();
+    assert!(body["reset"] == true && tracks.any(|track| track["replaces"] == old_id.to_string()));
+}

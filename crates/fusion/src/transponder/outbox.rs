@@ -79,6 +79,11 @@ impl TransponderOutbox {
         self.entries.len()
     }
 
+    pub fn has_distress_signal(&self) -> bool {
+        !self.unlocated_cycles.is_empty()
+            || self.entries.iter().any(|(&id, entry)| entry.is_urgent(id))
+    }
+
     pub fn get_total_dropped_count(&self) -> u64 {
         self.total_dropped_count
     }

@@ -17,8 +17,8 @@ mod view;
 use std::{sync::Arc, time::Duration};
 
 use trackmesh_types::{
-    Area, ChangeLog, Cycle, EpochId, FeedFault, Instant, NodeId, Picture, Publication, Scope,
-    TrackList,
+    Area, BoundingBox, ChangeLog, Cycle, EpochId, FeedFault, Instant, NodeId, Picture, Publication,
+    Scope, TrackList,
 };
 use trackmesh_wire::messages::pictures::{PictureBody, PictureMessage, compute_scope_id};
 
@@ -95,9 +95,18 @@ impl Pictures {
         self.supply_time = now;
     }
 
-    /// Returns 0 without clients, 1 if they take only near areas, and otherwise 2.
-    pub fn get_client_rank(&self, context: &Context) -> u32 {
-        self.subscriber.find_least_urgency(context).map_or(0, |urgency| urgency as u32 + 1)
+    /// Fetches the marks and alarms as a client without tracks does.
+    pub fn subscribe_to_annotations(&mut self, now: Instant) {
+        self.subscriber.subscribe(now, Some(BoundingBox::EMPTY));
+    }
+
+    /// Ranks this node as a partition root by what it starts from: 0 without a subscription, 1 without a
+    /// picture, 2 with the annotations, and 3 with a distant area, whose tracks then need no keyframes.
+    pub fn get_client_rank(&self, now: Instant) -> u32 {
+        let get_rank = |urgency| 2 + urgency as u32;
+        self.subscriber
+            .get_subscription_age(now)
+            .map_or(0, |_| self.subscriber.find_least_held_urgency(now).map_or(1, get_rank))
     }
 
     pub fn begin_read(&mut self, context: &Context, request_id: u64, area: Area) {
@@ -151,16 +160,18 @@ impl Pictures {
 
     /// Returns whether the picture for clients is late, as in an election or a long first transfer.
     pub fn is_picture_overdue(&self, context: &Context) -> bool {
-        let is_global = context.mesh.get_sink_scope() == Some(Scope::Global);
-        let is_under_way = is_global && self.is_receiving(context.now.monotonic);
-        let timeout = if is_under_way { TRANSFER_TIMEOUT } else { FIRST_PICTURE_TIMEOUT };
         let now = context.now.monotonic;
+        let is_global = context.mesh.get_sink_scope() == Some(Scope::Global);
+        // A one-way link brings parts of a picture whose requests never arrive.
+        let is_under_way = is_global && self.is_receiving(now) && !context.mesh.is_sink_in_doubt();
+        let timeout = if is_under_way { TRANSFER_TIMEOUT } else { FIRST_PICTURE_TIMEOUT };
+        // The roots can take so long to notice that their disks have failed.
+        let expiring_cycle = self.selection.find_expiring_cycle(context.get_cycle());
+        let is_sink_silent = expiring_cycle >= Some(self.relay.get_newest_cycle());
+        let subscribed_at = self.subscriber.subscribed_at;
         self.subscriber.get_subscription_age(now) >= Some(timeout)
-            && self.selection.is_overdue(
-                context.get_cycle(),
-                is_global,
-                self.subscriber.subscribed_at,
-            )
+            && (is_sink_silent
+                || self.selection.is_overdue(context.get_cycle(), is_global, subscribed_at))
     }
 
     /// Cycles only increase, so such a picture hides any picture that is under way. It is

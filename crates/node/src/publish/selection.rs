@@ -94,6 +94,12 @@ impl Selection {
         })
     }
 
+    /// Returns the cycle of the clients' picture, if that is global and overdue only after `cycle`.
+    pub fn find_expiring_cycle(&self, cycle: Cycle) -> Option<Cycle> {
+        let last = self.get_published_picture().filter(|last| last.scope == Scope::Global)?;
+        (cycle.cycles_since(last.cycle) == MAX_AGE_CYCLES).then_some(last.cycle)
+    }
+
     /// Returns whether the clients get `publication`, which comes from a root merge.
     pub fn select_publication(&mut self, now: Instant, publication: &Publication) -> bool {
         let Publication { ref picture, area, .. } = *publication;

@@ -52,8 +52,9 @@ impl Subscriber {
         self.views.iter().any(|view| now < view.expiry).then(|| now - self.subscribed_at)
     }
 
-    pub fn find_least_urgency(&self, context: &Context) -> Option<Urgency> {
-        let views = self.views.iter().filter(|view| context.now.monotonic < view.expiry);
+    /// Returns the least urgency among the areas of which this node has a picture.
+    pub fn find_least_held_urgency(&self, now: Instant) -> Option<Urgency> {
+        let views = self.views.iter().filter(|view| now < view.expiry && view.last.is_some());
         views.map(|view| view.urgency).max()
     }
 
@@ -192,6 +193,7 @@ impl Subscriber {
         let (now, scope, view) = (context.now.monotonic, relay.scope, &mut self.views[index]);
         let need = create_whole_need(view.urgency);
         let mut is_changed = view.fetch.is_none();
+        let (last, epoch) = (view.last.clone(), change_log.get_epoch());
         if is_changed {
             let last_cycle = view.get_last_cycle(scope);
             // A directory from an earlier subscription names pictures that the sink no longer keeps.
@@ -210,7 +212,7 @@ impl Subscriber {
             let (cycle, object_count) = (fetch.directory.cycle, fetch.missing.len());
             tracing::debug!(%cycle, object_count, fetch.is_preliminary, "fetching a picture");
             if !fetch.is_preliminary {
-                self.changes.request_changes(now, relay, change_log, fetch, last_cycle);
+                self.changes.request_changes(now, relay, change_log, fetch, last.as_deref());
             }
         }
         let fetch = view.fetch.as_mut()?;
@@ -222,6 +224,7 @@ impl Subscriber {
                     change_log.abandon_history(fetch.directory.cycle - 1);
                 }
                 self.store.remove_scope(scope);
+                self.changes.reset_transfer();
                 self.views.iter_mut().for_each(View::reset_transfer);
                 return None;
             }
@@ -233,6 +236,12 @@ impl Subscriber {
             }
             fetch.missing = list_records(fetch, view.area, &self.store, scope);
             is_changed = true;
+        }
+        if epoch.is_some() && epoch != change_log.get_epoch() {
+            // The first summary of another epoch has removed all entries, also those of that epoch.
+            self.changes.reset_transfer();
+            self.changes.request_changes(now, relay, change_log, fetch, None);
+            self.changes.receive_changes(now, relay, change_log);
         }
         if is_changed {
             fetch.missing.iter().for_each(|link| relay.add_demand(now, link.name, &need));

@@ -1,15 +1,15 @@
 //! Replicas and radars that run only the mesh and the distribution of pictures.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_types::{
-    Area, Cycle, FrameKind, Instant, KeyRing, LinkConfig, NetworkKey, NodeId, Now, Picture,
-    Publication, Scope, SendQueue, UnixTime,
+    Area, ClusteringPolicy, Cycle, FrameKind, Instant, KeyRing, LinkConfig, NetworkKey, NodeId,
+    Now, Picture, Publication, Scope, SendQueue, UnixTime,
 };
 
 use super::Pictures;
-use crate::{Output, context::Context};
+use crate::{Input, Node, NodeConfig, Output, context::Context};
 
 pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 const STEP_US: u64 = 2000;
@@ -42,6 +42,14 @@ pub struct Network {
     /// Longer frames are lost.
     pub max_frame_bytes: usize,
     pub confirms_reads: bool,
+    /// A whole node without a sensor, which has a link to station 0 while `is_radar_linked`.
+    radar: Option<Node>,
+    pub is_radar_linked: bool,
+    pub radar_pictures: Vec<Arc<Picture>>,
+}
+
+fn create_link_settings() -> (KeyRing, LinkConfig) {
+    (KeyRing { primary: NetworkKey([1; 32]), secondary: None }, LinkConfig::new(1e7, 1200))
 }
 
 impl Network {
@@ -60,11 +68,13 @@ impl Network {
             frame_count: 0,
             max_frame_bytes: usize::MAX,
             confirms_reads: true,
+            radar: None,
+            is_radar_linked: true,
+            radar_pictures: Vec::new(),
         };
         for index in 0..=links.iter().flatten().copied().max().unwrap() {
             let (id, is_replica) = (NodeId(index as u16 + 1), index < replica_count);
-            let keys = KeyRing { primary: NetworkKey([1; 32]), secondary: None };
-            let radio = LinkConfig::new(1e7, 1200);
+            let (keys, radio) = create_link_settings();
             let config =
                 MeshConfig { id, seed: [index as u8; 32], keys, radio, backbone: None, is_replica };
             let mut mesh = Mesh::new(config, network.get_now());
@@ -86,6 +96,40 @@ impl Network {
         }
         network.run_for(4_000_000);
         network
+    }
+
+    pub fn start_radar(&mut self, id: NodeId) {
+        let (keys, radio) = create_link_settings();
+        let config = NodeConfig {
+            id,
+            boot: 1,
+            seed: [u8::MAX; 32],
+            keys,
+            radio,
+            backbone: None,
+            position: None,
+            clustering: ClusteringPolicy::Balanced,
+            stale_limit: Duration::from_secs(600),
+            declared_radars: Vec::new(),
+            alignment: None,
+        };
+        self.radar = Some(Node::new_radar(config, self.get_now()));
+    }
+
+    pub fn send_radar_input(&mut self, input: Input) {
+        let now = self.get_now();
+        let Some(radar) = &mut self.radar else { return };
+        radar.handle_input(now, input);
+        while let Some(frame) = radar.poll_transmit(now, SendQueue::default()) {
+            if self.is_radar_linked {
+                self.stations[0].mesh.handle_frame(now, frame.interface, &frame.bytes);
+            }
+        }
+        while let Some(output) = radar.poll_output() {
+            if let Output::Picture(publication) = output {
+                self.radar_pictures.push(publication.picture);
+            }
+        }
     }
 
     fn get_now(&self) -> Now {
@@ -124,6 +168,7 @@ impl Network {
     pub fn run_for(&mut self, duration_us: u64) {
         for _ in 0..duration_us / STEP_US {
             (0..self.stations.len()).for_each(|index| self.step_station(index));
+            self.send_radar_input(Input::Timeout);
             self.time_us += STEP_US;
         }
     }
@@ -163,6 +208,12 @@ impl Network {
                 if frame.receiver.is_none() && frame.bytes.len() <= self.max_frame_bytes {
                     self.stations[index].broadcast_picture_bytes += frame.bytes.len();
                 }
+            }
+            if index == 0 && self.is_radar_linked {
+                self.send_radar_input(Input::Frame {
+                    interface: frame.interface,
+                    bytes: &frame.bytes,
+                });
             }
             for listener in self.stations[index].listeners.clone() {
                 self.frame_count += 1;

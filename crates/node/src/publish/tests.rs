@@ -10,6 +10,7 @@ use super::{
     Pictures,
     test_network::{FIRST_CYCLE, Network},
 };
+use crate::Input;
 
 const LINE: &[[usize; 2]] = &[[0, 1], [1, 2], [2, 3]];
 
@@ -70,6 +71,26 @@ fn each_area_equals_its_saved_cycle_behind_lossy_relays() {
     }
     let publications = &network.stations[3].publications;
     assert!(publications.iter().all(|it| it.picture.tracks.len() < 300));
+}
+
+#[test]
+fn a_client_of_all_tiles_outranks_one_of_a_near_area_only_with_a_picture() {
+    let (mut network, pictures) = (Network::new(&[[0, 1], [0, 2]]), generate_pictures(2));
+    network.stations[1].clients = vec![(None, None)];
+    network.stations[2].clients = vec![(parse_area("4.2,63.1,4.6,63.4"), None)];
+    let list_ranks = |network: &mut Network| {
+        let mut ranks = [0; 3];
+        for (index, rank) in ranks.iter_mut().enumerate() {
+            network.call_station(index, |it, context| {
+                *rank = it.get_client_rank(context.now.monotonic)
+            });
+        }
+        ranks
+    };
+    network.run_for(1_000_000);
+    assert_eq!(list_ranks(&mut network), [0, 1, 1]);
+    network.run_cycles(&pictures[1..]);
+    assert_eq!(list_ranks(&mut network), [0, 3, 2]);
 }
 
 #[test]
@@ -359,7 +380,6 @@ fn count_ends_after_resumption(new_epoch_index: usize) -> Option<usize> {
 }
 
 #[test]
-#[should_panic(expected = "ends since a cursor of the new epoch")]
 fn a_radar_that_last_served_the_previous_epoch_has_the_ends_since_a_cursor() {
     let expected = count_ends_after_resumption(0);
     assert!(expected.is_some());
@@ -398,8 +418,37 @@ fn fetch_changes_slowly(duration_s: u32) -> Cycle {
 }
 
 #[test]
-#[should_panic(expected = "a transfer of 6 s was abandoned")]
 fn a_transfer_of_changes_that_makes_progress_has_no_timeout() {
     assert_eq!(fetch_changes_slowly(2), Cycle(100));
     assert_eq!(fetch_changes_slowly(6), Cycle(100), "a transfer of 6 s was abandoned");
+}
+
+#[test]
+fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgements() {
+    let (mut network, mut pictures) = (Network::new(&[[0, 1]]), generate_pictures(6));
+    let beacon = UnlocatedBeacon { mmsi: 972_010_808, receiver: NodeId(9) };
+    for picture in &mut pictures {
+        picture.annotations = Annotations::default();
+        let alarm = Alarm {
+            id: picture.annotations.advance_revision(FIRST_CYCLE),
+            cause: AlarmCause::UnlocatedDistress { beacon, is_ongoing: true },
+            track: TrackId(0),
+            time: 1,
+            sighting: Sighting::default(),
+            overflow_count: 0,
+            acknowledgement_time: Some(2),
+        };
+        picture.annotations.alarms.insert_record(alarm);
+    }
+    network.start_radar(beacon.receiver);
+    network.send_radar_input(Input::UnlocatedDistress(beacon.mmsi));
+    network.run_cycles(&pictures);
+    network.is_radar_linked = false;
+    network.run_for(5_000_000);
+    network.send_radar_input(Input::Subscribe { area: None, after: None });
+    network.run_for(2_000_000);
+    let picture = &network.radar_pictures[network.radar_pictures.len() - 1];
+    assert!(picture.scope != Scope::Global && picture.unlocated_beacons == [beacon], "{picture:?}");
+    let times = Vec::from_iter(picture.annotations.alarms.iter().map(|it| it.acknowledgement_time));
+    assert_eq!(times, [Some(2)], "the acknowledged alarm is open again");
 }

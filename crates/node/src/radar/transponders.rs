@@ -79,6 +79,10 @@ impl TransponderReceiver {
         }
     }
 
+    pub fn has_distress_signal(&self) -> bool {
+        self.outbox.has_distress_signal()
+    }
+
     pub fn find_loss(&self, node: NodeId) -> Option<TransponderLoss> {
         self.outbox.find_loss(node)
     }

@@ -207,23 +207,6 @@ fn an_acknowledged_signal_raises_no_alarm_in_a_partition_that_hears_it_late() {
     }
 }
 
-/// Only a client's request brings the saved annotations to a radar.
-#[test]
-#[should_panic(expected = "the acknowledged alarm is open again")]
-fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgements() {
-    let beacon = build_transmitter(1, 972_010_808, None);
-    let mut log = Log::new(Vec::new());
-    log.append_tracks(vec![beacon.clone()]);
-    log.append_tracks(vec![beacon.clone()]);
-    acknowledge_all(&mut log);
-    let cycle = log.picture.cycle + 1;
-    let empty = Picture::create_empty(cycle, Scope::Partial { root: NodeId(4), since: cycle });
-    let mut picture = Arc::new(Picture { tracks: vec![beacon], ..empty });
-    AnnotationKeeper::default().add_partition_alarms(&mut picture);
-    let alarm = picture.annotations.alarms[0];
-    assert!(alarm.acknowledgement_time.is_some(), "the acknowledged alarm is open again");
-}
-
 #[test]
 fn a_node_that_fetches_no_tile_of_an_acknowledged_signal_has_an_alarm_for_its_return() {
     let mut log = Log::new(Vec::new());
