@@ -328,7 +328,7 @@ mod tests {
     #[test]
     fn a_new_leader_gives_a_rebooted_radar_its_saved_bias() {
         // The reply rounds the sigmas 0.15 and 0.625 to the resolution of a report.
-        assert_eq!(get_restored_heading_deg(75), (0.75, 144.0 * 0.001));
+        assert_eq!(get_restored_heading_deg(50), (0.5, 144.0 * 0.001));
         assert_eq!(get_restored_heading_deg(125), (1.25, 640.0 * 0.001));
     }
 
