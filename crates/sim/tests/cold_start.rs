@@ -153,18 +153,20 @@ fn has_recovered(report: &Report) -> bool {
         && report.cycles[55..].iter().all(|cycle| cycle.picture_delay_ms.is_some_and(is_timely))
 }
 
-/// In 1 run of 5 the root still skips cycles after the formation (journal/changed-tests.md).
+/// In 1 run of 3 the first test of the tentative sources leaves one gap after the formation.
 #[test]
 fn a_root_that_needs_seconds_for_its_first_pictures_recovers_without_old_tracks() {
     let reports = Vec::from_iter((1..=6).map(run_slow_root));
     for report in &reports {
         let violations = list_violations_after_formation(report);
         assert!(violations.iter().all(|&kind| kind == ViolationKind::PictureGap), "{violations:?}");
+        let delays = Vec::from_iter(report.cycles[35..].iter().map(|it| it.picture_delay_ms));
+        assert!(delays.iter().all(|delay| delay.is_some_and(|ms| ms < 1500.0)), "{delays:?}");
     }
     let recovered_count = reports.iter().filter(|report| has_recovered(report)).count();
     assert!(recovered_count >= 3, "only {recovered_count} of 6 runs have recovered");
     let formation_cycles = Vec::from_iter(reports.iter().map(get_formation_cycle));
-    assert!(formation_cycles.iter().sum::<u32>() <= 6 * 43, "{formation_cycles:?}");
+    assert!(formation_cycles.iter().sum::<u32>() <= 6 * 20, "{formation_cycles:?}");
 }
 
 #[test]

@@ -93,7 +93,8 @@ pub struct Merge {
     closed_at: Instant,
     /// The last close took so long that the work after it would delay its labels by a cycle.
     was_close_slow: bool,
-    /// When the last job that took any time has ended.
+    /// When the last job that took any time has started, and ended.
+    busy_since: Instant,
     busy_until: Instant,
     /// The newest arrival cycle of a report in a job. No earlier cycle can be closed.
     intake_cycle: Cycle,
@@ -171,6 +172,7 @@ impl Merge {
             completed_at: None,
             closed_at: context.now.monotonic,
             was_close_slow: false,
+            busy_since: Instant(0),
             busy_until: Instant(0),
             intake_cycle: Cycle(0),
             maintenance_deadline: Instant::NEVER,

@@ -1,13 +1,14 @@
 //! The tasks that wait while a job of the root merge runs.
 //!
-//! An overloaded merge sheds only what a newer message replaces. Each head keeps its position in the
+//! An overloaded merge sheds only what a newer message replaces: a report keeps the new sources that
+//! its head's next one does not repeat. Each head keeps its position in the
 //! queue meanwhile, so all regions are equally late.
 
 use std::{collections::VecDeque, time::Duration};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_fusion::has_new_sources;
-use trackmesh_types::{ClusterReport, Cycle, Instant, NodeId};
+use trackmesh_types::{Boot, ClusterReport, ClusterTrack, Cycle, Instant, Member, NodeId};
 use trackmesh_wire::ClusterMessage;
 
 use super::{job::Task, queue_order::QueueOrder};
@@ -23,6 +24,8 @@ const MAX_PROMPT_WAIT: Duration = Duration::from_millis(900);
 const MAX_BATCH_ROW_COUNT: usize = 32_000;
 /// A task counts as at least this many rows.
 const MIN_TASK_ROW_COUNT: usize = 100;
+
+type SourceName = (NodeId, Boot, u16);
 
 struct Entry {
     arrival_time: Instant,
@@ -57,6 +60,8 @@ pub struct TaskQueue {
     /// The deferred rows that wait for the close of their cycle.
     held: Vec<Entry>,
     dropped_count: u64,
+    /// The origin of the reports that have last replaced one, and their sources with a number.
+    repeated_sources: (Option<(NodeId, Cycle)>, FxHashSet<SourceName>),
 }
 
 impl TaskQueue {
@@ -180,18 +185,43 @@ impl TaskQueue {
     fn pop_other_task(&mut self, latest_time: Instant) -> Option<Task> {
         let has_arrived = |entry: &Entry| entry.arrival_time <= latest_time;
         let Entry { origin, mut task, .. } = self.others.remove_first(has_arrived)?;
-        if let (Some((head, cycle)), Task::Reports { messages, .. }) = (origin, &mut task)
-            && self
-                .others
-                .iterate_head(head)
-                .any(|it| has_arrived(it) && it.origin > Some((head, cycle)))
-        {
-            messages.iter_mut().for_each(|message| message.report.tracks.retain(has_new_sources));
+        if let (Some((head, cycle)), Task::Reports { messages, .. }) = (origin, &mut task) {
+            let iterate_newer = || {
+                let is_newer = |it: &&Entry| has_arrived(it) && it.origin > Some((head, cycle));
+                self.others.iterate_head(head).filter(is_newer)
+            };
+            let Some(next_origin) = iterate_newer().map(|it| it.origin).min() else {
+                return Some(task);
+            };
+            if self.repeated_sources.0 != next_origin {
+                let successors = iterate_newer().filter(|it| it.origin == next_origin);
+                let rows = successors.flat_map(|it| iterate_rows(&it.task));
+                self.repeated_sources = (next_origin, rows.flat_map(iterate_sources).collect());
+            }
+            let is_replaced = |source| self.repeated_sources.1.contains(&source);
+            for message in messages {
+                message
+                    .report
+                    .tracks
+                    .retain(|row| has_new_sources(row) && !iterate_sources(row).all(is_replaced));
+            }
             self.dropped_count += 1;
             self.others.move_to_front(head);
         }
         Some(task)
     }
+}
+
+fn iterate_rows(task: &Task) -> impl Iterator<Item = &ClusterTrack> {
+    let messages = if let Task::Reports { messages, .. } = task { &messages[..] } else { &[] };
+    messages.iter().flat_map(|message| &message.report.tracks)
+}
+
+/// Yields the members of `row` that have a number.
+fn iterate_sources(row: &ClusterTrack) -> impl Iterator<Item = SourceName> {
+    let get_name =
+        |member: &Member| Some((member.reporter.radar, member.reporter.boot, member.number?));
+    row.members.iter().filter_map(get_name)
 }
 
 fn count_rows(task: &Task) -> usize {
@@ -233,7 +263,11 @@ mod tests {
 
     fn create_message(head: u16, cycle: u64) -> ClusterMessage {
         let reporter = Reporter { radar: NodeId(9), boot: 1, label_version: Cycle(0) };
-        let member = Member { reporter, number: Some(head), ages: SourceAges::default() };
+        let member = Member {
+            reporter,
+            number: Some(100 * head + cycle as u16),
+            ages: SourceAges::default(),
+        };
         let rows = [(Some(TrackId(head.into())), Vec::new()), (None, vec![member])];
         let estimate = Estimate::default();
         let tracks = rows.map(|(label, members)| ClusterTrack { label, estimate, members }).into();
@@ -243,7 +277,7 @@ mod tests {
     /// Returns the head, the cycle and the row count of each report, by task.
     fn take_reports(queue: &mut TaskQueue) -> Vec<Vec<(u16, u64, usize)>> {
         let describe_message = |ClusterMessage { report, .. }: &ClusterMessage| {
-            let head = report.tracks.last().unwrap().members[0].number.unwrap();
+            let head = report.tracks.last().unwrap().members[0].number.unwrap() / 100;
             (head, report.cycle.0, report.tracks.len())
         };
         let describe_task = |task| match task {
@@ -299,6 +333,24 @@ mod tests {
         }
         let expected = [[(5, 1, 1)], [(5, 3, 2)], [(6, 1, 2)], [(4, 3, 2)]];
         assert_eq!(take_reports(&mut queue), expected);
+    }
+
+    #[test]
+    fn a_replaced_report_loses_only_the_rows_whose_sources_are_all_repeated() {
+        let (mut queue, mut earlier, mut later) =
+            (TaskQueue::default(), create_message(5, 1), create_message(5, 2));
+        let [repeated, ended] = [create_message(5, 7), create_message(5, 8)]
+            .map(|mut message| message.report.tracks.remove(1));
+        let members = [repeated.members.clone(), ended.members].concat();
+        earlier
+            .report
+            .tracks
+            .extend([repeated.clone(), ClusterTrack { members, ..repeated.clone() }]);
+        later.report.tracks.push(repeated);
+        for (cycle, message) in [(1, earlier), (2, later)] {
+            queue.push_report(Instant(cycle), NodeId(5), message, Cycle(cycle));
+        }
+        assert_eq!(take_reports(&mut queue), [[(5, 1, 2)], [(5, 2, 3)]]);
     }
 
     #[test]

@@ -114,7 +114,7 @@ impl Merge {
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
         if now > job.start_time {
-            self.busy_until = now;
+            (self.busy_since, self.busy_until) = (job.start_time, now);
         }
         tracing::trace!(duration = ?(now - job.start_time), progress = ?self.progress, "finished a job");
         let mut results = JobResults { evaluation: job.evaluation, ..JobResults::default() };
@@ -255,6 +255,13 @@ impl Merge {
             return Instant::NEVER;
         }
         let cycle_start = context.get_cycle_start(self.find_open_cycle(context));
+        // One more job before the deadline could be as long as the last, and so miss this cycle too.
+        if self.busy_since < cycle_start
+            && self.busy_until
+                >= (cycle_start + MAX_OVERRUN).max(self.closed_at + MAX_CLOSING_INTERVAL)
+        {
+            return self.busy_until;
+        }
         // `progress` does not count the reports in the queue.
         let is_current = self.queue.is_empty() && self.backlog.is_empty();
         let closing_time = if is_current {
