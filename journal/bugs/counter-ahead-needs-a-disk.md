@@ -19,4 +19,7 @@ take an old source, which is worse than a refusal. Deleting the file starts the 
 A random number, or the sum of the counter and the clock, would be new. But the boot after the repair would then be
 smaller, and a new leader takes the largest boot in a saved picture for the current one.
 
+No other rule exists. Without a write, the boot must rise with the clock for a fixed counter, and exceed the counter at every clock reading. So it is at least their sum,
+and 32 bits would last for about 130 starts.
+
 The expected failure is `a_counter_from_a_clock_ahead_does_not_need_a_writable_disk`.
