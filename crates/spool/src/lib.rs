@@ -11,6 +11,7 @@ mod markers;
 mod peers;
 mod reconciler;
 mod recorder;
+mod relay;
 mod sender;
 mod spool;
 mod store;

@@ -27,12 +27,13 @@ impl<T: Copy + Display + FromStr + Ord> MarkerSet<T> {
         Ok(())
     }
 
-    /// After a failure or a crash, the next `open` can have `value` again.
-    pub fn remove_value(&mut self, files: &dyn FileSystem, value: T) {
-        if self.values.remove(&value)
-            && let Err(error) = files.remove_file(&format!("{}/{value}", self.directory))
+    /// Returns whether it had `value`. After a failure or a crash, the next `open` can have it again.
+    pub fn remove_value(&mut self, files: &dyn FileSystem, value: T) -> bool {
+        let is_removed = self.values.remove(&value);
+        if is_removed && let Err(error) = files.remove_file(&format!("{}/{value}", self.directory))
         {
             tracing::warn!(%error, "cannot delete a marker file of the spool");
         }
+        is_removed
     }
 }

@@ -72,9 +72,12 @@ impl Reconciler {
         self.has_finished_pass && self.iterate_missing_ids().next().is_none()
     }
 
-    pub fn build_query(&self, store: &Store) -> Option<SpoolMessage> {
+    /// The first pass decides on completeness, so it must cover the open segment too. A root that is
+    /// not heard is not asked to seal, since it could get a repetition in every cycle.
+    pub fn build_query(&self, store: &Store, is_heard: bool) -> Option<SpoolMessage> {
         let &range = self.ranges.last()?;
-        Some(SpoolMessage::Query { range, digest: compute_digest(store, range) })
+        let must_seal = is_heard && !self.has_finished_pass && range == [None; 2];
+        Some(SpoolMessage::Query { range, digest: compute_digest(store, range), must_seal })
     }
 
     /// Returns whether the listing answers the present query.

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use trackmesh_types::{NodeId, Picture, SegmentId};
 use trackmesh_wire::segment::{encode_record, iterate_records};
 
-use crate::{markers::MarkerSet, store::Store};
+use crate::store::Store;
 
 const OPEN_PATH: &str = "open";
 pub const MAX_SEGMENT_S: u64 = 60;
@@ -25,10 +25,9 @@ struct OpenSegment {
 }
 
 pub struct Recorder {
-    node: NodeId,
+    pub node: NodeId,
     open: Option<OpenSegment>,
-    /// On a root: its own sealed segments, until their alarms are saved.
-    pub unreported_ids: Option<MarkerSet<SegmentId>>,
+    is_root: bool,
 }
 
 fn get_time(picture: &Picture) -> u64 {
@@ -38,8 +37,7 @@ fn get_time(picture: &Picture) -> u64 {
 impl Recorder {
     /// Continues the open segment of the last start, up to its first torn record.
     pub fn open(node: NodeId, store: &Store, is_root: bool) -> io::Result<Self> {
-        let unreported_ids = is_root.then(|| MarkerSet::open(store.files.as_ref(), "unreported"));
-        let mut recorder = Self { node, open: None, unreported_ids: unreported_ids.transpose()? };
+        let mut recorder = Self { node, open: None, is_root };
         let bytes = match store.files.read_file(OPEN_PATH) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(recorder),
             result => result?,
@@ -127,8 +125,8 @@ impl Recorder {
             store.files.write_tail(OPEN_PATH, open.id.byte_count.into(), &[])?;
             store.files.sync_file(OPEN_PATH)?;
         }
-        if let Some(ids) = &mut self.unreported_ids {
-            ids.insert_value(store.files.as_ref(), open.id)?;
+        if self.is_root {
+            store.unreported_ids.insert_value(store.files.as_ref(), open.id)?;
         }
         store.adopt_file(OPEN_PATH, open.id)?;
         self.open = None;

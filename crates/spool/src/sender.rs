@@ -37,6 +37,7 @@ impl Sender {
         let rest = rest.unwrap_or_default();
         let bytes = rest[..rest.len().min(self.budget_bytes).min(MAX_CHUNK_BYTES)].to_vec();
         self.budget_bytes -= bytes.len();
-        Some(SpoolMessage::Chunk { id, offset, bytes })
+        let is_unreported = store.unreported_ids.get_values().contains(&id);
+        Some(SpoolMessage::Chunk { id, offset, bytes, is_unreported })
     }
 }

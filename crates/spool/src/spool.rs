@@ -18,6 +18,7 @@ use crate::{
     peers::Peers,
     reconciler::{MAX_LISTED_COUNT, answer_query},
     recorder::{MAX_IDLE_CYCLES, MAX_SEGMENT_S, Recorder},
+    relay::Relay,
     sender::Sender,
     store::Store,
     verifier::Verifier,
@@ -32,6 +33,11 @@ const SENDER_TIMEOUT_CYCLES: u32 = 5;
 const CONFIRMATION_PERIOD_CYCLES: u64 = 10;
 /// A root forgets an upload that its radar has not offered for this long.
 const UPLOAD_TIMEOUT_CYCLES: u64 = 60;
+/// A member reports the segments of another root once no root has reported one for this long, and
+/// as long again for each member with a lower ID. So usually only one root reports each segment.
+const TAKEOVER_CYCLES: u64 = 5;
+/// After a failed write of a segment, a root relays the uploads for this long.
+const WRITE_RETRY_CYCLES: u64 = 60;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SpoolRole {
@@ -64,6 +70,11 @@ pub struct Spool {
     peers: Peers,
     verifier: Verifier,
     uploads: BTreeMap<SegmentId, Upload>,
+    relay: Relay,
+    /// The `cycle_count` from which this root tries again to store the segments of radars.
+    write_retry_cycle: u64,
+    /// The `cycle_count` at which the wait of `TAKEOVER_CYCLES` began.
+    takeover_start_cycle: u64,
     expiry: Expiry,
     /// On a radar with little free space: what its deletions have freed for further pictures.
     freed_bytes: u64,
@@ -86,6 +97,9 @@ impl Spool {
             contact: SpoolContact::default(),
             verifier: Verifier::default(),
             uploads: BTreeMap::new(),
+            relay: Relay::default(),
+            write_retry_cycle: 0,
+            takeover_start_cycle: 0,
             freed_bytes: 0,
             cycle_count: 0,
             lost_picture_count: 0,
@@ -191,9 +205,13 @@ impl Spool {
     /// its segment before that.
     pub fn list_unreported_ids(&self) -> BTreeSet<SegmentId> {
         let uploaded_ids = self.uploads.iter().filter(|(_, it)| !it.is_reported).map(|(id, _)| id);
-        let own_ids = self.recorder.unreported_ids.iter().flat_map(|ids| ids.get_values());
+        let node = self.recorder.node;
+        let rank = self.contact.other_members.iter().filter(|&&member| member < node).count();
+        let is_takeover_due =
+            self.cycle_count >= self.takeover_start_cycle + TAKEOVER_CYCLES * (1 + rank as u64);
+        let marked_ids = self.store.unreported_ids.get_values().iter();
         uploaded_ids
-            .chain(own_ids)
+            .chain(marked_ids.filter(|id| id.node == node || is_takeover_due))
             .copied()
             .filter(|id| self.store.get_ids().contains(id))
             .collect()
@@ -202,8 +220,9 @@ impl Spool {
     /// The alarms of the segment `id` are saved.
     pub fn finish_report(&mut self, id: SegmentId) {
         self.uploads.entry(id).and_modify(|upload| upload.is_reported = true);
-        if let Some(ids) = &mut self.recorder.unreported_ids {
-            ids.remove_value(self.store.files.as_ref(), id);
+        if self.store.unreported_ids.remove_value(self.store.files.as_ref(), id) {
+            let nodes = self.peers.reconcilers.keys();
+            self.outbox.extend(nodes.map(|&node| (Some(node), SpoolMessage::Saved(vec![id]))));
         }
         self.confirm_segments();
     }
@@ -238,6 +257,12 @@ impl Spool {
 
     fn begin_root_cycle(&mut self) {
         self.fetcher.begin_cycle();
+        let can_store =
+            self.cycle_count >= self.write_retry_cycle && self.store.check_free_space().is_ok();
+        self.relay.begin_cycle(&self.contact, can_store);
+        if !self.contact.is_global {
+            self.takeover_start_cycle = self.cycle_count;
+        }
         if self.cycle_count.is_multiple_of(CONFIRMATION_PERIOD_CYCLES) {
             self.uploads.retain(|_, upload| {
                 upload.holders.clear();
@@ -266,7 +291,8 @@ impl Spool {
 
     fn send_query(&mut self, node: NodeId) {
         if self.fetcher.count_queued(node) + MAX_LISTED_COUNT <= MAX_QUEUED_COUNT {
-            let query = self.peers.reconcilers[&node].build_query(&self.store);
+            let is_heard = self.contact.heard_roots.contains(&node);
+            let query = self.peers.reconcilers[&node].build_query(&self.store, is_heard);
             self.outbox.extend(query.map(|query| (Some(node), query)));
         }
     }
@@ -281,6 +307,18 @@ impl Spool {
             }
             (SpoolMessage::Saved(ids), SpoolRole::Radar { .. }) => {
                 ids.into_iter().for_each(|id| self.store.remove_segment(id))
+            }
+            (message @ (SpoolMessage::Offer(_) | SpoolMessage::Chunk { .. }), SpoolRole::Root)
+                if !self.peers.reconcilers.contains_key(&origin) =>
+            {
+                match self.relay.route_direct_message(origin) {
+                    Some(member) => {
+                        let message =
+                            SpoolMessage::FromRadar { radar: origin, bytes: bytes.to_vec() };
+                        self.outbox.push((Some(member), message));
+                    }
+                    None => self.handle_root_message(origin, message),
+                }
             }
             (message, SpoolRole::Root) => self.handle_root_message(origin, message),
             (_, SpoolRole::Radar { .. }) => {}
@@ -306,19 +344,28 @@ impl Spool {
                 }
                 self.confirm_segments();
             }
-            SpoolMessage::Chunk { id, offset, bytes } => {
+            SpoolMessage::Chunk { id, offset, bytes, is_unreported } => {
+                // The replay of a segment needs the preceding one.
+                let first_id = self.store.unreported_ids.get_values().first();
+                if is_unreported && first_id.is_none_or(|&first| id < first) {
+                    self.takeover_start_cycle = self.cycle_count;
+                }
                 let Some(bytes) = self.fetcher.handle_chunk(origin, (id, offset), &bytes) else {
                     return;
                 };
-                match self.store.write_segment(id, &bytes) {
+                match self.store.write_segment(id, &bytes, is_unreported) {
                     Err(error) => {
-                        tracing::warn!(%error, "cannot store a segment of partial pictures")
+                        tracing::warn!(%error, "cannot store a segment of partial pictures");
+                        self.write_retry_cycle = self.cycle_count + WRITE_RETRY_CYCLES;
                     }
                     Ok(()) if is_replica => self.send_list(origin, SpoolMessage::Held, vec![id]),
                     Ok(()) => self.request_confirmations(origin, vec![id]),
                 }
             }
-            SpoolMessage::Query { range, digest } => {
+            SpoolMessage::Query { range, digest, must_seal } => {
+                if must_seal && let Err(error) = self.recorder.seal_segment(&mut self.store) {
+                    tracing::warn!(%error, "cannot seal a segment of the spool");
+                }
                 self.outbox.push((Some(origin), answer_query(&self.store, range, digest)))
             }
             SpoolMessage::Listing { range, mut ids, bounds } => {
@@ -329,7 +376,32 @@ impl Spool {
                     self.send_query(origin);
                 }
             }
-            SpoolMessage::Held(_) | SpoolMessage::Saved(_) | SpoolMessage::Fetch { .. } => {}
+            SpoolMessage::Saved(ids) if is_replica => {
+                for id in ids {
+                    if self.store.unreported_ids.remove_value(self.store.files.as_ref(), id) {
+                        self.takeover_start_cycle = self.cycle_count;
+                    }
+                }
+            }
+            SpoolMessage::FromRadar { radar, bytes }
+                if is_replica && !self.peers.reconcilers.contains_key(&radar) =>
+            {
+                if let Ok(message @ (SpoolMessage::Offer(_) | SpoolMessage::Chunk { .. })) =
+                    SpoolMessage::decode(&bytes)
+                {
+                    self.relay.set_gateway(radar, origin);
+                    self.handle_root_message(radar, message);
+                }
+            }
+            SpoolMessage::ToRadar { radar, bytes } if is_replica => {
+                self.relay.record_answer(origin);
+                self.outbox.extend(SpoolMessage::decode(&bytes).map(|it| (Some(radar), it)));
+            }
+            SpoolMessage::Held(_)
+            | SpoolMessage::Saved(_)
+            | SpoolMessage::Fetch { .. }
+            | SpoolMessage::FromRadar { .. }
+            | SpoolMessage::ToRadar { .. } => {}
         }
     }
 
@@ -391,6 +463,7 @@ impl Spool {
             .chain(self.fetcher.outbox.drain(..))
             .map(|(node, message)| (Some(node), message));
         let packets = (messages.chain(self.outbox.drain(..)))
+            .map(|(destination, message)| self.relay.wrap_message(destination, message))
             .map(|(destination, message)| SpoolPacket { destination, bytes: message.encode() })
             .collect();
         self.handle_lost_segments();

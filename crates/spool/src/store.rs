@@ -6,7 +6,10 @@ use trackmesh_archive::FileSystem;
 use trackmesh_types::SegmentId;
 use trackmesh_wire::messages::spool::SegmentRange;
 
-use crate::files::{format_path, list_segments, read_segment};
+use crate::{
+    files::{format_path, list_segments, read_segment},
+    markers::MarkerSet,
+};
 
 /// The spool leaves this much of its disk to the archive and the boot counter.
 const RESERVED_DISK_BYTES: u64 = 64 << 20;
@@ -19,13 +22,24 @@ pub struct Store {
     damaged_ids: BTreeSet<SegmentId>,
     /// The segments that reads have found to be damaged or absent, until the spool takes them.
     pub lost_ids: Vec<SegmentId>,
+    /// On a root: the segments that roots have recorded, until their alarms are saved. Each copy of
+    /// such a segment inherits the marker, since the recording root can leave the tier.
+    pub unreported_ids: MarkerSet<SegmentId>,
 }
 
 impl Store {
     pub fn open(files: Arc<dyn FileSystem>) -> io::Result<Self> {
         let ids = BTreeSet::from_iter(list_segments(files.as_ref(), 0..=u64::MAX)?);
         let byte_count = ids.iter().map(|id| u64::from(id.byte_count)).sum();
-        Ok(Self { files, ids, byte_count, damaged_ids: BTreeSet::new(), lost_ids: Vec::new() })
+        let unreported_ids = MarkerSet::open(files.as_ref(), "unreported")?;
+        Ok(Self {
+            files,
+            ids,
+            byte_count,
+            damaged_ids: BTreeSet::new(),
+            lost_ids: Vec::new(),
+            unreported_ids,
+        })
     }
 
     pub fn get_ids(&self) -> &BTreeSet<SegmentId> {
@@ -52,7 +66,15 @@ impl Store {
         }
     }
 
-    pub fn write_segment(&mut self, id: SegmentId, bytes: &[u8]) -> io::Result<()> {
+    pub fn write_segment(
+        &mut self,
+        id: SegmentId,
+        bytes: &[u8],
+        is_unreported: bool,
+    ) -> io::Result<()> {
+        if is_unreported {
+            self.unreported_ids.insert_value(self.files.as_ref(), id)?;
+        }
         self.files.write_file_atomically(&format_path(id), bytes)?;
         self.insert_id(id);
         Ok(())

@@ -21,11 +21,15 @@ struct Network {
     cut_indexes: Vec<usize>,
     /// This root is heard, and handles no message.
     hung_index: Option<usize>,
+    /// The only root that the radars reach. Otherwise they reach each.
+    gateway_index: Option<usize>,
     member_indexes: Range<usize>,
     replica_budget_bytes: usize,
     saved_time: u64,
     /// The leader saves the alarms of each segment at once.
     is_reporting: bool,
+    /// Each segment whose alarms were saved, with the index of the reporting root.
+    reports: Vec<(usize, SegmentId)>,
     loss: f64,
     /// The most bytes that the radars have sent in one cycle.
     peak_radio_bytes: usize,
@@ -60,10 +64,12 @@ impl Network {
             spools,
             cut_indexes: Vec::new(),
             hung_index: None,
+            gateway_index: None,
             member_indexes: 0..ROOT_COUNT,
             replica_budget_bytes: 1 << 20,
             saved_time: SAVED_TIME,
             is_reporting: true,
+            reports: Vec::new(),
             loss: 0.0,
             peak_radio_bytes: 0,
             rng,
@@ -105,8 +111,11 @@ impl Network {
                 };
                 let is_cut = |other: &usize| self.cut_indexes.contains(other);
                 let is_member = self.member_indexes.contains(&index);
-                if self.is_reporting {
-                    spool.list_unreported_ids().into_iter().for_each(|id| spool.finish_report(id));
+                if self.is_reporting && is_member {
+                    for id in spool.list_unreported_ids() {
+                        spool.finish_report(id);
+                        self.reports.push((index, id));
+                    }
                 }
                 spool.begin_cycle(SpoolContact {
                     is_global: is_member || index >= ROOT_COUNT,
@@ -126,8 +135,12 @@ impl Network {
                 let (origin, packet) = packets.swap_remove(self.rng.random_range(0..packets.len()));
                 radio_bytes += if origin < ROOT_COUNT { 0 } else { packet.bytes.len() };
                 let gateway = self.rng.random_range(0..ROOT_COUNT);
+                let gateway = self.gateway_index.unwrap_or(gateway);
                 let index = packet.destination.map_or(gateway, |node| node.0.into());
-                if [origin, index].iter().any(|it| self.cut_indexes.contains(it))
+                let is_unreachable = origin.max(index) >= ROOT_COUNT
+                    && self.gateway_index.is_some_and(|it| it != origin.min(index));
+                if is_unreachable
+                    || [origin, index].iter().any(|it| self.cut_indexes.contains(it))
                     || self.hung_index == Some(index)
                     || self.rng.random_bool(self.loss)
                 {
@@ -456,4 +469,59 @@ fn a_record_keeps_the_corrections_and_pictures_of_several_scopes() {
     network.run_cycles(5);
     network.expect_pictures(0..1, &expected);
     assert_eq!(network.spools[0].get_status().segment_count, 1);
+}
+
+#[test]
+fn one_member_reports_the_segments_of_a_root_that_has_left() {
+    for is_recorder_running in [true, false] {
+        let mut network = Network::new(0, 1);
+        (network.member_indexes, network.is_reporting) = (0..2, false);
+        network.record_pictures(2, 1000..1100);
+        network.run_cycles(30);
+        network.cut_indexes = Vec::from_iter((!is_recorder_running).then_some(2));
+        (0..2).for_each(|index| network.cut_power(index));
+        network.is_reporting = true;
+        network.run_cycles(30);
+        let ids = list_segments(&*network.disks[2], 0..=u64::MAX).unwrap();
+        assert_eq!(network.reports, [(0, ids[0]), (0, ids[1])]);
+        network.replace_disk(0);
+        network.run_cycles(30);
+        assert_eq!(network.reports.len(), 2, "a refilled disk has repeated a report");
+    }
+}
+
+#[test]
+fn a_member_is_complete_once_it_has_the_open_segment_of_a_root_that_has_left() {
+    let mut network = Network::new(0, 1);
+    network.run_until_complete(0);
+    let expected = network.record_pictures(2, 1000..1020);
+    network.member_indexes = 0..1;
+    network.saved_time += 20;
+    network.run_until_complete(0);
+    network.expect_pictures(0..1, &expected);
+}
+
+#[test]
+fn a_root_that_cannot_store_segments_relays_the_upload() {
+    for seed in 0..12 {
+        let mut network = Network::new(2, seed);
+        let gateway_index = seed as usize % ROOT_COUNT;
+        (network.gateway_index, network.loss) = (Some(gateway_index), 0.1);
+        match seed % 2 {
+            0 => network.disks[gateway_index].set_capacity(50 << 20),
+            _ => network.disks[gateway_index].set_sync_faults(Some(seed)),
+        }
+        let mut expected = network.record_pictures(RADAR, 1000..1100);
+        expected.extend(network.record_pictures(RADAR + 1, 2000..2100));
+        // The first delegate answers nothing.
+        network.hung_index = Some(usize::from(gateway_index == 0));
+        network.run_cycles(200);
+        let index = ROOT_COUNT - gateway_index - network.hung_index.take().unwrap();
+        network.expect_pictures(index..index + 1, &expected);
+        network.run_cycles(200);
+        assert!(network.spools[RADAR..].iter().all(Spool::is_idle), "seed {seed}");
+        for id in list_segments(&*network.disks[index], 0..=u64::MAX).unwrap() {
+            assert!(network.reports.iter().any(|report| report.1 == id), "seed {seed}");
+        }
+    }
 }

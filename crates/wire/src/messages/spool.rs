@@ -14,7 +14,7 @@ pub enum SpoolMessage {
     Offer(Vec<SegmentId>),
     /// Answers the offer of a root: the sender has synced these too.
     Held(Vec<SegmentId>),
-    /// To a radar: the tier no longer needs its copy of these.
+    /// To a radar: the tier no longer needs its copy of these. To a root: their alarms are saved.
     Saved(Vec<SegmentId>),
     Fetch {
         id: SegmentId,
@@ -25,11 +25,15 @@ pub enum SpoolMessage {
         id: SegmentId,
         offset: u32,
         bytes: Vec<u8>,
+        /// From a root: the alarms of the segment are not saved yet, and no radar keeps it.
+        is_unreported: bool,
     },
     /// Between roots: the sender's segments in `range` have `digest`.
     Query {
         range: SegmentRange,
         digest: u64,
+        /// The receiver first seals its open segment, so that the answer covers all its pictures.
+        must_seal: bool,
     },
     /// If the digest differs: the sender's segments in `range`, or else bounds that split it.
     Listing {
@@ -37,11 +41,21 @@ pub enum SpoolMessage {
         ids: Vec<SegmentId>,
         bounds: Vec<SegmentId>,
     },
+    /// From a root that cannot store segments: an encoded message of `radar`.
+    FromRadar {
+        radar: NodeId,
+        bytes: Vec<u8>,
+    },
+    /// To that root: an encoded message for `radar`.
+    ToRadar {
+        radar: NodeId,
+        bytes: Vec<u8>,
+    },
 }
 
 #[derive(Message)]
 struct Envelope {
-    #[prost(oneof = "Body", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "Body", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9")]
     body: Option<Body>,
 }
 
@@ -61,6 +75,18 @@ enum Body {
     Query(RangeMessage),
     #[prost(message, tag = "7")]
     Listing(RangeMessage),
+    #[prost(message, tag = "8")]
+    FromRadar(RelayMessage),
+    #[prost(message, tag = "9")]
+    ToRadar(RelayMessage),
+}
+
+#[derive(Message)]
+struct RelayMessage {
+    #[prost(uint32, tag = "1")]
+    radar: u32,
+    #[prost(bytes = "vec", tag = "2")]
+    bytes: Vec<u8>,
 }
 
 #[derive(Message)]
@@ -93,6 +119,8 @@ struct ChunkMessage {
     offset: u32,
     #[prost(bytes = "vec", tag = "3")]
     bytes: Vec<u8>,
+    #[prost(bool, tag = "4")]
+    is_unreported: bool,
 }
 
 #[derive(Message)]
@@ -107,6 +135,8 @@ struct RangeMessage {
     ids: Vec<IdMessage>,
     #[prost(message, repeated, tag = "5")]
     bounds: Vec<IdMessage>,
+    #[prost(bool, tag = "6")]
+    must_seal: bool,
 }
 
 fn write_id(id: SegmentId) -> IdMessage {
@@ -136,22 +166,31 @@ impl SpoolMessage {
             let [start, end] = range.map(|bound| bound.map(write_id));
             RangeMessage { start, end, ..RangeMessage::default() }
         };
-        let write_chunk =
-            |id, offset, bytes| ChunkMessage { id: Some(write_id(id)), offset, bytes };
+        let write_chunk = |id, offset, bytes, is_unreported| ChunkMessage {
+            id: Some(write_id(id)),
+            offset,
+            bytes,
+            is_unreported,
+        };
+        let write_relay = |radar: NodeId, bytes| RelayMessage { radar: radar.0.into(), bytes };
         let body = match self {
             Self::Offer(ids) => Body::Offer(ListMessage { ids: write_ids(ids) }),
             Self::Held(ids) => Body::Held(ListMessage { ids: write_ids(ids) }),
             Self::Saved(ids) => Body::Saved(ListMessage { ids: write_ids(ids) }),
-            Self::Fetch { id, offset } => Body::Fetch(write_chunk(id, offset, Vec::new())),
-            Self::Chunk { id, offset, bytes } => Body::Chunk(write_chunk(id, offset, bytes)),
-            Self::Query { range, digest } => {
-                Body::Query(RangeMessage { digest, ..write_range(range) })
+            Self::Fetch { id, offset } => Body::Fetch(write_chunk(id, offset, Vec::new(), false)),
+            Self::Chunk { id, offset, bytes, is_unreported } => {
+                Body::Chunk(write_chunk(id, offset, bytes, is_unreported))
+            }
+            Self::Query { range, digest, must_seal } => {
+                Body::Query(RangeMessage { digest, must_seal, ..write_range(range) })
             }
             Self::Listing { range, ids, bounds } => Body::Listing(RangeMessage {
                 ids: write_ids(ids),
                 bounds: write_ids(bounds),
                 ..write_range(range)
             }),
+            Self::FromRadar { radar, bytes } => Body::FromRadar(write_relay(radar, bytes)),
+            Self::ToRadar { radar, bytes } => Body::ToRadar(write_relay(radar, bytes)),
         };
         Envelope { body: Some(body) }.encode_to_vec()
     }
@@ -166,17 +205,23 @@ impl SpoolMessage {
                 Body::Fetch(ChunkMessage { id, offset, .. }) => {
                     Self::Fetch { id: read_id(id?)?, offset }
                 }
-                Body::Chunk(ChunkMessage { id, offset, bytes }) => {
-                    Self::Chunk { id: read_id(id?)?, offset, bytes }
+                Body::Chunk(ChunkMessage { id, offset, bytes, is_unreported }) => {
+                    Self::Chunk { id: read_id(id?)?, offset, bytes, is_unreported }
                 }
-                Body::Query(RangeMessage { start, end, digest, .. }) => {
-                    Self::Query { range: read_range(start, end)?, digest }
+                Body::Query(RangeMessage { start, end, digest, must_seal, .. }) => {
+                    Self::Query { range: read_range(start, end)?, digest, must_seal }
                 }
                 Body::Listing(RangeMessage { start, end, ids, bounds, .. }) => Self::Listing {
                     range: read_range(start, end)?,
                     ids: read_ids(ids)?,
                     bounds: read_ids(bounds)?,
                 },
+                Body::FromRadar(RelayMessage { radar, bytes }) => {
+                    Self::FromRadar { radar: NodeId(radar.try_into().ok()?), bytes }
+                }
+                Body::ToRadar(RelayMessage { radar, bytes }) => {
+                    Self::ToRadar { radar: NodeId(radar.try_into().ok()?), bytes }
+                }
             })
         };
         read().ok_or(DecodeError::InvalidField("spool message"))
@@ -200,16 +245,32 @@ mod tests {
             (SpoolMessage::Saved(vec![id]), surround_id(&[26, 17, 10, 15], &[])),
             (SpoolMessage::Fetch { id, offset: 3 }, surround_id(&[34, 19, 10, 15], &[16, 3])),
             (
-                SpoolMessage::Chunk { id, offset: 3, bytes: vec![9] },
+                SpoolMessage::Chunk { id, offset: 3, bytes: vec![9], is_unreported: false },
                 surround_id(&[42, 22, 10, 15], &[16, 3, 26, 1, 9]),
             ),
             (
-                SpoolMessage::Query { range: [None, Some(id)], digest: 5 },
+                SpoolMessage::Query { range: [None, Some(id)], digest: 5, must_seal: false },
                 surround_id(&[50, 26, 18, 15], &[25, 5, 0, 0, 0, 0, 0, 0, 0]),
             ),
             (
                 SpoolMessage::Listing { range: [None; 2], ids: Vec::new(), bounds: vec![id] },
                 surround_id(&[58, 17, 42, 15], &[]),
+            ),
+            (
+                SpoolMessage::Chunk { id, offset: 0, bytes: Vec::new(), is_unreported: true },
+                surround_id(&[42, 19, 10, 15], &[32, 1]),
+            ),
+            (
+                SpoolMessage::Query { range: [None; 2], digest: 0, must_seal: true },
+                vec![50, 2, 48, 1],
+            ),
+            (
+                SpoolMessage::FromRadar { radar: NodeId(17), bytes: vec![9] },
+                vec![66, 5, 8, 17, 18, 1, 9],
+            ),
+            (
+                SpoolMessage::ToRadar { radar: NodeId(17), bytes: vec![9] },
+                vec![74, 5, 8, 17, 18, 1, 9],
             ),
         ]
     }
