@@ -1110,7 +1110,7 @@ components:
           type: array
           description: The nodes in reach that seal with a key which this node lacks.
           items: { type: integer }
-        spool: { type: object, required: [segment_count, byte_count, lost_picture_count, damaged_count, is_incomplete, awaited_roots, is_behind] }
+        spool: { type: object, required: [segment_count, byte_count, lost_picture_count, damaged_count, is_incomplete, awaited_roots, is_behind, is_cut_off] }
         transponder_losses:
           type: array
           description: The nodes that shed or delay AIS or ADS-B, or hear a distress beacon without a position (`unlocated_mmsis`); all on the node that runs the root merge, elsewhere at most this one.

@@ -9,6 +9,8 @@ A distress or a zone entry that only a partition saw was never saved. The option
 | Every root evaluates what it stores | A refilled disk would raise the alarms of years again |
 | The root that gets a segment from its radar, or has recorded it, evaluates it | Chosen. The radar's copy is the durable queue: it is confirmed only after the alarms are saved. A root marks its own segments on disk |
 
+That root can leave before it has reported, so [each copy inherits the marker](bugs/leaving-root-drops-partition-alarms.md).
+
 The replay starts from the last global picture before the segment, which has the zones, their occupants and the ongoing signals of that time, and then runs through the previous segment without raising anything. Taking the first picture as the start would miss each entry at a boundary, or raise one for every moored ship.
 
 The last global picture of the segment adds the zones that were drawn meanwhile, and the [transponders that only the other side heard](bugs/late-entry-for-ship-heard-elsewhere.md). Tracks get their former IDs back after a [restart of their node](bugs/restart-in-partition-raises-late-alarms.md).

@@ -79,7 +79,8 @@ pub async fn get_segments(
     query: Parameters<ListQuery>,
 ) -> Result<Json<ListJson>, ApiError> {
     let (query, files) = (query?, open_spool(&hub)?);
-    let complete = !hub.fetch_status().await?.spool.is_incomplete;
+    let spool = hub.fetch_status().await?.spool;
+    let complete = !spool.is_incomplete && !spool.is_cut_off;
     let times = query.from.unwrap_or(0)..=query.to.unwrap_or(u64::MAX);
     let ids = run_job(move || list_segments(&files, times).map_err(convert_error)).await?;
     let convert = |id: SegmentId| SegmentJson {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use trackmesh_archive::{ArchiveError, CopySummary, back_up_epochs};
-use trackmesh_spool::copy_segments;
+use trackmesh_spool::{MANIFEST_PATH, copy_segments, update_manifest};
 use trackmesh_types::{Cycle, EpochId, NodeId};
 
 use crate::{
@@ -45,7 +45,17 @@ pub fn back_up_station(
             join_ids(&sources)
         ));
     }
-    let damaged_segments = copy_spool(station, &station.open_spool(), backup_spool)?;
+    let spool = station.open_spool();
+    let damaged_segments = copy_spool(station, &spool, backup_spool)?;
+    let lost_ids = update_manifest(spool.files.as_ref(), backup_spool.files.as_ref())
+        .with_context(|| describe_failure(&spool, backup_spool))?;
+    for id in &lost_ids {
+        station.print_diagnostic(&format!(
+            "error: the segment {id} in {0} is damaged or absent, and {1} cannot replace it. To \
+             accept the loss, delete it and {0}/{MANIFEST_PATH}",
+            backup_spool.name, spool.name
+        ));
+    }
     if let Some(error) = &status_error {
         station.print_diagnostic(&format!(
             "error: the backup may lack the newest saved cycles, because {error:#}. Run the command \
@@ -54,6 +64,7 @@ pub fn back_up_station(
     }
     let is_complete = summary.is_complete()
         && damaged_segments.is_empty()
+        && lost_ids.is_empty()
         && status_error.is_none()
         && sources.is_empty();
     Ok(if is_complete { Completion::Complete } else { Completion::Incomplete })
@@ -104,7 +115,10 @@ pub fn copy_spool(
         station.print_line(&format!("Copied {copied_count} segments of partial pictures."))?;
     }
     for id in &unreadable_ids {
-        station.print_diagnostic(&format!("error: the segment {id} in {} is damaged", source.name));
+        station.print_diagnostic(&format!(
+            "error: the segment {id} in {} is damaged or absent",
+            source.name
+        ));
     }
     Ok(unreadable_ids.iter().map(ToString::to_string).collect())
 }

@@ -17,6 +17,8 @@ mod spool;
 mod store;
 mod verifier;
 
-pub use files::{copy_segments, iterate_pictures, list_segments, read_segment};
+pub use files::{
+    MANIFEST_PATH, copy_segments, iterate_pictures, list_segments, read_segment, update_manifest,
+};
 pub use peers::MAX_MISSED_CYCLE_COUNT;
 pub use spool::{Spool, SpoolRole};

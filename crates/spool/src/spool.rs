@@ -116,6 +116,8 @@ impl Spool {
     }
 
     pub fn get_status(&self) -> SpoolStatus {
+        let SpoolContact { other_members, heard_roots, .. } = &self.contact;
+        let heard_count = other_members.iter().filter(|node| heard_roots.contains(node)).count();
         SpoolStatus {
             segment_count: self.store.get_ids().len() as u64,
             byte_count: self.store.get_byte_count(),
@@ -125,6 +127,7 @@ impl Spool {
                 && !(self.verifier.has_finished_pass && self.peers.is_complete()),
             awaited_roots: self.peers.list_awaited_nodes(),
             is_behind: self.peers.is_behind(),
+            is_cut_off: heard_count < self.contact.count_majority_peers(),
         }
     }
 

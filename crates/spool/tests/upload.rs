@@ -5,7 +5,9 @@ use std::{ops::Range, sync::Arc};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use trackmesh_archive::{FileSystem, MemoryFileSystem};
-use trackmesh_spool::{Spool, SpoolRole, copy_segments, list_segments, read_segment};
+use trackmesh_spool::{
+    Spool, SpoolRole, copy_segments, list_segments, read_segment, update_manifest,
+};
 use trackmesh_types::*;
 use trackmesh_wire::{generate_sample_picture, segment::iterate_records};
 
@@ -524,4 +526,27 @@ fn a_root_that_cannot_store_segments_relays_the_upload() {
             assert!(network.reports.iter().any(|report| report.1 == id), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_root_that_hears_no_majority_states_that() {
+    let mut network = Network::new(0, 1);
+    network.cut_indexes = vec![0];
+    network.run_cycles(1);
+    assert_eq!([0, 1].map(|index| network.spools[index].get_status().is_cut_off), [true, false]);
+}
+
+#[test]
+fn a_backup_and_a_restore_name_each_segment_that_the_backup_has_lost() {
+    let (mut network, backup) = (Network::new(0, 1), MemoryFileSystem::new());
+    network.record_pictures(0, 1000..1150);
+    network.run_cycles(5);
+    copy_segments(&*network.disks[0], &backup).unwrap();
+    assert_eq!(update_manifest(&*network.disks[0], &backup).unwrap(), []);
+    let ids = list_segments(&backup, 0..=u64::MAX).unwrap();
+    backup.remove_file(&format!("0/{}", ids[0])).unwrap();
+    backup.write_tail(&format!("0/{}", ids[1]), 50, b"damage").unwrap();
+    network.spools[0].set_expiry_time(SAVED_TIME);
+    assert_eq!(update_manifest(&*network.disks[0], &backup).unwrap(), ids[..2]);
+    assert_eq!(copy_segments(&backup, &MemoryFileSystem::new()).unwrap(), (1, ids[..2].to_vec()));
 }

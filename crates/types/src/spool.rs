@@ -22,6 +22,8 @@ pub struct SpoolStatus {
     pub awaited_roots: Vec<NodeId>,
     /// It has known for a while that it lacks some of their segments.
     pub is_behind: bool,
+    /// On a root: it hears no majority of the members, which may have saved further segments.
+    pub is_cut_off: bool,
 }
 
 /// Names an immutable file of successive partial pictures. Segments are ordered by time.
