@@ -44,4 +44,4 @@ Five alarm zones cover everything, and the timed zone reports a `dwell` of 1 s.
 |---|---|
 | A circle in a lane with aircraft took 3.5 s, the only figure beyond a stated limit | Fixed by [split legs](search-index.md#columns-and-split-legs). |
 | A zone is tested every 5 s, and a duration needs two tests, so an alarm can be 10 s late at any size | Open. |
-| Four pictures as Cursor on Target took 4.9 s at 20,000 tracks and 6.9 s at 100,000, where 3 s skips none | Open, and not traced. `--bbox` avoids it. |
+| Four pictures as Cursor on Target took 4.9 s at 20,000 tracks and 6.9 s at 100,000, where 3 s skips none | At 20,000 tracks it did not repeat: 15 pictures took 13.3 to 14.5 s over TCP and UDP in six runs, with a reader that only discards and 0.16 s of processor time for each. At 100,000 it was not measured again; `--bbox` avoids it. |

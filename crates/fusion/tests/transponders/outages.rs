@@ -425,3 +425,50 @@ fn a_ship_whose_ais_returns_with_or_after_restarted_radars_keeps_no_id_of_its_ne
         assert_eq!(harbour.run_single_track(0), (ship_id, Confirmed, 2), "seed {seed}");
     }
 }
+
+#[test]
+fn a_resumed_track_whose_transponder_has_stopped_is_unconfirmed_and_yields_its_echo() {
+    for seed in SEEDS {
+        let targets =
+            [Target::new([0.0, 2000.0], [3.0, 0.0]), Target::new([0.0, 2100.0], [3.0, 0.0])];
+        let mut harbour = Harbour::new(seed, &targets, 2);
+        let [ship, neighbour] = [MMSI, MMSI + 1].map(TransponderId::Mmsi);
+        harbour.run_cycles(60);
+        harbour.transmitters.iter_mut().for_each(|transmitter| transmitter.is_on = false);
+        harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+        // The ship moves to the prediction of its neighbour, which vanishes.
+        harbour.sector.targets[0].velocity_mps[1] = 5.0;
+        harbour.run_cycles(20);
+        harbour.sector.targets[0].velocity_mps[1] = 0.0;
+        for radar in &mut harbour.sector.radars {
+            radar.reboot();
+            radar.hidden_targets.insert(1);
+            radar.is_silent = false;
+        }
+        for cycle_index in 0..35 {
+            harbour.transmitters[0].is_on = cycle_index >= 5;
+            harbour.run_cycles(1);
+            let track = harbour.get_track_of(neighbour);
+            let is_confirmed = !track.is_stale() && get_transponder(track).status == Confirmed;
+            assert!(!is_confirmed, "seed {seed}, cycle {cycle_index}");
+        }
+        assert_eq!(harbour.get_track_of(ship).sources.len(), 2, "seed {seed}");
+        assert!(!harbour.get_track_of(ship).is_stale(), "seed {seed}");
+        assert!(harbour.get_track_of(neighbour).is_stale(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_bond_is_probable_after_a_gap_of_its_radars_until_a_fix_tests_it() {
+    let mut harbour = Harbour::create_with_ship(1);
+    let (id, ..) = harbour.run_single_track(30);
+    harbour.transmitters[0].is_on = false;
+    harbour.run_cycles(20);
+    for (is_silent, cycle_count) in [(true, 8), (false, 4)] {
+        harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = is_silent);
+        harbour.run_cycles(cycle_count);
+    }
+    assert_eq!(harbour.run_single_track(0), (id, Probable, 2));
+    harbour.transmitters[0].is_on = true;
+    assert_eq!(harbour.run_single_track(22), (id, Confirmed, 2));
+}

@@ -88,11 +88,19 @@ impl Transponders {
         cycle: Cycle,
     ) -> bool {
         let (transmitter, track) = (&self.transmitters[key], pairing.last.track);
+        // The evidence of both transmitters concerns the target that the track had before its gap.
+        let has_untested_holder = store.tracks[track].pin.is_some_and(|pin| {
+            self.transmitters[pin.transmitter].has_untested_resumption(&store.tracks[track], cycle)
+        });
+        let is_vacant = has_untested_holder
+            && transmitter.time.to_cycle() >= store.tracks[track].fresh_since
+            && pairing.is_corroborated()
+            && pairing.fits_clearly(step.kind);
         if !has_radar_data(store, track, cycle)
             || !pairing.fits(step.kind)
             || is_binding_forbidden(store, key, track)
             || self.may_be_escorted_vessel(store, pairing)
-            || !self.may_displace_holder(store, pairing)
+            || !(is_vacant || self.may_displace_holder(store, pairing))
         {
             return false;
         }
@@ -110,7 +118,7 @@ impl Transponders {
                 && pairing.fits_clearly(step.kind)
                 && (is_exchanged || (is_better && pairing.balance_s >= 0.0));
         }
-        if pairing.balance_s < 0.0
+        if (pairing.balance_s < 0.0 && !is_vacant)
             || own_track.is_some_and(|own| !store.have_disjoint_radars(own, track))
         {
             return false;

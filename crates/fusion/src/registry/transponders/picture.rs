@@ -222,6 +222,7 @@ fn compute_status(
     match departure_m {
         Some(distance_m) => (Disagrees, round_offset_m(distance_m)),
         None if bond.disagrees() => (Disagrees, bond.offset_m),
+        None if transmitter.has_untested_resumption(&store.tracks[handle], cycle) => (Probable, 0),
         None if bond.is_confirmed && !bond.is_ambiguous => (Confirmed, 0),
         None => (Probable, 0),
     }

@@ -306,6 +306,12 @@ impl Transmitter {
         cycle.start_time().seconds_since(self.heard_time) > self.fix.compute_coasting_age_s()
     }
 
+    /// Returns whether its fixes had stopped before the radar data of its `track` began or resumed,
+    /// so that nothing shows that data to be its echo.
+    pub fn has_untested_resumption(&self, track: &TrackState, cycle: Cycle) -> bool {
+        self.heard_time.to_cycle() < track.fresh_since && self.is_fix_overdue(cycle)
+    }
+
     pub fn is_silent(&self) -> bool {
         self.has_timed_out(self.listening_cycle)
     }
