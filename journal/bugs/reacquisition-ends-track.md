@@ -8,6 +8,6 @@
 
 **Fix.** Its position decides: Q holds the track, as stale, while the noise explains its distance from the prediction.
 
-**Test.** `a_track_outlasts_a_reacquisition_of_its_target`.
+**Test.** `a_track_outlasts_a_reacquisition_of_its_target`, `a_tll_target_outlasts_a_reacquisition_only_at_its_position`.
 
 **Cost.** None.

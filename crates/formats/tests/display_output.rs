@@ -185,6 +185,14 @@ fn a_distinguishable_neighbour_takes_no_number_on_healing() {
 }
 
 #[test]
+#[should_panic(expected = "the number has passed")]
+fn a_companion_on_the_other_side_takes_no_number_on_healing() {
+    let batch =
+        describe_healing(&[build_radar_track(900, 12, 0.0)], &[build_radar_track(10, 11, 220.0)]);
+    assert_eq!(batch, ["1/2+"], "the number has passed");
+}
+
+#[test]
 #[should_panic(expected = "the pair is renumbered")]
 fn a_close_pair_of_both_sides_keeps_its_numbers_on_healing() {
     let batch = describe_healing(

@@ -3,7 +3,7 @@
 use serde_json::json;
 use trackmesh_types::FeedFault;
 
-use crate::{senders::restart_sensor, support::*};
+use crate::{record::Record, senders::restart_sensor, support::*};
 
 #[test]
 #[should_panic(expected = "the frozen fix is in use")]
@@ -33,4 +33,15 @@ fn an_unnamed_sender_keeps_its_alignment_at_a_new_address() {
     let mut sensor = restart_sensor(json!({}), &build_line(TARGET), true);
     add_bytes(&mut sensor, 20.0, "127.0.0.3:1", &build_line(TARGET)).unwrap();
     assert_eq!(sensor.feed.count_sensors(), 1, "the sender is a further radar");
+}
+
+#[test]
+#[should_panic(expected = "the other aircraft continues the track")]
+fn an_aircraft_at_the_same_range_does_not_continue_the_track_of_a_reused_number() {
+    let mut sensor =
+        create_sensor(json!({"position": [SITE.lat_deg, SITE.lon_deg], "domain": "air"}));
+    for (seconds, position_m) in [(0, [0, 10_000]), (2, [10_000, 0])] {
+        Record { position_m, speed_mps: 200, ..Record::default() }.add_to(&mut sensor, seconds);
+    }
+    assert_eq!(count_tracks(&mut sensor, 2.0), Some(2), "the other aircraft continues the track");
 }

@@ -142,3 +142,16 @@ fn a_tll_position_from_before_the_first_fix_counts_for_the_velocity() {
     add_sentences(&mut sensor, 4.0, &[&position]).unwrap();
     assert_eq!(count_tracks(&mut sensor, 4.0), Some(1));
 }
+
+#[test]
+fn a_tll_target_outlasts_a_reacquisition_only_at_its_position() {
+    for (east_m, expected_count) in [(1000.0, 1), (3000.0, 0)] {
+        let mut sensor = create_fixed_sensor();
+        for seconds in (0..30).step_by(2).map(f64::from) {
+            let (east_m, status) = if seconds < 10.0 { (1000.0, 'T') } else { (east_m, 'Q') };
+            add_sentences(&mut sensor, seconds, &[&build_tll(7, [east_m, 0.0], status)]).unwrap();
+            sensor.take_output(get_time(seconds));
+        }
+        assert_eq!(count_tracks(&mut sensor, 28.0), Some(expected_count));
+    }
+}
