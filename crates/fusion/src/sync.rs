@@ -135,7 +135,7 @@ pub struct SensorState {
 }
 
 /// What the root merge needs to divide the reporting among the radars.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ReportingState {
     /// Of the busiest channel between it and the sink.
     pub level: LoadLevel,

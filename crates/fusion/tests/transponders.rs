@@ -17,8 +17,6 @@ mod distress;
 mod encounters;
 #[path = "transponders/handovers.rs"]
 mod handovers;
-#[path = "transponders/known_issues.rs"]
-mod known_issues;
 #[path = "transponders/late_fixes.rs"]
 mod late_fixes;
 #[path = "transponders/limits.rs"]

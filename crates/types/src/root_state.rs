@@ -23,6 +23,8 @@ pub enum StateTableId {
     Transmitters = 7,
     FrameErrors = 12,
     PendingRetests = 13,
+    /// The live sources whose tracks have expired. A key is `radar << 16 | number`, and has no field.
+    ExpiredSources = 17,
     FleetState = 30,
     UnitReports = 31,
     /// Only read, from the pictures of a released leader.

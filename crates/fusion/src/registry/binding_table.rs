@@ -30,6 +30,8 @@ pub struct Binding {
     /// Other sources are responsible for the track. It last changed after `assigned_cycle`.
     pub is_redundant: bool,
     pub assigned_cycle: Cycle,
+    /// It has been responsible for an aircraft whose altitude only other sources delivered.
+    pub lacks_altitude: bool,
 }
 
 impl Binding {
@@ -45,6 +47,7 @@ impl Binding {
             is_relabelled: false,
             is_redundant: false,
             assigned_cycle: Cycle(0),
+            lacks_altitude: false,
         }
     }
 

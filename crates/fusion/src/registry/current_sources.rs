@@ -6,20 +6,12 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{
-    Cycle, LiveSource, NodeId, Picture, SILENT_AGE_CYCLES, Source, SourceState, TrackNumber,
-    find_live_source,
-};
+use trackmesh_types::{Cycle, LiveSource, NodeId, Picture, SILENT_AGE_CYCLES, Source};
 
-use super::{radar::RadarState, store::Store, track::TrackState};
+use super::{log_prefix::is_logged_as_current, radar::RadarState, store::Store, track::TrackState};
 
 fn is_radar_working(age_cycles: u32, feed_ok: bool) -> bool {
     feed_ok && age_cycles < SILENT_AGE_CYCLES
-}
-
-/// A source that `log` lacks was born after the last request.
-fn is_logged_as_current(log: &[LiveSource], number: TrackNumber) -> bool {
-    find_live_source(log, number).is_none_or(|live| live.state == SourceState::Current)
 }
 
 impl RadarState {
@@ -34,8 +26,7 @@ impl Store {
     /// Returns the radar of `source`, if that source supplies data.
     pub fn find_current_radar(&self, source: Source) -> Option<&RadarState> {
         self.radars.get(&source.radar).filter(|radar| {
-            radar.is_working(self.open_cycle)
-                && is_logged_as_current(&radar.log.sources, source.number)
+            radar.is_working(self.open_cycle) && radar.log.is_current(source.number)
         })
     }
 

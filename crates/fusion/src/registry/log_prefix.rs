@@ -4,9 +4,14 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Cycle, LiveSource, LogPage, LogReceipt, LogSequence, LogTime, SourceEnd, TrackNumber,
-    find_live_source, merge_live_sources,
+    Cycle, LiveSource, LogPage, LogReceipt, LogSequence, LogTime, SourceEnd, SourceState,
+    TrackNumber, find_live_source, merge_live_sources,
 };
+
+/// A source that `log` lacks was born after the last request.
+pub fn is_logged_as_current(log: &[LiveSource], number: TrackNumber) -> bool {
+    find_live_source(log, number).is_none_or(|live| live.state == SourceState::Current)
+}
 
 #[derive(Debug, Default)]
 pub struct LogPrefix {
@@ -14,6 +19,8 @@ pub struct LogPrefix {
     pub sequence: LogSequence,
     /// Sorted by number. Successive pictures share the list until it changes.
     pub sources: Arc<[LiveSource]>,
+    /// One of `sources` is not current. Otherwise `is_current` needs no search.
+    has_coasting_source: bool,
     /// Of the newest page.
     pub newest_time: LogTime,
     /// While pages are under way: the first number that they have not covered, and the oldest of
@@ -33,7 +40,19 @@ impl LogPrefix {
         newest_time: LogTime,
     ) -> Self {
         let pictures = [(Cycle(0), sequence); 2];
-        Self { sequence, sources, newest_time, pictures, ..Self::default() }
+        let mut prefix = Self { sequence, newest_time, pictures, ..Self::default() };
+        prefix.set_sources(sources);
+        prefix
+    }
+
+    fn set_sources(&mut self, sources: Arc<[LiveSource]>) {
+        self.has_coasting_source = sources.iter().any(|it| it.state != SourceState::Current);
+        self.sources = sources;
+    }
+
+    /// Returns whether the source `number` is observed, as one that was born after the prefix is.
+    pub fn is_current(&self, number: TrackNumber) -> bool {
+        !self.has_coasting_source || is_logged_as_current(&self.sources, number)
     }
 
     pub fn find_source(&self, number: TrackNumber) -> Option<&LiveSource> {
@@ -76,7 +95,7 @@ impl LogPrefix {
         };
         let sources = merge_live_sources(&self.sources, &page.sources, is_kept);
         if *self.sources != sources {
-            self.sources = sources.into();
+            self.set_sources(sources.into());
         }
         let (next_number, oldest_sequence) =
             self.partial.filter(|_| page.first_number > 0).unwrap_or((0, page.time.sequence));

@@ -4,7 +4,7 @@
 //! dead head, or that its head has lost the sink. The label exchange bypasses the heads, and tells it.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Cycle, NodeId, SourceState, TrackNumber};
+use trackmesh_types::{Cycle, NodeId, TrackNumber};
 
 use super::{store::Store, track::TrackState};
 use crate::sync::SyncRequest;
@@ -50,9 +50,7 @@ impl OverdueTracks {
             return None;
         }
         // A source that is not current has no data to send.
-        let is_current = |&&number: &&TrackNumber| {
-            state.log.find_source(number).is_none_or(|source| source.state == SourceState::Current)
-        };
+        let is_current = |&&number: &&TrackNumber| state.log.is_current(number);
         let overdue: Vec<_> = (state.stale_numbers.iter().filter(is_current))
             .filter_map(|&number| {
                 let handle = state.bindings.get(&number)?.track;

@@ -13,9 +13,9 @@ use trackmesh_types::{Covariance, Cycle, Domain, NodeId, Scope, Source, TrackId,
 
 use super::{
     prefetch::{iterate_in_batches, prefetch_bindings},
-    radar::RadarState,
+    radar::{Binding, RadarState},
     store::Store,
-    track::{Handle, TrackState},
+    track::{Handle, MAX_LATE_CYCLES, TrackState},
 };
 use crate::{
     estimate::{CovarianceExt, split_vector, subtract},
@@ -38,6 +38,8 @@ const CONGESTED_SILENCE_CYCLES: u64 = 2;
 const TENTATIVE_WEIGHT: f64 = 0.2;
 /// For an aircraft, that of a radar without altitude counts this much.
 const NO_ALTITUDE_WEIGHT: f64 = 1e-3;
+/// That of a source which is not current counts this much, since its radar sends no row of it.
+const COASTING_WEIGHT: f64 = 1e-9;
 /// With more stale tracks than this share the cause is congestion, which more sources would worsen.
 const MAX_RECALL_SHARE: f64 = 0.05;
 /// Fewer tracks do not pay for handing them to another thread.
@@ -56,10 +58,13 @@ pub struct Responsibility {
     urgent_numbers: FxHashMap<NodeId, Vec<TrackNumber>>,
 }
 
-struct Candidate {
+struct Candidate<'a> {
     source: Source,
+    binding: &'a Binding,
     information: Covariance,
-    is_redundant: bool,
+    measures_altitude: bool,
+    /// The new value of `Binding::lacks_altitude`.
+    lacks_altitude: bool,
 }
 
 impl Responsibility {
@@ -89,8 +94,9 @@ impl Responsibility {
             let is_unchanged = (self.assessed_sources.get(handle))
                 .is_some_and(|sources| Arc::ptr_eq(sources, &track.sources));
             let has_turn = |period_cycles| id.0.wrapping_add(cycle.0).is_multiple_of(period_cycles);
-            let is_due =
-                has_turn(period_cycles) || (missed_count > 0 && has_turn(stale_period_cycles));
+            let is_due = has_turn(period_cycles)
+                || (missed_count > 0 && has_turn(stale_period_cycles))
+                || is_altitude_overdue(track);
             let sources = (!is_unchanged).then(|| (handle, track.sources.clone()));
             (!is_unchanged || is_due).then_some(((id, track, missed_count), sources))
         };
@@ -104,9 +110,15 @@ impl Responsibility {
             let dither = compute_dither(id);
             let recalled_count = if may_recall { missed_count as usize } else { 0 };
             let count = ((source_limit + dither) as usize).saturating_add(recalled_count);
+            // The parts of a merge by hand can be far apart, so no source stands for another.
+            let count = if store.is_corrected(track) { usize::MAX } else { count };
+            select_altitude_sources(&mut candidates, track);
             move_best_to_front(&mut candidates, count);
-            let changed = candidates.into_iter().enumerate();
-            changed.filter_map(move |(i, c)| (c.is_redundant != (i >= count)).then_some(c.source))
+            candidates.into_iter().enumerate().filter_map(move |(index, candidate)| {
+                let Candidate { source, binding, lacks_altitude, .. } = candidate;
+                let flags = (index >= count, lacks_altitude);
+                (flags != (binding.is_redundant, binding.lacks_altitude)).then_some((source, flags))
+            })
         };
         let prefetch = |batch: &[(TrackId, &TrackState, u64)]| {
             prefetch_bindings(
@@ -130,11 +142,15 @@ impl Responsibility {
             .filter_map(|(track, list)| self.assessed_sources.insert(track, list))
             .collect();
         replaced.into_par_iter().with_min_len(CHUNK_TRACK_COUNT).for_each(drop);
-        let changes = changes.into_iter().flatten().map(|source| (source.radar, source.number));
-        store.update_by_radar(changes, |radar, numbers| {
-            for number in numbers {
+        let changes = changes.into_iter().flatten();
+        let changes = changes.map(|(source, flags)| (source.radar, (source.number, flags)));
+        store.update_by_radar(changes, |radar, changes| {
+            for (number, (is_redundant, lacks_altitude)) in changes {
                 radar.bindings.update_binding(number, |binding| {
-                    (binding.is_redundant, binding.assigned_cycle) = (!binding.is_redundant, cycle);
+                    if binding.is_redundant != is_redundant {
+                        (binding.is_redundant, binding.assigned_cycle) = (is_redundant, cycle);
+                    }
+                    binding.lacks_altitude = lacks_altitude;
                 });
             }
         });
@@ -224,12 +240,12 @@ fn count_missed_cycles(store: &Store, track: &TrackState, cycle: Cycle) -> u64 {
 
 /// Returns the sources of `track` that can be relied on to report, and the means of their radars'
 /// source limits and single-source shares. The other sources keep their state, since their radars may not learn of a change.
-fn list_candidates(
-    store: &Store,
+fn list_candidates<'a>(
+    store: &'a Store,
     track: &TrackState,
     cycle: Cycle,
     is_congested: bool,
-) -> (SmallVec<[Candidate; 16]>, f64, f64) {
+) -> (SmallVec<[Candidate<'a>; 16]>, f64, f64) {
     let (mut limit_sum, mut share_sum, mut airtime_sum_ms) = (0.0, 0.0, 0.0);
     let to_candidate = |&source: &Source| {
         let (data, radar) = (track.data.as_ref()?, store.radars.get(&source.radar)?);
@@ -248,17 +264,24 @@ fn list_candidates(
         let estimate = &data.fused.estimate;
         let (range_m, direction) = split_vector(subtract(estimate.position_m, radar.position_m?));
         let weigh = |applies: bool, weight: f64| if applies { weight } else { 1.0 };
-        let is_redundant = radar.bindings.get(&source.number)?.is_redundant;
+        let binding = radar.bindings.get(&source.number)?;
         let weight = weigh(
-            !is_redundant,
+            !binding.is_redundant,
             if is_saturated { SATURATED_INCUMBENT_WEIGHT } else { INCUMBENT_WEIGHT },
         ) * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
+            * weigh(!radar.log.is_current(source.number), COASTING_WEIGHT)
             * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
         limit_sum += reporting.level.get_source_limit();
         airtime_sum_ms += f64::from(reporting.offered_airtime_ms);
         share_sum += reporting.level.get_single_source_share();
         let covariance = reporting.errors.compute_covariance(range_m, direction);
-        Some(Candidate { source, information: covariance.invert().scale(weight), is_redundant })
+        Some(Candidate {
+            source,
+            binding,
+            information: covariance.invert().scale(weight),
+            measures_altitude: reporting.has_altitude,
+            lacks_altitude: binding.lacks_altitude,
+        })
     };
     let candidates: SmallVec<_> = track.sources.iter().filter_map(to_candidate).collect();
     let count = candidates.len().max(1) as f64;
@@ -267,6 +290,42 @@ fn list_candidates(
         (limit_sum / count).min(compute_crowd_limit(airtime_sum_ms / count)),
         share_sum / count,
     )
+}
+
+/// Returns the cycle of the newest altitude of `track`, and that of its data, if more cycles lie between
+/// them than lost rows explain.
+fn find_altitude_gap(track: &TrackState) -> Option<[Cycle; 2]> {
+    let data_cycle = track.earlier_altitude.and(track.data.as_ref())?.cycle;
+    let altitude_cycle = track.find_altitude()?.cycle;
+    (altitude_cycle + MAX_LATE_CYCLES < data_cycle).then_some([altitude_cycle, data_cycle])
+}
+
+/// Returns whether the data of `track` is the first for which `find_altitude_gap` has a result.
+fn is_altitude_overdue(track: &TrackState) -> bool {
+    find_altitude_gap(track).is_some_and(|[altitude, data]| altitude + MAX_LATE_CYCLES + 1 == data)
+}
+
+/// Lowers the information of the sources that have been responsible for `track` without delivering an
+/// altitude. A fused row names no source, so the sources with an altitude are found by elimination.
+fn select_altitude_sources(candidates: &mut [Candidate], track: &TrackState) {
+    let may_have_altitude = |it: &Candidate| it.measures_altitude && !it.lacks_altitude;
+    if let Some([altitude_cycle, data_cycle]) = find_altitude_gap(track) {
+        // An audit has delivered an altitude although all sources were eliminated.
+        let is_refuted = (candidates.iter())
+            .all(|it| !may_have_altitude(it) && it.binding.assigned_cycle < altitude_cycle);
+        for Candidate { binding, lacks_altitude, .. } in candidates.iter_mut() {
+            let has_reported =
+                !binding.is_redundant && binding.assigned_cycle + MAX_LATE_CYCLES < data_cycle;
+            *lacks_altitude = has_reported || (*lacks_altitude && !is_refuted);
+        }
+    }
+    if candidates.iter().any(may_have_altitude) {
+        for candidate in
+            candidates.iter_mut().filter(|it| it.measures_altitude && it.lacks_altitude)
+        {
+            candidate.information = candidate.information.scale(NO_ALTITUDE_WEIGHT);
+        }
+    }
 }
 
 /// Chooses `count` candidates, each the one that most reduces the error of those before it.

@@ -43,6 +43,10 @@ pub fn save_state(store: &mut Store, state: &mut RootState) {
         state.live_sources.extend(lists);
         let records = radars.iter().map(|&(id, radar)| (id.0.into(), encode_radar(radar, cycle)));
         state.set_table(StateTableId::Radars, records.collect());
+        let keys = radars.iter().flat_map(|&(id, radar)| {
+            radar.expiry_cycles.keys().map(|&number| u64::from(id.0) << 16 | u64::from(number))
+        });
+        state.set_table(StateTableId::ExpiredSources, keys.map(|key| (key, [0; 0])).collect());
     };
     let encode_chunk = |chunk: &[(TrackId, Handle)]| {
         let (mut recent, mut stale, mut vacancies) = (Vec::new(), Vec::new(), Vec::new());
@@ -235,6 +239,10 @@ impl<'a> SavedState<'a> {
         radar.synced_since = self.decode_absolute(record.get(7));
         radar.first_binding_cycle = Some(self.decode_absolute(record.get(8))).filter(|c| c.0 > 0);
         radar.previous_logged_cycle = self.decode_absolute(record.get(13));
+        let keys = self.state.get_table(StateTableId::ExpiredSources).get_keys();
+        let own_keys = keys[keys.partition_point(|key| key >> 16 < record.key)..].iter();
+        let own_keys = own_keys.take_while(|&key| key >> 16 == record.key);
+        radar.expiry_cycles = own_keys.map(|&key| (key as u16, self.cycle)).collect();
         if let Some(sensor) = &mut radar.sensor {
             (sensor.track_count, sensor.max_observation_age_s) =
                 (record.get(9) as u32, record.get(10) as u32);

@@ -3,7 +3,7 @@
 use trackmesh_fusion::Registry;
 use trackmesh_types::*;
 
-use crate::network::{FIRST_CYCLE, Network, STALE_LIMIT_CYCLES, list_ids};
+use crate::network::{FIRST_CYCLE, Network, STALE_LIMIT_CYCLES, list_ids, list_radar_ages};
 
 const PARTITION: Scope = Scope::Partial { root: NodeId(9), since: FIRST_CYCLE };
 
@@ -83,4 +83,28 @@ fn a_radar_stays_watching_while_it_lists_expired_tracks() {
         assert!(picture.radars.iter().all(|radar| radar.age_cycles == 0), "{coasting_cycles}");
     }
     assert_eq!(list_ids(&network.run_cycle()), []);
+}
+
+#[test]
+fn a_radar_with_expired_coasting_tracks_stays_watching_after_a_failover() {
+    let mut network = Network::new(2, 5);
+    network.run_cycles(15);
+    let run_coasting_cycles = |network: &mut Network, cycle_count| {
+        let run_cycle = |_| {
+            for radar in &mut network.radars {
+                radar.coasting_cycles += 1;
+                radar.observation_age_s = radar.coasting_cycles;
+                radar.state = SourceState::Coasting;
+                // A radar's node does not send the rows of tracks that are known to coast.
+                radar.has_dead_head = radar.coasting_cycles > 1;
+            }
+            network.run_cycle()
+        };
+        (0..cycle_count).map(run_cycle).reduce(|_, picture| picture).unwrap()
+    };
+    let saved = run_coasting_cycles(&mut network, 2 * STALE_LIMIT_CYCLES);
+    assert_eq!((saved.tracks.len(), list_radar_ages(&saved)), (0, vec![0, 0]));
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let picture = run_coasting_cycles(&mut network, 20);
+    assert_eq!(list_radar_ages(&picture), [0, 0], "radar ages after the failover");
 }

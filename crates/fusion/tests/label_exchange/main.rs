@@ -12,6 +12,7 @@ mod outages;
 mod paging;
 mod partitions;
 mod recovery;
+mod responsibility;
 mod reused_numbers;
 mod shedding;
 mod source_ends;

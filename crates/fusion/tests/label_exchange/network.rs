@@ -215,3 +215,7 @@ pub fn create_labelled_report(id: NodeId, radar: &mut Radar, cycle: Cycle) -> Ra
 pub fn list_ids(picture: &Picture) -> Vec<TrackId> {
     picture.tracks.iter().map(|track| track.id).collect()
 }
+
+pub fn list_radar_ages(picture: &Picture) -> Vec<u32> {
+    picture.radars.iter().map(|radar| radar.age_cycles).collect()
+}

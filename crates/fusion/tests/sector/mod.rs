@@ -178,6 +178,8 @@ pub struct Sector {
     pub delay_cycles: u64,
     /// The single rows of this radar arrive a cycle late, after the other rows of that cycle.
     pub late_radar: Option<u16>,
+    /// What each radar states in its requests.
+    pub reporting: Option<ReportingState>,
     /// Each with the cycle of its arrival.
     delayed_reports: Vec<(Cycle, ClusterReport)>,
     heads: [Combiner; 2],
@@ -226,6 +228,7 @@ impl Sector {
             correction_result: Ok(()),
             delay_cycles: 0,
             late_radar: None,
+            reporting: None,
             delayed_reports: Vec::new(),
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
@@ -283,7 +286,7 @@ impl Sector {
             let id = NodeId(index as u16);
             let sensor = Some(SensorState {
                 alignment: radar.alignment,
-                reporting: None,
+                reporting: self.reporting,
                 position: lists[index].sensor_position.into(),
                 range_m: lists[index].sensor_range_m as u32,
                 domains: lists[index].profile.domains,

@@ -472,3 +472,22 @@ fn random_corrections_lose_no_source_and_repeat_no_id() {
     }
     assert!(accepted_count > 2000 && undone_count > 1000, "{accepted_count}, {undone_count}");
 }
+
+#[test]
+fn a_merged_track_stays_between_its_parts_on_an_overloaded_channel() {
+    for seed in 0..4 {
+        let mut harbour = Harbour::create_with_pair(seed, DISTANCE_M, 0);
+        let level = LoadLevel::BACKLOG;
+        harbour.sector.reporting =
+            Some(trackmesh_fusion::ReportingState { level, ..Default::default() });
+        let ids = harbour.get_pair_ids();
+        harbour.save_change(seed, Some(Merge { track: ids[0], other: ids[1] }));
+        harbour.run_cycles(10);
+        harbour.assert_lasts(seed, |harbour| {
+            let point = GeoPoint::from(harbour.get_radar_track(0).position).to_ecef();
+            let offset_m =
+                harbour.sector.plane.project(point)[0] - harbour.sector.targets[0].position_m[0];
+            (100.0..DISTANCE_M - 100.0).contains(&offset_m)
+        });
+    }
+}

@@ -21,8 +21,12 @@ pub(super) const MAX_READ_SOURCE_COUNT: usize = 4 * MAX_WRITTEN_SOURCE_COUNT;
 const LIST_TABLES: [StateTableId; 3] =
     [StateTableId::CrewChanges, StateTableId::Vacancies, StateTableId::Transmitters];
 /// A new root merge can start without them.
-const OPTIONAL_TABLES: [StateTableId; 3] =
-    [StateTableId::RecentTracks, StateTableId::StaleTracks, StateTableId::PendingRetests];
+const OPTIONAL_TABLES: [StateTableId; 4] = [
+    StateTableId::ExpiredSources,
+    StateTableId::RecentTracks,
+    StateTableId::StaleTracks,
+    StateTableId::PendingRetests,
+];
 
 /// Reduces the root state of `picture` until every replica decodes it, both as a delta against `base`
 /// and as a keyframe. Returns whether anything was removed, which is state that can be recomputed, or

@@ -44,7 +44,13 @@ impl Statements {
         let Some(identity) = &track.identity else { return };
         let Description { callsign, squawk, has_military_emergency, .. } =
             identity.description.clone();
-        let shown = Description { callsign, squawk, has_military_emergency, ..Default::default() };
+        let shown = match identity.transponder {
+            // The other fields are restored with the transmitter.
+            Some(_) => {
+                Description { callsign, squawk, has_military_emergency, ..Default::default() }
+            }
+            None => identity.description.clone(),
+        };
         let description = match saved.control_state.statements.find_record(track.id.0) {
             Some(record) => DatedDescription::restore_fields(&shown, record.radar_periods),
             None if identity.transponder.is_none() => DatedDescription::new(shown, Cycle(0)),
