@@ -53,8 +53,11 @@ impl PendingClaims {
         sequence: u32,
         rejected_numbers: &[TrackNumber],
     ) -> Vec<LabelClaim> {
-        let request = std::mem::take(&mut self.requests).into_iter().find(|r| r.0 == sequence);
+        self.requests.retain(|request| request.0 >= sequence);
+        let request = self.requests.pop_front_if(|request| request.0 == sequence);
         let mut claims = request.map(|(_, claims)| claims).unwrap_or_default();
+        // The reply to an earlier request can have resolved a claim.
+        claims.retain(|claim| self.claims.get(&claim.number) == Some(claim));
         claims.iter().for_each(|claim| self.remove_claim(claim.number));
         claims.retain(|claim| rejected_numbers.binary_search(&claim.number).is_err());
         claims

@@ -111,10 +111,15 @@ pub struct LabelTable {
     assignment_cycle: Cycle,
     urgent_numbers: Vec<TrackNumber>,
     next_sequence: u32,
-    /// Replies to earlier requests are obsolete, because those requests carried an older cursor.
+    /// Replies to earlier requests are obsolete.
     min_sequence: u32,
+    /// No reply has arrived since the last request. On a slow route it can be that to an earlier one.
+    lacks_reply: bool,
     has_mismatch: bool,
     page_size: PageSize,
+    /// Replaces `page_size` for the log. It does not fall for a page that is no longer than a frame.
+    log_page_size: PageSize,
+    is_log_page_short: bool,
     /// Of the root merge that got the last request.
     request_scope: Option<Scope>,
     /// That root merge has acknowledged the current upload up to this number.
@@ -364,19 +369,29 @@ impl LabelTable {
         if self.request_scope.replace(sink_scope) != Some(sink_scope) {
             self.log.restart_pages();
             self.last_uploaded_number = None;
-            self.page_size = PageSize::default();
+            (self.page_size, self.log_page_size) = Default::default();
             self.claims = PendingClaims::default();
-        } else if self.min_sequence != self.next_sequence {
+        } else if self.lacks_reply {
             self.page_size.record_loss();
+            if !self.is_log_page_short {
+                self.log_page_size = self.page_size;
+            }
         }
+        (self.lacks_reply, self.is_log_page_short) = (true, false);
         let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
         if self.scope != Some(sink_scope) {
             // The responsible radars may be in another partition.
             self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
             self.assignment_cycle = Cycle(0);
         }
-        let max_event_count = self.page_size.get_max_event_count();
-        let log_page = self.log.create_page(sink_scope, max_event_count, !needs_upload);
+        let shared_count = self.page_size.get_max_event_count();
+        let log_page = match needs_upload {
+            true => self.log.create_page(sink_scope, shared_count, 0),
+            false => {
+                let max_event_count = self.log_page_size.get_max_event_count();
+                self.log.create_page(sink_scope, max_event_count, shared_count)
+            }
+        };
         let has_more_events = log_page.next_number.is_some();
         // Most root merges start from a saved picture, and all labels of a sector are a megabyte.
         let cursor = if needs_upload {
@@ -440,14 +455,21 @@ impl LabelTable {
         }
     }
 
+    /// Notes that the log page of the last request fits in one frame, so a shorter one is lost as often.
+    pub fn record_short_log_page(&mut self) {
+        self.is_log_page_short = true;
+    }
+
     /// Applies a reply. Returns whether the radar should send another request at once.
     pub fn apply_update(&mut self, update: &LabelUpdate) -> bool {
         if !(self.min_sequence..self.next_sequence).contains(&update.sequence) {
             return false;
         }
-        self.min_sequence = self.next_sequence;
-        self.page_size.record_reply();
         let is_awaited_scope = self.request_scope == Some(update.scope);
+        let had_upload = self.has_mismatch || self.scope != Some(update.scope);
+        (self.min_sequence, self.lacks_reply) = (self.next_sequence, false);
+        self.page_size.record_reply();
+        self.log_page_size.record_reply();
         if is_awaited_scope {
             self.log.record_receipt(update.log_receipt, update.scope);
         }
@@ -500,6 +522,10 @@ impl LabelTable {
             self.claims.is_empty() && update.digest.is_some_and(|expected| expected != digest);
         if self.has_mismatch {
             self.last_uploaded_number = None;
+        }
+        if is_awaited_scope && !(had_upload || self.has_mismatch || update.continuation.is_some()) {
+            // A later request has an older cursor, so its reply repeats `changes` and adds newer ones.
+            self.min_sequence = update.sequence + 1;
         }
         update.continuation.is_some() || (self.has_mismatch && !had_mismatch)
     }

@@ -162,20 +162,24 @@ impl SourceLog {
     }
 
     /// Returns the next page for the root merge of `scope`, with about `max_event_count` events at most.
-    /// With `repeats_unsaved`, the page also suits that merge's successor, if all its events fit.
+    /// The page also suits that merge's successor, if that takes at most `max_repeating_count` events.
     pub fn create_page(
         &self,
         scope: Scope,
         max_event_count: usize,
-        repeats_unsaved: bool,
+        max_repeating_count: usize,
     ) -> LogPage {
         let Some(LogReceipt { sequence, saved_sequence, next_number }) = self.receipt else {
             let lag = if scope == Scope::Global { 0 } else { PARTITION_LAG_LIST_COUNT };
             return self.build_page(self.global_sequence.saturating_sub(lag), 0, max_event_count);
         };
-        (repeats_unsaved && next_number == 0)
-            .then(|| self.build_page(saved_sequence, 0, max_event_count))
-            .filter(|page| page.next_number.is_none())
+        let build_whole_page = |base_sequence, max_count| {
+            let page = (max_count > 0).then(|| self.build_page(base_sequence, 0, max_count));
+            page.filter(|page| page.next_number.is_none())
+        };
+        // The last of several pages leaves the prefix at the first one, and so needs a further request.
+        build_whole_page(saved_sequence, max_repeating_count)
+            .or_else(|| (next_number > 0).then(|| build_whole_page(sequence, max_event_count))?)
             .unwrap_or_else(|| self.build_page(sequence, next_number, max_event_count))
     }
 

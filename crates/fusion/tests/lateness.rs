@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use sector::{Sector, Target};
-use trackmesh_types::TrackId;
+use trackmesh_fusion::{ErrorProfile, ReportingState};
+use trackmesh_types::{GeoPoint, LoadLevel, TrackId};
 
 const RADAR_COUNT: usize = 5;
 
@@ -89,5 +90,74 @@ fn a_restart_whose_first_row_is_late_gets_no_second_id_while_its_evidence_is_col
             let ids = BTreeSet::from_iter(sector.run_cycle().tracks.iter().map(|track| track.id));
             assert_eq!(ids, expected_ids, "seed {seed}, cycle {cycle_index}");
         }
+    }
+}
+
+fn create_overloaded_sector(seed: u64, radar_count: usize, targets: Vec<Target>) -> Sector {
+    let mut sector = Sector::new(seed, radar_count, targets);
+    let errors = ErrorProfile { range_sigma_m: 15, cross_range_sigma_m: 35 };
+    sector.reporting =
+        Some(ReportingState { level: LoadLevel::BACKLOG, errors, ..Default::default() });
+    sector
+}
+
+#[test]
+fn a_wrongly_bound_source_that_becomes_the_only_responsible_one_does_not_move_its_track() {
+    for (seed, wrong_index) in (0..8).zip([0, 2, 3, 4].into_iter().cycle()) {
+        let mut sector = create_overloaded_sector(seed, RADAR_COUNT, create_grid(20, 400.0));
+        let picture = sector.run_cycles(12 + seed as usize);
+        let ids = sector.get_pure_ids(&picture);
+        sector.radars[wrong_index].filter = Box::new(|list| {
+            (list.tracks[0].number, list.tracks[1].number) =
+                (list.tracks[1].number, list.tracks[0].number);
+        });
+        // The nearest radar has been responsible.
+        sector.radars[1].hidden_targets = [0, 1].into();
+        for cycle_index in 0..12 {
+            let picture = sector.run_cycle();
+            for (&id, target) in ids.iter().zip(&sector.targets) {
+                let point = GeoPoint::from(picture.find_track(id).unwrap().position).to_ecef();
+                let error_m = point.distance_m(sector.plane.unproject(target.position_m));
+                assert!(
+                    error_m < 200.0,
+                    "seed {seed}, cycle {cycle_index}: {id} is {error_m} m off"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_source_whose_first_row_fits_poorly_gets_no_second_id_while_its_next_row_is_late() {
+    for seed in 0..10 {
+        let mut sector = create_overloaded_sector(seed, 2, create_grid(1, 0.0));
+        sector.radars[1].hidden_targets = [0].into();
+        let expected_ids = vec![sector.run_cycles(10).tracks[0].id];
+        sector.radars[1].hidden_targets.clear();
+        sector.radars[1].filter = Box::new(|list| {
+            list.tracks[0].velocity_mps[1] += std::env::var("DV").unwrap().parse::<f64>().unwrap()
+        });
+        for cycle_index in 0..12 {
+            let ids = Vec::from_iter(sector.run_cycle().tracks.iter().map(|track| track.id));
+            assert_eq!(ids, expected_ids, "seed {seed}, cycle {cycle_index}");
+            sector.radars[1].filter = Box::new(|_| {});
+            sector.radars[1].loses_reports = cycle_index < 4;
+        }
+        assert_eq!(sector.run_cycle().tracks[0].sources.len(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_ship_keeps_its_id_if_its_only_reported_source_ends_before_the_others_arrive() {
+    for seed in 0..10 {
+        let mut sector = Sector::new(seed, RADAR_COUNT, create_grid(20, 1000.0));
+        sector.radars[1..].iter_mut().for_each(|radar| radar.loses_reports = true);
+        let picture = sector.run_cycles(25);
+        let expected_ids = sector.get_pure_ids(&picture);
+        sector.radars[0].hidden_targets = [0].into();
+        sector.run_cycles(2);
+        sector.radars.iter_mut().for_each(|radar| radar.loses_reports = false);
+        let picture = sector.run_cycles(10);
+        assert_eq!(sector.get_pure_ids(&picture), expected_ids, "seed {seed}");
     }
 }

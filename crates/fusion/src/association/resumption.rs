@@ -123,7 +123,11 @@ fn is_recognizable(element: &Element, predecessor: &Element) -> bool {
 /// `element` were watching.
 fn is_unconfirmed(element: &Element, predecessor: &Element) -> bool {
     let missed_support = element.support - element.recent_support - predecessor.support;
+    // Those radars have missed nothing if they held `element` meanwhile, and its rows were late.
+    let was_withheld = (element.first_cycle..element.known_since).contains(&predecessor.data_cycle)
+        && element.first_cycle > Cycle(0);
     predecessor.has_ended
+        && !was_withheld
         && predecessor.clutter.density > 0.0
         && predecessor.vacancies.len() <= 1
         && !predecessor.has_long_gap()

@@ -33,7 +33,10 @@ pub fn get_primary_count(level: LoadLevel) -> usize {
 const MAX_HOLD_CYCLES: u64 = 3;
 /// The most that a source which has been withheld waits for the test of its rival.
 const MAX_RIVAL_TEST_CYCLES: u64 = 5;
-/// It waits while it can expect more further sources than this.
+/// Under overload, a probable duplicate waits for data that is this much newer than its first. That is
+/// three repeats of a primary source, or one of a secondary source.
+const MAX_EVIDENCE_CYCLES: u64 = 9;
+/// A track waits while it can expect more further sources than this.
 const MAX_PENDING_COUNT: f64 = 1.0;
 /// The last unbound sources of a radar are those of one crowd, which is about this share of its tracks.
 const CROWD_SHARE: f64 = 0.05;
@@ -160,9 +163,31 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog
             && track.sources.len() < get_primary_count(level)
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
         let is_recent = store.open_cycle <= backlog_cycle + 2 * MAX_RIVAL_TEST_CYCLES;
+        let awaits_evidence =
+            (has_backlog || level.is_overloaded()) && may_be_duplicate(store, track);
         store.tracks[handle].is_incomplete =
-            lacks_sources || (is_recent && awaits_rival_test(store, track));
+            lacks_sources || awaits_evidence || (is_recent && awaits_rival_test(store, track));
     }
+}
+
+/// Returns whether the new `track` is probably a duplicate, and the rows that decide it may only be late.
+fn may_be_duplicate(store: &Store, track: &TrackState) -> bool {
+    let cycle = store.open_cycle;
+    let is_blocked = |source: &Source| {
+        let radar = store.radars.get(&source.radar);
+        let conflict = radar.and_then(|radar| radar.tentative.get(&source.number)?.conflict);
+        conflict.is_some_and(|(last, _)| cycle <= last + CONFLICT_CYCLES)
+    };
+    let has_rival = cycle <= track.duplicate_cycle + 1
+        || track.hints.has_predecessor(cycle)
+        || matches!(&track.sources[..], [source] if is_blocked(source));
+    // A source that a picture has listed must stay listed.
+    let is_unlisted =
+        |&source: &Source| store.find_binding(source).is_some_and(|it| it.label.is_none());
+    has_rival
+        && track.id.is_none()
+        && track.data.is_some_and(|data| data.cycle < track.known_since + MAX_EVIDENCE_CYCLES)
+        && track.sources.iter().all(is_unlisted)
 }
 
 /// Returns whether `track` consists of withheld sources that other sources of their radars keep out of

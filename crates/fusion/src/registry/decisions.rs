@@ -9,7 +9,9 @@ use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 use super::{
     backlog::mark_conflict,
     identity::assign_identities,
-    possibly::{create_split_hint, record_duplicate_hints, record_mixing_errors},
+    possibly::{
+        create_split_hint, record_duplicate_hints, record_mixing_errors, record_new_duplicates,
+    },
     prefetch::{prefetch_bindings, prefetch_tracks},
     problem::{Granularity, Origin, Problem},
     retests::RETEST_MARGIN,
@@ -116,6 +118,7 @@ fn apply_problem(store: &mut Store, survey: &mut Survey, decisions: &mut Decisio
         }
     }
     record_duplicate_hints(store, problem, rows, &destinations);
+    record_new_duplicates(store, problem, rows, &destinations);
     record_mixing_errors(store, problem, rows, &destinations);
     for row in rows {
         let track = destinations[row.element];

@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Absence, ClusterReport, Cycle, LogTime, Member, NodeId, Reporter, Scope, Source, TrackId,
+    Absence, ClusterReport, Cycle, Domain, LogTime, Member, NodeId, Reporter, Scope, Source,
+    TrackId,
 };
 
 use super::{
@@ -71,6 +72,10 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
                 track.keep_row(cycle, input, false);
                 continue;
             }
+            if is_untested_misfit(radars, track, cycle, &input) {
+                jumps.push(input);
+                continue;
+            }
             match input.source.is_some_and(|s| is_jump(&radars[&s.radar], track, cycle, &input)) {
                 true => jumps.push(input),
                 false => is_changed |= track.add_input(cycle, input),
@@ -94,9 +99,34 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
 fn add_tested_input(store: &mut Store, track: Handle, cycle: Cycle, input: Input) {
     if precedes_responsible_sources(&store.radars, &store.tracks[track], cycle, input.source) {
         store.tracks[track].keep_row(cycle, input, false);
+    } else if let Some(source) = input.source
+        && is_untested_misfit(&store.radars, &store.tracks[track], cycle, &input)
+        && !store.is_locked(source)
+    {
+        store.tracks[track].keep_row(cycle, input, false);
+        store.reopen_source(source);
     } else if !defer_jump(store, track, cycle, &input) {
         store.add_input(track, cycle, input);
     }
+}
+
+/// Returns whether `input` would replace the data of other sources of a ship, which it does not fit. On
+/// a saturated channel no head compares the sources, and the others would follow a wrong binding.
+fn is_untested_misfit(
+    radars: &FxHashMap<NodeId, RadarState>,
+    track: &TrackState,
+    cycle: Cycle,
+    input: &Input,
+) -> bool {
+    let Some((source, data)) = input.source.zip(track.data.as_ref()) else { return false };
+    data.cycle < cycle
+        && data.fused.estimate.domain == Domain::Surface
+        && track.sources.len() > 1
+        && track.inputs.iter().all(|other| other.source != input.source)
+        && radars.get(&source.radar).is_some_and(RadarState::is_saturated)
+        && !track.is_lost(cycle)
+        && track.find_kept_row(source, cycle).is_none_or(|row| !row.is_counted)
+        && compute_rough_distance(&data.predict_to(cycle), &input.measurement) > REASSOCIATION_GATE
 }
 
 /// Binds the sources of the proposals, and returns their number. A row that repeats a source of an

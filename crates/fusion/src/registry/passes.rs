@@ -74,7 +74,7 @@ fn list_movable_sources(store: &Store, cycle: Cycle) -> Vec<Selection> {
             };
             let has_estimate = track.inputs.iter().any(|input| input.source == Some(source))
                 || track.find_kept_row(source, cycle).is_some_and(is_of_use);
-            (has_estimate && !track.is_coasting(cycle)).then_some((handle, false))
+            (has_estimate && track.is_testable(source, cycle)).then_some((handle, false))
         };
         Vec::from_iter(iterate_in_batches(&sources, prefetch).filter_map(select_track))
     });

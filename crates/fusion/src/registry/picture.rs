@@ -221,6 +221,8 @@ fn find_end_reason(
                 (radar.boot == source.boot || has_reported)
                     && radar.sync_cycle >= first_cycle + MIN_RESTART_CYCLES
                     && !radar.has_pending_restarts
+                    // In a backlog, the sources of other radars can still be waiting.
+                    && !radar.has_withheld_sources()
             })
         };
         // A root merge that has skipped cycles may have missed the restart too.

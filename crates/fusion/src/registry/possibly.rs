@@ -19,6 +19,8 @@ use crate::association::{associator::CONFIRMATION_MARGIN, row::Row};
 const MAX_DUPLICATE_LOSS: f64 = 4.0;
 /// The limit for a single source with few neighbours, which may be an outlier of one that lacks its radar.
 const MAX_OUTLIER_LOSS: f64 = 11.0;
+/// An element with more candidates than this is in a crowd.
+const MAX_SPARSE_COUNT: usize = 2;
 /// A source that leaves its track after this long, for no other, names that track for as long again.
 const SETTLED_CYCLES: u64 = 15;
 
@@ -79,7 +81,7 @@ pub fn record_duplicate_hints(
             let max_loss = |group: usize| {
                 let is_vacant =
                     groups[group].elements.iter().all(|&e| !elements[e].shares_radar(own));
-                if is_alone && row.options.len() <= 2 && is_vacant {
+                if is_alone && row.options.len() <= MAX_SPARSE_COUNT && is_vacant {
                     MAX_OUTLIER_LOSS
                 } else {
                     MAX_DUPLICATE_LOSS
@@ -100,6 +102,38 @@ pub fn record_duplicate_hints(
         };
         if rows.len() == members.len() && rows.iter().all(add_hints) {
             store.tracks[handle].hints.replace_hints(hints, |_| false);
+        }
+    }
+}
+
+/// Sets `duplicate_cycle` of each unpublished track of a solved `problem` whose parts could all join a
+/// track that is published, or has more sources. `destinations` holds the track of each element.
+pub fn record_new_duplicates(
+    store: &mut Store,
+    problem: &Problem,
+    rows: &[Row<Handle>],
+    destinations: &[Handle],
+) {
+    let groups = &problem.associator.groups;
+    let is_new = |row: &&Row<Handle>| !store.tracks[destinations[row.element]].is_published;
+    let get_rank = |handle: Handle| {
+        (store.tracks[handle].is_published, store.tracks[handle].sources.len(), handle)
+    };
+    let has_rival = |row: &&Row<Handle>| {
+        // In a crowd, most distinct targets have a rival within `MAX_DUPLICATE_LOSS`.
+        let min_odds =
+            if row.options.len() <= MAX_SPARSE_COUNT { -MAX_DUPLICATE_LOSS } else { 0.0 };
+        let is_vacant = |group| row.options.iter().any(|it| it.group == group && !it.is_blocked);
+        let rivals = row.list_current_rivals().filter(|it| it.1 > min_odds && is_vacant(it.0));
+        let mut members = rivals.filter_map(|(group, _)| groups[group].elements.first());
+        members.any(|&other| get_rank(destinations[other]) > get_rank(destinations[row.element]))
+    };
+    let rows = rows.iter().filter(is_new).filter(has_rival);
+    let mut rows = Vec::from_iter(rows.filter_map(|row| Some((row.group?, row.element))));
+    rows.sort_unstable();
+    for rows in rows.chunk_by(|a, b| a.0 == b.0) {
+        if rows.len() == groups[rows[0].0].elements.len() {
+            store.tracks[destinations[rows[0].1]].duplicate_cycle = store.open_cycle;
         }
     }
 }

@@ -334,7 +334,7 @@ fn split_track(
         let source = source.filter(|source| track.sources.contains(source))?;
         let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number)
             && !store.is_locked(source);
-        (is_tentative && granularity == Granularity::Sources && !track.is_coasting(cycle))
+        (is_tentative && granularity == Granularity::Sources && track.is_testable(source, cycle))
             .then_some(source)
     };
     let mut parts = SmallVec::<[(Origin, TrackData); 2]>::new();

@@ -185,6 +185,10 @@ impl RadarState {
         self.sensor?.reporting
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.get_reporting().is_some_and(|reporting| reporting.level.is_saturated())
+    }
+
     /// Takes a report of `cycle` in place of a request, unless the last request is too old for that.
     pub fn record_omitted_request(&mut self, cycle: Cycle) {
         if self.get_reporting().is_some() && cycle <= self.sync_cycle + MAX_OMITTED_CYCLES {

@@ -216,7 +216,7 @@ impl Responsibility {
         }
         update.redundant_numbers.sort_unstable();
         update.recalled_numbers.sort_unstable();
-        if state.get_reporting().is_some_and(|reporting| reporting.level.is_saturated()) {
+        if state.is_saturated() {
             update.urgent_numbers = self.urgent_numbers.get(&radar).cloned().unwrap_or_default();
         }
         Some(update)
@@ -251,7 +251,7 @@ fn list_candidates<'a>(
         let (data, radar) = (track.data.as_ref()?, store.radars.get(&source.radar)?);
         let sensor = radar.sensor.as_ref().filter(|sensor| sensor.health.feed_ok)?;
         // A request that is only late must not move the responsibility, since that adds to the congestion.
-        let is_saturated = sensor.reporting.is_some_and(|state| state.level.is_saturated());
+        let is_saturated = radar.is_saturated();
         let is_silent = match is_congested && is_saturated {
             true => !radar.is_active(cycle - CONGESTED_SILENCE_CYCLES),
             false => {

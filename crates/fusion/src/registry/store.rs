@@ -209,6 +209,9 @@ impl Store {
         let data = self.tracks[handle].data;
         self.get_radar_mut(source).alignment.keep_earlier_track(data);
         self.remove_outside_sources(handle, source);
+        // A congested route delays an end as much as the restart, whose row the request carries.
+        let is_congested = ended.is_reusable && self.radars[&source.radar].is_saturated();
+        let late_cycle = if is_congested { cycle - MAX_END_DELAY_CYCLES } else { cycle };
         let track = &mut self.tracks[handle];
         if !ended.is_reusable {
             track.keep_data_before_reboot(cycle);
@@ -223,7 +226,8 @@ impl Store {
         } else if is_late {
             track.forget_ended_sources(may_be_reused);
         }
-        track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
+        track.end_cycle =
+            track.end_cycle.max(if is_late { late_cycle } else { end_cycle.min(cycle) });
         track.end_source(ended);
         let radar = source.radar;
         track.vacancies.retain(|v| v.radar != radar && v.end_cycle + MAX_BREAK_CYCLES > cycle);

@@ -153,6 +153,8 @@ pub struct TrackState {
     pub is_doubtful: bool,
     /// Several of its sources are still under way, so its first picture waits for them.
     pub is_incomplete: bool,
+    /// The last cycle in which it has probably been the duplicate of a track that is published before it.
+    pub duplicate_cycle: Cycle,
     /// Sorted, with at most one source of each radar. With `has_ended`, those of its last data.
     pub sources: Arc<[Source]>,
     pub has_ended: bool,
@@ -256,6 +258,14 @@ impl TrackState {
     pub fn find_kept_row(&self, source: Source, cycle: Cycle) -> Option<&KeptRow> {
         let mut rows = self.kept_rows.iter();
         rows.find(|row| row.source == source && cycle <= row.data.cycle + MAX_KEPT_CYCLES)
+    }
+
+    /// Returns whether `source` can move in `cycle`: the data is current, or is late and older than the
+    /// kept row of `source`.
+    pub fn is_testable(&self, source: Source, cycle: Cycle) -> bool {
+        let is_newer = |row: &KeptRow| self.data.is_some_and(|data| data.cycle < row.data.cycle);
+        !self.is_coasting(cycle)
+            || (!self.is_lost(cycle) && self.find_kept_row(source, cycle).is_some_and(is_newer))
     }
 
     /// Returns the sources whose kept rows have yet to be scored, and do not fit its data.

@@ -15,4 +15,5 @@ mod recovery;
 mod responsibility;
 mod reused_numbers;
 mod shedding;
+mod slow_routes;
 mod source_ends;

@@ -14,6 +14,7 @@ use trackmesh_types::{
     LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, ReportedTrack,
     Reporter, Scope, Shedding, SourceState, TrackList, TrackNumber, UnixTime,
 };
+use trackmesh_wire::messages::source_log::encode_log_page;
 
 use crate::{
     Stage,
@@ -648,15 +649,19 @@ impl Radar {
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
         }
-        let has_late_end = (request.log_page.ends.iter())
+        let page = &request.log_page;
+        if encode_log_page(page, cycle).len() <= context.mesh.get_max_datagram_bytes() {
+            self.labels.record_short_log_page();
+        }
+        let has_late_end = (page.ends.iter())
             .filter(|end| !self.labels.is_acknowledged(end.sequence))
-            .any(|end| end.sequence + LATE_END_LIST_COUNT <= request.log_page.time.sequence);
-        let priority =
-            if is_urgent || has_late_end || self.ends.has_bulk_ends || is_for_open_picture {
-                Priority::Control
-            } else {
-                Priority::Background
-            };
+            .any(|end| end.sequence + LATE_END_LIST_COUNT <= page.time.sequence);
+        let has_urgent_events = has_late_end || self.ends.has_bulk_ends || page.first_number > 0;
+        let priority = if is_urgent || has_urgent_events || is_for_open_picture {
+            Priority::Control
+        } else {
+            Priority::Background
+        };
         context.send_payload(
             Destination::Sink,
             priority,

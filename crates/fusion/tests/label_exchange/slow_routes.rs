@@ -1,0 +1,75 @@
+//! The label exchange over a congested route, whose round trip exceeds a cycle.
+
+use trackmesh_fusion::{LabelUpdate, PageSize, ReportingState, SyncRequest};
+use trackmesh_types::*;
+
+use crate::network::{Network, list_ids};
+
+/// Returns the request of radar 0 in the next cycle, and the reply, which the radar has yet to apply.
+fn send_request(network: &mut Network) -> (SyncRequest, LabelUpdate) {
+    network.radars[0].loses_requests = true;
+    let cycle = network.run_cycle().cycle;
+    let request = network.radars[0].labels.create_request(cycle, 0, None, Scope::Global);
+    let update = network.registry.handle_sync(NodeId(0), &request, cycle).unwrap();
+    (request, update)
+}
+
+fn create_overloaded_network(radar_count: usize, target_count: u16) -> Network {
+    let reporting = Some(ReportingState { level: LoadLevel(100), ..Default::default() });
+    Network { reporting, ..Network::new(radar_count, target_count) }
+}
+
+#[test]
+fn replies_that_follow_the_next_request_are_all_applied_and_keep_the_page_size() {
+    let mut network = Network::new(1, 1);
+    network.run_cycles(5);
+    let (mut request, mut pending_update) = send_request(&mut network);
+    for number in 1..=20 {
+        network.radars[0].number_by_target.insert(number, number);
+        let update;
+        (request, update) = send_request(&mut network);
+        let labels = &mut network.radars[0].labels;
+        assert!(!labels.apply_update(&std::mem::replace(&mut pending_update, update)));
+        assert!(labels.get_label(number - 1).is_some(), "track {} has no label", number - 1);
+    }
+    assert_eq!(request.page_size, PageSize::default());
+}
+
+#[test]
+fn the_loss_of_short_requests_does_not_divide_the_next_ends_into_pages() {
+    let mut network = Network::new(1, 2400);
+    network.run_cycles(5);
+    for _ in 0..5 {
+        send_request(&mut network);
+        network.radars[0].labels.record_short_log_page();
+    }
+    network.radars[0].number_by_target.clear();
+    let (request, update) = send_request(&mut network);
+    assert_eq!((request.log_page.ends.len(), update.page_receipt), (2400, None));
+}
+
+#[test]
+fn a_track_whose_end_is_delayed_by_congestion_ends_within_3_cycles_of_its_arrival() {
+    let mut network = create_overloaded_network(1, 2);
+    let ids = list_ids(&network.run_cycles(12));
+    network.radars[0].number_by_target.remove(&0);
+    network.radars[0].loses_requests = true;
+    network.run_cycles(5);
+    network.radars[0].loses_requests = false;
+    assert_eq!(list_ids(&network.run_cycle()), ids);
+    assert_eq!(list_ids(&network.run_cycles(3)), ids[1..]);
+}
+
+#[test]
+fn in_a_backlog_an_ended_track_waits_for_the_source_of_another_radar() {
+    let mut network = create_overloaded_network(2, 1);
+    network.radars[1].has_dead_head = true;
+    let ids = list_ids(&network.run_cycles(12));
+    network.radars[0].number_by_target = (100..200).zip(100..).collect();
+    network.radars[0].has_dead_head = true;
+    // No track bypasses the heads on an overloaded channel.
+    network.run_cycles(6);
+    network.radars[1].has_dead_head = false;
+    let picture = network.run_cycles(4);
+    assert_eq!((list_ids(&picture), picture.tracks[0].age_cycles), (ids, 0));
+}
