@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use sector::{Sector, Target};
 use trackmesh_fusion::{ErrorProfile, ReportingState};
-use trackmesh_types::{GeoPoint, LoadLevel, TrackId};
+use trackmesh_types::{LoadLevel, TrackId};
 
 const RADAR_COUNT: usize = 5;
 
@@ -99,32 +99,6 @@ fn create_overloaded_sector(seed: u64, radar_count: usize, targets: Vec<Target>)
     sector.reporting =
         Some(ReportingState { level: LoadLevel::BACKLOG, errors, ..Default::default() });
     sector
-}
-
-#[test]
-fn a_wrongly_bound_source_that_becomes_the_only_responsible_one_does_not_move_its_track() {
-    for (seed, wrong_index) in (0..8).zip([0, 2, 3, 4].into_iter().cycle()) {
-        let mut sector = create_overloaded_sector(seed, RADAR_COUNT, create_grid(20, 400.0));
-        let picture = sector.run_cycles(12 + seed as usize);
-        let ids = sector.get_pure_ids(&picture);
-        sector.radars[wrong_index].filter = Box::new(|list| {
-            (list.tracks[0].number, list.tracks[1].number) =
-                (list.tracks[1].number, list.tracks[0].number);
-        });
-        // The nearest radar has been responsible.
-        sector.radars[1].hidden_targets = [0, 1].into();
-        for cycle_index in 0..12 {
-            let picture = sector.run_cycle();
-            for (&id, target) in ids.iter().zip(&sector.targets) {
-                let point = GeoPoint::from(picture.find_track(id).unwrap().position).to_ecef();
-                let error_m = point.distance_m(sector.plane.unproject(target.position_m));
-                assert!(
-                    error_m < 200.0,
-                    "seed {seed}, cycle {cycle_index}: {id} is {error_m} m off"
-                );
-            }
-        }
-    }
 }
 
 #[test]

@@ -16,10 +16,11 @@ use super::{
     radar::{Binding, RadarState},
     rows::{Row, Rows, classify_rows, has_plausible_source},
     store::Store,
-    track::{Handle, Input, MAX_LATE_CYCLES, TrackData, TrackState},
+    track::{Handle, Input, KeptRow, MAX_LATE_CYCLES, TrackData, TrackState},
 };
 use crate::{
     association::group::MAX_BREAK_CYCLES,
+    estimate::Measurement,
     model::{fuse::REASSOCIATION_GATE, score::compute_rough_distance},
 };
 
@@ -110,7 +111,7 @@ fn add_tested_input(store: &mut Store, track: Handle, cycle: Cycle, input: Input
     }
 }
 
-/// Returns whether `input` would replace the data of other sources of a ship, which it does not fit. On
+/// Returns whether `input` would replace or join the data of other sources of a ship, which it misfits. On
 /// a saturated channel no head compares the sources, and the others would follow a wrong binding.
 fn is_untested_misfit(
     radars: &FxHashMap<NodeId, RadarState>,
@@ -119,14 +120,19 @@ fn is_untested_misfit(
     input: &Input,
 ) -> bool {
     let Some((source, data)) = input.source.zip(track.data.as_ref()) else { return false };
-    data.cycle < cycle
+    let is_misfit = |cycle, row: &Measurement| {
+        compute_rough_distance(&data.predict_to(cycle), row) > REASSOCIATION_GATE
+    };
+    // The association has left the source in the track, so the ship has manoeuvred.
+    let is_tested = |row: &KeptRow| row.is_counted && is_misfit(row.data.cycle, &row.data.fused);
+    data.cycle <= cycle
         && data.fused.estimate.domain == Domain::Surface
         && track.sources.len() > 1
         && track.inputs.iter().all(|other| other.source != input.source)
         && radars.get(&source.radar).is_some_and(RadarState::is_saturated)
         && !track.is_lost(cycle)
-        && track.find_kept_row(source, cycle).is_none_or(|row| !row.is_counted)
-        && compute_rough_distance(&data.predict_to(cycle), &input.measurement) > REASSOCIATION_GATE
+        && is_misfit(cycle, &input.measurement)
+        && !track.find_kept_row(source, cycle).is_some_and(is_tested)
 }
 
 /// Binds the sources of the proposals, and returns their number. A row that repeats a source of an

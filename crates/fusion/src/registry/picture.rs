@@ -16,8 +16,8 @@ use super::{
     overdue::is_still_overdue,
     prefetch::{BATCH_LENGTH, prefetch_bound_tracks},
     restart_window::{
-        MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_restart,
-        compute_end_cycle, find_clutter_end_cycle,
+        MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_first_reports,
+        awaits_restart, compute_end_cycle, find_clutter_end_cycle, record_unreported_boots,
     },
     store::Store,
     track::{Handle, Input, TrackState},
@@ -37,6 +37,7 @@ pub fn build_picture(
 ) -> Picture {
     let cycle = store.open_cycle;
     let mut picture = Picture { previous_cycle, ..Picture::create_empty(cycle, store.scope) };
+    record_unreported_boots(store);
     let mut unpublished_counts = publish_new_tracks(store, expiry_cycle);
     // The survivor of a merge stays for one picture, so that clients can follow the merge.
     let survivors: FxHashSet<Handle> =
@@ -208,7 +209,7 @@ fn find_end_reason(
     if can_be_lost && find_clutter_end_cycle(store, track).is_some_and(is_overdue) {
         return Some(EndReason::Lost);
     }
-    if can_be_lost && !awaits_restart(store, track) {
+    if can_be_lost && !awaits_restart(store, track) && !awaits_first_reports(store, track) {
         // After a reboot, requests precede the first reports by an unknown time.
         let could_report_restart = |source: &Source| {
             store.radars.get(&source.radar).is_none_or(|radar| {

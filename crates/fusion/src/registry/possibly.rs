@@ -133,7 +133,7 @@ pub fn record_new_duplicates(
     rows.sort_unstable();
     for rows in rows.chunk_by(|a, b| a.0 == b.0) {
         if rows.len() == groups[rows[0].0].elements.len() {
-            store.tracks[destinations[rows[0].1]].duplicate_cycle = store.open_cycle;
+            store.tracks[destinations[rows[0].1]].mark_duplicate();
         }
     }
 }

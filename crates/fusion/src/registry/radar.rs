@@ -67,6 +67,8 @@ pub struct RadarState {
     pub has_pending_restarts: bool,
     /// The last cycle in which a track that it held has ended, or has waited for those restarts.
     pub ended_track_cycle: Cycle,
+    /// The last cycle in which a source of the first lists of a recent boot had yet to be reported.
+    pub unreported_boot_cycle: Cycle,
     /// The result of `get_logged_cycle` at the end of the previous boot.
     pub previous_logged_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.

@@ -153,7 +153,7 @@ pub struct TrackState {
     pub is_doubtful: bool,
     /// Several of its sources are still under way, so its first picture waits for them.
     pub is_incomplete: bool,
-    /// The last cycle in which it has probably been the duplicate of a track that is published before it.
+    /// The cycle of the last data by which it was probably a duplicate, while it was unpublished.
     pub duplicate_cycle: Cycle,
     /// Sorted, with at most one source of each radar. With `has_ended`, those of its last data.
     pub sources: Arc<[Source]>,
@@ -253,6 +253,10 @@ impl TrackState {
                 && cycle <= data.cycle + MAX_DELAYED_CYCLES
         };
         self.is_coasting(cycle) && (self.has_ended || !self.data.as_ref().is_some_and(is_late))
+    }
+
+    pub fn mark_duplicate(&mut self) {
+        self.duplicate_cycle = self.data.map_or(Cycle(0), |data| data.cycle);
     }
 
     pub fn find_kept_row(&self, source: Source, cycle: Cycle) -> Option<&KeptRow> {

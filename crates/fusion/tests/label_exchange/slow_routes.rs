@@ -1,6 +1,6 @@
 //! The label exchange over a congested route, whose round trip exceeds a cycle.
 
-use trackmesh_fusion::{LabelUpdate, PageSize, ReportingState, SyncRequest};
+use trackmesh_fusion::{LabelUpdate, PageSize, Registry, ReportingState, SyncRequest};
 use trackmesh_types::*;
 
 use crate::network::{Network, list_ids};
@@ -72,4 +72,45 @@ fn in_a_backlog_an_ended_track_waits_for_the_source_of_another_radar() {
     network.radars[1].has_dead_head = false;
     let picture = network.run_cycles(4);
     assert_eq!((list_ids(&picture), picture.tracks[0].age_cycles), (ids, 0));
+}
+
+#[test]
+fn the_tracks_of_a_rebooted_radar_wait_for_its_first_reports_but_not_for_ever() {
+    for delay_cycles in [15, 70] {
+        let mut network = create_overloaded_network(1, 20);
+        let ids = list_ids(&network.run_cycles(12));
+        let radar = &mut network.radars[0];
+        (radar.boot, radar.labels, radar.has_dead_head) = (1, Default::default(), true);
+        radar.number_by_target.remove(&0);
+        let picture = network.run_cycles(12);
+        network.registry = Registry::new(Scope::Global, Some(&picture), 600);
+        let picture = network.run_cycles(delay_cycles - 12);
+        if delay_cycles > 60 {
+            assert_eq!(list_ids(&picture), []);
+        } else {
+            network.radars[0].has_dead_head = false;
+            assert_eq!(list_ids(&network.run_cycles(5)), ids[1..]);
+        }
+    }
+}
+
+#[test]
+fn a_wrongly_bound_source_that_becomes_the_only_responsible_one_does_not_move_its_track() {
+    for wrong_index in 1..5 {
+        let mut network = create_overloaded_network(5, 20);
+        // An overloaded channel has no audit within this test.
+        network.radars.iter_mut().for_each(|radar| radar.labels.level = LoadLevel::BACKLOG);
+        let expected_tracks = network.run_cycles(12).tracks;
+        network.radars[wrong_index].number_by_target.extend([(0, 1), (1, 0)]);
+        network.radars[0].number_by_target.retain(|&target, _| target > 1);
+        for cycle_index in 0..12 {
+            let picture = network.run_cycle();
+            for (track, expected) in picture.tracks.iter().zip(&expected_tracks) {
+                let error_e5 = track.position.lon_e5.abs_diff(expected.position.lon_e5);
+                assert!(error_e5 < 100, "radar {wrong_index}, cycle {cycle_index}: {track:?}");
+            }
+        }
+        let picture = network.run_cycle();
+        assert!(picture.tracks.len() == 20 && !picture.tracks.iter().any(Track::is_stale));
+    }
 }
