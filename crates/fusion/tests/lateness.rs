@@ -108,9 +108,7 @@ fn a_source_whose_first_row_fits_poorly_gets_no_second_id_while_its_next_row_is_
         sector.radars[1].hidden_targets = [0].into();
         let expected_ids = vec![sector.run_cycles(10).tracks[0].id];
         sector.radars[1].hidden_targets.clear();
-        sector.radars[1].filter = Box::new(|list| {
-            list.tracks[0].velocity_mps[1] += std::env::var("DV").unwrap().parse::<f64>().unwrap()
-        });
+        sector.radars[1].filter = Box::new(|list| list.tracks[0].velocity_mps[1] += 9.0);
         for cycle_index in 0..12 {
             let ids = Vec::from_iter(sector.run_cycle().tracks.iter().map(|track| track.id));
             assert_eq!(ids, expected_ids, "seed {seed}, cycle {cycle_index}");

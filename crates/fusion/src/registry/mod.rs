@@ -62,6 +62,7 @@ mod suspected_duplicates;
 mod track;
 mod track_corrections;
 mod track_table;
+mod tracker_restart;
 mod tracks;
 mod transponders;
 mod uncorrected_bias;

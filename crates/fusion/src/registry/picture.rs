@@ -16,11 +16,12 @@ use super::{
     overdue::is_still_overdue,
     prefetch::{BATCH_LENGTH, prefetch_bound_tracks},
     restart_window::{
-        MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_first_reports,
-        awaits_restart, compute_end_cycle, find_clutter_end_cycle, record_unreported_boots,
+        MAX_RESUMPTION_CYCLES, MIN_RESTART_CYCLES, RESUMPTION_CYCLES, awaits_restart,
+        compute_end_cycle, find_clutter_end_cycle,
     },
     store::Store,
     track::{Handle, Input, TrackState},
+    tracker_restart::{awaits_first_reports, update_tracker_restarts},
 };
 use crate::association::choice::MAX_DOUBT_CYCLES;
 
@@ -37,7 +38,7 @@ pub fn build_picture(
 ) -> Picture {
     let cycle = store.open_cycle;
     let mut picture = Picture { previous_cycle, ..Picture::create_empty(cycle, store.scope) };
-    record_unreported_boots(store);
+    update_tracker_restarts(store);
     let mut unpublished_counts = publish_new_tracks(store, expiry_cycle);
     // The survivor of a merge stays for one picture, so that clients can follow the merge.
     let survivors: FxHashSet<Handle> =
@@ -232,7 +233,9 @@ fn find_end_reason(
         // A restart whose first row was late needs a second cycle of evidence.
         let is_decided = was_heard && track.claimed_cycle < cycle;
         let cycle_count = if is_decided { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES };
-        let is_reported_again = |&source: &Source| is_reported_again(store, source);
+        let is_reported_again = |&source: &Source| {
+            is_reported_again(store, source) && !store.radars[&source.radar].has_pending_restarts
+        };
         let end_cycle = compute_end_cycle(store, track, previous_cycle);
         if end_cycle + cycle_count <= cycle || track.sources.iter().all(is_reported_again) {
             return Some(EndReason::Lost);

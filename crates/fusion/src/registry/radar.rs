@@ -9,7 +9,7 @@ use trackmesh_types::{
 pub use super::binding_table::Binding;
 use super::{
     alignment_state::AlignmentState, binding_table::BindingTable, log_prefix::LogPrefix,
-    track::Handle,
+    track::Handle, tracker_restart::TrackerRestart,
 };
 use crate::{
     association::history::History,
@@ -67,8 +67,7 @@ pub struct RadarState {
     pub has_pending_restarts: bool,
     /// The last cycle in which a track that it held has ended, or has waited for those restarts.
     pub ended_track_cycle: Cycle,
-    /// The last cycle in which a source of the first lists of a recent boot had yet to be reported.
-    pub unreported_boot_cycle: Cycle,
+    pub tracker_restart: TrackerRestart,
     /// The result of `get_logged_cycle` at the end of the previous boot.
     pub previous_logged_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.

@@ -23,8 +23,6 @@ pub const MIN_RESTART_CYCLES: u64 = 2;
 pub const RESUMPTION_CYCLES: u64 = 5;
 /// The limit while a restart has not been associated. One cycle more would make it a ghost.
 pub const MAX_RESUMPTION_CYCLES: u64 = 8;
-/// The tracks of the last boot of a radar wait for at most this many lists of the new one.
-const MAX_BOOT_LIST_COUNT: u32 = 60;
 /// A radar holds the targets within the first of these shares of its range, and none beyond the second.
 const RANGE_SHARES: [f64; 2] = [0.8, 1.2];
 
@@ -56,38 +54,6 @@ pub fn add_restarts(store: &mut Store, radar: NodeId, request: &SyncRequest) -> 
     let tracks = Vec::from_iter(report.tracks.iter().filter(is_missing).cloned());
     store.work_counts.restart_count += tracks.len();
     add_reports(store, &[&ClusterReport { tracks, ..*report }])
-}
-
-/// Updates `unreported_boot_cycle` of each radar. A new boot does not know the ended tracks, so its
-/// requests carry no rows of restarts, and its first reports take as long as its radio needs.
-pub fn record_unreported_boots(store: &mut Store) {
-    for radar in store.radars.values_mut() {
-        let is_unreported = |source: &LiveSource| {
-            u64::from(source.birth) <= 1 + RESTART_WINDOW_CYCLES
-                && source.state == SourceState::Current
-                && !radar.bindings.contains_key(&source.number)
-        };
-        if radar.previous_logged_cycle > Cycle(0)
-            && radar.log.newest_time.sequence <= MAX_BOOT_LIST_COUNT
-            && radar.is_active(store.open_cycle)
-            && radar.count_unbound() > 0
-            && !radar.alignment.is_suspended()
-            && radar.log.sources.iter().any(is_unreported)
-        {
-            radar.unreported_boot_cycle = store.open_cycle;
-        }
-    }
-}
-
-/// Returns whether a rebooted radar of the ended `track` holds a source that may continue it, and whose
-/// first row has not arrived or has not had the time to be associated.
-pub fn awaits_first_reports(store: &Store, track: &TrackState) -> bool {
-    track.sources.iter().any(|source| {
-        store.radars.get(&source.radar).is_some_and(|radar| {
-            radar.boot != source.boot
-                && store.open_cycle <= radar.unreported_boot_cycle + MIN_RESTART_CYCLES + 1
-        })
-    })
 }
 
 /// Returns whether the radar of a source of the ended `track` may hold a restart that it has not stated.

@@ -6,7 +6,6 @@ use trackmesh_types::{Boot, Cycle, LogTime, NodeId, Scope, Source, SourceState, 
 use super::{
     carried_tracks::CarriedTracks,
     constraints::Constraints,
-    log_prefix::LogPrefix,
     projection::Projection,
     radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
@@ -299,7 +298,7 @@ impl Store {
             (state.boot, state.sync_sequence, state.synced_since) = (boot, 0, cycle);
             (state.first_binding_cycle, state.previous_logged_cycle) =
                 (None, state.get_logged_cycle());
-            state.log = LogPrefix::default();
+            (state.log, state.tracker_restart) = Default::default();
             state.alignment.record_boot(boot);
             state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);
         }

@@ -114,3 +114,21 @@ fn a_wrongly_bound_source_that_becomes_the_only_responsible_one_does_not_move_it
         assert!(picture.tracks.len() == 20 && !picture.tracks.iter().any(Track::is_stale));
     }
 }
+
+#[test]
+fn a_tracker_that_restarts_with_its_old_numbers_keeps_the_ids_whose_rows_are_late() {
+    let mut network = create_overloaded_network(1, 20);
+    let ids = list_ids(&network.run_cycles(12));
+    network.radars[0].number_by_target.clear();
+    network.run_cycle();
+    // Only the first 10 targets are reported, under the numbers of the others.
+    network.radars[0].number_by_target.extend((0..10).zip(10..));
+    network.run_cycle();
+    network.radars[0].number_by_target.extend((10..20).zip(0..));
+    network.radars[0].has_dead_head = true;
+    network.run_cycles(12);
+    network.radars[0].has_dead_head = false;
+    let picture = network.run_cycles(5);
+    assert_eq!(list_ids(&picture), ids);
+    network.assert_consistent(&picture);
+}

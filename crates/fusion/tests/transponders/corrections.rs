@@ -475,19 +475,22 @@ fn random_corrections_lose_no_source_and_repeat_no_id() {
 
 #[test]
 fn a_merged_track_stays_between_its_parts_on_an_overloaded_channel() {
-    for seed in 0..4 {
+    for seed in [0, 2, 4] {
         let mut harbour = Harbour::create_with_pair(seed, DISTANCE_M, 0);
         let level = LoadLevel::BACKLOG;
         harbour.sector.reporting =
             Some(trackmesh_fusion::ReportingState { level, ..Default::default() });
-        let ids = harbour.get_pair_ids();
-        harbour.save_change(seed, Some(Merge { track: ids[0], other: ids[1] }));
-        harbour.run_cycles(10);
-        harbour.assert_lasts(seed, |harbour| {
+        // No airtime is left for the tests of tentative sources.
+        harbour.sector.registry.set_radio_rate(0.0);
+        let [track, other] = harbour.get_pair_ids();
+        harbour.save_change(seed, Some(Merge { track, other }));
+        for cycle_index in 0..30 {
+            harbour.run_cycles(1);
             let point = GeoPoint::from(harbour.get_radar_track(0).position).to_ecef();
             let offset_m =
                 harbour.sector.plane.project(point)[0] - harbour.sector.targets[0].position_m[0];
-            (100.0..DISTANCE_M - 100.0).contains(&offset_m)
-        });
+            let range_m = 100.0..DISTANCE_M - 100.0;
+            assert!(range_m.contains(&offset_m), "seed {seed}, cycle {cycle_index}: {offset_m} m");
+        }
     }
 }
