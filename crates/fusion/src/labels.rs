@@ -10,8 +10,8 @@ use crate::audits::AuditSchedule;
 use crate::claims::PendingClaims;
 use crate::source_log::{ListedSource, SourceLog};
 use crate::sync::{
-    Assignment, LabelClaim, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState,
-    SyncRequest, UploadedLabel, compute_dither, compute_label_digest,
+    Assignment, LabelClaim, LabelCursor, LabelUpdate, MAX_CHEAP_CLAIM_COUNT, PageSize,
+    REVOKED_LABEL, SensorState, SyncRequest, UploadedLabel, compute_dither, compute_label_digest,
 };
 
 /// The label of an ended source is kept for this many lists, for the replies that are under way.
@@ -87,6 +87,8 @@ pub struct LabelTable {
     pub is_level_outdated: bool,
     /// See `ReportingState::defers_rows`.
     pub defers_rows: bool,
+    /// Its requests queue behind those of other radars, on an overloaded channel.
+    pub is_route_congested: bool,
     /// Of the root merge that gets the next report.
     pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
@@ -427,6 +429,7 @@ impl LabelTable {
         };
         let max_claim_count = ((claim_share * self.entries.len() as f64) as usize)
             .max(MIN_CLAIM_COUNT)
+            .min(if self.is_route_congested { MAX_CHEAP_CLAIM_COUNT } else { usize::MAX })
             .min(if has_next_page { 0 } else { self.page_size.get_max_claim_count() });
         let claims = self.claims.select_claims(self.next_sequence, max_claim_count);
         self.next_sequence += 1;

@@ -23,6 +23,8 @@ const CONVOY_SIGMA_MPS: f64 = 1.0;
 const YOUNG_SOURCE_MARGIN: f64 = 8.0;
 /// A source that fits at a higher cost keeps its history, which tells an outlier from a wrong binding.
 const MAX_CONFIRMED_COST: f64 = 9.0;
+/// A group that fits at a higher cost is no neighbour.
+const MAX_NEIGHBOUR_COST: f32 = 12.0;
 
 /// A movable element, and what the associator has found for it.
 pub struct Row<K> {
@@ -88,6 +90,19 @@ impl<K> Row<K> {
         let min_score = self.find_own_choice().map_or(0.0, |own| own.score) + REOPENING_MARGIN;
         let better = self.options.iter().filter(|c| c.is_blocked && c.score > min_score);
         better.map(|choice| choice.group).collect()
+    }
+
+    /// Returns the other groups without a source of its radar, if it belongs there with over `min_odds`.
+    pub fn list_vacant_groups(&self, min_odds: f64) -> impl Iterator<Item = usize> {
+        let min_score = self.find_own_choice().map_or(0.0, |own| own.score) + min_odds;
+        let vacant = self.options.iter().filter(|c| !c.is_blocked && Some(c.group) != self.group);
+        vacant.filter(move |choice| choice.score > min_score).map(|choice| choice.group)
+    }
+
+    /// Returns whether it could fit several other groups.
+    pub fn is_in_crowd(&self) -> bool {
+        let others = self.options.iter().filter(|choice| Some(choice.group) != self.group);
+        others.filter(|choice| choice.cost < MAX_NEIGHBOUR_COST).count() > 1
     }
 
     /// Returns each other group with current data, and the log odds that it belongs there. A radar can

@@ -12,7 +12,7 @@ use trackmesh_types::{Cycle, LoadLevel, NodeId, Source};
 use super::{
     radar::{MIN_RADAR_COUNT, RadarState, Tentative},
     store::Store,
-    track::{Handle, TrackData, TrackState},
+    track::{Handle, TrackState},
     track_table::MIN_PARALLEL_COUNT,
 };
 use crate::{
@@ -33,7 +33,7 @@ pub fn get_primary_count(level: LoadLevel) -> usize {
 const MAX_HOLD_CYCLES: u64 = 3;
 /// The most that a source which has been withheld waits for the test of its rival.
 const MAX_RIVAL_TEST_CYCLES: u64 = 5;
-/// Under overload, a probable duplicate waits for data that is this much newer than its first. That is
+/// Under overload, a probable duplicate waits for at most this long. That is
 /// three repeats of a primary source, or one of a secondary source.
 const MAX_EVIDENCE_CYCLES: u64 = 9;
 /// A track waits while it can expect more further sources than this.
@@ -148,10 +148,6 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog
     for index in 0..store.tracks.unpublished.len() {
         let handle = store.tracks.unpublished[index];
         let Some(track) = store.tracks.states.get(handle) else { continue };
-        if has_rival(store, track) {
-            store.tracks[handle].mark_duplicate();
-        }
-        let track = &store.tracks[handle];
         let has_been_repeated =
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         let states =
@@ -174,27 +170,14 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog
     }
 }
 
-/// Returns whether the new `track` may continue another, or is one source that a rival has blocked.
-fn has_rival(store: &Store, track: &TrackState) -> bool {
-    let is_blocked = |source: &Source| {
-        let radar = store.radars.get(&source.radar);
-        let conflict = radar.and_then(|radar| radar.tentative.get(&source.number)?.conflict);
-        conflict.is_some_and(|(last, _)| store.open_cycle <= last + 1)
-    };
-    track.hints.has_predecessor(store.open_cycle)
-        || matches!(&track.sources[..], [source] if is_blocked(source))
-}
-
 /// Returns whether the new `track` is probably a duplicate, and the rows that decide it may only be late.
 fn may_be_duplicate(store: &Store, track: &TrackState) -> bool {
     // A source that a picture has listed must stay listed.
     let is_unlisted =
         |&source: &Source| store.find_binding(source).is_some_and(|it| it.label.is_none());
-    let is_undecided = |data: TrackData| {
-        data.cycle <= track.duplicate_cycle && data.cycle < track.known_since + MAX_EVIDENCE_CYCLES
-    };
     track.id.is_none()
-        && track.data.is_some_and(is_undecided)
+        && store.open_cycle < track.known_since + MAX_EVIDENCE_CYCLES
+        && track.data.is_some_and(|data| data.cycle <= track.duplicate_cycle)
         && track.sources.iter().all(is_unlisted)
 }
 

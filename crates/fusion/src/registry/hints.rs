@@ -96,11 +96,6 @@ impl Hints {
         self.0.is_empty()
     }
 
-    /// Returns whether the track may continue another in `cycle`.
-    pub fn has_predecessor(&self, cycle: Cycle) -> bool {
-        self.iter().any(|it| matches!(it.kind, HintKind::Predecessor(_)) && it.is_current(cycle))
-    }
-
     /// Returns whether the track probably continues one that it was first compared with after `cycle`.
     pub fn has_predecessor_since(&self, cycle: Cycle) -> bool {
         self.iter().any(|hint| {

@@ -19,7 +19,7 @@ use crate::association::{associator::CONFIRMATION_MARGIN, row::Row};
 const MAX_DUPLICATE_LOSS: f64 = 4.0;
 /// The limit for a single source with few neighbours, which may be an outlier of one that lacks its radar.
 const MAX_OUTLIER_LOSS: f64 = 11.0;
-/// An element with more candidates than this is in a crowd.
+/// An element with at most this many candidates has few neighbours.
 const MAX_SPARSE_COUNT: usize = 2;
 /// A source that leaves its track after this long, for no other, names that track for as long again.
 const SETTLED_CYCLES: u64 = 15;
@@ -120,20 +120,25 @@ pub fn record_new_duplicates(
         (store.tracks[handle].is_published, store.tracks[handle].sources.len(), handle)
     };
     let has_rival = |row: &&Row<Handle>| {
-        // In a crowd, most distinct targets have a rival within `MAX_DUPLICATE_LOSS`.
+        let own = destinations[row.element];
         let min_odds =
             if row.options.len() <= MAX_SPARSE_COUNT { -MAX_DUPLICATE_LOSS } else { 0.0 };
-        let is_vacant = |group| row.options.iter().any(|it| it.group == group && !it.is_blocked);
-        let rivals = row.list_current_rivals().filter(|it| it.1 > min_odds && is_vacant(it.0));
-        let mut members = rivals.filter_map(|(group, _)| groups[group].elements.first());
-        members.any(|&other| get_rank(destinations[other]) > get_rank(destinations[row.element]))
+        let precedes_own = |group: usize| {
+            let first = groups[group].elements.first();
+            first.is_some_and(|&other| get_rank(destinations[other]) > get_rank(own))
+        };
+        let blocked = row.list_blocked_groups().into_iter();
+        let blocked = blocked.filter(|_| store.tracks[own].sources.len() == 1);
+        // In a crowd most distinct targets have a likely rival, and a track without an ID gets few rows.
+        !row.is_in_crowd() && row.list_vacant_groups(min_odds).chain(blocked).any(precedes_own)
     };
     let rows = rows.iter().filter(is_new).filter(has_rival);
     let mut rows = Vec::from_iter(rows.filter_map(|row| Some((row.group?, row.element))));
     rows.sort_unstable();
     for rows in rows.chunk_by(|a, b| a.0 == b.0) {
         if rows.len() == groups[rows[0].0].elements.len() {
-            store.tracks[destinations[rows[0].1]].mark_duplicate();
+            let track = &mut store.tracks[destinations[rows[0].1]];
+            track.duplicate_cycle = track.data.map_or(Cycle(0), |data| data.cycle);
         }
     }
 }

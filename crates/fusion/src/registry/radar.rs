@@ -12,7 +12,7 @@ use super::{
     track::Handle, tracker_restart::TrackerRestart,
 };
 use crate::{
-    association::history::History,
+    association::{group::MAX_BREAK_CYCLES, history::History},
     sensor::DetectionModel,
     sync::{ReportingState, SensorState, SyncRequest},
 };
@@ -87,6 +87,8 @@ pub struct RadarState {
     pub expiry_cycles: FxHashMap<TrackNumber, Cycle>,
     /// The sources whose tracks were stale in the last picture.
     pub stale_numbers: Vec<TrackNumber>,
+    /// Those of them that it observes, and whose tracks have had no data for `MAX_BREAK_CYCLES`.
+    pub undelivered_count: usize,
     /// Its sources that no other radar confirms.
     pub unconfirmed_count: usize,
     /// Other radars confirm most of the sample that it reports of its withheld tracks.
@@ -260,9 +262,14 @@ impl RadarState {
         let has_just_joined = scope != Scope::Global && cycle <= self.synced_since + 1;
         let is_incomplete = (has_just_joined && unlisted_count > 0)
             || SensorState::exceeds_unlisted_limit(unlisted_count, track_count);
+        // Its requests arrive, and the reports of most of its targets do not.
+        let lacks_reports = self.undelivered_count
+            > MAX_UNLISTED_COUNT.max(self.bindings.len() / 2)
+            && self.synced_since + MAX_BREAK_CYCLES < cycle;
         Some(RadarCoverage {
             age_cycles: self.compute_age_cycles(cycle).max(
                 (is_incomplete
+                    || lacks_reports
                     || is_starting
                     || self.is_inherited
                     || self.alignment.has_wrong_coverage())

@@ -142,7 +142,7 @@ impl Survey {
         for radar in store.radars.values_mut() {
             radar.detection.iter_mut().for_each(|model| model.begin_cycle());
             radar.stale_numbers.clear();
-            radar.unconfirmed_count = 0;
+            (radar.unconfirmed_count, radar.undelivered_count) = (0, 0);
             radar.alignment.agreement = Default::default();
         }
         let handles: Vec<_> = store.tracks.states.keys().collect();
@@ -181,6 +181,11 @@ impl Survey {
             self.stale_tracks.append(&mut findings.stale_tracks);
             proposed_suspects.append(&mut findings.proposed_suspects);
             young_tracks.append(&mut findings.young_tracks);
+        }
+        for source in self.stale_tracks.iter().flat_map(|&it| store.tracks[it].get_live_sources()) {
+            store.radars.entry(source.radar).and_modify(|radar| {
+                radar.undelivered_count += usize::from(radar.log.is_current(source.number));
+            });
         }
         // Few of these are duplicates, so a merge that is short of time tests them less often.
         let scale_count = |count: usize| (store.work_limits.share * count as f64) as usize;

@@ -255,10 +255,6 @@ impl TrackState {
         self.is_coasting(cycle) && (self.has_ended || !self.data.as_ref().is_some_and(is_late))
     }
 
-    pub fn mark_duplicate(&mut self) {
-        self.duplicate_cycle = self.data.map_or(Cycle(0), |data| data.cycle);
-    }
-
     pub fn find_kept_row(&self, source: Source, cycle: Cycle) -> Option<&KeptRow> {
         let mut rows = self.kept_rows.iter();
         rows.find(|row| row.source == source && cycle <= row.data.cycle + MAX_KEPT_CYCLES)

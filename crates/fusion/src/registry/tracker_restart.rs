@@ -62,11 +62,13 @@ fn update_restart(radar: &mut RadarState, cycle: Cycle) -> Option<()> {
 /// Returns whether the ended `track` may continue in a source of such a restart, whose first row has not
 /// arrived or has not had the time to be associated.
 pub fn awaits_first_reports(store: &Store, track: &TrackState) -> bool {
-    track.vacancies.iter().any(|vacancy| {
-        store.radars.get(&vacancy.radar).is_some_and(|radar| {
+    track.sources.iter().any(|source| {
+        store.radars.get(&source.radar).is_some_and(|radar| {
             let TrackerRestart { first_cycle, unreported_cycle, .. } = radar.tracker_restart;
+            let vacancy = track.vacancies.iter().find(|vacancy| vacancy.radar == source.radar);
+            let end_cycle = vacancy.map_or(track.end_cycle, |vacancy| vacancy.end_cycle);
             let window = first_cycle - RESTART_WINDOW_CYCLES..=first_cycle + 1;
-            (vacancy.is_reboot || window.contains(&vacancy.end_cycle))
+            (radar.boot != source.boot || window.contains(&end_cycle))
                 && store.open_cycle <= unreported_cycle + MIN_RESTART_CYCLES + 1
         })
     })

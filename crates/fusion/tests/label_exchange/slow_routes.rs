@@ -3,7 +3,7 @@
 use trackmesh_fusion::{LabelUpdate, PageSize, Registry, ReportingState, SyncRequest};
 use trackmesh_types::*;
 
-use crate::network::{Network, list_ids};
+use crate::network::{Network, list_ids, list_radar_ages};
 
 /// Returns the request of radar 0 in the next cycle, and the reply, which the radar has yet to apply.
 fn send_request(network: &mut Network) -> (SyncRequest, LabelUpdate) {
@@ -131,4 +131,20 @@ fn a_tracker_that_restarts_with_its_old_numbers_keeps_the_ids_whose_rows_are_lat
     let picture = network.run_cycles(5);
     assert_eq!(list_ids(&picture), ids);
     network.assert_consistent(&picture);
+}
+
+/// On a slow route the requests reach the root merge, and the reports go to a partition root.
+#[test]
+fn a_radar_whose_requests_arrive_without_reports_is_not_watching() {
+    let mut network = Network::new(1, 5);
+    network.run_cycles(15);
+    let run_cycle = |_| {
+        network.radars[0].is_cut_off = true;
+        network.send_reports();
+        network.radars[0].is_cut_off = false;
+        network.close_cycle()
+    };
+    let [.., picture] = [0; 20].map(run_cycle);
+    assert_eq!(picture.tracks.iter().filter(|track| track.age_cycles > 10).count(), 5);
+    assert_ne!(list_radar_ages(&picture), [0], "age of a radar without reports");
 }
