@@ -163,8 +163,7 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, backlog
             && track.sources.len() < get_primary_count(level)
             && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
         let is_recent = store.open_cycle <= backlog_cycle + 2 * MAX_RIVAL_TEST_CYCLES;
-        let awaits_evidence =
-            (has_backlog || level.is_overloaded()) && may_be_duplicate(store, track);
+        let awaits_evidence = level.is_overloaded() && may_be_duplicate(store, track);
         store.tracks[handle].is_incomplete =
             lacks_sources || awaits_evidence || (is_recent && awaits_rival_test(store, track));
     }

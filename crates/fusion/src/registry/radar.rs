@@ -2,14 +2,14 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Boot, Cycle, Ecef, GeoPoint, LogTime, NodeId, RadarCoverage, RadarHealth, Scope, SourceState,
-    TrackId, TrackNumber,
+    Boot, Cycle, Ecef, GeoPoint, LogSequence, LogTime, NodeId, RadarCoverage, RadarHealth, Scope,
+    SourceState, TrackId, TrackNumber,
 };
 
 pub use super::binding_table::Binding;
 use super::{
     alignment_state::AlignmentState, binding_table::BindingTable, log_prefix::LogPrefix,
-    track::Handle, tracker_restart::TrackerRestart,
+    track::Handle,
 };
 use crate::{
     association::{group::MAX_BREAK_CYCLES, history::History},
@@ -41,6 +41,17 @@ pub struct Tentative {
     pub is_requested: bool,
     /// When it last competed with another source of its radar for one track, and the track of the loser.
     pub conflict: Option<(Cycle, Handle)>,
+}
+
+/// The last time that no source of a radar was older than a restart window.
+#[derive(Debug, Default)]
+pub struct TrackerRestart {
+    /// Of the oldest live source.
+    pub first_cycle: Cycle,
+    /// The last cycle in which a source of the window had yet to be reported.
+    pub unreported_cycle: Cycle,
+    /// The end of the last window whose sources have all been reported.
+    pub reported_sequence: LogSequence,
 }
 
 #[derive(Debug, Default)]
@@ -265,7 +276,8 @@ impl RadarState {
         // Its requests arrive, and the reports of most of its targets do not.
         let lacks_reports = self.undelivered_count
             > MAX_UNLISTED_COUNT.max(self.bindings.len() / 2)
-            && self.synced_since + MAX_BREAK_CYCLES < cycle;
+            && self.synced_since + MAX_BREAK_CYCLES < cycle
+            && u64::from(self.sensor?.max_observation_age_s) <= MAX_BREAK_CYCLES;
         Some(RadarCoverage {
             age_cycles: self.compute_age_cycles(cycle).max(
                 (is_incomplete

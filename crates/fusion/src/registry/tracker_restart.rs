@@ -6,7 +6,7 @@
 use trackmesh_types::{Cycle, LiveSource, LogSequence, SourceState};
 
 use super::{
-    radar::RadarState,
+    radar::{RadarState, TrackerRestart},
     restart_window::{MIN_RESTART_CYCLES, RESTART_WINDOW_CYCLES},
     store::Store,
     track::TrackState,
@@ -14,17 +14,6 @@ use super::{
 
 /// The ended tracks wait for at most this long after the restart.
 const MAX_WAIT_CYCLES: u64 = 60;
-
-/// The last time that no source of a radar was older than a restart window.
-#[derive(Debug, Default)]
-pub struct TrackerRestart {
-    /// Of the oldest live source.
-    first_cycle: Cycle,
-    /// The last cycle in which a source of the window had yet to be reported.
-    unreported_cycle: Cycle,
-    /// The end of the last window whose sources have all been reported.
-    reported_sequence: LogSequence,
-}
 
 /// Call it at the close of each cycle.
 pub fn update_tracker_restarts(store: &mut Store) {
