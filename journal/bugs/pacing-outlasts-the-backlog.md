@@ -10,7 +10,7 @@
 
 | seeds with unlisted sources, of 6 | before | after |
 |---|---|---|
-| the scenario of 7700155 | 4 | 0 |
+| the scenario of 7700155 | 4 | 1, with 2 sources for one cycle |
 | the scenario of 7700700 | 2 | 0 |
 
 **Wrong guess.** Counting 2 cycles from the start of the wait. A restarted radar withholds its first list, so that was one too late.

@@ -127,7 +127,7 @@ impl Pictures {
         self.offer_publication(context, publication);
         self.annotations.schedule_evaluation(context.now.monotonic, &picture);
         self.source.has_children = self.relay.has_children();
-        self.source.add_picture(context, picture, self.subscriber.find_whole_picture());
+        self.source.add_picture(context, picture, || self.subscriber.list_whole_pictures());
         if self.relay.has_children() {
             self.supply_time = context.now.monotonic + SUPPLY_DELAY;
         }

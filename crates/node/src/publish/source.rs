@@ -97,12 +97,12 @@ pub struct Source {
 }
 
 impl Source {
-    /// `fetched` is the last picture that this node has fetched with all its tiles.
+    /// `list_fetched` returns the last pictures that this node has fetched with all their tiles, in order.
     pub fn add_picture(
         &mut self,
         context: &Context,
         picture: Arc<Picture>,
-        fetched: Option<&Arc<Picture>>,
+        list_fetched: impl FnOnce() -> Vec<Arc<Picture>>,
     ) {
         self.remove_old_pictures(context.now.monotonic);
         let last = self.newest.replace(picture.clone()).filter(|last| last.scope == picture.scope);
@@ -121,7 +121,7 @@ impl Source {
         let mut source = SourcePicture::new(picture.clone());
         (source.records, source.is_first) = (records.unwrap_or_default(), is_first);
         if is_first && picture.scope != Scope::Global {
-            let inherited_cycle = self.select_inherited_cycle(&picture, fetched);
+            let inherited_cycle = self.select_inherited_cycle(&picture, list_fetched());
             self.inheritance = inherited_cycle.map(|cycle| (picture.scope, cycle));
             source.base_cycle = inherited_cycle.or(source.base_cycle);
         }
@@ -132,18 +132,21 @@ impl Source {
     fn select_inherited_cycle(
         &mut self,
         first: &Picture,
-        fetched: Option<&Arc<Picture>>,
+        fetched: Vec<Arc<Picture>>,
     ) -> Option<Cycle> {
-        let is_usable = |base: &&Arc<Picture>| {
+        let is_usable = |base: &Picture| {
             (base.scope, base.epoch) == (Scope::Global, first.epoch)
                 && (1..=MAX_INHERITANCE_AGE_CYCLES).contains(&first.cycle.cycles_since(base.cycle))
         };
-        let bases = self.recent.iter().map(|it| &it.picture).chain(fetched).filter(is_usable);
-        let base = bases.max_by_key(|base| base.cycle)?.clone();
-        if self.find_index(Scope::Global, base.cycle).is_none() {
-            self.recent.push_back(SourcePicture::new(base.clone()));
+        let bases = self.recent.iter().map(|it| &it.picture).filter(|base| is_usable(base));
+        let mut base_cycle = bases.map(|base| base.cycle).max();
+        for base in fetched {
+            if is_usable(&base) && base_cycle < Some(base.cycle) {
+                base_cycle = Some(base.cycle);
+                self.recent.push_back(SourcePicture::new(base));
+            }
         }
-        Some(base.cycle)
+        base_cycle
     }
 
     fn get_inherited_cycle(&self, scope: Scope) -> Option<Cycle> {

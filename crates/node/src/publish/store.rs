@@ -53,6 +53,15 @@ impl Store {
         }
     }
 
+    /// Returns the tiles of which the version of `cycle` is here.
+    pub fn list_tiles(&self, scope: Scope, cycle: Cycle) -> Vec<TileId> {
+        let find_tile = |&(own_scope, part, own_cycle)| match part {
+            Part::Tile(tile) if (own_scope, own_cycle) == (scope, cycle) => Some(tile),
+            _ => None,
+        };
+        self.versions.keys().filter_map(find_tile).collect()
+    }
+
     /// Returns the newest cycle up to `cycle` of which `part` is here.
     pub fn find_version(&self, scope: Scope, part: Part, cycle: Cycle) -> Option<Cycle> {
         let mut versions = self.versions.range((scope, part, Cycle(0))..=(scope, part, cycle));

@@ -78,9 +78,16 @@ impl Subscriber {
         self.views.iter().filter_map(|view| view.last.as_ref())
     }
 
-    /// Returns the last picture of the view of all tiles.
-    pub fn find_whole_picture(&self) -> Option<&Arc<Picture>> {
-        self.views.iter().find(|view| view.area.is_none())?.last.as_ref()
+    /// Returns the last global picture of the view of all tiles, after its predecessor if that is here.
+    pub fn list_whole_pictures(&self) -> Vec<Arc<Picture>> {
+        let view = self.views.iter().find(|view| view.area.is_none());
+        let Some(View { last: Some(last), previous_cycle, .. }) = view else { return Vec::new() };
+        let cycle = previous_cycle.filter(|_| *previous_cycle == last.previous_cycle);
+        let previous = cycle.and_then(|cycle| {
+            let tiles = self.store.list_tiles(last.scope, cycle);
+            Some(self.store.assemble_picture(self.store.find_summary(last.scope, cycle)?, &tiles))
+        });
+        previous.map(Arc::new).into_iter().chain([last.clone()]).collect()
     }
 
     pub fn is_receiving(&self, now: Instant) -> bool {
@@ -96,7 +103,7 @@ impl Subscriber {
         self.renewal_time = Instant(0);
         if has_new_epoch {
             self.store.remove_scope(Scope::Global);
-            self.views.iter_mut().for_each(|view| view.last = None);
+            self.views.iter_mut().for_each(|view| (view.last, view.previous_cycle) = (None, None));
         }
     }
 
@@ -139,9 +146,11 @@ impl Subscriber {
     }
 
     fn list_pinned_cycles(&self, scope: Scope) -> BTreeSet<(Scope, Cycle)> {
-        // A partition inherits the tiles of the last global picture.
+        // A partition inherits the tiles of the last global picture of its root, which a cut can make
+        // one older or newer than that of this node.
         let mut cycles =
             BTreeSet::from_iter(self.iterate_pictures().map(|it| (it.scope, it.cycle)));
+        cycles.extend(self.views.iter().filter_map(|it| Some((Scope::Global, it.previous_cycle?))));
         for Fetch { directory, missing, .. } in self.views.iter().filter_map(|it| it.fetch.as_ref())
         {
             cycles.insert((scope, directory.cycle));
@@ -272,6 +281,7 @@ impl Subscriber {
         let fetch = view.fetch.take_if(|_| is_complete)?;
         let picture =
             self.store.assemble_picture(self.store.find_summary(scope, cycle)?, &fetch.tiles);
+        view.previous_cycle = view.get_last_cycle(Scope::Global).filter(|_| scope == Scope::Global);
         let picture = view.last.insert(Arc::new(picture)).clone();
         change_log.ambiguous_cycles.merge(fetch.directory.ambiguous_cycles);
         let pulled_after = Some(self.changes.get_pulled_after(change_log, &picture));

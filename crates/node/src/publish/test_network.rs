@@ -158,11 +158,11 @@ impl Network {
         }
     }
 
-    /// Makes station 0 a partition root, which takes 3 cycles, and returns its scope.
-    pub fn form_partition(&mut self) -> Scope {
-        self.stations[0].mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 });
+    /// Makes station `index` a partition root, which takes 3 cycles, and returns its scope.
+    pub fn form_partition(&mut self, index: usize) -> Scope {
+        self.stations[index].mesh.set_sink_offer(SinkOffer::Candidate { rank: 1 });
         self.run_for(3_000_000);
-        self.stations[0].mesh.get_sink().expect("station 0 has no sink").scope
+        self.stations[index].mesh.get_sink().expect("the station has no sink").scope
     }
 
     pub fn run_for(&mut self, duration_us: u64) {

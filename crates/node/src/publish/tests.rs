@@ -319,19 +319,63 @@ fn the_children_of_a_failed_gateway_move_to_another_one_within_a_cycle() {
 /// Returns a line whose last station has a client, after 4 global pictures and the election of a
 /// partition root, and the pictures of that partition. No track moves.
 fn create_partitioned_line() -> (Network, Vec<Picture>) {
-    let (mut network, mut pictures) = (Network::new(LINE), generate_pictures(14));
+    let (mut network, pictures) = (Network::new(LINE), generate_static_pictures());
+    network.stations[3].clients = vec![(None, None)];
+    network.run_cycles(&pictures[..4]);
+    let scope = network.form_partition(0);
+    (network, convert_to_partial(&pictures[7..], scope))
+}
+
+fn convert_to_partial(pictures: &[Picture], scope: Scope) -> Vec<Picture> {
+    let mut pictures = pictures.to_vec();
+    pictures.iter_mut().for_each(|picture| picture.scope = scope);
+    pictures[0].previous_cycle = None;
+    pictures
+}
+
+fn generate_static_pictures() -> Vec<Picture> {
+    let mut pictures = generate_pictures(14);
     let tracks = pictures[0].tracks.clone();
     for picture in &mut pictures {
         let stop_track = |track: &Track| Track { velocity_dm_s: [0; 2], ..track.clone() };
         picture.tracks = tracks.iter().map(stop_track).collect();
         picture.annotations = Annotations::default();
     }
-    network.stations[3].clients = vec![(None, None)];
-    network.run_cycles(&pictures[..4]);
-    let (scope, mut pictures) = (network.form_partition(), pictures.split_off(7));
-    pictures.iter_mut().for_each(|picture| picture.scope = scope);
-    pictures[0].previous_cycle = None;
-    (network, pictures)
+    pictures
+}
+
+#[test]
+fn a_partition_needs_no_keyframes_if_the_cut_has_kept_the_last_picture_from_its_root_or_a_client() {
+    for late_station in [1, 2] {
+        let mut network = Network::new(&[[0, 1], [0, 2], [1, 2]]);
+        let pictures = generate_static_pictures();
+        network.stations[1..].iter_mut().for_each(|it| it.clients = vec![(None, None)]);
+        network.run_cycles(&pictures[..3]);
+        network
+            .stations
+            .iter_mut()
+            .for_each(|it| it.listeners.retain(|&index| index != late_station));
+        network.run_cycles(&pictures[3..4]);
+        network.stations.iter_mut().for_each(|it| it.listeners.clear());
+        // The late station asks for no repair once the global sink has expired.
+        let scope = network.form_partition(1);
+        (network.stations[1].listeners, network.stations[2].listeners) = (vec![2], vec![1]);
+        network.run_for(2_000_000);
+        let cycles = [1, 2].map(|index| network.get_last_publication(index).picture.cycle);
+        assert_ne!(cycles[0], cycles[1]);
+        network.stations[1].sent_picture_bytes = 0;
+        let first = &convert_to_partial(&pictures[9..], scope)[0];
+        network.call_station(1, |it, context| it.add_local_picture(context, first.clone().into()));
+        network.run_for(900_000);
+        assert_eq!(network.get_last_publication(2).picture.scope, scope);
+        assert!(*network.get_last_publication(2).picture == first.filter_tracks(|_| true));
+        let sent_bytes = network.stations[1].sent_picture_bytes;
+        let keyframe_bytes = encode_picture(first, None).len();
+        assert!(
+            sent_bytes < keyframe_bytes / 2,
+            "station {late_station}: {sent_bytes} of {keyframe_bytes} bytes"
+        );
+    }
 }
 
 #[test]

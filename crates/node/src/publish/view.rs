@@ -60,6 +60,8 @@ pub struct View {
     pub fetch: Option<Fetch>,
     /// The last picture that was complete, of any scope.
     pub last: Option<Arc<Picture>>,
+    /// Of the picture before `last`, if both are global.
+    pub previous_cycle: Option<Cycle>,
     pace: Pace,
     /// See [`Planner`].
     first_kept_cycle: Option<Cycle>,
@@ -75,6 +77,7 @@ impl View {
             urgency: Urgency::Near,
             fetch: None,
             last: None,
+            previous_cycle: None,
             pace: Pace::Pushed,
             first_kept_cycle: None,
             range,

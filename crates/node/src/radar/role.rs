@@ -658,7 +658,11 @@ impl Radar {
             request.restarts = self.restarts.create_restarts(&self.labels);
         }
         request.add_known_errors(self.known_errors.newest, sink.scope);
-        let is_urgent = self.lacks_many_labels() || request.has_next_page;
+        // A partition lists none of these sources until their labels arrive.
+        let has_partition_upload = sink.scope != Scope::Global
+            && request.cursor.is_none()
+            && request.upload.as_ref().is_some_and(|labels| !labels.is_empty());
+        let is_urgent = self.lacks_many_labels() || request.has_next_page || has_partition_upload;
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
         }

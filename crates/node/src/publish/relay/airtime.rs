@@ -21,6 +21,8 @@ const TRACKS_LATENCY: Duration = Duration::from_millis(150);
 const MIN_SHARE: f64 = 0.2;
 /// The relays that a node hears mostly do not hear each other, and so send at the same time.
 const SPARE_FACTOR: f64 = 2.0;
+/// Of the time after the arrival of a picture. The rest is for requests and beacons.
+const IDLE_FACTOR: f64 = 0.8;
 
 #[derive(Default)]
 pub struct Airtime {
@@ -98,7 +100,14 @@ impl Airtime {
     /// divide the spare airtime by max-min fairness.
     pub fn has_budget(&self, context: &Context) -> bool {
         let heard_share: f64 = self.heard_shares.values().map(|it| it.min(self.used_share)).sum();
-        self.used_share + heard_share < MIN_SHARE + SPARE_FACTOR * context.mesh.get_spare_share()
+        self.used_share + heard_share < self.compute_budget(context.mesh.get_spare_share())
+    }
+
+    /// Frames that wait behind pictures count as load, so a long transfer takes `spare_share` to 0.
+    /// The arrival of a picture shows when the tracks have really passed.
+    fn compute_budget(&self, spare_share: f64) -> f64 {
+        let idle_share = 1.0 - self.arrival_phases[0].max(self.arrival_phases[1]).as_secs_f64();
+        (MIN_SHARE + SPARE_FACTOR * spare_share).max(IDLE_FACTOR * idle_share)
     }
 
     /// Returns the airtime of the pictures that this node has sent and heard in this cycle.
@@ -121,4 +130,19 @@ impl Airtime {
 
 pub fn compute_airtime(context: &Context, byte_count: usize) -> Duration {
     Duration::from_secs_f64(byte_count as f64 * 8.0 / context.mesh.get_radio_rate_bit_s())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_channel_limits_pictures_only_while_they_arrive_late() {
+        let budgets = [[250, 250], [250, 900], [900, 250]].map(|phases_ms| {
+            let mut airtime = Airtime::new(Scope::Global);
+            airtime.arrival_phases[..2].copy_from_slice(&phases_ms.map(Duration::from_millis));
+            airtime.compute_budget(0.0)
+        });
+        assert!(budgets[0] > 0.5 && budgets[1..] == [MIN_SHARE; 2], "budgets are {budgets:?}");
+    }
 }
