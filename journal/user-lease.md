@@ -18,7 +18,8 @@ one only for a client. Both admitted revoked users for as long as that lasted, a
 
 `user_lease.rs` confirms the newest picture as `/v1/picture` does, and requires the users of that cycle. A partial answer is no proof of a partition,
 because a node also serves its own picture while the global one is late. So it counts only with a partial scope and no leader, or on the leader itself.
-It does not count while the root hears another epoch save.
+It also counts with a leader that states that it cannot save, if the root has its last cycle ([the bug](bugs/idle-leader-locks-out-users.md)).
+It does not count while the root hears another epoch save, or one with a later cycle.
 Changes do not depend on the lease: the leader authorizes each again.
 
 ## Cost

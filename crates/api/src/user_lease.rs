@@ -1,13 +1,13 @@
 //! Decides whether a root may admit or refuse a client by the users that it has saved.
 //!
-//! It may if the leader has just confirmed that no newer ones exist, or if it is in a partition. The
-//! absence of a newer picture proves nothing: a root fetches one only on demand, and only if its
-//! link carries it.
+//! It may if the leader has just confirmed that no newer ones exist, or if it is in a partition. A
+//! leader that cannot save confirms that by its status instead of a read. The absence of a newer
+//! picture proves nothing: a root fetches one only on demand, and only if its link carries it.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use trackmesh_types::{BoundingBox, Scope};
+use trackmesh_types::{BoundingBox, Cycle, ForeignReplica, Scope};
 
 use crate::{accounts::SavedAccess, backlog::lock_mutex, error::ApiError, hub::Hub};
 
@@ -54,7 +54,7 @@ async fn renew_lease(hub: &Hub) -> Result<(), ApiError> {
         check_user_lag(hub)?;
         let is_confirmed = match picture.scope {
             Scope::Global => Some(picture.cycle) <= saved_cycle,
-            Scope::Partial { .. } => is_leading_or_cut_off(hub).await?,
+            Scope::Partial { .. } => may_admit_without_read(hub, saved_cycle).await?,
         };
         if is_confirmed {
             let mut expiry = lock_mutex(&hub.user_lease.expiry);
@@ -65,20 +65,22 @@ async fn renew_lease(hub: &Hub) -> Result<(), ApiError> {
     }
 }
 
-/// A node also serves a partial picture, its own, while the global one is late.
-async fn is_leading_or_cut_off(hub: &Hub) -> Result<bool, ApiError> {
+/// Returns whether a root that serves a partial picture may admit the users of `saved_cycle`. That
+/// picture proves no partition: a node also serves its own while the global one is late.
+async fn may_admit_without_read(hub: &Hub, saved_cycle: Option<Cycle>) -> Result<bool, ApiError> {
     let status = hub.fetch_status().await?;
     let Some(replica) = status.replica else { return Ok(false) };
+    let is_ahead =
+        |other: &ForeignReplica| other.is_saving || other.newest_saved_cycle > saved_cycle;
     Ok(match (status.scope, replica.leader) {
         (Some(Scope::Global), leader) => leader == Some(status.id),
-        (Some(Scope::Partial { .. }), None) => {
-            // A replica that awaits `root join` has no leader, although it reaches the majority.
-            !replica.epoch.foreign_replicas.iter().any(|other| other.is_saving)
-                // A root on a slow link loses its leader again and again.
-                && !replica.is_lagging
-                && hub.user_lease.start_time.elapsed() >= DISCOVERY_TIMEOUT
-        }
-        _ => false,
+        (None, _) => false,
+        // A replica that awaits `root join` saves nothing, although it reaches the majority.
+        _ if replica.epoch.foreign_replicas.iter().any(is_ahead) => false,
+        // A root on a slow link loses its leader again and again.
+        _ if replica.is_lagging => false,
+        (_, Some(_)) => replica.idle_leader_cycle.is_some_and(|cycle| Some(cycle) <= saved_cycle),
+        (_, None) => hub.user_lease.start_time.elapsed() >= DISCOVERY_TIMEOUT,
     })
 }
 

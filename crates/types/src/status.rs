@@ -292,6 +292,10 @@ pub struct ReplicaStatus {
     /// It has lately heard that the majority has saved several cycles more, and still lacks them.
     #[serde(skip)]
     pub is_lagging: bool,
+    /// The newest saved cycle of its leader, while it reaches that or leads, and the leader states
+    /// that it cannot save in time: its epoch is retired, or its majority is stalled or lost.
+    #[serde(skip)]
+    pub idle_leader_cycle: Option<Cycle>,
 }
 
 impl SpoolStatus {

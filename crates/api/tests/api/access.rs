@@ -201,6 +201,39 @@ fn a_partial_picture_admits_users_only_in_a_partition_where_sessions_expire() {
 }
 
 #[test]
+fn a_root_whose_leader_cannot_save_admits_users_unless_it_knows_of_a_later_cycle() {
+    let (pictures, directory) = (generate_pictures(2, 1), tempfile::tempdir().unwrap());
+    let (cycle, partial_picture) = (pictures[0].cycle, convert_to_partial(&pictures[1]));
+    let check_login = |(leader_cycle, foreign_cycle, expected): (Option<Cycle>, Cycle, u16)| {
+        let data_directory = tempfile::tempdir_in(&directory).unwrap();
+        let node = start_root_with_user(&pictures, data_directory.path());
+        node.start_confirming_reads();
+        node.publish_picture(&partial_picture);
+        let mut status = node.status.lock().unwrap();
+        status.scope = Some(partial_picture.scope);
+        let (replica, id, epoch) = (status.replica.as_mut().unwrap(), NodeId(8), EpochId(1));
+        (replica.leader, replica.idle_leader_cycle) = (Some(NodeId(9)), leader_cycle);
+        let newest_saved_cycle = Some(foreign_cycle);
+        replica.epoch.foreign_replicas =
+            vec![ForeignReplica { id, epoch, is_saving: false, newest_saved_cycle }];
+        drop(status);
+        assert_eq!(send_login(&node).status(), expected, "{leader_cycle:?}, {foreign_cycle}");
+    };
+    let cases = [
+        (Some(cycle), cycle, 200),
+        (Some(cycle + 1), cycle, 503),
+        (Some(cycle), cycle + 1, 503),
+        (None, cycle, 503),
+    ];
+    // Each refusal takes `CONFIRMATION_TIMEOUT`.
+    std::thread::scope(|scope| {
+        for case in cases {
+            scope.spawn(move || check_login(case));
+        }
+    });
+}
+
+#[test]
 fn a_root_without_a_leader_admits_no_user_while_it_hears_another_epoch_save() {
     let (pictures, directory) = (generate_pictures(2, 1), tempfile::tempdir().unwrap());
     let node = start_root_with_user(&pictures, directory.path());

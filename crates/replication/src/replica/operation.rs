@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use raft::StateRole;
 use trackmesh_types::{
-    EpochStatus, Instant, MemberFault, MemberFaultKind, NodeId, PartialHistory, ReplicaState,
-    ReplicaStatus, SECONDS_PER_DAY,
+    Cycle, EpochStatus, Instant, MemberFault, MemberFaultKind, NodeId, PartialHistory,
+    ReplicaState, ReplicaStatus, SECONDS_PER_DAY,
 };
 
 use super::Replica;
@@ -78,6 +78,7 @@ impl Replica {
             excluded_members: self.consensus.get_exclusions().committed,
             newest_saved_cycle,
             is_lagging: self.peers.is_lagging(self.deadlines.tick, newest_saved_cycle),
+            idle_leader_cycle: self.find_idle_leader_cycle(self.deadlines.tick),
             slow_links: self.list_slow_links(self.deadlines.tick),
             history_complete,
             partial_history,
@@ -92,6 +93,17 @@ impl Replica {
     /// Returns whether the log is a restored backup, to which no entry has been added.
     pub fn is_restored(&self) -> bool {
         self.recovery.history.is_restored(&self.consensus)
+    }
+
+    /// See `ReplicaStatus::idle_leader_cycle`.
+    fn find_idle_leader_cycle(&self, now: Instant) -> Option<Cycle> {
+        if self.is_leader() {
+            return self.get_newest_saved().filter(|_| !self.has_majority(now)).map(|it| it.cycle);
+        }
+        let leader = self.consensus.get_leader()?;
+        let mut statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let status = statuses.find(|status| status.standing.incarnation == leader)?;
+        status.history.lineage.newest_cycle.filter(|_| !status.is_saving)
     }
 
     /// Returns why the other member `id` cannot help to save a cycle in time, as of the next tick.

@@ -269,3 +269,20 @@ fn a_change_of_voters_adds_no_sync_between_the_pictures_of_a_slow_majority() {
         assert_eq!(cluster.get_status(2).state, ReplicaState::Follower);
     }
 }
+
+#[test]
+fn each_replica_has_the_cycle_of_a_leader_with_stalled_disks_or_a_retired_epoch() {
+    for is_retired in [false, true] {
+        let mut cluster = Cluster::initialize_tier(&ALL[..3], BACKBONE, 1);
+        assert!((0..3).all(|index| cluster.get_status(index).idle_leader_cycle.is_none()));
+        match is_retired {
+            true => cluster.retire_epoch(0),
+            false => set_sync_delay(&mut cluster, &ALL[..3], 30_000),
+        }
+        cluster.run_for(seconds(6));
+        for status in (0..3).map(|index| cluster.get_status(index)) {
+            assert!(status.leader.is_some());
+            assert_eq!(status.idle_leader_cycle, Some(status.newest_saved_cycle.unwrap()));
+        }
+    }
+}
