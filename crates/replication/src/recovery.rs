@@ -137,6 +137,11 @@ pub enum Obstacle {
          `root retire` the other and restart this replica"
     )]
     Superseded(EpochId),
+    #[error(
+        "an empty data directory, because replica {0} has replaced it and its disk is from before \
+         that. To keep its own log, run `root retire` on that replica and restart this one"
+    )]
+    Replaced(NodeId),
     #[error("the other members, which have saved without this replica, to elect a leader")]
     Excluded,
     #[error("a copy of the best log from replica {0}, which cannot lead")]

@@ -289,7 +289,8 @@ pub struct ReplicaStatus {
     pub excluded_members: Vec<NodeId>,
     #[serde(default)]
     pub slow_links: Vec<SlowLink>,
-    /// It has lately heard that the majority has saved several cycles more, and still lacks them.
+    /// It has lately heard that the majority has saved several cycles more, and still lacks them. Or it
+    /// is an only member that has stopped for a later history.
     #[serde(skip)]
     pub is_lagging: bool,
     /// The newest saved cycle of its leader, while it reaches that or leads, and the leader states

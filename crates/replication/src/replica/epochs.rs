@@ -95,14 +95,8 @@ impl Replica {
         if status.standing.incarnation != sender {
             return;
         }
-        if status.extension.superseded_epochs.contains(&self.get_epoch().0)
-            && self.consensus.list_members() == [own.get_node()]
-            && !self.consensus.is_retired()
-            && self.recovery.successor_epoch.replace(status.epoch).is_none()
-        {
-            tracing::error!(epoch = %status.epoch, "stopping: another epoch has superseded the own");
-            let term = self.get_term();
-            self.borrow_recovery().renew_incarnation(now, term);
+        if status.extension.superseded_epochs.contains(&self.get_epoch().0) {
+            self.yield_to_successor(now, Obstacle::Superseded(status.epoch));
         }
         if let (index @ 1.., None) = self.find_common_sample(&status) {
             self.read_sample(sender.get_node(), index);
@@ -110,6 +104,45 @@ impl Replica {
         if self.foreign_peers.record_status(now, own, status) {
             self.send_status(now, sender.get_node());
         }
+    }
+
+    /// Stops an only member whose log lacks its replacement by the sender of `status`. If each log has
+    /// replaced the other station, neither is known to be the later one.
+    pub(super) fn check_replacement(&mut self, now: Instant, status: &Status) {
+        let node = status.standing.get_node();
+        if !status.extension.has_replaced_receiver || self.list_former_members().contains(&node) {
+            return;
+        }
+        // A voter that is only behind is about to receive the end of its replacement.
+        let relation = self.compute_relation(status);
+        if relation == Relation::Conflicting
+            || (relation == Relation::Ahead && !self.consensus.is_voter())
+        {
+            self.yield_to_successor(now, Obstacle::Replaced(node));
+        }
+    }
+
+    /// Ends the vote of an only member until its process ends, or a leader admits it again.
+    fn yield_to_successor(&mut self, now: Instant, obstacle: Obstacle) {
+        if !self.is_only_member() || self.consensus.is_retired() {
+            return;
+        }
+        if self.recovery.succession.is_none() {
+            tracing::error!("stopping on an old disk, and waiting for {obstacle}");
+            let term = self.get_term();
+            self.borrow_recovery().renew_incarnation(now, term);
+        }
+        self.recovery.succession = Some(obstacle);
+    }
+
+    pub(super) fn is_only_member(&self) -> bool {
+        self.consensus.list_members() == [self.consensus.get_incarnation().get_node()]
+    }
+
+    /// Returns the stations that an operator has replaced or omitted, or none in a retired epoch.
+    pub(super) fn list_former_members(&self) -> &[NodeId] {
+        let state = &self.consensus.applied.group.epoch;
+        if state.is_retired { &[] } else { &state.former_members }
     }
 
     /// Returns the table with the newest status of `node`.

@@ -213,6 +213,7 @@ impl Replica {
             return;
         }
         self.request_sample(&status);
+        self.check_replacement(now, &status);
         let is_same_history = self.compute_relation(&status).is_same_history();
         if is_same_history {
             let own_cycle = self.consensus.applied.picture.as_ref().map(|picture| picture.cycle);

@@ -48,7 +48,7 @@ impl Replica {
             knows_log && is_member && is_synced && self.refill.is_complete() && !has_lost_cycles;
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let partial_history = match obstacle {
-            Some(Obstacle::Conflict(_) | Obstacle::Superseded(_)) => {
+            Some(Obstacle::Conflict(_) | Obstacle::Superseded(_) | Obstacle::Replaced(_)) => {
                 Some(PartialHistory::Conflicting)
             }
             _ if is_partial && (has_lost_cycles || self.is_refill_exhausted()) => {
@@ -77,7 +77,8 @@ impl Replica {
             members,
             excluded_members: self.consensus.get_exclusions().committed,
             newest_saved_cycle,
-            is_lagging: self.peers.is_lagging(self.deadlines.tick, newest_saved_cycle),
+            is_lagging: self.peers.is_lagging(self.deadlines.tick, newest_saved_cycle)
+                || self.recovery.succession.is_some(),
             idle_leader_cycle: self.find_idle_leader_cycle(self.deadlines.tick),
             slow_links: self.list_slow_links(self.deadlines.tick),
             history_complete,

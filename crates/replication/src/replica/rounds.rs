@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_types::{EpochId, Instant, NodeId};
+use trackmesh_types::{Instant, NodeId};
 
 use super::{health::StorageHealth, history_state::HistoryState};
 use crate::{
@@ -52,8 +52,8 @@ pub(super) struct RecoveryState {
     /// When this replica last became a new incarnation.
     renewed_at: Instant,
     started_at: Instant,
-    /// An only member has heard that this epoch has superseded its own. Set until the process ends.
-    pub successor_epoch: Option<EpochId>,
+    /// Why an only member has stopped for a later history. Set while it has no vote.
+    pub succession: Option<Obstacle>,
 }
 
 impl RecoveryState {
@@ -80,8 +80,8 @@ pub(super) struct Recovery<'a> {
 
 impl Recovery<'_> {
     pub(super) fn plan_round(&self, now: Instant) -> Result<Round, Obstacle> {
-        if let Some(epoch) = self.state.successor_epoch {
-            return Err(Obstacle::Superseded(epoch));
+        if let Some(obstacle) = &self.state.succession {
+            return Err(obstacle.clone());
         }
         let (members, nonce) = (self.consensus.list_members(), advance_nonce(*self.nonce));
         self.create_survey(now, &members)
@@ -128,6 +128,7 @@ impl Recovery<'_> {
 
     pub(super) fn update_recovery(&mut self, now: Instant) {
         self.state.round.take_if(|(_, expires_at)| *expires_at <= now);
+        self.state.succession.take_if(|_| self.consensus.is_voter());
         if self.state.is_branching {
             let _ = self.prepare_branch(now);
         }

@@ -384,6 +384,10 @@ impl Replica {
             );
         }
         nodes.extend(self.requested_members.iter().flat_map(|(members, _)| members));
+        // On a disk from its time as an only member, such a station sends no status by itself.
+        if self.is_leader() {
+            nodes.extend(self.list_former_members());
+        }
         nodes.sort_unstable();
         nodes.dedup();
         nodes.retain(|&node| node != self.consensus.get_incarnation().get_node());
@@ -438,6 +442,8 @@ impl Replica {
                 is_excluded: self.consensus.get_exclusions().newest.contains(&standing.get_node()),
                 absent_members: self.list_absent_members().iter().map(|id| id.0.into()).collect(),
                 superseded_epochs: self.list_superseded_epochs(now, to),
+                has_replaced_receiver: self.list_former_members().contains(&to)
+                    && self.is_only_member(),
             },
         }
     }

@@ -1,10 +1,13 @@
 //! Backups, disk images and machine images, which must neither stop nor replace the pinned epoch.
 
 use trackmesh_archive::MemoryFileSystem;
-use trackmesh_replication::EpochPin;
-use trackmesh_types::{EpochId, PartialHistory};
+use trackmesh_replication::{AdminRequest, Command, EpochPin};
+use trackmesh_types::{EpochId, NodeId, PartialHistory};
 
-use crate::cluster::{BACKBONE, Cluster, RADIO, millis, seconds};
+use crate::{
+    cluster::{BACKBONE, Cluster, RADIO, millis, seconds},
+    operator::list_node_ids,
+};
 
 const ALL: [usize; 3] = [0, 1, 2];
 const FIVE: [usize; 5] = [0, 1, 2, 3, 4];
@@ -254,6 +257,69 @@ fn a_machine_image_of_a_former_only_member_saves_and_answers_nothing_beside_its_
             cluster.expect_one_history(&ALL);
         }
     }
+}
+
+/// Starts the second last of the successive only `members` on its disk from before its replacement,
+/// after the last has forgotten it as a peer, and connects it after `isolation_s`.
+fn start_replaced_image(members: &[usize], isolation_s: u64, is_resized: bool) {
+    let mut cluster = Cluster::initialize_tier(&members[..1], BACKBONE, 1);
+    let mut image = MemoryFileSystem::new();
+    for pair in members.windows(2) {
+        image = cluster.copy_disk(pair[0]);
+        cluster.replace_member(pair[0], pair[1]);
+        cluster.erase_disk(pair[0]);
+    }
+    let [.., old, new] = *members else { unreachable!() };
+    if is_resized {
+        cluster.resize_tier(new, &[new]);
+    }
+    cluster.run_for(seconds(12));
+    cluster.checks_promises = false;
+    cluster.load_image(old, &image);
+    cluster.isolate_station(old);
+    // The statuses in flight arrive first.
+    cluster.run_for(millis(100));
+    cluster.start_with_configuration(old, &[old]);
+    cluster.run_for(seconds(isolation_s));
+    assert_eq!(cluster.get_replica(old).is_leader(), isolation_s > 0);
+    cluster.cuts.clear();
+    cluster.run_for(seconds(isolation_s.min(1)));
+    let leading_time = cluster.run_until(seconds(5), |it| it.get_replica(old).is_leader());
+    assert_eq!(leading_time, None, "the image leads");
+    let status = cluster.get_status(new);
+    assert!(cluster.get_replica(new).has_majority(cluster.now));
+    assert_eq!((status.members, status.epoch.conflicts_with), (list_node_ids(&[new]), None));
+    cluster.isolate_station(old);
+    assert_eq!(cluster.run_until(seconds(15), |it| it.get_replica(old).is_leader()), None);
+    let status = cluster.get_status(old);
+    assert_eq!(status.partial_history, Some(PartialHistory::Conflicting));
+    assert!(status.is_lagging);
+    if isolation_s == 0 && !is_resized {
+        // Its log is still a prefix, so it can take over again.
+        cluster.cuts.clear();
+        for _ in 0..20 {
+            let command =
+                Command::ReplaceMember { old: NodeId(new as u16), new: NodeId(old as u16) };
+            cluster.send_admin_request(new, AdminRequest::Submit(command));
+            cluster.run_for(millis(250));
+        }
+        assert!(cluster.get_replica(old).is_leader() && !cluster.get_status(old).is_lagging);
+    }
+}
+
+#[test]
+fn the_image_of_a_replaced_only_member_stops_when_it_can_reach_its_successor() {
+    for members in [&[0, 1][..], &[0, 1, 2]] {
+        for (isolation_s, is_resized) in [(0, false), (5, false), (0, true), (5, true)] {
+            start_replaced_image(members, isolation_s, is_resized);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the image leads")]
+fn the_image_of_an_only_member_stops_for_a_successor_that_was_also_its_predecessor() {
+    start_replaced_image(&[0, 1, 0], 5, false);
 }
 
 /// Only a recovery suspends the users, whose revocations the backup may lack.

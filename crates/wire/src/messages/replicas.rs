@@ -38,6 +38,10 @@ pub struct StatusExtension {
     /// The members that the sender does not reach, and that are not excluded yet.
     #[prost(uint32, repeated, tag = "4")]
     pub absent_members: Vec<u32>,
+    /// The sender is an only member, and its log has the receiver as a former one. False if its
+    /// epoch is retired.
+    #[prost(bool, tag = "10")]
+    pub has_replaced_receiver: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
