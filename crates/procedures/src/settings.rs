@@ -58,13 +58,18 @@ pub fn retire_epoch(station: &dyn Station, epoch: EpochId) -> anyhow::Result<()>
 /// withdraw a submitted limit, so one that is not confirmed gives `Completion::Incomplete`.
 pub fn set_retention(station: &dyn Station, days: Option<u32>) -> anyhow::Result<Completion> {
     let cycle_count = days.map(|days| u64::from(days) * CYCLES_PER_DAY);
-    wait_until_committing(station, cycle_count)
+    let status = wait_until_committing(station, cycle_count)
         .context("nothing was changed, because the replicas cannot commit the limit")?;
+    // A station of a retired epoch can need the space to begin or join the next.
+    if !status.is_blocked_by_full_disks {
+        check_retirement(&status).context("nothing was changed")?;
+    }
     let deadline = station.read_monotonic_clock() + PENDING_RETENTION_TIMEOUT;
     let is_final = |status: &GroupStatus| {
         !status.is_retention_pending || station.read_monotonic_clock() > deadline
     };
-    match submit_command(station, Command::SetRetention(cycle_count), is_final) {
+    let result = submit_command(station, Command::SetRetention(cycle_count), is_final);
+    match result.and_then(|status| check_retirement(&status).map(|()| status)) {
         Ok(status) => print_limit(station, &status).map(|()| Completion::Complete),
         Err(error) => {
             station.print_diagnostic(&format!(
@@ -76,8 +81,24 @@ pub fn set_retention(station: &dyn Station, days: Option<u32>) -> anyhow::Result
     }
 }
 
-/// Waits until the replicas can take a limit. One that deletes further cycles needs proof: new commits.
-fn wait_until_committing(station: &dyn Station, cycle_count: Option<u64>) -> anyhow::Result<()> {
+/// Fails in a retired epoch, whose members cannot tell whether a successor has copied their log.
+fn check_retirement(status: &GroupStatus) -> anyhow::Result<()> {
+    let epoch = &status.replica.epoch;
+    ensure!(
+        !epoch.is_retired,
+        "epoch {} is retired, so its limit is not that of the tier. Run the command on a member of \
+         the epoch that saves, after `root resize` has finished",
+        epoch.id
+    );
+    Ok(())
+}
+
+/// Waits until the replicas can take a limit, or their epoch is retired. A limit that deletes further
+/// cycles needs proof: new commits.
+fn wait_until_committing(
+    station: &dyn Station,
+    cycle_count: Option<u64>,
+) -> anyhow::Result<GroupStatus> {
     let mut saved_cycles = Vec::new();
     let is_committing = |status: &GroupStatus| {
         // A replica of c7adeaa states only its own.
@@ -85,15 +106,17 @@ fn wait_until_committing(station: &dyn Station, cycle_count: Option<u64>) -> any
         saved_cycles.dedup();
         let is_lowered =
             cycle_count.unwrap_or(u64::MAX) < status.retention_cycles.unwrap_or(u64::MAX);
-        let is_proven = saved_cycles.len() > PROBE_CYCLE_COUNT || status.replica.epoch.is_retired;
+        let is_proven = saved_cycles.len() > PROBE_CYCLE_COUNT;
         status.is_blocked_by_full_disks
+            || status.replica.epoch.is_retired
             || (status.is_leader_reachable && (is_proven || !is_lowered))
     };
-    repeat_request(station, &AdminRequest::GetStatus, is_committing).map(drop)
+    repeat_request(station, &AdminRequest::GetStatus, is_committing)
 }
 
 pub fn print_retention(station: &dyn Station) -> anyhow::Result<()> {
     let status = fetch_status(station)?;
+    check_retirement(&status)?;
     ensure!(
         status.is_leader_reachable || status.is_retention_pending,
         "replica {} reaches no leader, so it cannot confirm the limit. Its own log has {}",

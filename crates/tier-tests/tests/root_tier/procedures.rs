@@ -2,8 +2,8 @@
 
 use trackmesh_archive::{FileSystem, MemoryFileSystem};
 use trackmesh_procedures::{
-    Completion, RecoverOptions, back_up_station, fetch_status, join_epoch, recover_tier,
-    resize_tier, restore_station, set_retention,
+    Completion, RecoverOptions, back_up_station, fetch_status, join_epoch, print_retention,
+    recover_tier, resize_tier, restore_station, set_retention,
 };
 use trackmesh_types::EpochId;
 
@@ -375,4 +375,16 @@ fn a_restore_reports_an_absent_segment_of_the_newest_epoch_whatever_the_pin() {
         assert_eq!(run_restore(&mut tier, 0, &incomplete_backup), Completion::Incomplete);
         assert_eq!(run_restore(&mut tier, 0, &backup), Completion::Complete);
     }
+}
+
+#[test]
+fn a_station_that_a_resize_has_left_out_neither_sets_nor_shows_the_retention_limit() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    run_resize(&mut tier, 2, &[2]).unwrap();
+    tier.run_for(seconds(5));
+    assert!(tier.cluster.get_status(0).leader.is_some());
+    for days in [None, Some(1)] {
+        expect_error(tier.run_procedure(0, |station| set_retention(station, days)).0, "is retired");
+    }
+    expect_error(tier.run_procedure(0, |station| print_retention(station)).0, "is retired");
 }
