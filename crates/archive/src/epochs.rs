@@ -147,6 +147,12 @@ impl StoredEpochs {
         Ok((log.get_last_position().index > 0).then(|| members.collect()))
     }
 
+    /// Returns whether the log of `epoch` continues `earlier`, or a member has left that for it.
+    pub fn has_superseded(&self, epoch: EpochId, earlier: EpochId) -> Result<bool, ArchiveError> {
+        let (log, _) = read_newest_log(open_epoch_directory(&self.root, epoch).as_ref())?;
+        Ok(log.compute_group_state().epoch.list_superseded().any(|&other| other == earlier))
+    }
+
     /// Fails if no epoch could begin from the log of `epoch`.
     pub fn verify_log(&self, epoch: EpochId) -> Result<(), ArchiveError> {
         self.read_intact_log(epoch).map(drop)

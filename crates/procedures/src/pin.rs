@@ -25,6 +25,35 @@ pub fn read_newest_cycles(
     Ok(stored.list_epochs()?.into_iter().map(read_cycle).collect())
 }
 
+/// Fails if the archive has later cycles in a successor of the pinned epoch that the pin has never
+/// named, as when the pin comes from an older copy than the archive.
+pub fn check_pin_age(station: &dyn Station) -> anyhow::Result<()> {
+    let (pin, stored) = (station.read_pin()?.unwrap_or_default(), open_epochs(station));
+    let newest_cycles = read_newest_cycles(station)?;
+    let pinned_cycle = newest_cycles.get(&pin.epoch).copied().flatten();
+    // An interrupted command can leave an epoch that has only inherited pictures.
+    let has_saved = |epoch, cycle: Option<Cycle>| {
+        let read_picture = || stored.open_epoch(epoch).ok()??.read_picture(cycle?).ok()?;
+        read_picture().is_none_or(|picture| picture.epoch == epoch)
+    };
+    let successors = newest_cycles.into_iter().filter(|&(epoch, cycle)| {
+        cycle > pinned_cycle
+            && !pin.earlier_epochs.contains(&epoch)
+            && has_saved(epoch, cycle)
+            && stored.has_superseded(epoch, pin.epoch).unwrap_or(true)
+    });
+    match successors.max_by_key(|&(_, cycle)| cycle) {
+        Some((epoch, cycle)) => bail!(
+            "epoch_file pins epoch {0}, but epoch {epoch} has continued that up to cycle {1}. To \
+             keep those cycles and their changes, first run `trackmesh root join --epoch {epoch}`. \
+             To give them up, run that and then `trackmesh root join --epoch {0}`",
+            pin.epoch,
+            format_cycle(cycle)
+        ),
+        None => Ok(()),
+    }
+}
+
 pub fn format_cycle(cycle: Option<Cycle>) -> String {
     cycle.map_or("none".to_owned(), |cycle| cycle.to_string())
 }

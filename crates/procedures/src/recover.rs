@@ -13,7 +13,7 @@ use crate::{
         print_instructions, start_epoch, verify_history, wait_for_first_cycle,
     },
     credentials::print_credentials,
-    pin::{check_pin_access, enter_pinned_epoch, format_cycle, read_newest_cycles},
+    pin::{check_pin_access, check_pin_age, enter_pinned_epoch, format_cycle, read_newest_cycles},
     requests::{
         DISCOVERY_TIMEOUT, fetch_status, is_heard, join_ids, repeat_request, request_status,
     },
@@ -139,6 +139,7 @@ fn check_log(
             replica.epoch.id
         );
     }
+    check_pin_age(station)?;
     let reader = open_epochs(station).open_epoch(replica.epoch.id).ok().flatten();
     if let (Some(time), None) = (find_time_ahead_of_clock(station, reader), options.min_cycle) {
         bail!(

@@ -12,7 +12,7 @@ use crate::{
         create_branch, is_epoch_starting, list_unjoined, print_instructions, start_epoch,
         verify_history, wait_for_first_cycle,
     },
-    pin::{check_pin_access, enter_pinned_epoch},
+    pin::{check_pin_access, check_pin_age, enter_pinned_epoch},
     requests::{
         COMMAND_TIMEOUT, DISCOVERY_TIMEOUT, POLL_INTERVAL, count_spare_voters, describe_wait,
         fetch_status, is_heard, join_ids, list_voters, repeat_request, request_status,
@@ -51,6 +51,7 @@ pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<
     if branch.members.len() > 1 {
         station.check_links()?;
     }
+    check_pin_age(station)?;
     check_pin_access(station)?;
     let mut unrelated_epochs = station.read_pin()?.unwrap_or_default().earlier_epochs;
     if !epoch.is_retired {

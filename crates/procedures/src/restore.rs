@@ -10,7 +10,7 @@ use crate::{
     backup::{copy_spool, describe_failure, print_summary},
     branch::{create_branch, find_time_ahead_of_clock},
     credentials::print_credentials,
-    pin::{check_pin_access, move_pin, print_epochs, read_newest_cycles},
+    pin::{check_pin_access, check_pin_age, move_pin, print_epochs, read_newest_cycles},
     station::open_epochs,
 };
 
@@ -53,8 +53,15 @@ fn copy_backup(
     let damaged_segments = copy_spool(station, backup_spool, &station.open_spool())?;
     restore.summary.damaged_paths.extend(damaged_segments);
     restore.record_result().with_context(|| describe_failure(backup, &archive))?;
-    if !restore.summary.is_restore_pending && is_pinned(station, &restore, pin)? {
-        begin_restored_epoch(station, &restore)?;
+    if !restore.summary.is_restore_pending {
+        if let Err(error) = check_pin_age(station) {
+            station.print_diagnostic(&format!(
+                "warning: {error:#}. Unless a majority runs, then start the replica and run `root \
+                 recover`"
+            ));
+        } else if is_pinned(station, &restore, pin)? {
+            begin_restored_epoch(station, &restore)?;
+        }
     }
     Ok(restore)
 }

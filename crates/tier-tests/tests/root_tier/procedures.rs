@@ -388,3 +388,34 @@ fn a_station_that_a_resize_has_left_out_neither_sets_nor_shows_the_retention_lim
     }
     expect_error(tier.run_procedure(0, |station| print_retention(station)).0, "is retired");
 }
+
+#[test]
+fn no_epoch_begins_from_a_pin_that_is_older_than_the_archive() {
+    for is_restored in [true, false] {
+        let (mut tier, backup) = (Tier::new(&[0], 1), MemoryFileSystem::new());
+        run_resize(&mut tier, 0, &[0]).unwrap();
+        let old_pin = tier.cluster.stations[0].pin.clone();
+        run_resize(&mut tier, 0, &[0]).unwrap();
+        tier.run_for(seconds(3));
+        let epoch = tier.cluster.stations[0].pin.epoch;
+        assert_eq!(run_backup(&mut tier, 0, &backup).unwrap(), Completion::Complete);
+        tier.cluster.kill_station(0);
+        tier.cluster.stations[0].pin = old_pin.clone();
+        if is_restored {
+            tier.cluster.erase_disk(0);
+            assert_eq!(run_restore(&mut tier, 0, &backup), Completion::Complete);
+            assert_eq!(tier.cluster.stations[0].pin, old_pin);
+        }
+        tier.cluster.start_with_configuration(0, &[0]);
+        tier.run_for(seconds(3));
+        for run_command in [run_recovery, run_resize] {
+            expect_error(run_command(&mut tier, 0, &[0]), &format!("join --epoch {epoch}"));
+        }
+        tier.run_procedure(0, |station| join_epoch(station, epoch)).0.unwrap();
+        if is_restored {
+            run_recovery(&mut tier, 0, &[0]).unwrap();
+        }
+        tier.run_for(seconds(3));
+        assert_eq!(tier.list_missing_cycles(0), []);
+    }
+}
