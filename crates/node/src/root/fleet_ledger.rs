@@ -112,10 +112,12 @@ impl FleetLedger {
         write_roots(picture, roots);
         write_reports(picture, self.reports.values().map(|pending| &pending.report));
         let (state, cycle) = (read_state(picture), picture.cycle);
+        record_released_state(picture, &state, base.map_or(cycle, |base| base.cycle));
         let merged = self.distributed_states.iter().fold(None, |merged, other| {
             merge_states(merged.as_ref().unwrap_or(&state), other, cycle).or(merged)
         });
-        if let Some(next) = merged.or_else(|| renew_group_key(&state, cycle)) {
+        if let Some(next) = merged.or_else(|| renew_group_key(&read_editable_state(picture), cycle))
+        {
             write_state(picture, &next);
         }
     }
@@ -127,7 +129,7 @@ impl FleetLedger {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{Cycle, EpochId, KeyChange, RadarCoverage, Scope};
+    use trackmesh_types::{Cycle, EpochId, FleetEdit, KeyChange, RadarCoverage, Scope};
 
     use super::*;
 
@@ -144,6 +146,39 @@ mod tests {
             let mut next = create_picture(epoch);
             FleetLedger::default().complete_picture(&mut next, Some(&picture), &[]);
             assert_eq!([&picture, &next].map(has_user_suspension), [expected; 2]);
+        }
+    }
+
+    #[test]
+    fn an_edit_of_a_restored_state_of_c7adeaa_drops_no_later_setting() {
+        let key_change = Some(KeyChange { generation: 1, cycle: Cycle(10), duration_s: 40 });
+        let released = FleetState { revision: 1, key_change, ..Default::default() };
+        let mut backup = Picture::create_empty(Cycle(50), Scope::Global);
+        write_state(&mut backup, &released);
+        let build_picture = |cycle, base: &Picture, state: &FleetState| {
+            let ledger =
+                FleetLedger { distributed_states: vec![state.clone()], ..Default::default() };
+            let mut picture = Picture::create_empty(Cycle(cycle), Scope::Global);
+            ledger.complete_picture(&mut picture, Some(base), &[]);
+            picture
+        };
+        let set_value = |picture: &mut Picture, key: &str| {
+            let values = vec![(key.to_owned(), Some("1".to_owned()))];
+            let edit = FleetEdit::Configure { units: Vec::new(), values, revert_timeout_s: 10 };
+            apply_edit(picture, &edit).unwrap();
+        };
+        let mut lost = build_picture(60, &backup, &released);
+        assert_eq!(read_state(&lost), released);
+        set_value(&mut lost, "lost");
+        // After a day, the edit is the renewal of the key.
+        for cycle in [100, 90_000] {
+            let first = build_picture(cycle, &backup, &released);
+            let mut restored = build_picture(cycle + 1, &first, &released);
+            if cycle == 100 {
+                set_value(&mut restored, "other");
+            }
+            let merged = read_state(&build_picture(cycle + 2, &restored, &read_state(&lost)));
+            assert!(merged.settings.iter().any(|setting| setting.key == "lost"), "{cycle}");
         }
     }
 

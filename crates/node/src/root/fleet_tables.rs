@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_fleet::{Inventory, apply_fleet_edit};
 use trackmesh_types::{
-    AuditEvent, Duty, EditError, FleetEdit, FleetState, NodeId, Picture, StateTableId, UnitReport,
-    find_unit_report,
+    AuditEvent, Cycle, Duty, EditError, FleetEdit, FleetState, NodeId, Picture, StateTableId,
+    UnitReport, find_unit_report,
 };
 use trackmesh_wire::messages::WireMessage;
 
@@ -15,6 +15,8 @@ use trackmesh_wire::messages::WireMessage;
 const STATE_KEY: u64 = 0;
 const ROOTS_KEY: u64 = 1;
 const USER_SUSPENSION_KEY: u64 = 2;
+/// For a state without a `settings_horizon`: its revision, and a cycle whose picture already had it.
+const RELEASED_STATE_KEY: u64 = 3;
 
 fn read_fields(picture: &Picture, table: StateTableId, key: u64) -> &[i64] {
     picture.root_state.get_table(table).find_record(key).map_or(&[], |record| record.fields)
@@ -50,6 +52,32 @@ pub fn read_state_bytes(picture: &Picture) -> Vec<u8> {
 
 pub fn read_state(picture: &Picture) -> FleetState {
     FleetState::from_bytes(&read_state_bytes(picture)).unwrap_or_default()
+}
+
+/// Dates a `state` that a leader of c7adeaa has written, and that the picture of `cycle` has.
+pub fn record_released_state(picture: &mut Picture, state: &FleetState, cycle: Cycle) {
+    if state.settings_horizon.is_none()
+        && state.revision > 0
+        && find_released_cycle(picture, state).is_none()
+    {
+        let record = (RELEASED_STATE_KEY, vec![state.revision.into(), cycle.0 as i64]);
+        replace_records(picture, StateTableId::FleetState, vec![record]);
+    }
+}
+
+fn find_released_cycle(picture: &Picture, state: &FleetState) -> Option<Cycle> {
+    match *read_fields(picture, StateTableId::FleetState, RELEASED_STATE_KEY) {
+        [revision, cycle] if revision == i64::from(state.revision) => Some(Cycle(cycle as u64)),
+        _ => None,
+    }
+}
+
+/// Returns the state from which an edit starts. No setting has changed since a state of c7adeaa was
+/// dated. After a restore, the present cycle as its horizon would hide the lost changes.
+pub fn read_editable_state(picture: &Picture) -> FleetState {
+    let state = read_state(picture);
+    let settings_horizon = state.settings_horizon.or_else(|| find_released_cycle(picture, &state));
+    FleetState { settings_horizon, ..state }
 }
 
 /// Also marks the revoked radars as off duty, so that their silence raises no alarm.
@@ -104,7 +132,7 @@ pub fn apply_edit(picture: &mut Picture, edit: &FleetEdit) -> Result<Vec<AuditEv
         retired_radars: picture.roster.retired.iter().map(|radar| radar.id).collect(),
         reports: read_reports(picture),
     };
-    let previous = read_state(picture);
+    let previous = read_editable_state(picture);
     let state = apply_fleet_edit(&previous, &inventory, edit).map_err(EditError::Invalid)?;
     if state == previous {
         return Ok(Vec::new());
