@@ -419,3 +419,26 @@ fn no_epoch_begins_from_a_pin_that_is_older_than_the_archive() {
         assert_eq!(tier.list_missing_cycles(0), []);
     }
 }
+
+#[test]
+fn an_only_member_that_has_restarted_with_the_new_replicas_is_resized_once_it_hears_them() {
+    let (mut tier, members) = (Tier::new(&[0], 1), [0, 1, 2]);
+    tier.configure_members(&members);
+    tier.cluster.stations[0].configured = list_node_ids(&members);
+    tier.cluster.isolate_station(2);
+    tier.power_cycle(0);
+    expect_error(run_resize(&mut tier, 0, &members), "there is no leader");
+    tier.cluster.cuts.clear();
+    run_resize(&mut tier, 0, &members).unwrap();
+    tier.expect_members(&members);
+}
+
+#[test]
+#[should_panic(expected = "the only member does not lead")]
+fn an_only_member_that_restarts_beside_its_new_stations_leads_without_a_command() {
+    let mut tier = Tier::new(&[0], 1);
+    tier.configure_members(&[0, 1, 2]);
+    tier.cluster.start_with_configuration(0, &[0, 1, 2]);
+    tier.run_for(seconds(10));
+    assert!(tier.cluster.get_replica(0).is_leader(), "the only member does not lead");
+}
