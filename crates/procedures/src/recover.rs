@@ -170,6 +170,14 @@ fn plan_recovery(
         None => present.iter().copied().chain([id]).collect(),
     };
     let mut branch = create_branch(station, &replica.epoch.foreign_replicas, members)?;
+    let mut released = branch.members.clone();
+    released.retain(|id| status.released_replicas.contains(id));
+    ensure!(
+        released.is_empty(),
+        "nothing was changed: replicas {} run c7adeaa, which would admit the users whose revocations \
+         a recovery loses. Restart them with this build, or leave them out of --replicas",
+        join_ids(&released)
+    );
     branch.id = branch.id.into_recovered();
     branch.min_cycle = branch.min_cycle.max(options.min_cycle.unwrap_or_default());
     station.print_line(&format!(

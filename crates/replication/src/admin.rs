@@ -71,6 +71,9 @@ pub struct GroupStatus {
     /// Full disks prevent commits, and the reachable members can take a pending retention limit.
     #[serde(default)]
     pub is_blocked_by_full_disks: bool,
+    /// The replicas of any epoch that this one hears, and that are known to run c7adeaa.
+    #[serde(default)]
+    pub released_replicas: Vec<NodeId>,
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,

@@ -56,6 +56,11 @@ impl Standing {
     pub fn get_node(&self) -> NodeId {
         self.incarnation.get_node()
     }
+
+    /// Returns whether `StatusExtension::supports_exclusion` is set by every release after c7adeaa.
+    pub fn states_release(&self) -> bool {
+        !self.knows_leader && (self.position.index > 0 || self.is_blank)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -138,6 +138,17 @@ impl Replica {
         self.refill.is_exhausted(&peers)
     }
 
+    /// See `GroupStatus::released_replicas`.
+    fn list_released_replicas(&self, now: Instant) -> Vec<NodeId> {
+        (self.peers.iterate_heard(now).chain(self.foreign_peers.iterate_heard(now)))
+            .map(|peer| &peer.status)
+            .filter(|status| {
+                status.standing.states_release() && !status.extension.supports_exclusion
+            })
+            .map(|status| status.standing.get_node())
+            .collect()
+    }
+
     /// See `GroupStatus::history_sources`.
     fn list_history_sources(&self, now: Instant) -> Option<Vec<NodeId>> {
         let mut nodes = BTreeSet::from_iter(self.consensus.list_members());
@@ -241,6 +252,7 @@ impl Replica {
                 .filter(|_| self.is_retired()),
             min_cycle: self.get_min_cycle(),
             is_blocked_by_full_disks: self.list_blocked_members(now).is_some(),
+            released_replicas: self.list_released_replicas(now),
             retention_cycles,
             common_cycles: self.list_common_cycles(now),
             is_retention_pending: self.retention.pending.is_some(),

@@ -438,7 +438,7 @@ impl Replica {
             rival_epoch: self.find_rival_epoch(now).filter(|_| self.has_majority(now)),
             earlier_epochs: self.list_unrecorded_epochs(),
             extension: StatusExtension {
-                supports_exclusion: !standing.knows_leader && standing.position.index > 0,
+                supports_exclusion: standing.states_release(),
                 is_excluded: self.consensus.get_exclusions().newest.contains(&standing.get_node()),
                 absent_members: self.list_absent_members().iter().map(|id| id.0.into()).collect(),
                 superseded_epochs: self.list_superseded_epochs(now, to),

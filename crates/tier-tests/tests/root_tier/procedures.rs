@@ -442,3 +442,16 @@ fn an_only_member_that_restarts_beside_its_new_stations_leads_without_a_command(
     tier.run_for(seconds(10));
     assert!(tier.cluster.get_replica(0).is_leader(), "the only member does not lead");
 }
+
+#[test]
+fn a_recovery_refuses_a_member_of_c7adeaa_and_takes_no_empty_station_for_one() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    (1..3).for_each(|index| tier.cluster.erase_disk(index));
+    (1..3).for_each(|index| tier.power_cycle(index));
+    tier.run_for(seconds(3));
+    let station = VirtualStation::new(&mut tier, 0, usize::MAX);
+    station.released_replica.set(list_node_ids(&[2]).pop());
+    let options = RecoverOptions { accept_data_loss: true, ..Default::default() };
+    expect_error(recover_tier(&station, &options), "replicas 2 run c7adeaa");
+    run_recovery(&mut tier, 0, &[0, 1, 2]).unwrap();
+}

@@ -246,6 +246,8 @@ pub struct VirtualStation<'a> {
     pub stops_after_pin: Cell<bool>,
     /// Omits `GroupStatus::newest_heard_cycle`, as a replica of c7adeaa does.
     pub omits_heard_cycle: Cell<bool>,
+    /// Is added to `GroupStatus::released_replicas`.
+    pub released_replica: Cell<Option<NodeId>>,
 }
 
 impl<'a> VirtualStation<'a> {
@@ -259,6 +261,7 @@ impl<'a> VirtualStation<'a> {
             output: RefCell::default(),
             stops_after_pin: Cell::new(false),
             omits_heard_cycle: Cell::new(false),
+            released_replica: Cell::new(None),
         }
     }
 
@@ -364,6 +367,7 @@ impl Station for VirtualStation<'_> {
             self.tier.borrow_mut().cluster.send_admin_request(self.index, request.clone());
         if let AdminResponse::Accepted(status) = &mut response {
             status.newest_heard_cycle.take_if(|_| self.omits_heard_cycle.get());
+            status.released_replicas.extend(self.released_replica.get());
         }
         Ok(response)
     }

@@ -221,7 +221,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             let Backend::AdminSocket(config) = &backend else {
                 anyhow::bail!("`user confirm` needs --config <FILE>, on the host of a root");
             };
-            json!({ "cycle": send_edit(&config.data_directory, Edit::ConfirmUsers)?? })
+            let cycle = send_edit(&config.data_directory, Edit::ConfirmUsers)?
+                .context("`user confirm` needs a leader that saves, and is newer than c7adeaa")?;
+            json!({ "cycle": cycle })
         }
         Command::Add { user, role, password, no_password } => {
             let password = (!no_password).then(|| password.read_password(true)).transpose()?;

@@ -25,7 +25,8 @@ impl PositionalMessage for Envelope {
 #[derive(Clone, prost::Message)]
 pub struct StatusExtension {
     /// The sender keeps the exclusions of its log when it coordinates a comparison of logs. Stated
-    /// only while it could: it has a log, and no leader.
+    /// only while it could: it has a log, and no leader. Also stated with a blank disk, to tell it from
+    /// c7adeaa.
     #[prost(bool, tag = "1")]
     pub supports_exclusion: bool,
     /// The newest membership in the sender's log excludes the sender.
