@@ -3,9 +3,12 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use reqwest::StatusCode;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
 use tokio::runtime::Runtime;
-use trackmesh_formats::visits::{VisitJson, VisitsJson};
+use trackmesh_formats::{
+    audit_json::AuditPageJson,
+    visits::{VisitJson, VisitsJson},
+};
 use trackmesh_types::{
     BoundingBox, Cycle, EpochId, NodeStatus, Picture, SegmentId, Timeline, TrackId, TransponderId,
     VisitQuery,
@@ -90,15 +93,38 @@ impl NodeClient {
         Ok(serde_json::from_slice(&self.fetch_saved("/v1/timeline", &query)?)?)
     }
 
-    /// Returns the newest page of the audit log, or that of `cycle`, or `None` if that has expired.
-    pub fn fetch_audit_page<T: DeserializeOwned>(
-        &mut self,
-        cycle: Option<Cycle>,
-    ) -> Result<Option<T>, ClientError> {
-        match self.fetch_saved("/v1/audit", &[("cycle", cycle.map(|cycle| cycle.to_string()))]) {
-            Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) if cycle.is_some() => {
-                Ok(None)
+    /// Returns the newest page of the audit log from the first node that confirms it, or else from
+    /// the one with the newest record. Further requests go to that node first.
+    pub fn select_newest_audit_page(&mut self) -> Result<AuditPageJson, ClientError> {
+        let query = [("epoch", self.epoch.map(|epoch| epoch.to_string()))];
+        let (mut pages, mut last_error) = (Vec::new(), ClientError::NoUrl);
+        for (index, endpoint) in self.endpoints.iter().enumerate() {
+            match self.runtime.block_on(request_body(endpoint, "/v1/audit", &query)) {
+                Ok(body) => pages.push((index, serde_json::from_slice::<AuditPageJson>(&body)?)),
+                Err(error @ ClientError::Refused { status, .. })
+                    if status.is_client_error() && pages.is_empty() =>
+                {
+                    return Err(error);
+                }
+                Err(ClientError::NotReplica) if !matches!(last_error, ClientError::NoUrl) => {}
+                Err(error) => last_error = error,
             }
+            if pages.last().is_some_and(|(_, page)| page.confirmed) {
+                break;
+            }
+        }
+        let rank_page = |(_, page): &(usize, AuditPageJson)| {
+            (page.confirmed, page.records.first().map(|record| record.cycle))
+        };
+        let (index, page) = pages.into_iter().max_by_key(rank_page).ok_or(last_error)?;
+        self.endpoints.rotate_left(index);
+        Ok(page)
+    }
+
+    /// Returns the page of the audit log of `cycle`, or `None` if that has expired.
+    pub fn fetch_audit_page(&mut self, cycle: Cycle) -> Result<Option<AuditPageJson>, ClientError> {
+        match self.fetch_saved("/v1/audit", &[("cycle", Some(cycle.to_string()))]) {
+            Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
             body => Ok(Some(serde_json::from_slice(&body?)?)),
         }
     }

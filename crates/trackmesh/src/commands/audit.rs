@@ -2,12 +2,9 @@
 
 use std::{io::Write, time::Duration};
 
-use anyhow::Context;
 use tabwriter::TabWriter;
 use trackmesh_client::NodeClient;
-use trackmesh_formats::audit_json::{
-    AuditPageJson, AuditRecordJson, format_unix_second, write_audit_table,
-};
+use trackmesh_formats::audit_json::{AuditRecordJson, format_unix_second, write_audit_table};
 use trackmesh_types::{AuthorKind, EpochId, FieldChange};
 
 use super::{
@@ -78,10 +75,11 @@ impl Arguments {
         let mut client = NodeClient::new(&self.connection.build_config(None)?, REQUEST_TIMEOUT)?;
         client.epoch = self.epoch;
         let max_count = self.last.unwrap_or(usize::MAX);
-        let mut page: AuditPageJson =
-            client.fetch_audit_page(None)?.context("this epoch has no saved cycle")?;
+        let mut page = client.select_newest_audit_page()?;
         if !page.confirmed {
-            print_diagnostic!("warning: this root reaches no majority, so newer records may exist");
+            print_diagnostic!(
+                "warning: no root confirms its last cycle, so newer records may exist"
+            );
         }
         let mut records = Vec::new();
         loop {
@@ -92,7 +90,7 @@ impl Arguments {
             else {
                 break;
             };
-            let Some(earlier) = client.fetch_audit_page::<AuditPageJson>(Some(cycle))? else {
+            let Some(earlier) = client.fetch_audit_page(cycle)? else {
                 print_diagnostic!("warning: the records up to cycle {cycle} have expired");
                 break;
             };

@@ -367,3 +367,14 @@ fn both_survivors_restart_beside_a_killed_station() {
     tier.start_root(142);
     tier.wait_for_cycles(&[140, 141, 142]);
 }
+
+#[test]
+fn audit_passes_over_a_station_that_has_left_the_tier() {
+    let tier = Tier::start_tier(170, 2);
+    tier.run_root_command(171, "resize --replicas 171");
+    tier.run_root_command(171, "retention --days 30");
+    let command = format!("audit {} {}", tier.get_url(170), tier.get_url(171));
+    wait_until("the audit log has the change", || {
+        run_command(tier.get_path(), &command).ok()?.contains("root.retention").then_some(())
+    });
+}
