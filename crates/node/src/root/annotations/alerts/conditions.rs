@@ -68,6 +68,10 @@ fn may_be_one_target(Approach { tracks: [a, b], .. }: &Approach<'_>) -> bool {
     a.possibly.contains(&b.id) || b.possibly.contains(&a.id)
 }
 
+fn is_slow(track: &Track) -> bool {
+    track.speed_mps() <= AlertRule::MAX_RENDEZVOUS_SPEED_MPS
+}
+
 fn to_subject(approach: &Approach<'_>) -> Subject {
     Subject::from_pair(approach.tracks[0].id, approach.tracks[1].id)
 }
@@ -213,15 +217,29 @@ impl ZoneTest<'_> {
         let pairs = episodes.keys().filter(|subject| subject.1.is_some());
         let paired_ids = BTreeSet::from_iter(pairs.flat_map(|pair| pair.list_tracks()));
         tracks.retain(|track| {
-            track.speed_mps() <= AlertRule::MAX_RENDEZVOUS_SPEED_MPS
-                && (has_travelled(track) || paired_ids.contains(&track.id))
+            is_slow(track) && has_travelled(track) || paired_ids.contains(&track.id)
         });
         let search = find_approaches(tracks, self.get_distance_m(), 0.0, |it| {
             (episodes.contains_key(&to_subject(it)) || it.tracks.iter().all(has_travelled))
                 && !may_be_one_target(it)
         });
         conditions.omitted_track = search.omitted_track;
-        let subjects = search.approaches.iter().map(to_subject);
-        conditions.subjects.extend(subjects.map(|subject| (subject, Condition::Present)));
+        conditions.subjects.extend(search.approaches.iter().filter_map(|approach| {
+            let subject = to_subject(approach);
+            Some((subject, self.find_rendezvous(approach.tracks, episodes.get(&subject))?))
+        }));
+    }
+
+    /// A high speed can be noise, so it ends an episode only if the displacement confirms it.
+    fn find_rendezvous(&self, tracks: [&Track; 2], episode: Option<&Episode>) -> Option<Condition> {
+        let Track { position, accuracy_m, .. } = *tracks.into_iter().min_by_key(|it| it.id)?;
+        if tracks.into_iter().all(is_slow) {
+            let course = Course { waypoint: (position, self.cycle), extremes: Default::default() };
+            return Some(Condition::Moved(FixedPoint::default(), course));
+        }
+        let (waypoint, cycle) = episode?.course?.waypoint;
+        let travel_m = AlertRule::MAX_RENDEZVOUS_SPEED_MPS * self.cycle.cycles_since(cycle) as f64;
+        let error_m = MIN_MOVE_DISTANCE_M.min(3.0 * f64::from(accuracy_m));
+        (measure_distance_m(waypoint, position) <= travel_m + error_m).then_some(Condition::Unknown)
     }
 }

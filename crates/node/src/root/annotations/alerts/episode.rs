@@ -49,7 +49,7 @@ pub struct Episode {
     pub is_confirmed: bool,
     /// Where a single track was in `start_cycle`.
     pub anchor: FixedPoint,
-    /// Of a loitering track.
+    /// Of a loitering track. In a rendezvous, the waypoint is where both speeds were last low.
     pub course: Option<Course>,
 }
 

@@ -127,9 +127,11 @@ fn test_zone(
         };
         let mut episode = match (condition, old) {
             (Condition::Restarted { is_confirmed }, _) => create_episode(is_confirmed),
-            (Condition::Moved(anchor, course), Some(old)) => {
-                Episode { anchor, course: Some(course), ..old }
-            }
+            (Condition::Moved(anchor, course), old) => Episode {
+                anchor,
+                course: Some(course),
+                ..old.unwrap_or_else(|| create_episode(false))
+            },
             (_, old) => old.unwrap_or_else(|| create_episode(false)),
         };
         if matches!(condition, Condition::Present | Condition::Moved(..))

@@ -300,6 +300,24 @@ fn travel_outside_the_zone_or_its_filter_counts_for_a_rendezvous() {
 }
 
 #[test]
+fn a_rendezvous_outlasts_a_noisy_speed_and_not_a_departure() {
+    let rule = AlertRule { duration_s: Some(60), ..AlertRule::new(Rendezvous) };
+    let alarms = list_alarms(&mut create_log(rule), 300, |time_s| {
+        let distance_m = 15.0 * (200.0 - time_s).max(0.0);
+        // Both pairs state over 3 kn for 30 s, and only the second one moves.
+        let noise_mps = if (215.0..245.0).contains(&time_s) { 2.6 } else { 0.0 };
+        let (speed_mps, north_m) = (distance_m.min(15.0), 5.2 * (time_s - 215.0).clamp(0.0, 30.0));
+        vec![
+            build_vessel(1, [-distance_m, 0.0], [speed_mps, 0.0]),
+            build_vessel(2, [distance_m, 20.0], [-speed_mps, noise_mps]),
+            build_vessel(3, [-distance_m, 5000.0 + north_m], [speed_mps, 2.0 * noise_mps]),
+            build_vessel(4, [distance_m, 5020.0 + north_m], [-speed_mps, 2.0 * noise_mps]),
+        ]
+    });
+    assert_alarms(alarms, &[(260, &[1, 2])]);
+}
+
+#[test]
 fn a_duration_omits_a_clock_step_and_includes_an_outage() {
     for (is_step, expected_s) in [(true, 85), (false, 0)] {
         let log = &mut create_log(AlertRule { duration_s: Some(100), ..AlertRule::new(Dwell) });
