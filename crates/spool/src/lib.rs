@@ -21,4 +21,4 @@ pub use files::{
     MANIFEST_PATH, copy_segments, iterate_pictures, list_segments, read_segment, update_manifest,
 };
 pub use peers::MAX_MISSED_CYCLE_COUNT;
-pub use spool::{Spool, SpoolRole};
+pub use spool::{MAX_HANDOVER_S, Spool, SpoolRole};

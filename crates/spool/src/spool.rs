@@ -38,6 +38,10 @@ const UPLOAD_TIMEOUT_CYCLES: u64 = 60;
 const TAKEOVER_CYCLES: u64 = 5;
 /// After a failed write of a segment, a root relays the uploads for this long.
 const WRITE_RETRY_CYCLES: u64 = 60;
+/// The next root of a partition records its first picture within this time.
+pub const MAX_HANDOVER_S: u64 = 15;
+/// Bounds the cost of one replay when many partitions are recorded at once.
+const MAX_RECENT_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SpoolRole {
@@ -202,6 +206,19 @@ impl Spool {
             earlier_ids.take_while(|it| it.first_time + 2 * MAX_SEGMENT_S >= id.first_time);
         let previous = recent_ids.find(|it| it.node == id.node)?;
         (previous.last_time + u64::from(MAX_IDLE_CYCLES) >= id.first_time).then_some(*previous)
+    }
+
+    /// On a root: returns the newest segments that began before `id` and lasted until shortly before
+    /// it, in which another root may have led the same partition.
+    pub fn list_recent_segments(&self, id: SegmentId) -> Vec<SegmentId> {
+        let earlier_ids = self.store.get_ids().range(..id).rev().copied();
+        earlier_ids
+            .take_while(|it| it.first_time + 2 * MAX_SEGMENT_S >= id.first_time)
+            .filter(|it| {
+                it.first_time < id.first_time && it.last_time + MAX_HANDOVER_S >= id.first_time
+            })
+            .take(MAX_RECENT_COUNT)
+            .collect()
     }
 
     /// On a root: returns the segments whose alarms it must have saved, in order. No radar deletes
