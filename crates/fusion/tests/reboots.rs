@@ -231,3 +231,38 @@ fn a_lone_radar_keeps_the_ids_of_distant_ships_that_it_tells_apart() {
     let after = sector.run_cycles(20);
     assert_eq!(sector.get_pure_ids(&after), expected_ids);
 }
+
+/// Returns a lone radar with 400 ships at 25 km, 220 m apart on average and at least 130 m.
+fn create_distant_anchorage(seed: u64) -> Sector {
+    let mut rng = Pcg64::seed_from_u64(seed);
+    let create_ship = |index: i32| {
+        let cell_m = [index % 20 + 104, index / 20 - 10].map(|n| 220.0 * f64::from(n));
+        Target::new(cell_m.map(|metres| metres + rng.random_range(0.0..90.0)), [0.0; 2])
+    };
+    let mut sector = Sector::new(seed, 1, (0..400).map(create_ship).collect());
+    sector.radars[0].azimuth_sigma_deg = 0.02;
+    sector
+}
+
+#[test]
+fn a_lone_radar_keeps_the_ids_in_an_anchorage_although_its_compass_settles_anew() {
+    let mut changed_counts = Vec::new();
+    for (seed, step_deg) in (1..).zip([0.0, 0.0, 0.2, -0.4, 0.5, -0.8]) {
+        let mut sector = create_distant_anchorage(seed);
+        let before = sector.run_cycles(20);
+        let expected_ids = sector.get_pure_ids(&before);
+        sector.radars[0].reboot();
+        sector.radars[0].true_bias.heading_deg += step_deg;
+        let after = sector.run_cycles(20);
+        let ids = sector.get_pure_ids(&after);
+        changed_counts.push(ids.iter().zip(&expected_ids).filter(|(a, b)| a != b).count());
+    }
+    assert_eq!(changed_counts, [0; 6]);
+}
+
+#[test]
+fn the_heading_error_of_a_lone_radar_links_no_ships_that_it_tells_apart() {
+    let picture = create_distant_anchorage(1).run_cycles(20);
+    let hinted_count = picture.tracks.iter().filter(|track| !track.possibly.is_empty()).count();
+    assert!(hinted_count <= 8, "{hinted_count} of 400 tracks have a hint");
+}

@@ -30,10 +30,12 @@ const MAX_SPEED_GAIN_MPS: f64 = 10.0;
 /// In a crowd a gate shrinks until it holds about this many entries, but not below that share.
 const CROWD_ENTRY_COUNT: f64 = 8.0;
 const MIN_CROWD_SHARE: f64 = 0.4;
-/// It bounds the time of a query in any crowd.
+/// It bounds the time of a query in any crowd. The nearest cells then come first.
 const MAX_EXAMINED_COUNT: usize = 4096;
 /// `Gater::list_nearest` predicts and scores at most this many candidates, those with the nearest gates.
 const MAX_SCORED_COUNT: usize = 128;
+/// It makes the truncation of a cell coordinate a floor for every position on Earth.
+const CELL_KEY_OFFSET: f64 = 1e6;
 const NO_ENTRY: u32 = u32::MAX;
 /// `Gater::rebuild` divides a level with this many gates into `SHARD_COUNT` shards, a power of two.
 const MIN_SHARDED_COUNT: usize = 8192;
@@ -188,6 +190,31 @@ impl<T> Level<T> {
     fn find_cell(&self, key: [i32; 2]) -> Option<(&Shard<T>, &Cell)> {
         let shard = &self.shards[key[0] as usize & (self.shards.len() - 1)];
         Some((shard, shard.cells.get(&key)?))
+    }
+
+    /// Calls `visit` with each occupied cell whose key lies between `low` and `high`.
+    #[inline]
+    fn visit_cells<'a>(
+        &'a self,
+        [low, high]: [[i32; 2]; 2],
+        mut visit: impl FnMut([i32; 2], &'a Shard<T>, &'a Cell),
+    ) {
+        let [width, height] = [0, 1].map(|axis| f64::from(high[axis]) - f64::from(low[axis]));
+        if (width + 1.0) * (height + 1.0) > self.cell_count as f64 {
+            let is_inside = |key: &[i32; 2]| (0..2).all(|i| (low[i]..=high[i]).contains(&key[i]));
+            for shard in &self.shards {
+                let cells = shard.cells.iter().filter(|(key, _)| is_inside(key));
+                cells.for_each(|(&key, cell)| visit(key, shard, cell));
+            }
+            return;
+        }
+        for x in low[0]..=high[0] {
+            for y in low[1]..=high[1] {
+                if let Some((shard, cell)) = self.find_cell([x, y]) {
+                    visit([x, y], shard, cell);
+                }
+            }
+        }
     }
 }
 
@@ -354,8 +381,27 @@ impl<T: Copy> Gater<T> {
         share: f64,
         mut visit: impl FnMut(&Gate, T),
     ) {
+        // The cache misses of all cells overlap.
+        let (mut cells, mut entry_count) = (SmallVec::<[_; 16]>::new(), 0);
+        for (index, level) in self.list_levels(domain) {
+            let radius_m = gate.shrink_radius(share) + level.max_radius_m;
+            let [low, high] = [-radius_m, radius_m]
+                .map(|offset_m| find_cell(gate.position_m.map(|value| value + offset_m), index));
+            level.visit_cells([low, high], |key, shard, cell| {
+                let first = shard.packed_entries.get(cell.packed_range.start as usize);
+                first.into_iter().for_each(prefetch_value);
+                entry_count += cell.entry_count as usize;
+                cells.push((index, key, shard, cell));
+            });
+        }
+        if entry_count > MAX_EXAMINED_COUNT {
+            let measure_gap_m = |&(index, key, ..): &(_, _, &Shard<T>, &Cell)| {
+                measure_cell_distance_m(gate.position_m, index, key)
+            };
+            cells.sort_by(|a, b| measure_gap_m(a).total_cmp(&measure_gap_m(b)));
+        }
         let mut remaining_count = MAX_EXAMINED_COUNT;
-        let mut visit_cell = |(shard, cell): (&Shard<T>, &Cell)| {
+        for (_, _, shard, cell) in cells {
             let mut next = cell.first_entry;
             while next != NO_ENTRY && remaining_count > 0 {
                 let (other, value, following) = &shard.entries[next as usize];
@@ -372,31 +418,6 @@ impl<T: Copy> Gater<T> {
                 }
             }
             remaining_count -= count;
-        };
-        for (index, level) in self.list_levels(domain) {
-            let radius_m = gate.shrink_radius(share) + level.max_radius_m;
-            let [low, high] = [-radius_m, radius_m]
-                .map(|offset_m| find_cell(gate.position_m.map(|value| value + offset_m), index));
-            let [width, height] = [0, 1].map(|axis| f64::from(high[axis]) - f64::from(low[axis]));
-            if (width + 1.0) * (height + 1.0) > level.cell_count as f64 {
-                let is_inside =
-                    |key: &[i32; 2]| (0..2).all(|i| (low[i]..=high[i]).contains(&key[i]));
-                for shard in &level.shards {
-                    let cells = shard.cells.iter().filter(|(key, _)| is_inside(key));
-                    cells.for_each(|(_, cell)| visit_cell((shard, cell)));
-                }
-                continue;
-            }
-            // The cache misses of all cells overlap.
-            let mut cells = SmallVec::<[_; 16]>::new();
-            for x in low[0]..=high[0] {
-                for (shard, cell) in (low[1]..=high[1]).filter_map(|y| level.find_cell([x, y])) {
-                    let first = shard.packed_entries.get(cell.packed_range.start as usize);
-                    first.into_iter().for_each(prefetch_value);
-                    cells.push((shard, cell));
-                }
-            }
-            cells.into_iter().for_each(&mut visit_cell);
         }
     }
 }
@@ -421,9 +442,18 @@ fn find_level(gate: &Gate) -> usize {
 
 #[inline]
 fn find_cell(position_m: [f64; 2], level: usize) -> [i32; 2] {
-    // The offset makes the truncation a floor for every position on Earth.
     let scale = 1.0 / compute_cell_size_m(level);
-    position_m.map(|value| (value * scale + 1e6) as i32)
+    position_m.map(|value| (value * scale + CELL_KEY_OFFSET) as i32)
+}
+
+/// Returns the distance from `position_m` to the nearest point of the cell `key` of `level`.
+fn measure_cell_distance_m(position_m: [f64; 2], level: usize, key: [i32; 2]) -> f64 {
+    let size_m = compute_cell_size_m(level);
+    let measure_axis = |axis: usize| {
+        let low_m = (f64::from(key[axis]) - CELL_KEY_OFFSET) * size_m;
+        position_m[axis] - position_m[axis].clamp(low_m, low_m + size_m)
+    };
+    split_vector([0, 1].map(measure_axis)).0
 }
 
 #[cfg(test)]
@@ -471,6 +501,23 @@ mod tests {
         };
         let nearest = Vec::from_iter(gater.list_nearest(&measure(700), false, 1, find_measurement));
         assert_eq!((nearest, scored_count.get()), (vec![700], MAX_SCORED_COUNT));
+    }
+
+    #[test]
+    fn a_query_among_more_wide_gates_than_it_examines_finds_the_nearest() {
+        let measure = |index: u32| {
+            let position_m = [index % 100, index / 100].map(|n| 150.0 * f64::from(n));
+            let mut estimate = create_estimate(position_m, [0.0; 2]);
+            estimate.position_covariance = estimate.position_covariance.add_isotropic(4e4);
+            Measurement::from(estimate)
+        };
+        let mut gater = Gater::default();
+        (0..10_000).for_each(|index| gater.insert_gate(Gate::new(&measure(index), 0.0), index));
+        for index in (0..10_000).step_by(97) {
+            let query = measure(index);
+            let mut nearest = gater.list_nearest(&query, false, 1, |it| Some(measure(it)));
+            assert_eq!(nearest.next(), Some(index));
+        }
     }
 
     #[test]

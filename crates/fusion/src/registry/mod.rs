@@ -25,6 +25,7 @@ mod exchange;
 mod expiry;
 mod flood;
 pub(crate) mod frame_errors;
+mod heading_steps;
 mod hints;
 mod identity;
 mod ingest;

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Picture, Track, TrackId};
 
 use super::{
+    heading_steps::measure_polar_offset,
     hints::{Hint, MixingError},
     problem::{Origin, Problem},
     radar::RadarState,
@@ -91,10 +92,13 @@ pub fn record_duplicate_hints(
                 .list_current_rivals()
                 .filter(|rival| rival.1 > -max_loss(rival.0) && is_open(rival.0))
             {
-                let other = groups[group]
-                    .elements
-                    .first()
-                    .map(|&element| &store.tracks[destinations[element]]);
+                // The heading error of a radar does not make one of its tracks another.
+                let is_unresolved = |&other: &Handle| {
+                    measure_polar_offset(store, [handle, other], problem.cycle)
+                        .is_none_or(|offset| offset.compute_support(0.0) > 0.0)
+                };
+                let other = groups[group].elements.first().map(|&element| destinations[element]);
+                let other = other.filter(is_unresolved).map(|other| &store.tracks[other]);
                 let id = other.filter(|other| other.is_published).and_then(|other| other.id);
                 hints.extend(id.map(|id| Hint::new(id, log_odds, problem.cycle)));
             }

@@ -3,14 +3,17 @@
 //! It compares whole tracks, after the associator has formed them. A match that is not merged is a
 //! hint, and both tracks stay as they are. A merged track names the rivals of its match.
 
+use std::collections::BTreeMap;
+
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Source};
+use trackmesh_types::{Cycle, NodeId, Source};
 
 use super::{
     carried_tracks::CarriedRival,
     decisions::{Decisions, apply_decisions},
+    heading_steps::{estimate_heading_steps, find_unaligned_radar},
     hints::{Evidence, Hint, HintKind},
     problem::{Granularity, Problem, create_whole_element},
     restart_window::RESUMPTION_CYCLES,
@@ -55,6 +58,8 @@ const REACH_SEARCH_CYCLES: u64 = 3;
 const MAX_REACH_SEARCH_COUNT: usize = 256;
 /// One radar can list a target twice. If so many hold both tracks, the data of the stale one is only late.
 const MIN_DISTINCT_COUNT: usize = 3;
+/// The score of a pair that is ruled out.
+const MIN_SCORE: f64 = -1e3;
 
 /// The match of a claimant, which is a track with new data, and of a track whose data has stopped.
 struct Match {
@@ -263,13 +268,20 @@ fn list_matches(store: &Store, survey: &Survey, claimants: &[Handle], cycle: Cyc
         new_claimants.into_iter().skip(cycle.0 as usize % period).step_by(period).collect();
     let is_indexed = claimants.len() >= MIN_PARALLEL_COUNT.max(store.tracks.states.len() / 32);
     let index = is_indexed.then(|| index_predecessors(store, survey, cycle));
-    let match_claimant = |claimant: &Handle| {
+    let add_predecessors = |claimant: &Handle| {
         let searches_reach = searching.contains(claimant);
         let predecessors =
             list_predecessors(store, survey, index.as_ref(), *claimant, searches_reach, cycle);
-        score_claimant(store, survey, *claimant, &predecessors, cycle).unwrap_or_default()
+        (!predecessors.is_empty()).then_some((*claimant, predecessors))
     };
-    claimants.par_iter().with_min_len(64).flat_map_iter(match_claimant).collect()
+    let claimants: Vec<_> =
+        claimants.par_iter().with_min_len(64).filter_map(add_predecessors).collect();
+    let steps_deg = estimate_heading_steps(store, &claimants, cycle);
+    let match_claimant = |(claimant, predecessors): &(_, SmallVec<_>)| {
+        score_claimant(store, survey, *claimant, predecessors, &steps_deg, cycle)
+            .unwrap_or_default()
+    };
+    claimants.par_iter().with_min_len(16).flat_map_iter(match_claimant).collect()
 }
 
 /// Few tracks are predecessors, so this index stays in the cache, unlike that of `survey`.
@@ -339,9 +351,9 @@ fn score_claimant(
     survey: &Survey,
     claimant: Handle,
     predecessors: &[Handle],
+    heading_steps_deg: &BTreeMap<NodeId, f64>,
     cycle: Cycle,
 ) -> Option<Vec<Match>> {
-    predecessors.first()?;
     let create_element = |&handle: &Handle| create_whole_element(store, survey, handle, cycle);
     let element = create_element(&claimant)?;
     let elements: Vec<_> = predecessors.iter().map(create_element).collect::<Option<_>>()?;
@@ -350,17 +362,19 @@ fn score_claimant(
     let prior = survey.compute_prior(radar, &element.measurement.estimate);
     let shares = survey.shares.compute_shares();
     let mut resumptions = score_resumptions(&element, &prior, &elements, cycle, shares);
-    let narrow_element = |handle: Handle, element: &Element| {
-        let [source] = store.tracks[handle].sources[..] else { return None };
-        let has_starting_sigma = source.radar == radar_id && !radar.alignment.has_bias_estimate;
-        remove_heading_error(element, radar.position_m.filter(|_| has_starting_sigma)?)
+    let narrow_element = |handle: Handle, element: &Element, step_deg: f64| {
+        let (_, radar_m) = find_unaligned_radar(store, handle).filter(|it| it.0 == radar_id)?;
+        remove_heading_error(element, radar_m, step_deg)
     };
-    if let Some(own) = narrow_element(claimant, &element) {
+    let step_deg = heading_steps_deg.get(&radar_id).copied();
+    if let Some(own) = narrow_element(claimant, &element, step_deg.unwrap_or(0.0)) {
         let narrow_other =
-            |(index, (&handle, other))| Some((index, narrow_element(handle, other)?));
+            |(index, (&handle, other))| Some((index, narrow_element(handle, other, 0.0)?));
         let (indices, others): (Vec<usize>, Vec<_>) =
             predecessors.iter().zip(&elements).enumerate().filter_map(narrow_other).unzip();
-        // The heading can also have changed in the gap, so the score with its error still counts.
+        // While the step of the heading is unknown, the score with its error still counts.
+        let is_replaced = |it: &&mut Resumption| step_deg.is_some() && indices.contains(&it.index);
+        resumptions.iter_mut().filter(is_replaced).for_each(|pair| pair.score = MIN_SCORE);
         for narrowed in score_resumptions(&own, &prior, &others, cycle, shares) {
             let pairs = resumptions.iter_mut().filter(|it| it.index == indices[narrowed.index]);
             pairs.for_each(|pair| pair.score = pair.score.max(narrowed.score));
