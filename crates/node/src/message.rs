@@ -49,6 +49,8 @@ impl Message {
             Self::DetourReceipt(_) | Self::RedirectRadarReport(..) | Self::RadarReceipt(_) => {
                 Priority::Tracks
             }
+            // The sink can decode no report of that head until this arrives.
+            Self::ClusterReceipt(receipt) if receipt.held.is_empty() => Priority::Control,
             Self::ClusterReceipt(receipt) if receipt.resend_sequence.is_some() => Priority::Tracks,
             // Each cycle without these labels costs more airtime than they do.
             Self::SyncReply(reply) if reply.is_bulk() => Priority::Control,

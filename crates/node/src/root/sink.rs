@@ -440,7 +440,12 @@ impl Sink {
         );
         // A full queue drops the frames of all neighbours, as jamming does.
         let is_in_burst = self.merge.as_ref().is_some_and(|m| m.is_in_burst(context.get_cycle()));
-        replica.set_jammed(!self.has_backbone && !is_in_burst && context.mesh.is_jammed());
+        // The first beacons after a cut look like jamming too, and must not cause a second failover.
+        let is_jammed = match self.merge.as_ref().is_some_and(|merge| merge.is_new(now)) {
+            true => context.mesh.is_jamming_sustained(),
+            false => context.mesh.is_jammed(),
+        };
+        replica.set_jammed(!self.has_backbone && !is_in_burst && is_jammed);
         replica.set_mesh_epoch(context.mesh.get_rival_epoch());
         if context.is_due(replica.next_deadline()) {
             replica.set_busy_receivers(context.mesh.iterate_transfer_receivers());

@@ -59,6 +59,8 @@ const MAX_URGENT_GAP_CYCLES: u64 = 4;
 const MAX_DETOUR_AGE: Duration = Duration::from_millis(300);
 /// With fewer tracks, the deferred rows and their association delay a picture by under a millisecond.
 const MIN_HOLDING_TRACK_COUNT: usize = 5000;
+/// On a busy radio, a new merge has the routes and the bases of all heads after this time.
+const TAKEOVER_TIME: Duration = Duration::from_secs(5);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub struct Merge {
@@ -195,6 +197,11 @@ impl Merge {
 
     pub fn get_scope(&self) -> Scope {
         self.scope
+    }
+
+    /// Returns whether tracks can still be stale from the change of the root that has started this merge.
+    pub fn is_new(&self, now: Instant) -> bool {
+        now - self.started < TAKEOVER_TIME
     }
 
     pub fn get_dropped_count(&self) -> u64 {
